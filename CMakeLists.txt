@@ -1,0 +1,34 @@
+cmake_minimum_required(VERSION 3.25)
+project(widecore VERSION 0.1.0 LANGUAGES CXX)
+
+option(WIDECORE_BUILD_TESTS "Build the unit and simulation tests" ON)
+option(WIDECORE_SANITIZE "Use the system allocator, for AddressSanitizer" OFF)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers
+                    -Wno-missing-field-initializers -Wno-deprecated-builtins)
+add_link_options(-fuse-ld=lld-19)
+add_compile_definitions(WIDECORE_VERSION="${PROJECT_VERSION}"
+                        $<$<BOOL:${WIDECORE_SANITIZE}>:WIDECORE_SANITIZE>)
+
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(Threads REQUIRED)
+include(cmake/targets.cmake)
+
+if(WIDECORE_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+  enable_testing()
+endif()
+
+file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+if(WIDECORE_BUILD_TESTS)
+  file(GLOB_RECURSE test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+endif()
+foreach(list_file IN LISTS module_lists test_lists)
+  cmake_path(GET list_file PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <tuple>
+#include <type_traits>
+#include <utility>
+#include <variant>
+
+#include "base/encoding.h"
+#include "base/result.h"
+
+// Binary serialization of metadata and control messages. It supports integers, enums, floating
+// point, durations, strings, optionals, shared pointers, variants, tuples, standard containers and
+// structs that list their members with WIDECORE_FIELDS. Decoding is safe on untrusted input.
+
+// Lists the serialized members of a struct. A struct is stored with its size, so a later version
+// may append members: older readers skip them, and newer readers keep their defaults.
+#define WIDECORE_FIELDS(...)                          \
+  auto get_fields() { return std::tie(__VA_ARGS__); } \
+  auto get_fields() const { return std::tie(__VA_ARGS__); }
+
+namespace widecore {
+namespace serialization_detail {
+
+template <typename T, template <typename...> class Template>
+constexpr bool kIsInstance = false;
+template <template <typename...> class Template, typename... Args>
+constexpr bool kIsInstance<Template<Args...>, Template> = true;
+
+template <typename T>
+concept Record = requires(T& value) { value.get_fields(); };
+template <typename T>
+concept TupleLike = requires { std::tuple_size<T>::value; };
+template <typename T>
+concept ByteString =
+    std::same_as<T, std::string> || std::same_as<T, Bytes> || std::same_as<T, ByteBuffer>;
+
+}  // namespace serialization_detail
+
+template <typename T>
+void serialize_into(ByteBuffer& output, const T& value) {
+  using namespace serialization_detail;
+  const auto serialize_all = [&](const auto&... items) { (serialize_into(output, items), ...); };
+  if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
+    std::memcpy(output.extend(sizeof(T)), &value, sizeof(T));
+  } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+    serialize_into(output, value.count());
+  } else if constexpr (ByteString<T>) {
+    append_sized_bytes(output, value);
+  } else if constexpr (Record<T>) {
+    const size_t start = output.size();
+    output.extend(sizeof(uint32_t));
+    std::apply(serialize_all, value.get_fields());
+    store_little_endian<uint32_t>(output.data() + start, output.size() - start - sizeof(uint32_t));
+  } else if constexpr (kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>) {
+    serialize_into(output, static_cast<bool>(value));
+    if (value) serialize_into(output, *value);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    append_varint(output, value.index());
+    std::visit(serialize_all, value);
+  } else if constexpr (TupleLike<T>) {
+    std::apply(serialize_all, value);
+  } else if constexpr (!std::same_as<T, std::monostate>) {
+    append_varint(output, std::ranges::size(value));
+    for (const auto& element : value) serialize_into(output, element);
+  }
+}
+
+// Malformed input sets reader.has_failed(). A Bytes member points into the reader's input.
+template <typename T>
+void deserialize_from(ByteReader& reader, T& value) {
+  using namespace serialization_detail;
+  if constexpr (std::same_as<T, bool>) {
+    value = reader.read_byte() != 0;
+  } else if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
+    const Bytes bytes = reader.read_bytes(sizeof(T));
+    if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof(T));
+  } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+    value = T(reader.read_little_endian<typename T::rep>());
+  } else if constexpr (ByteString<T>) {
+    value = T(reader.read_sized_bytes());
+  } else if constexpr (Record<T>) {
+    ByteReader body(reader.read_bytes(reader.read_little_endian<uint32_t>()));
+    std::apply(
+        [&](auto&... fields) {
+          ((body.is_at_end() ? void() : deserialize_from(body, fields)), ...);
+        },
+        value.get_fields());
+    if (body.has_failed()) reader.mark_failed();
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    value.reset();
+    if (reader.read_byte() != 0) deserialize_from(reader, value.emplace());
+  } else if constexpr (kIsInstance<T, std::shared_ptr>) {
+    value.reset();
+    if (reader.read_byte() == 0) return;
+    auto object = std::make_shared<std::remove_const_t<typename T::element_type>>();
+    deserialize_from(reader, *object);
+    value = std::move(object);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    const uint64_t index = reader.read_varint();
+    if (index >= std::variant_size_v<T>) return reader.mark_failed();
+    [&]<size_t... Index>(std::index_sequence<Index...>) {
+      ((index == Index ? deserialize_from(reader, value.template emplace<Index>()) : void()), ...);
+    }(std::make_index_sequence<std::variant_size_v<T>>());
+  } else if constexpr (TupleLike<T>) {
+    std::apply([&](auto&... items) { (deserialize_from(reader, items), ...); }, value);
+  } else if constexpr (!std::same_as<T, std::monostate>) {
+    const uint64_t count = reader.read_varint();
+    if (count > reader.get_remaining().size()) return reader.mark_failed();
+    value.clear();
+    for (uint64_t index = 0; index < count && !reader.has_failed(); ++index) {
+      auto element = [] {
+        if constexpr (requires { typename T::mapped_type; }) {
+          return std::pair<typename T::key_type, typename T::mapped_type>();
+        } else {
+          return typename T::value_type();
+        }
+      }();
+      deserialize_from(reader, element);
+      value.insert(value.end(), std::move(element));
+    }
+  }
+}
+
+template <typename T>
+ByteBuffer serialize(const T& value) {
+  ByteBuffer output;
+  serialize_into(output, value);
+  return output;
+}
+
+// Errors: corruption: `input` is truncated, malformed or longer than the value.
+template <typename T>
+Result<T> deserialize(Bytes input) {
+  ByteReader reader(input);
+  T value{};
+  deserialize_from(reader, value);
+  if (reader.has_failed() || !reader.is_at_end()) {
+    return make_error(ErrorCode::corruption, "malformed serialized value of {} bytes",
+                      input.size());
+  }
+  return value;
+}
+
+}  // namespace widecore
