@@ -1,0 +1,41 @@
+#pragma once
+
+#include <compare>
+#include <optional>
+
+#include "base/encoding.h"
+#include "base/result.h"
+#include "model/cql_type.h"
+
+// Operations on CQL values in the wire form of protocol v4. A list or set is an int32 count and its
+// elements, a map an int32 count and alternating keys and values, a tuple or user type its fields,
+// of which the last may be absent. An element or field is an int32 size (-1: null) and its bytes.
+namespace widecore {
+
+// Checks an untrusted value. As in Cassandra, most native types also allow the empty value.
+// Errors: invalid_argument: the message names the type and the defect.
+Result<void> validate_value(const CqlType& type, Bytes value);
+
+// Compares two valid values in the order of `type`. The empty value sorts first.
+std::weak_ordering compare_values(const CqlType& type, Bytes left, Bytes right);
+
+// Appends the valid `value` with all of its sets and maps sorted and free of duplicates, which is
+// the form that must be stored. Of map entries with equal keys the last is kept.
+void append_normalized_value(ByteBuffer& output, const CqlType& type, Bytes value);
+
+// Appends an element or field; nullopt is null.
+inline void append_element(ByteBuffer& output, std::optional<Bytes> element) {
+  append_big_endian<int32_t>(output, element ? static_cast<int32_t>(element->size()) : -1);
+  if (element) output.append(*element);
+}
+
+// Reads an element or field; nullopt is null.
+inline std::optional<Bytes> read_element(ByteReader& reader) {
+  const auto size = reader.read_big_endian<int32_t>();
+  if (size < 0) return std::nullopt;
+  return reader.read_bytes(size);
+}
+
+bool is_valid_utf8(Bytes text);
+
+}  // namespace widecore

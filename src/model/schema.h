@@ -1,0 +1,140 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+#include "base/serialization.h"
+#include "base/uuid.h"
+#include "model/cql_type.h"
+#include "model/ids.h"
+#include "model/placement.h"
+
+// The definitions of keyspaces, tables and user types. They are immutable: apply_schema_change() in
+// model/schema_change.h returns a new Schema that shares the unchanged parts with the old one.
+namespace widecore {
+
+template <typename T>
+using NameMap = std::map<std::string, T, std::less<>>;
+
+enum class ColumnKind : uint8_t { partition_key, clustering, static_column, regular };
+
+struct ColumnSchema {
+  std::string name;
+  CqlType type;
+  ColumnKind kind = ColumnKind::regular;
+  // Unique in the table and never reused, so a column that is dropped and added again starts empty.
+  ColumnId id = 0;
+  // The index within the partition key or the clustering key; 0 for other columns.
+  uint32_t key_index = 0;
+  bool is_descending = false;
+  WIDECORE_FIELDS(name, type, kind, id, key_index, is_descending)
+
+  bool is_primary_key() const { return kind <= ColumnKind::clustering; }
+};
+
+// The value of one option of a WITH clause: the text of a constant, or a map of them.
+using OptionValue = std::variant<std::string, NameMap<std::string>>;
+
+struct TableOptions {
+  std::string comment;
+  int32_t default_ttl_seconds = 0;       // 0: cells do not expire.
+  bool has_blocking_read_repair = true;  // read_repair = 'BLOCKING' or 'NONE'.
+  // Tuning options of Cassandra and ScyllaDB. They are reported back to clients and have no effect.
+  NameMap<OptionValue> ignored_options;
+  WIDECORE_FIELDS(comment, default_ttl_seconds, has_blocking_read_repair, ignored_options)
+};
+
+struct TableSchema {
+  std::string keyspace;
+  std::string name;
+  // Identifies the table's data. TRUNCATE replaces it. System tables have 0.
+  TableId table_id = 0;
+  // The id that clients see. It is constant from CREATE to DROP.
+  Uuid uuid;
+  // Schema::change_count at the last change of this table or of a user type in it. A prepared
+  // statement is valid while its table's version is unchanged.
+  uint64_t version = 0;
+  // In the order of SELECT *: partition key, clustering, static by name, regular by name.
+  std::vector<ColumnSchema> columns;
+  uint32_t partition_key_count = 0;
+  uint32_t clustering_count = 0;
+  uint32_t static_count = 0;
+  // Greater than the id of every present or dropped column.
+  ColumnId next_column_id = 0;
+  TableOptions options;
+  WIDECORE_FIELDS(keyspace, name, table_id, uuid, version, columns, partition_key_count,
+                  clustering_count, static_count, next_column_id, options)
+
+  std::span<const ColumnSchema> get_partition_key_columns() const {
+    return std::span(columns).first(partition_key_count);
+  }
+  std::span<const ColumnSchema> get_clustering_columns() const {
+    return std::span(columns).subspan(partition_key_count, clustering_count);
+  }
+  std::span<const ColumnSchema> get_static_columns() const {
+    return std::span(columns).subspan(partition_key_count + clustering_count, static_count);
+  }
+  std::span<const ColumnSchema> get_regular_columns() const {
+    return std::span(columns).subspan(partition_key_count + clustering_count + static_count);
+  }
+  // Returns nullptr if there is no such column.
+  const ColumnSchema* find_column(std::string_view column_name) const;
+};
+
+struct KeyspaceSchema {
+  std::string name;
+  ReplicationSettings replication;
+  NameMap<std::shared_ptr<const TableSchema>> tables;
+  NameMap<CqlType> user_types;  // Not frozen.
+  WIDECORE_FIELDS(name, replication, tables, user_types)
+};
+
+// All user keyspaces. The system keyspaces are in cql/system and are not part of it.
+struct Schema {
+  NameMap<std::shared_ptr<const KeyspaceSchema>> keyspaces;
+  // The schema_version that drivers compare: equal on nodes that applied the same changes.
+  Uuid version;
+  uint64_t change_count = 0;
+  // An id below this one that no table has belongs to a dropped or truncated table.
+  TableId next_table_id = 1;
+  WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id)
+
+  // Both return nullptr if the object does not exist.
+  const KeyspaceSchema* find_keyspace(std::string_view keyspace) const;
+  std::shared_ptr<const TableSchema> find_table(std::string_view keyspace,
+                                                std::string_view table) const;
+};
+
+// Whether `keyspace` is reserved for system tables.
+bool is_system_keyspace(std::string_view keyspace);
+
+// Returns `type` with the fields of the user types that it names, and with is_frozen propagated.
+// Errors: invalid_argument: an unknown user type or one of another keyspace; a counter; a nested
+//         collection or user type that must be frozen; a duration as a set element or map key; a
+//         type that is too deep or too large.
+Result<CqlType> resolve_type(const KeyspaceSchema& keyspace, const CqlType& type);
+
+// One created, updated or dropped object, as in the protocol's SCHEMA_CHANGE result and event.
+struct SchemaEvent {
+  enum class Change : uint8_t { created, updated, dropped };
+  enum class Target : uint8_t { keyspace, table, type };
+
+  Change change = Change::created;
+  Target target = Target::keyspace;
+  std::string keyspace;
+  std::string name;  // Empty for a keyspace.
+
+  bool operator==(const SchemaEvent&) const = default;
+};
+
+// Lists the events that tell a client how `new_schema` differs from `old_schema`.
+std::vector<SchemaEvent> diff_schemas(const Schema& old_schema, const Schema& new_schema);
+
+}  // namespace widecore
