@@ -1,0 +1,1 @@
+add_widecore_module(model widecore_base)
