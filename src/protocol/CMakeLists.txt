@@ -1,0 +1,1 @@
+add_widecore_module(protocol widecore_base lz4)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "model/consistency_level.h"
+
+// The ERROR message and its mapping to and from Error.
+namespace widecore::protocol {
+
+// The code that this server announces for its rate-limit error.
+constexpr int32_t kRateLimitErrorCode = 0xF000;
+
+enum class OperationKind : uint8_t { read, write, unlogged_batch, logged_batch, truncate, other };
+
+// What an ERROR message reports in addition to an Error. Whoever executes a request fills in the
+// members that apply to it.
+struct ErrorContext {
+  OperationKind operation = OperationKind::other;
+  ConsistencyLevel consistency = ConsistencyLevel::one;
+  bool accepts_rate_limit_error = false;  // From the connection's STARTUP.
+  std::string keyspace;                   // For already_exists.
+  std::string table;                      // For already_exists; empty for a keyspace.
+  Bytes statement_id;                     // For unprepared.
+};
+
+// Appends a whole frame. The wire code follows from `error.code` and `context.operation`.
+void append_error_frame(ByteBuffer& output, int16_t stream, const Error& error,
+                        const ErrorContext& context = {});
+
+// Converts the body of an ERROR message. A malformed body gives protocol_error.
+Error decode_error(Bytes body);
+
+}  // namespace widecore::protocol

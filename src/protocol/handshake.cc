@@ -1,0 +1,140 @@
+#include "protocol/handshake.h"
+
+#include <charconv>
+
+#include "protocol/event.h"
+#include "protocol/frame.h"
+
+namespace widecore::protocol {
+namespace {
+
+constexpr const char* kCqlVersionKey = "CQL_VERSION";
+constexpr const char* kCompressionKey = "COMPRESSION";
+constexpr const char* kDriverNameKey = "DRIVER_NAME";
+constexpr const char* kShardKey = "SCYLLA_SHARD";
+constexpr const char* kShardCountKey = "SCYLLA_NR_SHARDS";
+constexpr const char* kIgnoredMsbCountKey = "SCYLLA_SHARDING_IGNORE_MSB";
+constexpr const char* kShardAwarePortKey = "SCYLLA_SHARD_AWARE_PORT";
+constexpr const char* kRateLimitErrorKey = "SCYLLA_RATE_LIMIT_ERROR";
+constexpr std::string_view kErrorCodePrefix = "ERROR_CODE=";
+
+// Parses the number after `prefix` in the first value of `key`.
+template <typename T>
+std::optional<T> find_number(const StringMultimap& options, std::string_view key,
+                             std::string_view prefix = {}) {
+  const auto entry = options.find(key);
+  if (entry == options.end() || entry->second.empty()) return std::nullopt;
+  const std::string& text = entry->second.front();
+  if (!text.starts_with(prefix)) return std::nullopt;
+  T number{};
+  const auto parsed =
+      std::from_chars(text.data() + prefix.size(), text.data() + text.size(), number);
+  return parsed.ec == std::errc() ? std::optional(number) : std::nullopt;
+}
+
+}  // namespace
+
+void append_options_frame(ByteBuffer& output, int16_t stream) {
+  begin_request_frame(output, stream, Opcode::options);
+}
+
+void append_supported_frame(ByteBuffer& output, int16_t stream, const SupportedOptions& options) {
+  StringMultimap map;
+  map[kCqlVersionKey] = {std::string(kCqlVersion)};
+  map[kCompressionKey] = {"lz4"};
+  if (const auto& sharding = options.sharding) {
+    map[kShardKey] = {std::to_string(sharding->shard)};
+    map[kShardCountKey] = {std::to_string(sharding->shard_count)};
+    map[kIgnoredMsbCountKey] = {std::to_string(sharding->ignored_msb_count)};
+    map["SCYLLA_PARTITIONER"] = {std::string(kPartitionerName)};
+    map["SCYLLA_SHARDING_ALGORITHM"] = {"biased-token-round-robin"};
+    if (sharding->shard_aware_port != 0) {
+      map[kShardAwarePortKey] = {std::to_string(sharding->shard_aware_port)};
+    }
+  }
+  if (options.rate_limit_error_code) {
+    map[kRateLimitErrorKey] = {
+        fmt::format("{}{}", kErrorCodePrefix, *options.rate_limit_error_code)};
+  }
+  const size_t offset = begin_response_frame(output, stream, Opcode::supported);
+  append_string_multimap(output, map);
+  finish_frame(output, offset);
+}
+
+Result<SupportedOptions> decode_supported(Bytes body) {
+  ByteReader reader(body);
+  const StringMultimap map = read_string_multimap(reader);
+  if (reader.has_failed()) return make_malformed_message_error("SUPPORTED");
+  SupportedOptions options;
+  options.rate_limit_error_code = find_number<int32_t>(map, kRateLimitErrorKey, kErrorCodePrefix);
+  const auto shard = find_number<uint32_t>(map, kShardKey);
+  const auto shard_count = find_number<uint32_t>(map, kShardCountKey);
+  const auto ignored_msb_count = find_number<uint32_t>(map, kIgnoredMsbCountKey);
+  if (shard && shard_count && ignored_msb_count) {
+    if (*shard >= *shard_count || *ignored_msb_count >= 64) {
+      return make_malformed_message_error("SUPPORTED");
+    }
+    options.sharding = {*shard, *shard_count, *ignored_msb_count,
+                        find_number<uint16_t>(map, kShardAwarePortKey).value_or(0)};
+  }
+  return options;
+}
+
+void append_startup_frame(ByteBuffer& output, int16_t stream, const StartupOptions& options) {
+  StringMap map = {{kCqlVersionKey, "3.0.0"}};
+  if (options.uses_lz4) map[kCompressionKey] = "lz4";
+  if (options.accepts_rate_limit_error) map[kRateLimitErrorKey] = "";
+  if (!options.driver_name.empty()) map[kDriverNameKey] = options.driver_name;
+  const size_t offset = begin_request_frame(output, stream, Opcode::startup);
+  append_string_map(output, map);
+  finish_frame(output, offset);
+}
+
+Result<StartupOptions> decode_startup(Bytes body) {
+  ByteReader reader(body);
+  StringMap map = read_string_map(reader);
+  if (reader.has_failed()) return make_malformed_message_error("STARTUP");
+  if (!map[kCqlVersionKey].starts_with("3.")) {
+    return make_error(ErrorCode::protocol_error, "STARTUP has CQL_VERSION '{}'; expected 3.x",
+                      map[kCqlVersionKey]);
+  }
+  const std::string& compression = map[kCompressionKey];
+  if (!compression.empty() && compression != "lz4") {
+    return make_error(ErrorCode::protocol_error, "STARTUP has COMPRESSION '{}'; expected lz4",
+                      compression);
+  }
+  return StartupOptions{.uses_lz4 = !compression.empty(),
+                        .accepts_rate_limit_error = map.contains(kRateLimitErrorKey),
+                        .driver_name = map[kDriverNameKey]};
+}
+
+void append_register_frame(ByteBuffer& output, int16_t stream, EventSubscriptions subscriptions) {
+  std::vector<std::string> names;
+  if (subscriptions.topology_changes) names.emplace_back(kTopologyEventName);
+  if (subscriptions.status_changes) names.emplace_back(kStatusEventName);
+  if (subscriptions.schema_changes) names.emplace_back(kSchemaEventName);
+  const size_t offset = begin_request_frame(output, stream, Opcode::register_events);
+  append_string_list(output, names);
+  finish_frame(output, offset);
+}
+
+Result<EventSubscriptions> decode_register(Bytes body) {
+  ByteReader reader(body);
+  const std::vector<std::string> names = read_string_list(reader);
+  if (reader.has_failed()) return make_malformed_message_error("REGISTER");
+  EventSubscriptions subscriptions;
+  for (const std::string& name : names) {
+    if (name == kTopologyEventName) {
+      subscriptions.topology_changes = true;
+    } else if (name == kStatusEventName) {
+      subscriptions.status_changes = true;
+    } else if (name == kSchemaEventName) {
+      subscriptions.schema_changes = true;
+    } else {
+      return make_error(ErrorCode::protocol_error, "REGISTER has unknown event type '{}'", name);
+    }
+  }
+  return subscriptions;
+}
+
+}  // namespace widecore::protocol

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/notation.h"
+
+// OPTIONS, SUPPORTED, STARTUP and REGISTER, with the shard-aware extension.
+namespace widecore::protocol {
+
+constexpr std::string_view kCqlVersion = "3.4.5";
+constexpr std::string_view kPartitionerName = "org.apache.cassandra.dht.Murmur3Partitioner";
+
+struct ShardingInfo {
+  uint32_t shard = 0;  // The core that serves this connection.
+  uint32_t shard_count = 1;
+  uint32_t ignored_msb_count = 0;
+  uint16_t shard_aware_port = 0;  // 0: the server has none.
+  bool operator==(const ShardingInfo&) const = default;
+};
+
+struct SupportedOptions {
+  std::optional<ShardingInfo> sharding;  // Absent for a server that is not shard-aware.
+  std::optional<int32_t> rate_limit_error_code;
+};
+
+struct StartupOptions {
+  bool uses_lz4 = false;
+  bool accepts_rate_limit_error = false;
+  std::string driver_name;
+};
+
+// The append functions append a whole frame. The decode functions fail with protocol_error.
+void append_options_frame(ByteBuffer& output, int16_t stream);
+
+void append_supported_frame(ByteBuffer& output, int16_t stream, const SupportedOptions& options);
+Result<SupportedOptions> decode_supported(Bytes body);
+
+void append_startup_frame(ByteBuffer& output, int16_t stream, const StartupOptions& options);
+Result<StartupOptions> decode_startup(Bytes body);
+
+struct EventSubscriptions {
+  bool topology_changes = false;
+  bool status_changes = false;
+  bool schema_changes = false;
+};
+
+void append_register_frame(ByteBuffer& output, int16_t stream, EventSubscriptions subscriptions);
+Result<EventSubscriptions> decode_register(Bytes body);
+
+}  // namespace widecore::protocol
