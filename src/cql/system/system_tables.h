@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "model/schema.h"
+
+namespace widecore::cluster {
+class ClusterService;
+}
+
+namespace widecore::cql {
+
+// One value in wire form, or null, for each column in TableSchema::columns. Collections are whole
+// values, frozen or not.
+using SystemRow = std::vector<std::optional<std::string>>;
+
+// Builds the keyspaces for which is_system_keyspace() holds. Each core keeps its own result.
+Schema build_system_schema();
+
+// Returns the current rows of `table`, a table of `system_schema`, which is the result of
+// build_system_schema(). They are ordered by partition key bytes and then in clustering order.
+// `key_prefix` holds the values of leading primary key columns, if the query fixes any. It only
+// saves work: rows that do not match it may be returned too.
+std::vector<SystemRow> read_system_table(const cluster::ClusterService& cluster,
+                                         const Schema& system_schema, const TableSchema& table,
+                                         std::span<const Bytes> key_prefix);
+
+}  // namespace widecore::cql
