@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+
+#include "runtime/task.h"
+
+// The process that the current core belongs to, real or simulated.
+namespace widecore {
+
+// The configured memory of this core, or 0 if it has no budget. Services size their caches and
+// queues as fractions of it; together they leave 20% for buffers and allocator fragmentation.
+size_t get_memory_budget();
+// The heap bytes that this thread has allocated and not freed. It is 0 in a simulation and in a
+// sanitizer build, so it is for metrics and last-resort admission control.
+size_t get_allocated_bytes();
+
+// Ends the process with `exit_status`, without running destructors. It never completes.
+Task<> exit_process(int exit_status);
+// Completes after SIGTERM or SIGINT, if RuntimeOptions::handles_signals is set. Core 0 only.
+Task<> wait_for_termination_signal();
+
+}  // namespace widecore

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <coroutine>
+#include <cstdint>
+#include <string_view>
+
+#include "runtime/clock.h"
+#include "runtime/task.h"
+
+// The cooperative scheduler of the current core.
+namespace widecore {
+
+// Selects the CPU and disk priority of a task. A task keeps its class across awaits, and the tasks
+// that it awaits or spawns inherit it. The main task starts in `system`.
+enum class SchedulingClass : uint8_t {
+  // Foreground: one FIFO queue that runs in every loop iteration.
+  system,
+  read,
+  write,
+  // Background: at most one slice of 100 us in each loop iteration, divided by shares.
+  flush,
+  compaction,
+  catch_up,
+  scan,
+};
+inline constexpr size_t kSchedulingClassCount = 7;
+
+constexpr bool is_background(SchedulingClass scheduling_class) {
+  return scheduling_class >= SchedulingClass::flush;
+}
+std::string_view get_scheduling_class_name(SchedulingClass scheduling_class);
+SchedulingClass get_scheduling_class();
+
+// Sets the weight of a background class, for CPU time and disk bandwidth, from 1 to 1000. The
+// default is 100, and all foreground work together has 1000. Idle capacity is always usable.
+void set_scheduling_shares(SchedulingClass scheduling_class, uint32_t shares);
+
+// The fraction of recent time (about 10 ms) that this core spent on foreground work, 0 to 1.
+double get_foreground_load();
+
+// A suspended coroutine and its class: the building block of custom awaiters.
+class Waiter {
+ public:
+  Waiter() = default;
+  // Call from await_suspend().
+  explicit Waiter(std::coroutine_handle<> handle,
+                  SchedulingClass scheduling_class = get_scheduling_class())
+      : handle_(handle), scheduling_class_(scheduling_class) {}
+
+  bool is_waiting() const { return static_cast<bool>(handle_); }
+  // Queues the coroutine on the current core, if there is one, and clears this object. It never
+  // resumes the coroutine inline.
+  void wake();
+
+ private:
+  friend class Core;
+  std::coroutine_handle<> handle_;
+  SchedulingClass scheduling_class_ = SchedulingClass::system;
+};
+
+// Returns true once the current time slice is used up. It costs about 10 ns.
+bool should_yield();
+
+namespace scheduler_detail {
+
+struct Reschedule {
+  bool is_ready;
+  SchedulingClass scheduling_class;
+
+  bool await_ready() const noexcept { return is_ready; }
+  void await_suspend(std::coroutine_handle<> handle) const {
+    Waiter(handle, scheduling_class).wake();
+  }
+  void await_resume() const noexcept {}
+};
+
+template <typename T>
+DetachedTask run_detached(Task<T> task) {
+  static_cast<void>(co_await task);
+}
+
+// Changes the class of the running code and returns the previous one.
+SchedulingClass exchange_scheduling_class(SchedulingClass scheduling_class);
+
+}  // namespace scheduler_detail
+
+// Awaitable: moves the task to the end of its queue.
+[[nodiscard]] inline scheduler_detail::Reschedule yield_now() {
+  return {false, get_scheduling_class()};
+}
+// Awaitable: yields if should_yield(). Long loops call it at least every 10 us.
+[[nodiscard]] inline scheduler_detail::Reschedule yield_if_needed() {
+  return {!should_yield(), get_scheduling_class()};
+}
+
+// Runs `task` in `scheduling_class` and continues in the caller's class.
+template <typename T>
+Task<T> run_in_class(SchedulingClass scheduling_class, Task<T> task) {
+  using scheduler_detail::Reschedule;
+  const SchedulingClass caller_class = get_scheduling_class();
+  const bool is_same_class = caller_class == scheduling_class;
+  co_await Reschedule{is_same_class, scheduling_class};
+  if constexpr (std::is_void_v<T>) {
+    co_await task;
+    co_await Reschedule{is_same_class, caller_class};
+  } else {
+    T result = co_await task;
+    co_await Reschedule{is_same_class, caller_class};
+    co_return result;
+  }
+}
+
+// Runs `task` inline until its first suspension, detached. Its result is discarded.
+template <typename T>
+void spawn(Task<T> task) {
+  scheduler_detail::run_detached(std::move(task));
+}
+
+// Like spawn(task), except that a task of a background class is queued and does not start inline.
+template <typename T>
+void spawn(SchedulingClass scheduling_class, Task<T> task) {
+  if (is_background(scheduling_class)) {
+    [](SchedulingClass target_class, Task<T> queued_task) -> DetachedTask {
+      co_await scheduler_detail::Reschedule{false, target_class};
+      static_cast<void>(co_await queued_task);
+    }(scheduling_class, std::move(task));
+    return;
+  }
+  const SchedulingClass caller_class =
+      scheduler_detail::exchange_scheduling_class(scheduling_class);
+  spawn(std::move(task));
+  scheduler_detail::exchange_scheduling_class(caller_class);
+}
+
+}  // namespace widecore
