@@ -1,0 +1,160 @@
+#include "model/result_builder.h"
+
+#include <ranges>
+
+#include "base/assert.h"
+#include "model/merge.h"
+
+namespace widecore {
+
+ResultBuilder::ResultBuilder(const ReadCommand& command, const PartitionHeader& header,
+                             ReadResult& result)
+    : slice_(command.slice),
+      byte_limit_(command.byte_limit),
+      now_(command.now),
+      partition_tombstone_(header.tombstone),
+      result_(result),
+      writer_(result.partition) {
+  result.partition.clear();
+  result.live_row_count = 0;
+  append_header(result.partition, header);
+  if (slice_.ranges.empty()) ranges_.emplace_back();
+  for (ByteReader reader(slice_.ranges); !reader.is_at_end();) {
+    const PositionRange range = read_range(reader);
+    if (!range.is_empty()) ranges_.push_back(range);
+  }
+  if (!slice_.is_reversed) std::ranges::reverse(ranges_);
+  set_boundary(slice_.is_reversed ? kMaxPosition : kMinPosition);
+  select_next_range();
+}
+
+PositionRange ResultBuilder::get_needed_range() const {
+  return slice_.is_reversed ? PositionRange{ranges_.back().start, get_boundary()}
+                            : PositionRange{get_boundary(), ranges_.back().end};
+}
+
+void ResultBuilder::set_boundary(Bytes boundary) {
+  boundary_.assign(boundary.data(), boundary.data() + boundary.size());
+}
+
+void ResultBuilder::set_boundary_after(Bytes prefix) {
+  set_boundary(prefix);
+  boundary_.push_back(kAfterSuffix);
+}
+
+// Drops the ranges that the boundary has passed, and moves it into the next one.
+void ResultBuilder::select_next_range() {
+  while (!ranges_.empty() && get_needed_range().is_empty()) ranges_.pop_back();
+  if (ranges_.empty()) return finish_result(false);
+  const PositionRange& range = ranges_.back();
+  if (slice_.is_reversed) {
+    if (range.end < get_boundary()) set_boundary(range.end);
+  } else if (range.start > get_boundary()) {
+    set_boundary(range.start);
+  }
+}
+
+void ResultBuilder::consume_block(Bytes block, PositionRange covered) {
+  ByteBuffer uncovered_entries;
+  if (partition_tombstone_) [[unlikely]] {
+    merge_entries({&block, 1}, {.partition_tombstone = partition_tombstone_}, uncovered_entries);
+    block = uncovered_entries;
+  }
+  const auto is_boundary_covered = [&] {
+    return slice_.is_reversed ? covered.start < get_boundary() : get_boundary() < covered.end;
+  };
+  WIDECORE_ASSERT(
+      is_boundary_covered() && covered.start <= get_boundary() && get_boundary() <= covered.end,
+      "covered=[{}, {}) does not include boundary={}", format_hex(covered.start),
+      format_hex(covered.end), format_hex(get_boundary()));
+  EntryCursor entry(block);
+  do {
+    if (slice_.is_reversed) {
+      read_backward(block, std::max(ranges_.back().start, covered.start));
+    } else {
+      read_forward(entry, std::min(ranges_.back().end, covered.end));
+    }
+    if (!is_finished_) select_next_range();
+  } while (!is_finished_ && is_boundary_covered());
+}
+
+// Reads from the boundary to `end`. A skipped group may leave the boundary beyond `end`.
+void ResultBuilder::read_forward(EntryCursor& entry, Bytes end) {
+  const auto open_at_boundary = [&] {
+    entry.advance_past(get_boundary());
+    if (entry.is_valid() && entry.get_range_tombstone()) writer_.append_marker(get_boundary(), {});
+  };
+  for (open_at_boundary(); entry.is_valid();) {
+    const Bytes position = entry.get_position();
+    const Tombstone range_tombstone = entry.get_range_tombstone();
+    if (compare_positions(position, end) >= 0) {
+      if (range_tombstone) writer_.append_marker(end, range_tombstone);
+      break;
+    }
+    if (!entry.is_row()) [[unlikely]] {
+      writer_.append_marker(position, range_tombstone);
+      if (range_tombstone && result_.partition.size() >= byte_limit_) {
+        set_boundary(position);
+        return finish_result(true);
+      }
+      entry.advance();
+      continue;
+    }
+    writer_.append_encoded_rows(entry.get_bytes(), range_tombstone);
+    const bool is_live = entry.get_row().is_live(now_);
+    result_.live_row_count += is_live;
+    const bool completes_group = is_live && slice_.group_component_count != 0;
+    const bool is_full =
+        result_.live_row_count >= slice_.row_limit || result_.partition.size() >= byte_limit_;
+    entry.advance();
+    if (!completes_group && !is_full) continue;
+
+    if (range_tombstone || !completes_group) set_boundary_after(get_row_prefix(position));
+    if (range_tombstone) writer_.append_marker(get_boundary(), range_tombstone);
+    if (completes_group) set_boundary_after(get_prefix(position, slice_.group_component_count));
+    if (is_full) return finish_result(true);
+    if (compare_positions(get_boundary(), end) >= 0) return;
+    open_at_boundary();
+  }
+  set_boundary(end);
+}
+
+// Reads from the boundary back to `start`.
+void ResultBuilder::read_backward(Bytes block, Bytes start) {
+  ByteBuffer selected;
+  merge_entries({&block, 1}, {.range = {start, get_boundary()}}, selected);
+  std::vector<EntryCursor> entries;
+  for (EntryCursor entry(selected); entry.is_valid(); entry.advance()) entries.push_back(entry);
+  for (const EntryCursor& entry : std::views::reverse(entries)) {
+    const Bytes position = entry.get_position();
+    // A marker at an end of the clipped block may only result from the clipping.
+    if (position == start || position == get_boundary()) continue;
+    reversed_size_ += entry.get_bytes().size();
+    result_.live_row_count += entry.is_row() && entry.get_row().is_live(now_);
+    if (result_.live_row_count < slice_.row_limit && reversed_size_ < byte_limit_) continue;
+    const Bytes stop = entry.is_row() ? get_row_prefix(position) : position;
+    merge_entries({&block, 1}, {.range = {stop, get_boundary()}}, reversed_blocks_.emplace_back());
+    set_boundary(stop);
+    return finish_result(true);
+  }
+  if (!selected.empty()) reversed_blocks_.push_back(std::move(selected));
+  set_boundary(start);
+}
+
+void ResultBuilder::finish_result(bool has_more) {
+  for (const Bytes block : std::views::reverse(reversed_blocks_)) {
+    merge_entries({&block, 1}, {}, writer_);
+  }
+  writer_.finish();
+  result_.has_more = has_more;
+  result_.resume_position.assign(has_more ? get_boundary() : Bytes());
+  is_finished_ = true;
+}
+
+void select_from_partition(const ReadCommand& command, Bytes partition, ReadResult& result) {
+  const PartitionView view = parse_partition(partition);
+  ResultBuilder builder(command, view.header, result);
+  if (!builder.is_finished()) builder.consume_block(view.entries);
+}
+
+}  // namespace widecore
