@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "model/read_command.h"
+#include "runtime/task.h"
+#include "storage/log_record.h"
+#include "storage/store_options.h"
+
+namespace widecore::storage {
+
+struct StoreStatistics {
+  uint64_t write_count = 0;
+  uint64_t rejected_write_count = 0;
+  uint64_t log_sync_count = 0;
+  uint64_t cache_hit_count = 0;
+  uint64_t cache_miss_count = 0;
+  uint64_t shared_miss_count = 0;  // Misses that another read's load served.
+  uint64_t flush_count = 0;
+  uint64_t log_bytes = 0;  // On disk, including spare segments.
+  uint64_t sstable_bytes = 0;
+  uint64_t sstable_count = 0;
+  uint64_t memtable_bytes = 0;
+  uint64_t cache_bytes = 0;
+  uint64_t cached_partition_count = 0;
+  WIDECORE_FIELDS(write_count, rejected_write_count, log_sync_count, cache_hit_count,
+                  cache_miss_count, shared_miss_count, flush_count, log_bytes, sstable_bytes,
+                  sstable_count, memtable_bytes, cache_bytes, cached_partition_count)
+};
+
+// The data of one core: commit log, memtables, row cache and SSTables, for all tables.
+// Ownership: the opening core, until the process ends. Passing a key whose token belongs to another
+// core aborts, so callers check tokens that come from the network with owns_token().
+class Store {
+ public:
+  // Replays the commit log, registers the metrics and starts the background tasks.
+  // Errors: invalid_configuration, io_error, disk_full, corruption, unsupported_version.
+  static Task<Result<std::unique_ptr<Store>>> open(StoreOptions options);
+  ~Store();
+
+  bool owns_token(Token token) const;
+
+  // Copies `mutation` and `origin` into the next log write. The write then cannot fail (a failed
+  // sync aborts the process), but waits while the memtables are full. `listener`, if not null, is
+  // called with `tag`. `mutation.partition` must be valid: see validate_partition().
+  // Errors, with nothing written and no call: overloaded (the queue is full), disk_full,
+  // invalid_argument (the mutation does not fit a log segment).
+  Result<LogSequence> submit_write(const Mutation& mutation, Bytes origin, WriteListener* listener,
+                                   uint64_t tag = 0);
+  // Like submit_write(), but waits for room in the queue, and completes when the write is durable
+  // and visible. The bytes must stay valid until then.
+  Task<Result<>> apply_mutation(Mutation mutation, Bytes origin = {});
+
+  // Serves `command` if the row cache holds all that it needs. Otherwise returns false, with
+  // `result` unspecified, and the caller uses read_partition().
+  bool try_read_cached(const ReadCommand& command, ReadResult& result);
+  // The result is the partition's state at the moment of completion, so it includes every write
+  // that is durable by then. The arguments must stay valid. Errors: io_error, corruption.
+  Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result);
+  // Reads this core's partitions without the cache, and includes every write that was durable at
+  // the start. `command` must stay valid. Errors: io_error, corruption.
+  Task<Result<ScanResult>> scan_partitions(const ScanCommand& command);
+
+  // Completes when every write that was durable at the call is in an SSTable.
+  Task<Result<>> flush_memtables();
+  // Flushes, then merges all SSTables into one run.
+  Task<Result<>> compact_sstables();
+  // Discards the present and future data of each table below `next_table_id` that is not in
+  // `live_table_ids`. Call it after opening and after each schema change.
+  void retain_tables(std::vector<TableId> live_table_ids, TableId next_table_id);
+
+  // Tells whether replay found damage before the tail of the log, so that acknowledged writes are
+  // missing. It stays true over restarts until clear_data_loss().
+  bool has_lost_data() const;
+  Task<Result<>> clear_data_loss();
+
+  LogSequence get_durable_sequence() const;
+  StoreStatistics get_statistics() const;
+
+ private:
+  struct Components;
+  explicit Store(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
+};
+
+// Returns the distinct tokens, ascending, in the log and the SSTables under `directory`, a
+// StoreOptions::directory that no Store has open. It needs a running core, but any will do.
+Task<Result<std::vector<Token>>> list_stored_tokens(std::string directory);
+
+}  // namespace widecore::storage
