@@ -36,6 +36,26 @@ inline std::optional<Bytes> read_element(ByteReader& reader) {
   return reader.read_bytes(size);
 }
 
+// Calls `visit_element(element_type, element)` for each element of a collection, alternating keys
+// and values for a map, or for each present field of a tuple or user type. `value` must be valid.
+template <typename Visitor>
+void visit_elements(const CqlType& type, Bytes value, Visitor visit_element) {
+  ByteReader reader(value);
+  if (type.is_collection()) reader.read_big_endian<int32_t>();
+  for (size_t index = 0; !reader.is_at_end(); ++index) {
+    visit_element(type.parameters[index % type.parameters.size()], read_element(reader));
+  }
+}
+
+// Appends an element whose bytes `append_bytes()` appends to `output`.
+template <typename AppendBytes>
+void append_element_with(ByteBuffer& output, AppendBytes append_bytes) {
+  const size_t start = output.size();
+  output.extend(sizeof(int32_t));
+  append_bytes();
+  store_big_endian<int32_t>(output.data() + start, output.size() - start - sizeof(int32_t));
+}
+
 bool is_valid_utf8(Bytes text);
 
 }  // namespace widecore

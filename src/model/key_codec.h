@@ -18,6 +18,30 @@ namespace widecore {
 // The limit of the native protocol's routing key, also applied to clustering keys.
 constexpr size_t kMaxKeySize = 65535;
 
+// How the order of a type relates to the bytes of its wire form.
+enum class KeyOrder : uint8_t { unsigned_bytes, signed_integer, transformed };
+
+constexpr KeyOrder get_key_order(TypeKind kind) {
+  switch (kind) {
+    case TypeKind::ascii:
+    case TypeKind::text:
+    case TypeKind::blob:
+    case TypeKind::inet:
+    case TypeKind::date:
+    case TypeKind::time:
+    case TypeKind::duration:
+      return KeyOrder::unsigned_bytes;
+    case TypeKind::tinyint:
+    case TypeKind::smallint:
+    case TypeKind::int32:
+    case TypeKind::bigint:
+    case TypeKind::timestamp:
+      return KeyOrder::signed_integer;
+    default:
+      return KeyOrder::transformed;
+  }
+}
+
 // Appends the component of `value`, which must have passed validate_value(). Sets and maps in it
 // must be normalized.
 void append_key_component(ByteBuffer& output, const CqlType& type, bool is_descending, Bytes value);

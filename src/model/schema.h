@@ -37,6 +37,7 @@ struct ColumnSchema {
   WIDECORE_FIELDS(name, type, kind, id, key_index, is_descending)
 
   bool is_primary_key() const { return kind <= ColumnKind::clustering; }
+  bool operator==(const ColumnSchema&) const = default;
 };
 
 // The value of one option of a WITH clause: the text of a constant, or a map of them.
@@ -49,6 +50,8 @@ struct TableOptions {
   // Tuning options of Cassandra and ScyllaDB. They are reported back to clients and have no effect.
   NameMap<OptionValue> ignored_options;
   WIDECORE_FIELDS(comment, default_ttl_seconds, has_blocking_read_repair, ignored_options)
+
+  bool operator==(const TableOptions&) const = default;
 };
 
 struct TableSchema {

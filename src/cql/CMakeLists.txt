@@ -1,0 +1,1 @@
+add_widecore_module(cql widecore_model)

@@ -1,0 +1,262 @@
+#include "model/schema_change.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "model/table_definition.h"
+
+namespace widecore {
+namespace {
+
+constexpr size_t kMaxObjectNameSize = 192;
+
+Result<void> validate_object_name(std::string_view kind, std::string_view name) {
+  const auto is_allowed = [](char character) {
+    const char lower_case = static_cast<char>(character | 0x20);
+    return (lower_case >= 'a' && lower_case <= 'z') || (character >= '0' && character <= '9') ||
+           character == '_';
+  };
+  if (!name.empty() && name.size() <= kMaxObjectNameSize && std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "{} name \"{}\" must have 1 to {} letters, digits and underscores", kind, name,
+                    kMaxObjectNameSize);
+}
+
+bool uses_type(const CqlType& type, std::string_view type_name) {
+  return (type.kind == TypeKind::user_type && type.name == type_name) ||
+         std::ranges::any_of(type.parameters,
+                             [&](const CqlType& nested) { return uses_type(nested, type_name); });
+}
+
+bool uses_type(std::span<const ColumnSchema> columns, std::string_view type_name) {
+  return std::ranges::any_of(
+      columns, [&](const ColumnSchema& column) { return uses_type(column.type, type_name); });
+}
+
+Result<void> check_new_field_name(const CqlType& type, std::string_view name) {
+  if (!type.find_field(name)) return validate_identifier(name);
+  return make_error(ErrorCode::invalid_argument, "type {}.{} already has a field {}", type.keyspace,
+                    type.name, name);
+}
+
+// `keyspace` must not yet have the new field, which therefore cannot refer to itself.
+Result<void> add_field(const KeyspaceSchema& keyspace, CqlType& type,
+                       const ColumnDefinition& field) {
+  RETURN_IF_ERROR(check_new_field_name(type, field.name));
+  ASSIGN_OR_RETURN(CqlType field_type, resolve_type(keyspace, field.type));
+  if (uses_type(field_type, type.name)) {
+    return make_error(ErrorCode::invalid_argument, "field {} would make type {}.{} contain itself",
+                      field.name, type.keyspace, type.name);
+  }
+  type.field_names.push_back(field.name);
+  type.parameters.push_back(std::move(field_type));
+  return {};
+}
+
+Result<void> rename_field(CqlType& type, const Rename& rename) {
+  const std::optional<size_t> index = type.find_field(rename.old_name);
+  if (!index) {
+    return make_error(ErrorCode::invalid_argument, "type {}.{} has no field {}", type.keyspace,
+                      type.name, rename.old_name);
+  }
+  RETURN_IF_ERROR(check_new_field_name(type, rename.new_name));
+  type.field_names[*index] = rename.new_name;
+  return {};
+}
+
+// Applies one change to a copy of the schema, whose version is already that of the result.
+class SchemaEditor {
+ public:
+  explicit SchemaEditor(Schema& schema) : schema_(schema) {}
+
+  Result<void> apply_change(const CreateKeyspace& change) {
+    RETURN_IF_ERROR(check_is_user_keyspace(change.keyspace));
+    RETURN_IF_ERROR(validate_object_name("keyspace", change.keyspace));
+    auto keyspace = std::make_shared<KeyspaceSchema>(change.keyspace, change.replication);
+    if (schema_.keyspaces.emplace(change.keyspace, std::move(keyspace)).second) return {};
+    return make_error(ErrorCode::already_exists, "keyspace {} already exists", change.keyspace);
+  }
+
+  Result<void> apply_change(const AlterKeyspace& change) {
+    RETURN_IF_ERROR(open_keyspace(change.keyspace, ErrorCode::not_found));
+    if (change.replication) keyspace_->replication = *change.replication;
+    return {};
+  }
+
+  Result<void> apply_change(const DropKeyspace& change) {
+    RETURN_IF_ERROR(open_keyspace(change.keyspace, ErrorCode::not_found));
+    schema_.keyspaces.erase(change.keyspace);
+    return {};
+  }
+
+  Result<void> apply_change(const CreateTable& change) {
+    RETURN_IF_ERROR(open_keyspace(change.target.keyspace, ErrorCode::invalid_argument));
+    RETURN_IF_ERROR(check_is_absent(keyspace_->tables, "table", change.target.name));
+    RETURN_IF_ERROR(validate_object_name("table", change.target.name));
+    ASSIGN_OR_RETURN(TableSchema table, define_table(*keyspace_, change));
+    table.table_id = schema_.next_table_id++;
+    table.uuid = schema_.version;
+    store_table(std::move(table));
+    return {};
+  }
+
+  Result<void> apply_change(const AlterTable& change) {
+    ASSIGN_OR_RETURN(TableSchema table, open_table(change.target));
+    ASSIGN_OR_RETURN(table, alter_table(*keyspace_, std::move(table), change));
+    store_table(std::move(table));
+    return {};
+  }
+
+  Result<void> apply_change(const DropTable& change) {
+    RETURN_IF_ERROR(open_table(change.target));
+    keyspace_->tables.erase(change.target.name);
+    return {};
+  }
+
+  Result<void> apply_change(const TruncateTable& change) {
+    ASSIGN_OR_RETURN(TableSchema table, open_table(change.target));
+    table.table_id = schema_.next_table_id++;
+    store_table(std::move(table));
+    return {};
+  }
+
+  Result<void> apply_change(const CreateType& change) {
+    RETURN_IF_ERROR(open_keyspace(change.target.keyspace, ErrorCode::invalid_argument));
+    RETURN_IF_ERROR(check_is_absent(keyspace_->user_types, "type", change.target.name));
+    RETURN_IF_ERROR(validate_identifier(change.target.name));
+    CqlType type{
+        .kind = TypeKind::user_type, .keyspace = keyspace_->name, .name = change.target.name};
+    for (const ColumnDefinition& field : change.fields) {
+      RETURN_IF_ERROR(add_field(*keyspace_, type, field));
+    }
+    return store_type(std::move(type));
+  }
+
+  Result<void> apply_change(const AlterType& change) {
+    ASSIGN_OR_RETURN(CqlType type, open_type(change.target));
+    for (const ColumnDefinition& field : change.added_fields) {
+      if (change.is_conditional && type.find_field(field.name)) continue;
+      RETURN_IF_ERROR(check_not_in_partition_key(type.name));
+      RETURN_IF_ERROR(add_field(*keyspace_, type, field));
+    }
+    for (const Rename& rename : change.renamed_fields) {
+      if (change.is_conditional && !type.find_field(rename.old_name)) continue;
+      RETURN_IF_ERROR(rename_field(type, rename));
+    }
+    return store_type(std::move(type));
+  }
+
+  Result<void> apply_change(const DropType& change) {
+    RETURN_IF_ERROR(open_type(change.target));
+    keyspace_->user_types.erase(change.target.name);
+    const auto make_usage_error = [&](std::string_view kind, std::string_view name) {
+      return make_error(ErrorCode::invalid_argument, "cannot drop type {}.{}: {} {} uses it",
+                        keyspace_->name, change.target.name, kind, name);
+    };
+    for (const auto& [name, type] : keyspace_->user_types) {
+      if (uses_type(type, change.target.name)) return make_usage_error("type", name);
+    }
+    for (const auto& [name, table] : keyspace_->tables) {
+      if (uses_type(table->columns, change.target.name)) return make_usage_error("table", name);
+    }
+    return {};
+  }
+
+ private:
+  static Result<void> check_is_user_keyspace(std::string_view name) {
+    if (!is_system_keyspace(name)) return {};
+    return make_error(ErrorCode::unauthorized, "keyspace {} cannot be modified", name);
+  }
+
+  // Replaces the keyspace with a copy, which keyspace_ may modify.
+  Result<void> open_keyspace(std::string_view name, ErrorCode code_if_absent) {
+    RETURN_IF_ERROR(check_is_user_keyspace(name));
+    const auto entry = schema_.keyspaces.find(name);
+    if (entry == schema_.keyspaces.end()) {
+      return make_error(code_if_absent, "keyspace {} does not exist", name);
+    }
+    keyspace_ = std::make_shared<KeyspaceSchema>(*entry->second);
+    entry->second = keyspace_;
+    return {};
+  }
+
+  Result<TableSchema> open_table(const QualifiedName& target) {
+    RETURN_IF_ERROR(open_keyspace(target.keyspace, ErrorCode::not_found));
+    if (const auto table = schema_.find_table(target.keyspace, target.name)) return *table;
+    return make_error(ErrorCode::not_found, "table {}.{} does not exist", target.keyspace,
+                      target.name);
+  }
+
+  Result<CqlType> open_type(const QualifiedName& target) {
+    RETURN_IF_ERROR(open_keyspace(target.keyspace, ErrorCode::not_found));
+    const auto entry = keyspace_->user_types.find(target.name);
+    if (entry != keyspace_->user_types.end()) return entry->second;
+    return make_error(ErrorCode::not_found, "type {}.{} does not exist", target.keyspace,
+                      target.name);
+  }
+
+  template <typename T>
+  Result<void> check_is_absent(const NameMap<T>& objects, std::string_view kind,
+                               std::string_view name) const {
+    if (!objects.contains(name)) return {};
+    return make_error(ErrorCode::already_exists, "{} {}.{} already exists", kind, keyspace_->name,
+                      name);
+  }
+
+  // A new field would change the bytes, and so the token, that clients compute for existing keys.
+  Result<void> check_not_in_partition_key(std::string_view type_name) const {
+    for (const auto& [name, table] : keyspace_->tables) {
+      if (!uses_type(table->get_partition_key_columns(), type_name)) continue;
+      return make_error(ErrorCode::invalid_argument,
+                        "cannot add a field to type {}.{}: it is in the partition key of table {}",
+                        keyspace_->name, type_name, name);
+    }
+    return {};
+  }
+
+  void store_table(TableSchema table) {
+    table.version = schema_.change_count;
+    auto& entry = keyspace_->tables[table.name];
+    entry = std::make_shared<TableSchema>(std::move(table));
+  }
+
+  // Also updates the expanded copies of `type` in other types and in tables.
+  Result<void> store_type(CqlType type) {
+    const std::string type_name = type.name;
+    keyspace_->user_types[type_name] = std::move(type);
+    for (auto& [name, dependent] : keyspace_->user_types) {
+      if (!uses_type(dependent, type_name)) continue;
+      ASSIGN_OR_RETURN(dependent, resolve_type(*keyspace_, dependent));
+    }
+    for (const auto& [name, table] : keyspace_->tables) {
+      if (!uses_type(table->columns, type_name)) continue;
+      ASSIGN_OR_RETURN(TableSchema refreshed, refresh_column_types(*keyspace_, *table));
+      store_table(std::move(refreshed));
+    }
+    return {};
+  }
+
+  Schema& schema_;
+  std::shared_ptr<KeyspaceSchema> keyspace_;
+};
+
+Uuid derive_next_version(const Uuid& version, const SchemaChange& change) {
+  Random random(compute_hash(serialize(change), compute_hash(version.view())));
+  return generate_uuid(random);
+}
+
+}  // namespace
+
+Result<Schema> apply_schema_change(const Schema& schema, const SchemaChange& change) {
+  Schema result = schema;
+  ++result.change_count;
+  result.version = derive_next_version(schema.version, change);
+  SchemaEditor editor(result);
+  RETURN_IF_ERROR(std::visit(
+      [&](const auto& alternative) { return editor.apply_change(alternative); }, change));
+  return result;
+}
+
+}  // namespace widecore

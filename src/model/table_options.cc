@@ -1,0 +1,123 @@
+#include "model/table_options.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace widecore {
+namespace {
+
+constexpr IgnoredOption kIgnoredOptions[] = {
+    {"additional_write_policy", TypeKind::text},
+    {"allow_auto_snapshot", TypeKind::boolean},
+    {"bloom_filter_fp_chance", TypeKind::float64},
+    {"caching", TypeKind::map},
+    {"compaction", TypeKind::map},
+    {"compression", TypeKind::map},
+    {"crc_check_chance", TypeKind::float64},
+    {"dclocal_read_repair_chance", TypeKind::float64},
+    {"gc_grace_seconds", TypeKind::int32},
+    {"incremental_backups", TypeKind::boolean},
+    {"max_index_interval", TypeKind::int32},
+    {"memtable", TypeKind::text},
+    {"memtable_flush_period_in_ms", TypeKind::int32},
+    {"min_index_interval", TypeKind::int32},
+    {"paxos_grace_seconds", TypeKind::int32},
+    {"per_partition_rate_limit", TypeKind::map},
+    {"read_repair_chance", TypeKind::float64},
+    {"speculative_retry", TypeKind::text},
+    {"tablets", TypeKind::map},
+    {"tombstone_gc", TypeKind::map},
+};
+
+std::string convert_to_lower_case(std::string text) {
+  for (char& character : text) {
+    if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
+  }
+  return text;
+}
+
+// Returns the canonical text of a constant, which is valid CQL unless `kind` is text.
+std::optional<std::string> canonicalize_constant(TypeKind kind, const std::string& text) {
+  if (kind == TypeKind::text) return text;
+  if (kind == TypeKind::boolean) {
+    std::string lower_case = convert_to_lower_case(text);
+    if (lower_case == "true" || lower_case == "false") return lower_case;
+  } else if (kind == TypeKind::int32) {
+    if (const auto number = parse_option_number<int32_t>(text)) return std::to_string(*number);
+  } else if (kind == TypeKind::float64) {
+    const auto number = parse_option_number<double>(text);
+    if (number && std::isfinite(*number)) return fmt::format("{}", *number);
+  }
+  return std::nullopt;
+}
+
+Result<OptionValue> canonicalize_value(std::string_view name, TypeKind kind,
+                                       const OptionValue& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr && kind == TypeKind::map) return value;
+  if (text != nullptr) {
+    if (auto constant = canonicalize_constant(kind, *text)) return std::move(*constant);
+  }
+  return make_error(ErrorCode::syntax_error, "table option {} needs a value of type {}", name,
+                    kind == TypeKind::map ? "map" : format_type({kind}));
+}
+
+Result<std::string> get_constant(std::string_view name, TypeKind kind, const OptionValue& value) {
+  ASSIGN_OR_RETURN(OptionValue constant, canonicalize_value(name, kind, value));
+  return std::get<std::string>(std::move(constant));
+}
+
+// Cassandra writes cdc = true, and ScyllaDB cdc = {'enabled': true}.
+bool is_cdc_enabled(const OptionValue& value) {
+  const auto* entries = std::get_if<NameMap<std::string>>(&value);
+  if (entries == nullptr) return convert_to_lower_case(std::get<std::string>(value)) != "false";
+  const auto enabled = entries->find("enabled");
+  return enabled != entries->end() && is_cdc_enabled(enabled->second);
+}
+
+Result<void> apply_option(TableOptions& options, const std::string& name,
+                          const OptionValue& value) {
+  if (name == "comment") {
+    ASSIGN_OR_RETURN(options.comment, get_constant(name, TypeKind::text, value));
+  } else if (name == "default_time_to_live") {
+    ASSIGN_OR_RETURN(const std::string text, get_constant(name, TypeKind::int32, value));
+    options.default_ttl_seconds = *parse_option_number<int32_t>(text);
+    if (options.default_ttl_seconds < 0 || options.default_ttl_seconds > kMaxTtlSeconds) {
+      return make_error(ErrorCode::invalid_configuration,
+                        "default_time_to_live={} must be between 0 and {}", text, kMaxTtlSeconds);
+    }
+  } else if (name == "read_repair") {
+    ASSIGN_OR_RETURN(const std::string mode, get_constant(name, TypeKind::text, value));
+    options.has_blocking_read_repair = convert_to_lower_case(mode) == "blocking";
+    if (!options.has_blocking_read_repair && convert_to_lower_case(mode) != "none") {
+      return make_error(ErrorCode::invalid_configuration,
+                        "read_repair='{}' must be 'BLOCKING' or 'NONE'", mode);
+    }
+  } else if (name == "cdc") {
+    if (is_cdc_enabled(value)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "widecore does not support change data capture");
+    }
+  } else if (const IgnoredOption* option = find_ignored_option(name)) {
+    ASSIGN_OR_RETURN(options.ignored_options[name], canonicalize_value(name, option->kind, value));
+  } else if (name != "id" && name != "extensions") {  // Internals in dumps; they are discarded.
+    return make_error(ErrorCode::syntax_error, "unknown table option '{}'", name);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::span<const IgnoredOption> get_ignored_options() { return kIgnoredOptions; }
+
+const IgnoredOption* find_ignored_option(std::string_view name) {
+  const auto* option = std::ranges::find(kIgnoredOptions, name, &IgnoredOption::name);
+  return option == std::end(kIgnoredOptions) ? nullptr : option;
+}
+
+Result<void> apply_table_options(TableOptions& options, const NameMap<OptionValue>& values) {
+  for (const auto& [name, value] : values) RETURN_IF_ERROR(apply_option(options, name, value));
+  return {};
+}
+
+}  // namespace widecore
