@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/mutation.h"
+#include "model/placement.h"
+#include "model/read_command.h"
+#include "replication/replication_options.h"
+#include "runtime/task.h"
+
+namespace widecore::cluster {
+class ClusterService;
+}
+namespace widecore::rpc {
+class RpcService;
+}
+namespace widecore::storage {
+class Store;
+}
+
+namespace widecore::replication {
+
+// Executes reads and writes at a consistency level, and serves this core's replica to the
+// coordinators of other nodes. One instance per core; any core accepts any key, and passes the
+// request to the core that owns its token.
+//
+// All arguments, and the bytes that they point to, must stay valid and unchanged until the task
+// ends. `replica_map` is the keyspace's. Every function has these errors:
+//   unavailable       Too few replicas are alive; a write was applied nowhere.
+//   timeout           Too few replicas answered; a write may or may not be applied.
+//   replica_failure   Replicas reported errors; a write may or may not be applied.
+//   overloaded        A queue is full; a write may or may not be applied.
+//   invalid_argument  The consistency level does not apply, or the mutation is too large.
+// The first three carry Error::replicas.
+class Coordinator {
+ public:
+  Coordinator(rpc::RpcService& rpc, cluster::ClusterService& cluster, storage::Store& store,
+              ReplicationOptions options = {});
+  ~Coordinator();
+
+  // Call once on each core, before the first request, with the node's instances by core id.
+  void connect_cores(std::vector<Coordinator*> coordinators_by_core);
+
+  // Sends `mutation` to all replicas, and completes when the required number have synced it.
+  Task<Result<>> write(const ReplicaMap& replica_map, Mutation mutation, RequestOptions options);
+
+  // Returns the reconciled result. With has_more it may hold fewer live rows than the row limit,
+  // even none: everything before resume_position is then final, and the caller continues from there
+  // with get_unread_range(). A grouped read never resumes within a group that has returned a row.
+  Task<Result<ReadResult>> read(const ReplicaMap& replica_map, const ReadCommand& command,
+                                RequestOptions options);
+
+  // Scans across ring ranges and cores. With has_more the result may be short of its limits. Any
+  // partition's result may have has_more because of the slice's row limit; only the last one's can
+  // have it for another reason, and the caller then continues that partition with read().
+  Task<Result<ScanResult>> scan(const ReplicaMap& replica_map, const ScanCommand& command,
+                                RequestOptions options);
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace widecore::replication

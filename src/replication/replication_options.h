@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "model/consistency_level.h"
+#include "runtime/clock.h"
+
+namespace widecore::replication {
+
+// The settings of one core.
+struct ReplicationOptions {
+  // A read that is still incomplete after the 97th percentile of recent replica latency, within
+  // these bounds, is also sent to a spare replica. The upper bound rises on a slower network.
+  Duration min_hedge_delay = 200us;
+  Duration max_hedge_delay = 800us;
+  // The long-term limit of hedges per read. Hedges around a silent replica are exempt.
+  double max_hedge_ratio = 0.1;
+  // Further writes fail with `overloaded` while this many bytes of mutations await their replicas.
+  size_t max_unfinished_write_bytes = 16_MiB;
+};
+
+struct RequestOptions {
+  // ANY is executed as ONE.
+  ConsistencyLevel consistency = ConsistencyLevel::quorum;
+  MonotonicTime deadline = kNoDeadline;
+  // If set, a read completes only when the required number of replicas have synced its result,
+  // which makes quorum reads monotonic. Otherwise it repairs replicas in the background.
+  bool has_blocking_read_repair = true;
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,1 @@
+add_widecore_module(rpc widecore_base widecore_runtime)

@@ -1,0 +1,216 @@
+#include "rpc/connection.h"
+
+#include "base/logging.h"
+#include "rpc/peer.h"
+
+namespace widecore::rpc {
+namespace {
+
+constexpr Duration kLivenessInterval = 250ms;
+
+// Calls are refused when responses have filled the send queue to this multiple of its limit. The
+// reader never pauses instead, because two paused readers would deadlock.
+constexpr size_t kResponseQueueFactor = 4;
+
+}  // namespace
+
+Connection::Connection(Context& context, Peer& peer)
+    : context_(context),
+      peer_(peer),
+      id_(++context.last_connection_id),
+      liveness_timer_([this] { check_liveness(); }) {
+  context_.connection_count.add_value(1);
+}
+
+Connection::~Connection() { context_.connection_count.add_value(-1); }
+
+Task<> Connection::run_outbound() {
+  const RpcOptions& options = context_.options;
+  const Endpoint& remote = peer_.get_endpoint();
+  append_preamble(early_output_, {.cluster_name_hash = compute_hash(options.cluster_name),
+                                  .source = context_.local_endpoint,
+                                  .instance_id = context_.instance_id,
+                                  .connection_id = id_,
+                                  .target_core = remote.core,
+                                  .lane = peer_.get_lane()});
+  // connect_to() may fail without suspending, and the caller has not queued its frame yet.
+  co_await yield_now();
+  Result<Socket> socket = co_await connect_to(
+      remote.address,
+      {.source = SocketAddress{options.address.ip, 0}, .timeout = options.connect_timeout});
+  if (!socket) {
+    close_connection({ErrorCode::connection_failed, std::move(socket.error().message)});
+  } else if (!close_reason_) {
+    socket_ = std::move(*socket);
+    is_connected_ = true;
+    socket_.get_output().append(std::exchange(early_output_, {}));
+    co_await receive_frames();
+  }
+  fail_pending_calls();
+}
+
+Task<> Connection::run_inbound(Socket socket, Preamble preamble) {
+  socket_ = std::move(socket);
+  is_connected_ = true;
+  remote_instance_id_ = preamble.instance_id;
+  const Acceptance acceptance{std::min(preamble.max_version, kProtocolVersion),
+                              context_.instance_id};
+  send_frame({FrameKind::accept}, [&](ByteBuffer& output) { serialize_into(output, acceptance); });
+  peer_.attach_inbound(*this, preamble);
+  co_await receive_frames();
+  fail_pending_calls();
+}
+
+void Connection::close_connection(Error reason) {
+  if (close_reason_) return;
+  reason.message =
+      fmt::format("connection to {}: {}", format_endpoint(peer_.get_endpoint()), reason.message);
+  log_debug("closed {}", reason.message);
+  close_reason_ = std::move(reason);
+  liveness_timer_.cancel();
+  socket_.close();
+  peer_.detach_connection(*this, *close_reason_);
+}
+
+Task<> Connection::receive_frames() {
+  schedule_liveness_check();
+  size_t partial_size = 0;
+  while (!close_reason_ && co_await socket_.wait_for_input(partial_size + 1)) {
+    has_received_input_ = true;
+    is_reply_due_ = false;
+    Bytes input = socket_.get_input();
+    const size_t available_size = input.size();
+    for (size_t frame_count = 1; !close_reason_; ++frame_count) {
+      const size_t frame_size = get_frame_size(input);
+      if (frame_size > kFrameHeaderSize + kMaxPayloadSize) [[unlikely]] {
+        close_for_protocol_error(fmt::format("a frame of {} bytes", frame_size));
+      } else if (frame_size > input.size()) {
+        break;
+      } else if (const std::optional<Frame> frame = parse_frame(input.substr(0, frame_size))) {
+        input.remove_prefix(frame_size);
+        dispatch_frame(*frame);
+        if (frame_count % 8 == 0) co_await yield_if_needed();
+      } else {
+        close_for_protocol_error("a frame with a wrong checksum");
+      }
+    }
+    if (close_reason_) co_return;
+    partial_size = input.size();
+    has_partial_frame_ = partial_size != 0;
+    socket_.consume_input(available_size - partial_size);
+    context_.received_bytes.increment(available_size - partial_size);
+  }
+  if (!close_reason_) close_connection(socket_.get_error());
+}
+
+void Connection::dispatch_frame(const Frame& frame) {
+  if (!is_established()) [[unlikely]] {
+    if (frame.kind == FrameKind::accept) return handle_acceptance(frame.payload);
+    if (frame.kind == FrameKind::reject) return close_connection(parse_error(frame.payload));
+    return close_for_protocol_error("a frame before the handshake");
+  }
+  switch (frame.kind) {
+    case FrameKind::call:
+    case FrameKind::message:
+      return dispatch_request(frame);
+    case FrameKind::response:
+    case FrameKind::error:
+      return complete_call(frame);
+    case FrameKind::ping:
+      return send_empty_frame(FrameKind::pong);
+    case FrameKind::pong:
+      return;
+    default:
+      close_for_protocol_error(fmt::format("a frame of kind {}", static_cast<int>(frame.kind)));
+  }
+}
+
+void Connection::dispatch_request(const Frame& frame) {
+  idle_tick_count_ = 0;
+  const bool is_call = frame.kind == FrameKind::call;
+  const Responder responder(peer_, is_call ? id_ : Responder::kNoConnection, frame.call_id);
+  const RawHandler& handler = context_.handlers[frame.verb_id];
+  if (!handler) [[unlikely]] {
+    responder.send_error({ErrorCode::not_ready,
+                          fmt::format("{} has no handler for verb {}",
+                                      format_endpoint(context_.local_endpoint), frame.verb_id)});
+  } else if (is_call && get_unsent_bytes() >
+                            kResponseQueueFactor * context_.options.max_unsent_bytes) [[unlikely]] {
+    responder.send_error({ErrorCode::overloaded, "the internode response queue is full"});
+  } else {
+    handler(responder, frame.payload);
+  }
+}
+
+void Connection::complete_call(const Frame& frame) {
+  idle_tick_count_ = 0;
+  const auto slot_index = static_cast<uint32_t>(frame.call_id);
+  if (slot_index >= slots_.size()) return;
+  const CallSlot slot = slots_[slot_index];
+  if (slot.call == nullptr || slot.generation != frame.call_id >> 32) return;
+  unregister_call(*slot.call);
+  if (frame.kind == FrameKind::response) {
+    slot.call->handle_response(frame.payload);
+  } else {
+    slot.call->handle_failure(parse_error(frame.payload));
+  }
+}
+
+void Connection::handle_acceptance(Bytes payload) {
+  const Result<Acceptance> acceptance = deserialize<Acceptance>(payload);
+  if (!acceptance) return close_for_protocol_error("a malformed handshake");
+  remote_instance_id_ = acceptance->instance_id;
+  peer_.handle_established_connection();
+}
+
+void Connection::close_for_protocol_error(std::string_view description) {
+  context_.protocol_errors.increment();
+  log_warning("received {} from {}", description, format_endpoint(peer_.get_endpoint()));
+  close_connection({ErrorCode::connection_failed, fmt::format("received {}", description)});
+}
+
+void Connection::fail_pending_calls() {
+  // A callback may cancel other calls, but cannot add any: the peer no longer uses this connection.
+  for (const CallSlot& slot : slots_) {
+    if (Call* call = slot.call) {
+      unregister_call(*call);
+      call->handle_failure(*close_reason_);
+    }
+  }
+}
+
+void Connection::send_empty_frame(FrameKind kind) {
+  send_frame({kind}, [](ByteBuffer&) {});
+}
+
+void Connection::schedule_liveness_check() {
+  // All connections of a core share their deadlines, so that an idle core wakes once per interval.
+  const Duration now = get_monotonic_time().time_since_epoch();
+  liveness_timer_.arm_at(MonotonicTime((now / kLivenessInterval + 1) * kLivenessInterval));
+}
+
+void Connection::check_liveness() {
+  const RpcOptions& options = context_.options;
+  const bool has_pending_calls = free_slot_indexes_.size() != slots_.size();
+  if (std::exchange(has_received_input_, false)) {
+    silent_tick_count_ = 0;
+    // The sender's ping is queued behind its large frame, so report progress unasked.
+    if (has_partial_frame_) send_empty_frame(FrameKind::pong);
+  } else if (is_reply_due_ || has_pending_calls) {
+    if (++silent_tick_count_ * kLivenessInterval > options.silence_timeout) {
+      context_.silence_timeouts.increment();
+      return close_connection(
+          {ErrorCode::connection_failed,
+           fmt::format("no input for {} s", to_seconds(options.silence_timeout))});
+    }
+    if (silent_tick_count_ == 1) send_empty_frame(FrameKind::ping);
+  }
+  // A ping follows every one-way message, so sending counts as activity too.
+  if (has_pending_calls || is_reply_due_ || has_partial_frame_) idle_tick_count_ = 0;
+  if (++idle_tick_count_ * kLivenessInterval > options.idle_timeout) {
+    return close_connection({ErrorCode::connection_failed, "idle timeout"});
+  }
+  schedule_liveness_check();
+}
+
+}  // namespace widecore::rpc

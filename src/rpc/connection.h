@@ -1,0 +1,133 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "rpc/context.h"
+#include "rpc/wire_format.h"
+#include "runtime/socket.h"
+#include "runtime/timer.h"
+
+namespace widecore::rpc {
+
+class Connection;
+class Peer;
+
+// The caller's side of one call, embedded in the caller's state. After Peer::start_call() succeeds,
+// exactly one of the two callbacks runs, never inline, unless the call is cancelled first. The
+// caller enforces its own deadline by cancelling. A callback may destroy or restart the object.
+class Call {
+ public:
+  Call() = default;
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+
+  bool is_pending() const { return connection_ != nullptr; }
+  // Discards the response. The peer may still execute the call.
+  void cancel_call();
+
+ protected:
+  ~Call() { cancel_call(); }
+
+ private:
+  friend class Connection;
+  // `payload` is valid during the call.
+  virtual void handle_response(Bytes payload) = 0;
+  // `error` is the handler's, or else the reason why the connection ended.
+  virtual void handle_failure(const Error& error) = 0;
+
+  Connection* connection_ = nullptr;
+  uint32_t slot_index_ = 0;
+};
+
+// One TCP connection between two cores. Both sides send calls on it, whichever of them connected.
+// Ownership: the task that awaits run_outbound() or run_inbound().
+class Connection {
+ public:
+  Connection(Context& context, Peer& peer);
+  ~Connection();
+
+  // Both return when the connection has ended and all its calls have failed.
+  Task<> run_outbound();
+  Task<> run_inbound(Socket socket, Preamble preamble);
+  // Detaches from the peer at once; pending calls fail later with `reason`.
+  void close_connection(Error reason);
+
+  uint64_t get_id() const { return id_; }
+  // True once the other side has identified itself.
+  bool is_established() const { return remote_instance_id_.has_value(); }
+  std::optional<uint64_t> get_remote_instance_id() const { return remote_instance_id_; }
+  size_t get_unsent_bytes() const {
+    return is_connected_ ? socket_.get_unsent_bytes() : early_output_.size();
+  }
+
+  // Returns false if the payload is too large.
+  template <typename Serializer>
+  bool send_frame(const Frame& header, Serializer&& append_payload) {
+    context_.sent_frames.increment();
+    is_reply_due_ |= header.kind != FrameKind::pong;
+    return append_frame(is_connected_ ? socket_.get_output() : early_output_, header,
+                        append_payload);
+  }
+
+  // Makes `call` pending and returns its id.
+  uint64_t register_call(Call& call) {
+    if (free_slot_indexes_.empty()) [[unlikely]] {
+      free_slot_indexes_.push_back(slots_.size());
+      slots_.emplace_back();
+    }
+    call.connection_ = this;
+    call.slot_index_ = free_slot_indexes_.back();
+    free_slot_indexes_.pop_back();
+    CallSlot& slot = slots_[call.slot_index_];
+    slot.call = &call;
+    return uint64_t{++slot.generation} << 32 | call.slot_index_;
+  }
+  void unregister_call(Call& call) {
+    slots_[call.slot_index_].call = nullptr;
+    free_slot_indexes_.push_back(call.slot_index_);
+    call.connection_ = nullptr;
+  }
+
+ private:
+  struct CallSlot {
+    Call* call = nullptr;
+    uint32_t generation = 0;  // Distinguishes a late response from one to the slot's next call.
+  };
+
+  Task<> receive_frames();
+  void dispatch_frame(const Frame& frame);
+  void dispatch_request(const Frame& frame);
+  void complete_call(const Frame& frame);
+  void handle_acceptance(Bytes payload);
+  void close_for_protocol_error(std::string_view description);
+  void fail_pending_calls();
+  void send_empty_frame(FrameKind kind);
+  void schedule_liveness_check();
+  void check_liveness();
+
+  Context& context_;
+  Peer& peer_;
+  const uint64_t id_;
+  Socket socket_;
+  bool is_connected_ = false;
+  ByteBuffer early_output_;  // Frames queued before the socket is connected.
+  std::optional<uint64_t> remote_instance_id_;
+  std::optional<Error> close_reason_;
+  std::vector<CallSlot> slots_;
+  std::vector<uint32_t> free_slot_indexes_;
+
+  // Liveness counts timer ticks and not time, so that a pause of this process expires nothing.
+  Timer liveness_timer_;
+  bool is_reply_due_ = false;
+  bool has_received_input_ = false;
+  bool has_partial_frame_ = false;
+  uint32_t silent_tick_count_ = 0;
+  uint32_t idle_tick_count_ = 0;
+};
+
+inline void Call::cancel_call() {
+  if (connection_ != nullptr) connection_->unregister_call(*this);
+}
+
+}  // namespace widecore::rpc

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <string>
+
+#include "rpc/endpoint.h"
+#include "runtime/clock.h"
+#include "runtime/metrics.h"
+
+namespace widecore::rpc {
+
+class Responder;
+
+struct RpcOptions {
+  // Nodes with different names refuse each other's connections.
+  std::string cluster_name;
+  // The node's listener, as peers address it. Outgoing connections bind its IP address.
+  SocketAddress address;
+  // A connection refuses new calls and messages while this many bytes are unsent.
+  size_t max_unsent_bytes = 4_MiB;
+  // A connection is closed if a reply is due and nothing arrives for this long.
+  Duration silence_timeout = 3s;
+  Duration idle_timeout = 60s;
+  Duration connect_timeout = 1s;
+  Duration min_reconnect_delay = 10ms;
+  Duration max_reconnect_delay = 200ms;
+};
+
+// Runs inline in the connection's reader and must not block. `payload` is valid during the call.
+using RawHandler = std::function<void(const Responder& responder, Bytes payload)>;
+
+// The state that all peers and connections of one core share.
+struct Context {
+  explicit Context(RpcOptions rpc_options) : options(std::move(rpc_options)) {}
+
+  const RpcOptions options;
+  const Endpoint local_endpoint{options.address, get_core_id()};
+  const uint64_t instance_id = get_random()();
+  uint64_t last_connection_id = 0;
+  std::array<RawHandler, 256> handlers;
+
+  Gauge& connection_count = register_gauge("widecore_rpc_connections", "Internode connections.");
+  Counter& sent_frames = register_counter("widecore_rpc_sent_frames_total", "Frames sent.");
+  Counter& received_bytes =
+      register_counter("widecore_rpc_received_bytes_total", "Bytes of valid frames received.");
+  Counter& congested_sends = register_counter("widecore_rpc_congested_sends_total",
+                                              "Calls and messages refused by a full send queue.");
+  Counter& connection_failures =
+      register_counter("widecore_rpc_connection_failures_total",
+                       "Connection attempts that failed or were rejected.");
+  Counter& silence_timeouts = register_counter("widecore_rpc_silence_timeouts_total",
+                                               "Connections closed because the peer was silent.");
+  Counter& protocol_errors = register_counter("widecore_rpc_protocol_errors_total",
+                                              "Invalid preambles and frames received.");
+};
+
+}  // namespace widecore::rpc

@@ -1,0 +1,80 @@
+#include "rpc/peer.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace widecore::rpc {
+
+Error Peer::describe_send_failure(SendStatus status) const {
+  if (status == SendStatus::unreachable) return connect_error_;
+  if (status == SendStatus::congested) {
+    return {ErrorCode::overloaded,
+            fmt::format("the send queue to {} exceeds max_unsent_bytes={}",
+                        format_endpoint(endpoint_), context_.options.max_unsent_bytes)};
+  }
+  return {ErrorCode::invalid_argument,
+          fmt::format("an internode message exceeds {} bytes", kMaxPayloadSize)};
+}
+
+Task<> Peer::run_outbound_connection() {
+  Connection connection(context_, *this);
+  active_ = outbound_ = &connection;
+  co_await connection.run_outbound();
+}
+
+void Peer::attach_inbound(Connection& connection, const Preamble& preamble) {
+  if (inbound_ != nullptr) {
+    // A process that resumes after a pause accepts abandoned connections in any order.
+    if (inbound_->get_remote_instance_id() == preamble.instance_id &&
+        inbound_remote_id_ > preamble.connection_id) {
+      return connection.close_connection({ErrorCode::connection_failed, "superseded"});
+    }
+    inbound_->close_connection({ErrorCode::connection_failed, "the peer reconnected"});
+  }
+  if (outbound_ != nullptr && outbound_->is_established() &&
+      outbound_->get_remote_instance_id() != preamble.instance_id) {
+    outbound_->close_connection({ErrorCode::connection_failed, "the peer restarted"});
+  }
+  inbound_ = &connection;
+  inbound_remote_id_ = preamble.connection_id;
+  handle_established_connection();
+}
+
+void Peer::handle_established_connection() {
+  reconnect_delay_ = {};
+  reconnect_time_ = {};
+  select_active_connection();
+}
+
+void Peer::detach_connection(const Connection& connection, const Error& reason) {
+  if (inbound_ == &connection) inbound_ = nullptr;
+  if (outbound_ == &connection) outbound_ = nullptr;
+  select_active_connection();
+  if (connection.is_established() || is_connected()) return;
+
+  context_.connection_failures.increment();
+  if (reason.code != ErrorCode::connection_failed && reason.message != connect_error_.message) {
+    log_warning("rejected {}", reason.message);
+  }
+  connect_error_ = reason;
+  reconnect_delay_ = std::clamp(2 * reconnect_delay_, context_.options.min_reconnect_delay,
+                                context_.options.max_reconnect_delay);
+  reconnect_time_ = get_monotonic_time() + reconnect_delay_;
+}
+
+void Peer::select_active_connection() {
+  // Both sides prefer the connection that the smaller endpoint opened.
+  const bool prefers_outbound =
+      outbound_ != nullptr && outbound_->is_established() && context_.local_endpoint < endpoint_;
+  active_ = prefers_outbound || inbound_ == nullptr ? outbound_ : inbound_;
+}
+
+void Responder::send_error(const Error& error) const {
+  if (Connection* connection = peer_->find_connection(connection_id_)) {
+    connection->send_frame({FrameKind::error, 0, call_id_},
+                           [&](ByteBuffer& output) { append_error(output, error); });
+  }
+}
+
+}  // namespace widecore::rpc

@@ -1,0 +1,114 @@
+#pragma once
+
+#include "rpc/connection.h"
+
+namespace widecore::rpc {
+
+// Unless it is `queued`, nothing was sent.
+enum class SendStatus : uint8_t { queued, unreachable, congested, too_large };
+
+// The link from the current core to one remote core on one lane. It connects on first use, and
+// shares the connection with the opposite direction, so that requests and responses leave in one
+// send. Frames keep their order within a connection, but not across a change of connection.
+// Ownership: RpcService; a reference is valid as long as the core.
+class Peer {
+ public:
+  Peer(Context& context, const Endpoint& endpoint, Lane lane)
+      : context_(context), endpoint_(endpoint), lane_(lane) {}
+
+  const Endpoint& get_endpoint() const { return endpoint_; }
+  Lane get_lane() const { return lane_; }
+  // True if the remote process has answered on a connection that is still open.
+  bool is_connected() const { return active_ != nullptr && active_->is_established(); }
+  // True from a failed connection attempt until a connection is established.
+  bool has_failed_to_connect() const { return reconnect_delay_ != Duration::zero(); }
+  // True while sends return `unreachable`.
+  bool is_backing_off() const { return active_ == nullptr && get_cached_time() < reconnect_time_; }
+
+  // `append_payload(ByteBuffer&)` serializes directly into the socket's output buffer. `call` must
+  // not be pending. Neither function allocates in the steady state.
+  template <typename Serializer>
+  SendStatus start_call(Verb verb, Call& call, Serializer&& append_payload) {
+    if (const SendStatus status = prepare_send(); status != SendStatus::queued) return status;
+    const uint64_t call_id = active_->register_call(call);
+    if (active_->send_frame({FrameKind::call, verb.id, call_id}, append_payload)) [[likely]] {
+      return SendStatus::queued;
+    }
+    call.cancel_call();
+    return SendStatus::too_large;
+  }
+  // A queued message is delivered at most once.
+  template <typename Serializer>
+  SendStatus send_message(Verb verb, Serializer&& append_payload) {
+    if (const SendStatus status = prepare_send(); status != SendStatus::queued) return status;
+    return active_->send_frame({FrameKind::message, verb.id}, append_payload)
+               ? SendStatus::queued
+               : SendStatus::too_large;
+  }
+  // Describes a status other than `queued`.
+  Error describe_send_failure(SendStatus status) const;
+
+ private:
+  friend class Connection;
+  friend class Responder;
+
+  SendStatus prepare_send() {
+    if (active_ == nullptr) [[unlikely]] {
+      if (is_backing_off()) return SendStatus::unreachable;
+      spawn(SchedulingClass::system, run_outbound_connection());
+    }
+    if (active_->get_unsent_bytes() < context_.options.max_unsent_bytes) return SendStatus::queued;
+    context_.congested_sends.increment();
+    return SendStatus::congested;
+  }
+  Connection* find_connection(uint64_t connection_id) const {
+    if (outbound_ != nullptr && outbound_->get_id() == connection_id) return outbound_;
+    return inbound_ != nullptr && inbound_->get_id() == connection_id ? inbound_ : nullptr;
+  }
+  Task<> run_outbound_connection();
+  void attach_inbound(Connection& connection, const Preamble& preamble);
+  void handle_established_connection();
+  void detach_connection(const Connection& connection, const Error& reason);
+  void select_active_connection();
+
+  Context& context_;
+  const Endpoint endpoint_;
+  const Lane lane_;
+  // Both exist if the two sides connected at the same time. The unused one then expires as idle.
+  Connection* outbound_ = nullptr;
+  Connection* inbound_ = nullptr;
+  Connection* active_ = nullptr;
+  uint64_t inbound_remote_id_ = 0;
+  Duration reconnect_delay_{};
+  MonotonicTime reconnect_time_;
+  Error connect_error_;
+};
+
+// Answers one received call, at once or later; copy it to keep it. Sending does nothing if the
+// request was a one-way message or its connection has ended.
+class Responder {
+ public:
+  static constexpr uint64_t kNoConnection = 0;
+
+  Responder(Peer& peer, uint64_t connection_id, uint64_t call_id)
+      : peer_(&peer), connection_id_(connection_id), call_id_(call_id) {}
+
+  const Endpoint& get_source() const { return peer_->get_endpoint(); }
+
+  template <typename Serializer>
+  void send_response(Serializer&& append_payload) const {
+    Connection* connection = peer_->find_connection(connection_id_);
+    if (connection != nullptr &&
+        !connection->send_frame({FrameKind::response, 0, call_id_}, append_payload)) [[unlikely]] {
+      send_error(peer_->describe_send_failure(SendStatus::too_large));
+    }
+  }
+  void send_error(const Error& error) const;
+
+ private:
+  Peer* peer_;
+  uint64_t connection_id_;
+  uint64_t call_id_;
+};
+
+}  // namespace widecore::rpc

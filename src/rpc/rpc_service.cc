@@ -1,0 +1,133 @@
+#include "rpc/rpc_service.h"
+
+#include "base/assert.h"
+#include "base/logging.h"
+
+namespace widecore::rpc {
+namespace {
+
+constexpr Duration kPreambleTimeout = 5s;
+// The memory that a running handler is assumed to use besides its request.
+constexpr size_t kHandlerOverheadBytes = 4_KiB;
+
+class AwaitedCall final : public Call {
+ public:
+  Event completed;
+  Result<ByteBuffer> result;
+
+ private:
+  void handle_response(Bytes payload) override {
+    result = ByteBuffer(payload);
+    completed.set();
+  }
+  void handle_failure(const Error& error) override {
+    result = std::unexpected(error);
+    completed.set();
+  }
+};
+
+Task<> reject_connection(Socket socket, Error reason) {
+  log_debug("rejected a connection from {}: {}", format_socket_address(socket.get_remote_address()),
+            reason.message);
+  append_frame(socket.get_output(), {FrameKind::reject},
+               [&](ByteBuffer& output) { append_error(output, reason); });
+  // Closing with unread input would reset the connection and could discard the reason.
+  const MonotonicTime deadline = get_monotonic_time() + kPreambleTimeout;
+  while (get_monotonic_time() < deadline && co_await socket.wait_for_input(1, deadline)) {
+    socket.consume_input(socket.get_input().size());
+  }
+}
+
+}  // namespace
+
+Result<> RpcService::start_listening(std::vector<RpcService*> services_by_core) {
+  WIDECORE_ASSERT(services_by_core.size() == get_core_count());
+  ASSIGN_OR_RETURN(Listener listener, listen_on(context_.options.address));
+  services_by_core_ = std::move(services_by_core);
+  spawn(SchedulingClass::system, accept_connections(std::move(listener)));
+  return {};
+}
+
+Peer& RpcService::get_peer(const Endpoint& endpoint, Lane lane) {
+  return peers_.try_emplace({endpoint, lane}, context_, endpoint, lane).first->second;
+}
+
+void RpcService::register_raw_handler(Verb verb, RawHandler handler) {
+  WIDECORE_ASSERT(!context_.handlers[verb.id], "verb {} already has a handler", verb.id);
+  context_.handlers[verb.id] = std::move(handler);
+}
+
+Task<Result<ByteBuffer>> RpcService::call_raw(Endpoint endpoint, Verb verb, ByteBuffer payload,
+                                              MonotonicTime deadline) {
+  if (get_monotonic_time() < deadline) {
+    Peer& peer = get_peer(endpoint, verb.lane);
+    AwaitedCall call;
+    const SendStatus status =
+        peer.start_call(verb, call, [&](ByteBuffer& output) { output.append(payload); });
+    if (status != SendStatus::queued) co_return std::unexpected(peer.describe_send_failure(status));
+    payload = {};
+    if (co_await call.completed.wait_until(deadline)) co_return std::move(call.result);
+  }
+  co_return make_error(ErrorCode::timeout, "{} did not answer verb {} before the deadline",
+                       format_endpoint(endpoint), verb.id);
+}
+
+Semaphore::Permit RpcService::admit_call(const Responder& responder, size_t payload_size) {
+  Semaphore::Permit permit = handler_memory_.try_acquire(
+      std::min(payload_size + kHandlerOverheadBytes, kHandlerMemoryBytes / 2));
+  if (!permit) {
+    responder.send_error(
+        {ErrorCode::overloaded, fmt::format("{} is serving too many internode calls",
+                                            format_endpoint(context_.local_endpoint))});
+  }
+  return permit;
+}
+
+Task<> RpcService::accept_connections(Listener listener) {
+  while (Result<AcceptedConnection> connection = co_await listener.accept_connection()) {
+    spawn(route_connection(std::move(*connection)));
+  }
+}
+
+Task<> RpcService::route_connection(AcceptedConnection connection) {
+  const Result<ByteBuffer> input =
+      co_await connection.read_preamble(kPreambleSize, kPreambleTimeout);
+  if (!input) co_return;
+  const Result<Preamble> preamble = parse_preamble(*input);
+  const Result<> validity =
+      preamble ? validate_preamble(*preamble) : std::unexpected(preamble.error());
+  if (!validity) {
+    context_.protocol_errors.increment();
+    co_return co_await reject_connection(Socket(std::move(connection)), validity.error());
+  }
+  RpcService* target = services_by_core_[preamble->target_core];
+  co_await run_on_core(preamble->target_core, [&] {
+    spawn(target->run_inbound_connection(Socket(std::move(connection)), *preamble));
+  });
+}
+
+Result<> RpcService::validate_preamble(const Preamble& preamble) const {
+  if (preamble.min_version > kProtocolVersion || preamble.max_version < kMinProtocolVersion) {
+    return make_error(ErrorCode::unsupported_version,
+                      "internode protocol versions {} to {} were offered; {} to {} are supported",
+                      preamble.min_version, preamble.max_version, kMinProtocolVersion,
+                      kProtocolVersion);
+  }
+  if (preamble.cluster_name_hash != compute_hash(context_.options.cluster_name)) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "the node belongs to another cluster, with cluster_name '{}'",
+                      context_.options.cluster_name);
+  }
+  if (preamble.target_core >= get_core_count()) {
+    return make_error(ErrorCode::not_found, "core {} was requested from a node with {} cores",
+                      preamble.target_core, get_core_count());
+  }
+  return {};
+}
+
+Task<> RpcService::run_inbound_connection(Socket socket, Preamble preamble) {
+  Connection connection(context_, get_peer(preamble.source, preamble.lane));
+  co_await connection.run_inbound(std::move(socket), preamble);
+}
+
+}  // namespace widecore::rpc
