@@ -9,7 +9,7 @@
 namespace widecore {
 
 // Bounds the time of one conversion. It also applies to the unscaled value of a decimal.
-constexpr size_t kMaxBigIntegerSize = 1024;
+constexpr size_t kMaxBigIntegerSize = 2048;
 
 inline bool is_negative_big_integer(Bytes value) {
   return !value.empty() && (value[0] & 0x80) != 0;

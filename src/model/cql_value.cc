@@ -45,8 +45,8 @@ Defect check_duration(Bytes value) {
 }
 
 Defect check_big_integer(Bytes value) {
-  static_assert(kMaxBigIntegerSize == 1024);
-  return value.size() > kMaxBigIntegerSize ? "the limit is 1024 bytes of digits" : "";
+  static_assert(kMaxBigIntegerSize == 2048);
+  return value.size() > kMaxBigIntegerSize ? "the limit is 2048 bytes of digits" : "";
 }
 
 bool allows_empty_value(TypeKind kind) {

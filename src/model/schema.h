@@ -51,6 +51,9 @@ struct TableOptions {
   NameMap<OptionValue> ignored_options;
   WIDECORE_FIELDS(comment, default_ttl_seconds, has_blocking_read_repair, ignored_options)
 
+  std::string_view get_read_repair_name() const {
+    return has_blocking_read_repair ? "BLOCKING" : "NONE";
+  }
   bool operator==(const TableOptions&) const = default;
 };
 

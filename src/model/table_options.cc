@@ -100,7 +100,7 @@ Result<void> apply_option(TableOptions& options, const std::string& name,
     }
   } else if (const IgnoredOption* option = find_ignored_option(name)) {
     ASSIGN_OR_RETURN(options.ignored_options[name], canonicalize_value(name, option->kind, value));
-  } else if (name != "id" && name != "extensions") {  // Internals in dumps; they are discarded.
+  } else if (!is_option_without_effect(name)) {
     return make_error(ErrorCode::syntax_error, "unknown table option '{}'", name);
   }
   return {};
@@ -113,6 +113,10 @@ std::span<const IgnoredOption> get_ignored_options() { return kIgnoredOptions; }
 const IgnoredOption* find_ignored_option(std::string_view name) {
   const auto* option = std::ranges::find(kIgnoredOptions, name, &IgnoredOption::name);
   return option == std::end(kIgnoredOptions) ? nullptr : option;
+}
+
+bool is_option_without_effect(std::string_view name) {
+  return find_ignored_option(name) != nullptr || name == "id" || name == "extensions";
 }
 
 Result<void> apply_table_options(TableOptions& options, const NameMap<OptionValue>& values) {

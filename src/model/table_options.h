@@ -22,6 +22,9 @@ std::span<const IgnoredOption> get_ignored_options();
 // Returns nullptr if `name` is not in get_ignored_options().
 const IgnoredOption* find_ignored_option(std::string_view name);
 
+// Whether `name` is an ignored option, or an internal one of schema dumps that is not even stored.
+bool is_option_without_effect(std::string_view name);
+
 // Sets the options of a WITH clause.
 // Errors: syntax_error: an unknown option, or a value of the wrong type.
 //         invalid_configuration: a value out of range. invalid_argument: an unsupported feature.

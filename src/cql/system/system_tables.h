@@ -1,26 +1,17 @@
 #pragma once
 
-#include <memory>
-#include <optional>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "base/bytes.h"
-#include "model/schema.h"
+#include "cql/system/system_row.h"
+#include "cql/system/system_schema.h"
 
 namespace widecore::cluster {
 class ClusterService;
 }
 
 namespace widecore::cql {
-
-// One value in wire form, or null, for each column in TableSchema::columns. Collections are whole
-// values, frozen or not.
-using SystemRow = std::vector<std::optional<std::string>>;
-
-// Builds the keyspaces for which is_system_keyspace() holds. Each core keeps its own result.
-Schema build_system_schema();
 
 // Returns the current rows of `table`, a table of `system_schema`, which is the result of
 // build_system_schema(). They are ordered by partition key bytes and then in clustering order.

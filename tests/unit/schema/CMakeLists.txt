@@ -1,0 +1,1 @@
+add_widecore_test(schema widecore_cql)
