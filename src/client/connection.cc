@@ -1,0 +1,144 @@
+#include "client/connection.h"
+
+#include "protocol/error.h"
+
+namespace widecore::client {
+namespace {
+
+constexpr size_t kStreamCount = 32768;
+constexpr size_t kStreamFieldOffset = 2;
+constexpr size_t kMaxResponseSize = 256_MiB;
+
+}  // namespace
+
+PendingRequest::~PendingRequest() {
+  if (connection_ != nullptr) connection_->streams_[stream_].request = nullptr;
+}
+
+void PendingRequest::complete(Result<Response> outcome) {
+  connection_ = nullptr;
+  outcome_ = std::move(outcome);
+  completion_.set();
+}
+
+Connection::Connection(Socket socket)
+    : socket_(std::move(socket)), address_(socket_.get_remote_address()) {}
+
+Task<Result<std::shared_ptr<Connection>>> Connection::open(SocketAddress address,
+                                                           ConnectOptions options) {
+  const MonotonicTime deadline = get_monotonic_time() + options.timeout;
+  CO_ASSIGN_OR_RETURN(Socket socket, co_await connect_to(address, options));
+  auto connection = std::make_shared<Connection>(std::move(socket));
+  spawn(receive_responses(connection));
+  if (auto result = co_await connection->perform_handshake(deadline); !result) {
+    connection->close();
+    co_return std::unexpected(std::move(result.error()));
+  }
+  co_return connection;
+}
+
+Task<Result<>> Connection::perform_handshake(MonotonicTime deadline) {
+  ByteBuffer frame;
+  protocol::append_options_frame(frame, 0);
+  CO_ASSIGN_OR_RETURN(Response response, co_await call(frame, deadline));
+  CO_ASSIGN_OR_RETURN(const auto supported, protocol::decode_supported(response.message));
+  sharding_ = supported.sharding.value_or(protocol::ShardingInfo());
+
+  frame.clear();
+  protocol::append_startup_frame(
+      frame, 0,
+      {.accepts_rate_limit_error = supported.rate_limit_error_code == protocol::kRateLimitErrorCode,
+       .driver_name = "widecore"});
+  CO_ASSIGN_OR_RETURN(response, co_await call(frame, deadline));
+  if (response.opcode != protocol::Opcode::ready) {
+    co_return make_error(ErrorCode::unauthorized, "{} requires authentication",
+                         format_socket_address(address_));
+  }
+  co_return {};
+}
+
+void Connection::send_request(Bytes frame, PendingRequest& request) {
+  if (!is_open()) return request.complete(std::unexpected(socket_.get_error()));
+  if (free_streams_.empty()) {
+    if (streams_.size() == kStreamCount) {
+      return request.complete(make_error(ErrorCode::overloaded, "{} requests are in flight to {}",
+                                         kStreamCount, format_socket_address(address_)));
+    }
+    free_streams_.push_back(static_cast<int16_t>(streams_.size()));
+    streams_.emplace_back();
+  }
+  request.connection_ = this;
+  request.stream_ = free_streams_.back();
+  free_streams_.pop_back();
+  streams_[request.stream_] = {true, &request};
+  if (in_flight_count_++ == 0) last_progress_time_ = get_cached_time();
+  ByteBuffer& output = socket_.get_output();
+  output.append(frame);
+  store_big_endian(output.data() + output.size() - frame.size() + kStreamFieldOffset,
+                   request.stream_);
+}
+
+Task<Result<Response>> Connection::call(Bytes frame, MonotonicTime deadline) {
+  const SocketAddress address = address_;
+  Event completion;
+  PendingRequest request(completion);
+  send_request(frame, request);
+  co_await completion.wait_until(deadline);
+  if (auto outcome = request.take_outcome()) co_return std::move(*outcome);
+  co_return make_error(ErrorCode::timeout, "no response from {}", format_socket_address(address));
+}
+
+Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes body) {
+  ASSIGN_OR_RETURN(const protocol::FrameBody parts, protocol::split_frame_body(header, body));
+  if (header.stream == protocol::kEventStream) {
+    ASSIGN_OR_RETURN(const protocol::ServerEvent event, protocol::decode_event(parts.message));
+    if (event_handler_) event_handler_(event);
+    return {};
+  }
+  const auto index = static_cast<size_t>(header.stream);
+  if (index >= streams_.size() || !streams_[index].is_in_use) {
+    return make_error(ErrorCode::protocol_error, "response on unused stream {}", header.stream);
+  }
+  PendingRequest* request = std::exchange(streams_[index], {}).request;
+  free_streams_.push_back(header.stream);
+  --in_flight_count_;
+  if (request == nullptr) return {};
+  if (header.opcode == protocol::Opcode::error) {
+    request->complete(std::unexpected(protocol::decode_error(parts.message)));
+  } else {
+    request->complete(Response{header.opcode, ByteBuffer(parts.message)});
+  }
+  return {};
+}
+
+Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
+  Socket& socket = connection->socket_;
+  Result<> status;
+  size_t needed_size = protocol::kFrameHeaderSize;
+  while (status && co_await socket.wait_for_input(needed_size)) {
+    connection->last_progress_time_ = get_cached_time();
+    Bytes input = socket.get_input();
+    while (status && input.size() >= (needed_size = protocol::kFrameHeaderSize)) {
+      const protocol::FrameHeader header = protocol::decode_frame_header(input);
+      if (header.version != protocol::kResponseVersion || header.body_size > kMaxResponseSize) {
+        status = make_error(ErrorCode::protocol_error, "invalid frame: version={}, body_size={}",
+                            header.version, header.body_size);
+      }
+      needed_size += header.body_size;
+      if (!status || input.size() < needed_size) break;
+      status = connection->dispatch_frame(header,
+                                          input.substr(protocol::kFrameHeaderSize, header.body_size));
+      input.remove_prefix(needed_size);
+    }
+    socket.consume_input(socket.get_input().size() - input.size());
+  }
+  const auto failure = make_error(ErrorCode::connection_failed, "connection to {} ended: {}",
+                                  format_socket_address(connection->address_),
+                                  status ? socket.get_error().message : status.error().message);
+  socket.close();
+  for (Stream& stream : connection->streams_) {
+    if (PendingRequest* request = std::exchange(stream, {}).request) request->complete(failure);
+  }
+}
+
+}  // namespace widecore::client

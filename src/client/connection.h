@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/event.h"
+#include "protocol/frame.h"
+#include "protocol/handshake.h"
+#include "runtime/socket.h"
+
+namespace widecore::client {
+
+struct Response {
+  protocol::Opcode opcode = protocol::Opcode::error;
+  ByteBuffer message;
+};
+
+class Connection;
+
+// One request on one connection. Destroying it abandons the request.
+class PendingRequest {
+ public:
+  // `completion` is set when the request ends. Several requests may share it.
+  explicit PendingRequest(Event& completion) : completion_(completion) {}
+  PendingRequest(const PendingRequest&) = delete;
+  ~PendingRequest();
+
+  bool is_in_flight() const { return connection_ != nullptr; }
+  // Returns the outcome once, after the request has ended. An ERROR message becomes an Error.
+  std::optional<Result<Response>> take_outcome() { return std::exchange(outcome_, std::nullopt); }
+
+ private:
+  friend class Connection;
+  void complete(Result<Response> outcome);
+
+  Event& completion_;
+  Connection* connection_ = nullptr;
+  int16_t stream_ = 0;
+  std::optional<Result<Response>> outcome_;
+};
+
+// A pipelined CQL connection. Ownership: the core that opened it.
+class Connection {
+ public:
+  using EventHandler = std::function<void(const protocol::ServerEvent&)>;
+
+  // Connects and completes the handshake. The connection lives until it fails or is closed.
+  static Task<Result<std::shared_ptr<Connection>>> open(SocketAddress address,
+                                                        ConnectOptions options);
+  explicit Connection(Socket socket);
+
+  bool is_open() const { return socket_.is_open(); }
+  const SocketAddress& get_address() const { return address_; }
+  const protocol::ShardingInfo& get_sharding() const { return sharding_; }
+  // How long requests have been outstanding without any response arriving.
+  Duration get_silence_duration(MonotonicTime now) const {
+    return in_flight_count_ == 0 ? Duration() : now - last_progress_time_;
+  }
+
+  // Sends a whole frame under a stream id of this connection.
+  // Errors, through `request`: connection_failed; overloaded: all stream ids are in use.
+  void send_request(Bytes frame, PendingRequest& request);
+  // The same, awaiting the outcome. Errors also include timeout.
+  Task<Result<Response>> call(Bytes frame, MonotonicTime deadline);
+  void set_event_handler(EventHandler handler) { event_handler_ = std::move(handler); }
+  // Pending requests fail with connection_failed.
+  void close() { socket_.close(); }
+
+ private:
+  friend class PendingRequest;
+  struct Stream {
+    bool is_in_use = false;
+    PendingRequest* request = nullptr;  // Null if abandoned.
+  };
+
+  static Task<> receive_responses(std::shared_ptr<Connection> connection);
+  Task<Result<>> perform_handshake(MonotonicTime deadline);
+  Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body);
+
+  Socket socket_;
+  const SocketAddress address_;
+  protocol::ShardingInfo sharding_;
+  std::vector<Stream> streams_;
+  std::vector<int16_t> free_streams_;
+  size_t in_flight_count_ = 0;
+  MonotonicTime last_progress_time_;
+  EventHandler event_handler_;
+};
+
+}  // namespace widecore::client

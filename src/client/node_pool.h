@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/connection.h"
+#include "model/token.h"
+
+namespace widecore::client {
+
+// The connections to one node: `connections_per_core` to each of its cores.
+class NodePool {
+ public:
+  NodePool(SocketAddress address, uint32_t connections_per_core, Duration connect_timeout)
+      : address_(address),
+        connections_per_core_(connections_per_core),
+        connect_timeout_(connect_timeout) {}
+  ~NodePool() { close(); }
+
+  const SocketAddress& get_address() const { return address_; }
+  // Returns an open connection, if possible to the core that owns `token`, or null.
+  const std::shared_ptr<Connection>* find_connection(Token token);
+
+  // Closes connections that have been silent for `max_silence`, and opens the missing ones. It
+  // returns at once while an earlier call is still running.
+  static Task<Result<>> restore_connections(std::shared_ptr<NodePool> pool, Duration max_silence);
+  void close();
+
+ private:
+  Task<Result<>> open_missing_connections();
+  Task<Result<std::shared_ptr<Connection>>> connect_to_core(uint32_t core);
+  bool add_connection(const std::shared_ptr<Connection>& connection);
+
+  const SocketAddress address_;
+  const uint32_t connections_per_core_;
+  const Duration connect_timeout_;
+  protocol::ShardingInfo sharding_;
+  // By core, then by connection. Empty until the node's core count is known.
+  std::vector<std::shared_ptr<Connection>> slots_;
+  uint32_t request_count_ = 0;
+  bool is_connecting_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace widecore::client

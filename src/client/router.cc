@@ -1,0 +1,139 @@
+#include "client/router.h"
+
+#include <algorithm>
+
+namespace widecore::client {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 200ms;
+constexpr Duration kRefreshInterval = 60s;
+constexpr size_t kMaxRouteSize = 3;
+
+}  // namespace
+
+Task<Result<>> Router::start() {
+  if (options_.hosts.empty() || options_.connections_per_core == 0) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "hosts must not be empty and connections_per_core must not be 0");
+  }
+  for (const std::string& host : options_.hosts) {
+    CO_ASSIGN_OR_RETURN(contact_points_.emplace_back(), co_await resolve_address(host, options_.port));
+  }
+  local_datacenter_ = options_.local_datacenter;
+  CO_RETURN_IF_ERROR(co_await refresh_topology());
+  std::vector<Task<Result<>>> connects;
+  for (const auto& pool : pools_) {
+    if (pool) connects.push_back(NodePool::restore_connections(pool, options_.max_silence));
+  }
+  co_await when_all(std::move(connects));
+  maintenance_.spawn(maintain_connections());
+  co_return {};
+}
+
+Task<> Router::close() {
+  is_closing_.set();
+  co_await maintenance_.wait();
+  if (control_connection_) control_connection_->close();
+  for (const auto& pool : std::exchange(pools_, {})) {
+    if (pool) pool->close();
+  }
+  topology_ = {};
+}
+
+Task<Result<>> Router::open_control_connection() {
+  std::vector<SocketAddress> candidates = topology_.addresses;
+  std::ranges::shuffle(candidates, get_random());
+  candidates.insert(candidates.end(), contact_points_.begin(), contact_points_.end());
+  ByteBuffer frame;
+  protocol::append_register_frame(frame, 0, {.topology_changes = true, .schema_changes = true});
+  Error last_error;
+  for (const SocketAddress& address : candidates) {
+    auto connection = co_await Connection::open(address, {.timeout = options_.connect_timeout});
+    if (!connection) {
+      last_error = std::move(connection.error());
+      continue;
+    }
+    control_connection_ = std::move(*connection);
+    control_connection_->set_event_handler([this](const auto&) { next_refresh_time_ = {}; });
+    auto ready =
+        co_await control_connection_->call(frame, get_monotonic_time() + options_.connect_timeout);
+    if (ready) co_return {};
+    control_connection_->close();
+    last_error = std::move(ready.error());
+  }
+  co_return make_error(last_error.code, "no node accepts a CQL connection: {}", last_error.message);
+}
+
+Task<Result<>> Router::refresh_topology() {
+  const Semaphore::Permit permit = co_await refresh_mutex_.acquire();
+  next_refresh_time_ = get_monotonic_time() + kRefreshInterval;
+  if (!control_connection_ || !control_connection_->is_open()) {
+    CO_RETURN_IF_ERROR(co_await open_control_connection());
+  }
+  auto topology = co_await fetch_topology(control_connection_, control_connection_->get_address().port,
+                                          get_monotonic_time() + options_.connect_timeout);
+  if (!topology) {
+    control_connection_->close();
+    co_return std::unexpected(std::move(topology.error()));
+  }
+  const std::span<const RingNode> nodes = topology->ring->get_nodes();
+  if (local_datacenter_.empty()) local_datacenter_ = nodes[0].datacenter;
+  std::map<SocketAddress, std::shared_ptr<NodePool>> old_pools;
+  for (auto& pool : std::exchange(pools_, {nodes.size(), nullptr})) {
+    if (pool) old_pools.emplace(pool->get_address(), pool);
+  }
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].datacenter != local_datacenter_) continue;
+    const SocketAddress& address = topology->addresses[node];
+    pools_[node] = old_pools.contains(address)
+                       ? old_pools[address]
+                       : std::make_shared<NodePool>(address, options_.connections_per_core,
+                                                    options_.connect_timeout);
+  }
+  topology_ = std::move(*topology);
+  co_return {};
+}
+
+Task<> Router::maintain_connections() {
+  WaitGroup refresh;
+  while (!co_await is_closing_.wait_for(kMaintenanceInterval)) {
+    if (refresh.get_pending_count() == 0 &&
+        (get_cached_time() >= next_refresh_time_ || !control_connection_->is_open())) {
+      refresh.spawn(refresh_topology());
+    }
+    for (const auto& pool : pools_) {
+      if (pool) spawn(NodePool::restore_connections(pool, options_.max_silence));
+    }
+  }
+  co_await refresh.wait();
+}
+
+Route Router::select_route(std::string_view keyspace, Token token, Duration max_silence) {
+  Route route;
+  const auto add_node = [&](size_t node) {
+    const auto* connection = pools_[node] ? pools_[node]->find_connection(token) : nullptr;
+    if (connection != nullptr) route.push_back(*connection);
+  };
+  if (const auto map = topology_.replica_maps.find(keyspace); map != topology_.replica_maps.end()) {
+    const std::span<const NodeId> replicas = map->second.get_replicas(token);
+    size_t index = options_.prefers_one_replica ? get_preferred_replica_index(token, replicas.size())
+                                                : get_random().draw_below(replicas.size());
+    for (size_t count = 0; count < replicas.size() && route.size() < kMaxRouteSize; ++count) {
+      add_node(replicas[index]);
+      if (++index == replicas.size()) index = 0;
+    }
+  }
+  if (route.empty()) {
+    const size_t first = get_random().draw_below(pools_.size());
+    for (size_t count = 0; count < pools_.size() && route.size() < kMaxRouteSize; ++count) {
+      add_node((first + count) % pools_.size());
+    }
+  }
+  const auto responsive = std::ranges::find_if(route, [&](const auto& connection) {
+    return connection->get_silence_duration(get_cached_time()) < max_silence;
+  });
+  std::ranges::rotate(route, responsive);
+  return route;
+}
+
+}  // namespace widecore::client

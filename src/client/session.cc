@@ -1,0 +1,199 @@
+#include "client/session.h"
+
+#include "model/key_codec.h"
+
+namespace widecore::client {
+namespace {
+
+constexpr Duration kSchemaPollInterval = 50ms;
+constexpr Duration kNever = 24h;
+
+std::optional<Token> compute_routing_token(const protocol::PreparedResult& metadata,
+                                           std::span<const Value> values) {
+  absl::InlinedVector<Bytes, 4> components;
+  for (const uint16_t index : metadata.partition_key_indexes) {
+    if (index >= values.size() || index >= metadata.bind_columns.size()) return std::nullopt;
+    components.push_back(values[index].get_bytes());
+  }
+  if (components.size() == 1) return compute_token(components[0]);
+  ByteBuffer key;
+  if (components.empty() || !append_partition_key(key, components)) return std::nullopt;
+  return compute_token(key);
+}
+
+Task<Result<>> prepare_again(Connection& connection,
+                             std::span<const PreparedStatement* const> statements,
+                             MonotonicTime deadline) {
+  for (const PreparedStatement* statement : statements) {
+    ByteBuffer frame;
+    protocol::append_request_frame(frame, 0, protocol::PrepareRequest{statement->get_text()});
+    CO_ASSIGN_OR_RETURN(const Response response, co_await connection.call(frame, deadline));
+    CO_ASSIGN_OR_RETURN(const auto metadata, protocol::decode_prepared_result(response.message));
+    if (metadata != statement->get_metadata()) {
+      co_return make_error(ErrorCode::unprepared,
+                           "the statement's columns have changed; call prepare_statement again");
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Session>>> Session::connect(SessionOptions options) {
+  auto session = std::make_unique<Session>(std::move(options));
+  CO_RETURN_IF_ERROR(co_await session->router_.start());
+  co_return session;
+}
+
+Duration Session::get_hedge_delay() const {
+  return std::max(options_.min_hedge_delay.value_or(kNever), 4 * mean_latency_);
+}
+
+int64_t Session::get_timestamp(const RequestOptions& options) {
+  if (options.timestamp) return *options.timestamp;
+  last_timestamp_ = std::max(last_timestamp_ + 1, get_wall_time().time_since_epoch().count());
+  return last_timestamp_;
+}
+
+protocol::QueryParameters Session::create_parameters(std::span<const Value> values,
+                                                     const RequestOptions& options) {
+  return {.consistency = options.consistency,
+          .page_size = options.page_size,
+          .paging_state = options.paging_state,
+          .default_timestamp = get_timestamp(options),
+          .values = {values.begin(), values.end()}};
+}
+
+Session::Request Session::create_request(const RequestOptions& options,
+                                         const PreparedStatement* statement,
+                                         std::span<const Value> values) {
+  Request request{.deadline = get_cached_time() + options.timeout,
+                  .is_idempotent = options.is_idempotent};
+  request.frame.reserve(256);
+  std::optional<Token> token;
+  std::string_view keyspace;
+  if (statement != nullptr) {
+    const protocol::PreparedResult& metadata = statement->get_metadata();
+    request.statements.push_back(statement);
+    request.is_idempotent |= !metadata.result_columns.empty();
+    token = compute_routing_token(metadata, values);
+    if (token) keyspace = metadata.bind_columns[metadata.partition_key_indexes[0]].keyspace;
+  }
+  request.route = router_.select_route(keyspace, token ? *token : static_cast<Token>(get_random()()),
+                                       get_hedge_delay());
+  return request;
+}
+
+// Keeps one attempt in flight, or two after a hedge. The first success wins.
+Task<Result<Response>> Session::send_request(const Request& request) {
+  if (request.route.empty()) co_return make_error(ErrorCode::connection_failed, "no node is connected");
+  const MonotonicTime start_time = get_cached_time();
+  Event completion;
+  PendingRequest attempts[] = {PendingRequest(completion), PendingRequest(completion)};
+  Connection* connections[2] = {};
+  size_t next_route_index = 0;
+  const auto start_attempt = [&](size_t index) {
+    connections[index] = request.route[next_route_index++].get();
+    connections[index]->send_request(request.frame, attempts[index]);
+  };
+  start_attempt(0);
+  int remaining_prepare_count = 3;
+  while (true) {
+    const bool can_hedge = request.is_idempotent && connections[1] == nullptr &&
+                           next_route_index < request.route.size();
+    const MonotonicTime hedge_time = get_cached_time() + (can_hedge ? get_hedge_delay() : kNever);
+    if (!co_await completion.wait_until(std::min(request.deadline, hedge_time))) {
+      if (get_cached_time() >= request.deadline) {
+        co_return make_error(ErrorCode::timeout, "no response from {} before the deadline",
+                             format_socket_address(connections[0]->get_address()));
+      }
+      if (can_hedge && connections[0]->get_silence_duration(get_cached_time()) >= get_hedge_delay()) {
+        start_attempt(1);
+      }
+      continue;
+    }
+    completion.reset();
+    for (size_t index = 0; index < 2; ++index) {
+      std::optional<Result<Response>> outcome = attempts[index].take_outcome();
+      if (!outcome) continue;
+      if (outcome->has_value()) {
+        mean_latency_ += (get_cached_time() - start_time - mean_latency_) / 64;
+        co_return std::move(*outcome);
+      }
+      const ErrorCode code = outcome->error().code;
+      const bool can_retry = code == ErrorCode::not_ready ||
+                             (code == ErrorCode::connection_failed && request.is_idempotent);
+      if (code == ErrorCode::unprepared && remaining_prepare_count-- > 0) {
+        CO_RETURN_IF_ERROR(
+            co_await prepare_again(*connections[index], request.statements, request.deadline));
+        connections[index]->send_request(request.frame, attempts[index]);
+      } else if (can_retry && next_route_index < request.route.size()) {
+        start_attempt(index);
+      } else if (!attempts[1 - index].is_in_flight()) {
+        // A hedged write may have been applied by the other attempt, so the outcome is unknown.
+        if (code == ErrorCode::unavailable && next_route_index > 1) {
+          outcome->error().code = ErrorCode::timeout;
+        }
+        co_return std::move(*outcome);
+      }
+    }
+  }
+}
+
+Task<Result<ResultSet>> Session::fetch_result(Request request) {
+  CO_ASSIGN_OR_RETURN(Response response, co_await send_request(request));
+  co_return ResultSet::decode(std::move(response.message));
+}
+
+Task<Result<PreparedStatement>> Session::prepare_statement(std::string text,
+                                                           RequestOptions options) {
+  options.is_idempotent = true;
+  Request request = create_request(options);
+  protocol::append_request_frame(request.frame, 0, protocol::PrepareRequest{text});
+  CO_ASSIGN_OR_RETURN(const Response response, co_await send_request(request));
+  CO_ASSIGN_OR_RETURN(auto metadata, protocol::decode_prepared_result(response.message));
+  co_return PreparedStatement(std::move(text), std::move(metadata));
+}
+
+Task<Result<ResultSet>> Session::execute_prepared(const PreparedStatement& statement,
+                                                  std::span<const Value> values,
+                                                  RequestOptions options) {
+  Request request = create_request(options, &statement, values);
+  protocol::ExecuteRequest message{statement.get_metadata().statement_id,
+                                   create_parameters(values, options)};
+  message.parameters.skip_metadata = true;
+  protocol::append_request_frame(request.frame, 0, message);
+  return fetch_result(std::move(request));
+}
+
+Task<Result<ResultSet>> Session::execute_batch(std::span<const BoundStatement> statements,
+                                               RequestOptions options) {
+  Request request = statements.empty()
+                        ? create_request(options)
+                        : create_request(options, statements[0].statement, statements[0].values);
+  protocol::BatchRequest message{.consistency = options.consistency,
+                                 .default_timestamp = get_timestamp(options)};
+  message.entries.reserve(statements.size());
+  for (const auto& [statement, values] : statements) {
+    message.entries.push_back({true, statement->get_metadata().statement_id, values});
+    if (std::ranges::count(request.statements, statement) == 0) request.statements.push_back(statement);
+  }
+  protocol::append_request_frame(request.frame, 0, message);
+  return fetch_result(std::move(request));
+}
+
+Task<Result<ResultSet>> Session::execute_query(std::string_view text, std::span<const Value> values,
+                                               RequestOptions options) {
+  Request request = create_request(options);
+  const MonotonicTime deadline = request.deadline;
+  protocol::append_request_frame(request.frame, 0,
+                                 protocol::QueryRequest{text, create_parameters(values, options)});
+  CO_ASSIGN_OR_RETURN(ResultSet result, co_await fetch_result(std::move(request)));
+  while (result.get_kind() == protocol::ResultKind::schema_change && get_cached_time() < deadline) {
+    if (co_await router_.refresh_topology() && get_topology().has_schema_agreement) break;
+    co_await sleep_for(kSchemaPollInterval);
+  }
+  co_return result;
+}
+
+}  // namespace widecore::client

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "client/result_set.h"
+#include "client/router.h"
+#include "protocol/request.h"
+
+namespace widecore::client {
+
+// Immutable, so all sessions of a cluster may share it.
+class PreparedStatement {
+ public:
+  PreparedStatement() = default;
+  PreparedStatement(std::string text, protocol::PreparedResult metadata)
+      : text_(std::move(text)), metadata_(std::move(metadata)) {}
+
+  const std::string& get_text() const { return text_; }
+  const protocol::PreparedResult& get_metadata() const { return metadata_; }
+
+ private:
+  std::string text_;
+  protocol::PreparedResult metadata_;
+};
+
+struct BoundStatement {
+  const PreparedStatement* statement = nullptr;
+  protocol::ValueList values;
+};
+
+// A token- and core-aware CQL client. Any number of requests may be in flight, and those of one
+// event loop iteration share a send. Table names must include their keyspace.
+// Ownership: the core that connected it. The arguments of a call must outlive its task.
+// Errors: those of the server, and timeout or connection_failed. After either of these two a write
+// may or may not have been applied. The consistency level is never changed.
+class Session {
+ public:
+  static Task<Result<std::unique_ptr<Session>>> connect(SessionOptions options);
+  explicit Session(SessionOptions options) : options_(std::move(options)), router_(options_) {}
+  // Must complete, after all requests, before destruction.
+  Task<> close() { return router_.close(); }
+
+  Task<Result<PreparedStatement>> prepare_statement(std::string text, RequestOptions options = {});
+  // Goes to the node and core that own the partition key among `values`.
+  Task<Result<ResultSet>> execute_prepared(const PreparedStatement& statement,
+                                           std::span<const Value> values,
+                                           RequestOptions options = {});
+  // An unlogged batch, routed by its first statement.
+  Task<Result<ResultSet>> execute_batch(std::span<const BoundStatement> statements,
+                                        RequestOptions options = {});
+  // Goes to any node. After a schema change it waits, up to the timeout, until all nodes agree.
+  Task<Result<ResultSet>> execute_query(std::string_view text, std::span<const Value> values = {},
+                                        RequestOptions options = {});
+
+  const Topology& get_topology() const { return router_.get_topology(); }
+
+ private:
+  struct Request {
+    ByteBuffer frame;
+    Route route;
+    MonotonicTime deadline;
+    bool is_idempotent = false;
+    // Prepared again on a node that does not know them.
+    absl::InlinedVector<const PreparedStatement*, 1> statements;
+  };
+
+  Request create_request(const RequestOptions& options, const PreparedStatement* statement = nullptr,
+                         std::span<const Value> values = {});
+  protocol::QueryParameters create_parameters(std::span<const Value> values,
+                                              const RequestOptions& options);
+  int64_t get_timestamp(const RequestOptions& options);
+  Duration get_hedge_delay() const;
+  Task<Result<Response>> send_request(const Request& request);
+  Task<Result<ResultSet>> fetch_result(Request request);
+
+  const SessionOptions options_;
+  Router router_;
+  int64_t last_timestamp_ = 0;
+  Duration mean_latency_{};
+};
+
+}  // namespace widecore::client

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "model/consistency_level.h"
+#include "runtime/clock.h"
+
+namespace widecore::client {
+
+struct SessionOptions {
+  // Contact points, as "host" or "host:port". The other nodes are discovered.
+  std::vector<std::string> hosts;
+  uint16_t port = 9042;
+  // Requests go to this datacenter only. The default is that of the first node that answers.
+  std::string local_datacenter;
+  uint32_t connections_per_core = 1;
+  // Sends each key to the same replica while it responds. If false, the replica is random.
+  bool prefers_one_replica = true;
+  Duration connect_timeout = 2s;
+  // A connection with outstanding requests and no response for this long is replaced.
+  Duration max_silence = 30s;
+  // An idempotent request is also sent to the next replica once its connection has been silent for
+  // this long, or for four times the mean latency if that is longer. Nothing disables hedging.
+  std::optional<Duration> min_hedge_delay = 1ms;
+};
+
+struct RequestOptions {
+  ConsistencyLevel consistency = ConsistencyLevel::local_quorum;
+  Duration timeout = 10s;
+  int32_t page_size = 5000;
+  Bytes paging_state;
+  // Microseconds since the Unix epoch. The default is the session's strictly increasing clock.
+  std::optional<int64_t> timestamp;
+  // Allows hedging, and a retry after a lost connection. Prepared queries are always idempotent.
+  bool is_idempotent = false;
+};
+
+}  // namespace widecore::client
