@@ -1,0 +1,165 @@
+#include "cli/bench/load_generator.h"
+
+#include "runtime/cross_core.h"
+
+namespace widecore::cli::bench {
+namespace {
+
+constexpr size_t kClosedLoopConcurrency = 64;
+constexpr size_t kMaxInFlightCount = 20000;
+constexpr uint64_t kUnknownUserCount = uint64_t{1} << 40;
+
+// A read sees earlier writes only if their replica sets must overlap.
+Freshness determine_freshness(const BenchOptions& options) {
+  uint32_t replica_count = options.replication_factor / 2 + 1;
+  switch (options.consistency) {
+    case ConsistencyLevel::one:
+    case ConsistencyLevel::local_one:
+      replica_count = 1;
+      break;
+    case ConsistencyLevel::two:
+    case ConsistencyLevel::three:
+      replica_count = static_cast<uint32_t>(options.consistency);
+      break;
+    default:
+      break;
+  }
+  const bool overlaps = 2 * replica_count > options.replication_factor;
+  return {.includes_loaded_rows = overlaps && options.has_loaded_rows,
+          .includes_acknowledged_writes = overlaps};
+}
+
+}  // namespace
+
+LoadGenerator::LoadGenerator(const BenchOptions& options, const Dataset& dataset,
+                             WriteTracker& tracker, std::unique_ptr<FeatureTable> table)
+    : options_(options),
+      dataset_(dataset),
+      tracker_(tracker),
+      table_(std::move(table)),
+      freshness_(determine_freshness(options)),
+      read_users_(options.dataset.user_count, options.traffic.read_skew),
+      write_users_(options.dataset.user_count, options.traffic.write_skew) {}
+
+Task<Result<>> LoadGenerator::process_users(UserId first_user, UserId end_user,
+                                            UserFunction function) {
+  finished_user_count_ = 0;
+  UserId next_user = first_user + get_core_id();
+  const auto run_worker = [&]() -> Task<Result<>> {
+    while (next_user < end_user) {
+      Result<> result = co_await function(std::exchange(next_user, next_user + get_core_count()));
+      if (!result) {
+        next_user = end_user;
+        co_return result;
+      }
+      ++finished_user_count_;
+    }
+    co_return {};
+  };
+  std::vector<Task<Result<>>> workers(kClosedLoopConcurrency);
+  std::ranges::generate(workers, std::ref(run_worker));
+  co_return co_await when_all_succeed(std::move(workers));
+}
+
+Task<Result<>> LoadGenerator::load_users(UserId first_user, UserId end_user, uint32_t version) {
+  return process_users(first_user, end_user, [this, version](UserId user) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await table_->load_version(user, version));
+    co_return {};
+  });
+}
+
+Task<Result<>> LoadGenerator::verify_users(UserId first_user, UserId end_user) {
+  return process_users(first_user, end_user, [this](UserId user) -> Task<Result<>> {
+    for (const ReadKind kind : {ReadKind::newest, ReadKind::first_rows}) {
+      if (kind == ReadKind::newest && options_.traffic.newest_weight == 0) continue;
+      const AnswerChecker checker(dataset_, tracker_, {kind, user}, freshness_);
+      CO_ASSIGN_OR_RETURN(const client::ResultSet rows, co_await table_->read_rows({kind, user}));
+      CO_RETURN_IF_ERROR(checker.check_rows(rows));
+    }
+    co_return {};
+  });
+}
+
+ReadRequest LoadGenerator::draw_read(Random& random) const {
+  const TrafficOptions& traffic = options_.traffic;
+  ReadRequest request;
+  request.user = random.draw_bool(traffic.unknown_user_fraction)
+                     ? kUnknownUserCount + random.draw_below(kUnknownUserCount)
+                     : read_users_.draw_index(random);
+  const double choice = random.draw_fraction() *
+                        (traffic.newest_weight + traffic.history_weight + traffic.first_rows_weight);
+  if (choice < traffic.history_weight) {
+    request.kind = ReadKind::history;
+    request.feature = random.draw_below(dataset_.get_feature_count(request.user));
+  } else if (choice < traffic.history_weight + traffic.first_rows_weight) {
+    request.kind = ReadKind::first_rows;
+  }
+  return request;
+}
+
+void LoadGenerator::record_outcome(bool is_read, MonotonicTime intended_time, const Error* error) {
+  Duration latency = get_monotonic_time() - intended_time;
+  SecondCounts& second = statistics_.seconds[(intended_time - start_time_) / 1s];
+  if (error != nullptr) {
+    latency = std::max<Duration>(latency, std::chrono::milliseconds(options_.timeout_ms));
+    ++second.error_count;
+    ++statistics_.error_counts[error->code];
+    if (statistics_.first_error.empty()) statistics_.first_error = error->message;
+  }
+  const double budget_ms = is_read ? options_.read_budget_ms : options_.write_budget_ms;
+  const bool is_late = error != nullptr || to_seconds(latency) * 1000 > budget_ms;
+  (is_read ? statistics_.read_latency : statistics_.write_latency).record_value(latency.count());
+  ++(is_read ? second.read_count : second.write_count);
+  (is_read ? second.late_read_count : second.late_write_count) += is_late;
+}
+
+Task<> LoadGenerator::run_read(ReadRequest request, MonotonicTime intended_time) {
+  const AnswerChecker checker(dataset_, tracker_, request, freshness_);
+  const Result<client::ResultSet> rows = co_await table_->read_rows(request);
+  record_outcome(true, intended_time, rows ? nullptr : &rows.error());
+  if (!rows) co_return;
+  if (const Result<> check = checker.check_rows(*rows); !check) {
+    if (statistics_.wrong_answer_count++ == 0) statistics_.first_wrong_answer = check.error().message;
+  }
+}
+
+Task<> LoadGenerator::run_write(UserId user, uint32_t feature, MonotonicTime intended_time) {
+  const size_t feature_index = dataset_.get_feature_index(user, feature);
+  const EventTime time = tracker_.begin_write(feature_index);
+  const Result<client::ResultSet> result = co_await table_->write_row(user, feature, time);
+  if (result) tracker_.acknowledge_write(feature_index, time);
+  record_outcome(false, intended_time, result ? nullptr : &result.error());
+}
+
+Task<> LoadGenerator::run_traffic(TrafficPhase phase) {
+  statistics_ = {};
+  statistics_.seconds.resize(phase.duration_seconds);
+  start_time_ = phase.start_time;
+  const Error rejection{ErrorCode::overloaded, "the generator has too many requests in flight"};
+  Random random(mix_bits(phase.seed) + get_core_id());
+  WaitGroup operations;
+  double offset_seconds = 0;
+  while (true) {
+    offset_seconds -= std::log(1 - random.draw_fraction()) / phase.rate;
+    const Duration offset(static_cast<int64_t>(offset_seconds * 1e9));
+    if (offset >= std::chrono::seconds(phase.duration_seconds)) break;
+    const MonotonicTime intended_time = start_time_ + offset;
+    if (intended_time > get_monotonic_time()) co_await sleep_until(intended_time);
+    co_await yield_if_needed();
+    statistics_.send_delay.record_value(
+        std::max(get_monotonic_time() - intended_time, Duration()).count());
+    const bool is_read = !random.draw_bool(options_.traffic.write_fraction);
+    if (operations.get_pending_count() >= kMaxInFlightCount) {
+      record_outcome(is_read, intended_time, &rejection);
+    } else if (is_read) {
+      operations.spawn(run_read(draw_read(random), intended_time));
+    } else {
+      const UserId user = write_users_.draw_index(random);
+      operations.spawn(
+          run_write(user, random.draw_below(dataset_.get_feature_count(user)), intended_time));
+    }
+  }
+  co_await operations.wait();
+}
+
+}  // namespace widecore::cli::bench

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/bench/feature_table.h"
+#include "cli/bench/statistics.h"
+#include "cli/bench/zipf.h"
+
+namespace widecore::cli::bench {
+
+struct TrafficPhase {
+  double rate = 0;  // Operations per second of this thread.
+  MonotonicTime start_time;
+  uint32_t duration_seconds = 0;
+  uint64_t seed = 0;
+};
+
+// Generates one thread's share of the load. Ownership: the core that created it.
+class LoadGenerator {
+ public:
+  LoadGenerator(const BenchOptions& options, const Dataset& dataset, WriteTracker& tracker,
+                std::unique_ptr<FeatureTable> table);
+
+  FeatureTable& get_table() { return *table_; }
+  // The statistics of the running or last phase.
+  const RunStatistics& get_statistics() const { return statistics_; }
+  // The number of users that the running load_users() or verify_users() has finished.
+  uint64_t get_finished_user_count() const { return finished_user_count_; }
+
+  // These work in a closed loop on this thread's share of the users from `first_user` to `end_user`.
+  Task<Result<>> load_users(UserId first_user, UserId end_user, uint32_t version);
+  // Errors: also corruption, for a wrong answer.
+  Task<Result<>> verify_users(UserId first_user, UserId end_user);
+
+  // Sends operations at Poisson arrival times, whatever is outstanding, and awaits them all.
+  Task<> run_traffic(TrafficPhase phase);
+
+ private:
+  using UserFunction = std::function<Task<Result<>>(UserId)>;
+
+  Task<Result<>> process_users(UserId first_user, UserId end_user, UserFunction function);
+  ReadRequest draw_read(Random& random) const;
+  Task<> run_read(ReadRequest request, MonotonicTime intended_time);
+  Task<> run_write(UserId user, uint32_t feature, MonotonicTime intended_time);
+  void record_outcome(bool is_read, MonotonicTime intended_time, const Error* error);
+
+  const BenchOptions& options_;
+  const Dataset& dataset_;
+  WriteTracker& tracker_;
+  const std::unique_ptr<FeatureTable> table_;
+  const Freshness freshness_;
+  const ZipfDistribution read_users_;
+  const ZipfDistribution write_users_;
+  MonotonicTime start_time_;
+  RunStatistics statistics_;
+  uint64_t finished_user_count_ = 0;
+};
+
+}  // namespace widecore::cli::bench

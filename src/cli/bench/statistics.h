@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/histogram.h"
+#include "base/result.h"
+
+namespace widecore::cli::bench {
+
+// Operations by the second in which they were meant to be sent. A failed read counts as late.
+struct SecondCounts {
+  uint64_t read_count = 0;
+  uint64_t late_read_count = 0;
+  uint64_t write_count = 0;
+  uint64_t late_write_count = 0;
+  uint64_t error_count = 0;
+
+  void add_counts(const SecondCounts& other);
+  double get_late_read_fraction() const { return read_count ? 1.0 * late_read_count / read_count : 0; }
+  double get_late_write_fraction() const {
+    return write_count ? 1.0 * late_write_count / write_count : 0;
+  }
+};
+
+// Latencies are in nanoseconds from the intended send time; a failure has the request timeout's.
+struct RunStatistics {
+  Histogram read_latency;
+  Histogram write_latency;
+  Histogram send_delay;  // How far the generator was behind its schedule.
+  std::vector<SecondCounts> seconds;
+  std::map<ErrorCode, uint64_t> error_counts;
+  std::string first_error;
+  uint64_t wrong_answer_count = 0;
+  std::string first_wrong_answer;
+
+  void merge_from(const RunStatistics& other);
+  SecondCounts compute_totals() const;
+};
+
+}  // namespace widecore::cli::bench

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "cli/bench/dataset.h"
+
+namespace widecore::cli::bench {
+
+// What is known about the versions that this process appended to one feature.
+struct FeatureState {
+  static constexpr uint32_t kWindowSize = 31;
+
+  uint32_t issued_count = 0;
+  // Bit i is set while version (issued_count - 1 - i) is not acknowledged.
+  uint32_t unacknowledged_mask : kWindowSize = 0;
+  // Set once an unacknowledged version has left the window; all versions before it are then unknown.
+  uint32_t has_older_gap : 1 = 0;
+
+  // Returns the newest version below `limit` that is known to be acknowledged.
+  std::optional<uint32_t> find_acknowledged_version(uint32_t limit) const;
+};
+
+// Numbers the appended versions of every feature and records their acknowledgements, so that a read
+// on any thread can be checked against the writes of all threads. Thread-safe.
+class WriteTracker {
+ public:
+  // Version v of a feature has the event time `first_event_time` + v.
+  WriteTracker(size_t feature_count, EventTime first_event_time)
+      : states_(feature_count), first_event_time_(first_event_time) {}
+
+  EventTime get_first_event_time() const { return first_event_time_; }
+  FeatureState get_state(size_t feature_index) const { return states_[feature_index].load(); }
+  EventTime begin_write(size_t feature_index);
+  void acknowledge_write(size_t feature_index, EventTime time);
+
+ private:
+  std::vector<std::atomic<FeatureState>> states_;
+  const EventTime first_event_time_;
+};
+
+}  // namespace widecore::cli::bench
