@@ -1,0 +1,56 @@
+# Shared by the other scripts, which source it. It changes to the repository root.
+# shellcheck shell=bash
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+BUILD_PACKAGES=(
+  clang-19 lld-19 cmake ninja-build
+  libabsl-dev libargon2-dev libcli11-dev libfmt-dev libhttp-parser-dev libisal-dev liblz4-dev
+  libmimalloc-dev libssl-dev liburing-dev libxxhash-dev libyaml-cpp-dev libzstd-dev
+  nlohmann-json3-dev
+)
+TEST_PACKAGES=(
+  clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 libgmock-dev libgtest-dev
+  git python3 python3-venv strace
+)
+PYTHON_ENVIRONMENT=build/python
+
+# Installs those of the named Debian packages that are missing.
+install_packages() {
+  local package missing_packages=() apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  for package in "$@"; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+      missing_packages+=("$package")
+    fi
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+  if ((EUID != 0)); then
+    if ! command -v sudo >/dev/null; then
+      echo "error: install these packages as root, then run again: ${missing_packages[*]}" >&2
+      return 1
+    fi
+    apt_get=(sudo "${apt_get[@]}")
+  fi
+  echo "Installing ${missing_packages[*]}"
+  "${apt_get[@]}" update
+  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}" >/dev/null
+}
+
+install_build_packages() {
+  install_packages "${BUILD_PACKAGES[@]}"
+}
+
+# Also creates PYTHON_ENVIRONMENT, and updates it when the requirements have changed.
+install_test_packages() {
+  install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
+  local installed_requirements=$PYTHON_ENVIRONMENT/requirements.txt
+  cmp -s tests/requirements.txt $installed_requirements && return 0
+  /usr/bin/python3 -m venv $PYTHON_ENVIRONMENT
+  $PYTHON_ENVIRONMENT/bin/pip install --quiet --requirement tests/requirements.txt
+  cp tests/requirements.txt $installed_requirements
+}
+
+# usage: configure_preset PRESET [CMAKE_OPTION...]
+configure_preset() {
+  cmake --preset "$@" --log-level=WARNING >/dev/null
+}

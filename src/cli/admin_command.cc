@@ -1,0 +1,79 @@
+#include "cli/commands.h"
+#include "runtime/socket.h"
+#include "server/admin/admin_client.h"
+#include "server/configuration.h"
+
+namespace widecore::cli {
+namespace {
+
+using server::AdminCommand;
+using server::AdminParameter;
+using server::Json;
+
+struct AdminInvocation {
+  std::string host = "127.0.0.1";
+  bool prints_json = false;
+  server::AdminArguments arguments;
+};
+
+Result<std::string> format_result(const AdminCommand& command, const Json& result) {
+  try {
+    return command.format_result(result);
+  } catch (const Json::exception& exception) {
+    return make_error(ErrorCode::protocol_error, "cannot format the result ({}); use --json",
+                      exception.what());
+  }
+}
+
+Task<Result<>> invoke_command(const AdminCommand& command, const AdminInvocation& invocation) {
+  CO_ASSIGN_OR_RETURN(const SocketAddress address,
+                      co_await resolve_address(invocation.host, server::Configuration().http_port));
+  const server::AdminClientOptions options{
+      .report_progress = [](std::string_view text) { fmt::print(stderr, "{}\n", text); }};
+  CO_ASSIGN_OR_RETURN(const Json result, co_await server::call_admin_command(
+                                             address, command.name, invocation.arguments, options));
+  if (invocation.prints_json) {
+    fmt::print("{}\n", server::format_json(result));
+    co_return Result<>();
+  }
+  CO_ASSIGN_OR_RETURN(const std::string text, format_result(command, result));
+  fmt::print("{}", text);
+  co_return Result<>();
+}
+
+void add_parameter(CLI::App& subcommand, const AdminParameter& parameter,
+                   server::AdminArguments& arguments) {
+  const std::string flag_name = format_flag_name(parameter.name);
+  if (parameter.kind == AdminParameter::Kind::flag) {
+    subcommand.add_flag_callback(
+        flag_name, [&] { arguments[parameter.name] = "true"; }, parameter.description);
+    return;
+  }
+  subcommand
+      .add_option_function<std::string>(
+          flag_name, [&](const std::string& text) { arguments[parameter.name] = text; },
+          parameter.description)
+      ->required(parameter.kind == AdminParameter::Kind::required);
+}
+
+}  // namespace
+
+void add_admin_command(CLI::App& app, int& exit_code) {
+  auto invocation = std::make_shared<AdminInvocation>();
+  CLI::App* admin = app.add_subcommand("admin", "Inspect or operate a running node");
+  admin->require_subcommand(1);
+  admin->add_option("--host", invocation->host, "The node, as HOST or HOST:HTTP_PORT")
+      ->capture_default_str();
+  admin->add_flag("--json", invocation->prints_json, "Print the result as one line of JSON");
+  for (const AdminCommand& command : server::get_admin_commands()) {
+    CLI::App* subcommand = admin->add_subcommand(command.name, command.description)->fallthrough();
+    for (const AdminParameter& parameter : command.parameters) {
+      add_parameter(*subcommand, parameter, invocation->arguments);
+    }
+    subcommand->callback([&command, invocation, &exit_code] {
+      exit_code = run_command([&] { return invoke_command(command, *invocation); });
+    });
+  }
+}
+
+}  // namespace widecore::cli

@@ -1,0 +1,16 @@
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  // Progress lines appear at once also in a pipe or a file.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  CLI::App app("widecore: a replicated, shard-per-core CQL database", "widecore");
+  app.set_version_flag("--version", "widecore " WIDECORE_VERSION);
+  app.require_subcommand(1);
+  int exit_code = EXIT_SUCCESS;
+  widecore::cli::add_server_command(app, exit_code);
+  widecore::cli::add_cluster_command(app, exit_code);
+  widecore::cli::add_admin_command(app, exit_code);
+  widecore::cli::add_list_tokens_command(app, exit_code);
+  CLI11_PARSE(app, argc, argv);
+  return exit_code;
+}

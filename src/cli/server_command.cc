@@ -1,0 +1,64 @@
+#include <map>
+
+#include "cli/commands.h"
+#include "server/configuration.h"
+#include "server/node.h"
+
+namespace widecore::cli {
+namespace {
+
+struct ServerArguments {
+  std::string configuration_path;
+  std::map<std::string, std::string> settings;
+  bool prints_configuration = false;
+};
+
+Result<int> run_server(const ServerArguments& arguments) {
+  server::Configuration configuration;
+  if (!arguments.configuration_path.empty()) {
+    ASSIGN_OR_RETURN(configuration, server::load_configuration_file(arguments.configuration_path));
+  }
+  for (const auto& [name, text] : arguments.settings) {
+    RETURN_IF_ERROR(server::apply_setting(configuration, name, text));
+  }
+  RETURN_IF_ERROR(server::validate_configuration(configuration));
+  if (arguments.prints_configuration) {
+    fmt::print("{}", server::format_configuration(configuration));
+    return EXIT_SUCCESS;
+  }
+  const RuntimeOptions options = server::make_runtime_options(configuration, get_available_cpus());
+  set_min_log_level(configuration.log_level);
+  return run_runtime(options, [&]() -> Task<int> {
+    server::Node node(configuration);
+    co_await node.run_until_terminated();
+    co_return EXIT_FAILURE;
+  });
+}
+
+}  // namespace
+
+void add_server_command(CLI::App& app, int& exit_code) {
+  auto arguments = std::make_shared<ServerArguments>();
+  CLI::App* command = app.add_subcommand("server", "Run one node in the foreground");
+  command->add_option("--config", arguments->configuration_path,
+                      "A YAML file of settings. Flags take precedence over it.");
+  command->add_flag("--print-config", arguments->prints_configuration,
+                    "Check the settings, print them as YAML and exit.");
+  for (const server::Setting& setting : server::get_settings()) {
+    command
+        ->add_option_function<std::string>(
+            format_flag_name(setting.name),
+            [arguments, &setting](const std::string& text) {
+              arguments->settings[setting.name] = text;
+            },
+            setting.description)
+        ->default_str(setting.format_value({}))
+        ->group("Settings");
+  }
+  command->callback([arguments, &exit_code] {
+    const Result<int> result = run_server(*arguments);
+    exit_code = result ? *result : report_error(result.error());
+  });
+}
+
+}  // namespace widecore::cli

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "runtime/clock.h"
+#include "runtime/socket_address.h"
+#include "server/admin/admin_command.h"
+
+namespace widecore::server {
+
+struct AdminClientOptions {
+  // How long the node may be silent. While a command runs, the node sends a line every second.
+  Duration idle_timeout = 30s;
+  std::function<void(std::string_view)> report_progress = [](std::string_view) {};
+};
+
+// Runs a command on the node whose HTTP port is `address`, and returns its result or its error.
+// Errors: connection_failed, timeout: the command may still be running.
+Task<Result<Json>> call_admin_command(SocketAddress address, std::string name,
+                                      AdminArguments arguments = {},
+                                      AdminClientOptions options = {});
+
+}  // namespace widecore::server

@@ -1,0 +1,48 @@
+#include "server/admin/admin_command.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace widecore::server {
+
+std::span<const AdminCommand> get_admin_commands() {
+  static const std::vector<AdminCommand> commands = {
+      make_status_command(),
+      make_drain_command(),
+      make_flush_command(),
+      make_compact_command(),
+  };
+  return commands;
+}
+
+std::string format_byte_count(uint64_t byte_count) {
+  constexpr std::array kUnits = {"KiB", "MiB", "GiB", "TiB"};
+  double amount = static_cast<double>(byte_count) / 1024;
+  size_t unit_index = 0;
+  for (; amount >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) amount /= 1024;
+  return fmt::format("{:.1f} {}", amount, kUnits[unit_index]);
+}
+
+std::string format_table(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      line += fmt::format("{:{}}  ", row[column], widths[column]);
+    }
+    std::ranges::replace_if(line, absl::ascii_iscntrl, '?');
+    absl::StripTrailingAsciiWhitespace(&line);
+    text += line + '\n';
+  }
+  return text;
+}
+
+}  // namespace widecore::server

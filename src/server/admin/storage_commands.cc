@@ -1,0 +1,66 @@
+#include "runtime/cross_core.h"
+#include "server/admin/admin_command.h"
+#include "server/node.h"
+#include "storage/store.h"
+
+namespace widecore::server {
+namespace {
+
+using storage::Store;
+using StoreOperation = Task<Result<>> (Store::*)();
+
+Task<Result<storage::StoreStatistics>> run_on_store(AdminCall& call, CoreId core,
+                                                    StoreOperation operation) {
+  auto statistics = co_await run_on_core(core, [&]() -> Task<Result<storage::StoreStatistics>> {
+    Store& store = *call.node.get_services().store;
+    CO_RETURN_IF_ERROR(co_await (store.*operation)());
+    co_return store.get_statistics();
+  });
+  if (statistics) call.report_progress(fmt::format("Core {} is done", core));
+  co_return statistics;
+}
+
+Task<Result<Json>> run_on_all_stores(AdminCall& call, StoreOperation operation) {
+  const MonotonicTime start_time = get_monotonic_time();
+  std::vector<Task<Result<storage::StoreStatistics>>> tasks;
+  tasks.reserve(get_core_count());
+  for (CoreId core = 0; core < get_core_count(); ++core) {
+    tasks.push_back(run_on_store(call, core, operation));
+  }
+  uint64_t sstable_count = 0;
+  uint64_t sstable_bytes = 0;
+  for (const auto& statistics : co_await when_all(std::move(tasks))) {
+    CO_RETURN_IF_ERROR(statistics);
+    sstable_count += statistics->sstable_count;
+    sstable_bytes += statistics->sstable_bytes;
+  }
+  co_return Json{{"duration_s", to_seconds(get_monotonic_time() - start_time)},
+                 {"sstable_count", sstable_count},
+                 {"sstable_bytes", sstable_bytes}};
+}
+
+std::string format_storage_result(const Json& result) {
+  return fmt::format(
+      "Completed in {:.1f} s. SSTables: {}, holding {}.\n", result.at("duration_s").get<double>(),
+      result.at("sstable_count").get<uint64_t>(), format_byte_count(result.at("sstable_bytes")));
+}
+
+}  // namespace
+
+AdminCommand make_flush_command() {
+  return {
+      .name = "flush",
+      .description = "Write all memtables to SSTables",
+      .execute = [](AdminCall& call) { return run_on_all_stores(call, &Store::flush_memtables); },
+      .format_result = format_storage_result};
+}
+
+AdminCommand make_compact_command() {
+  return {
+      .name = "compact",
+      .description = "Flush, then merge the SSTables of each core into one run",
+      .execute = [](AdminCall& call) { return run_on_all_stores(call, &Store::compact_sstables); },
+      .format_result = format_storage_result};
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,229 @@
+#include "server/configuration.h"
+
+#include <yaml-cpp/yaml.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <set>
+#include <sstream>
+
+namespace widecore::server {
+namespace {
+
+using C = Configuration;
+
+constexpr uint32_t kMaxCoreCount = 256;
+
+template <typename T>
+Setting define_setting(std::string name, T C::* member, std::string description) {
+  return {std::move(name), std::move(description),
+          [member](C& target, std::string_view text) { return parse_value(text, target.*member); },
+          [member](const C& source) { return format_value(source.*member); }};
+}
+
+// A setting whose value must lie in [min, max].
+template <typename T>
+Setting define_setting(std::string name, T C::* member, std::type_identity_t<T> min,
+                       std::type_identity_t<T> max, std::string description) {
+  Setting setting = define_setting(std::move(name), member, std::move(description));
+  setting.assign_value = [=](C& target, std::string_view text) -> Result<> {
+    RETURN_IF_ERROR(parse_value(text, target.*member));
+    if (target.*member >= min && target.*member <= max) return {};
+    return make_error(ErrorCode::invalid_configuration, "expected a value from {} to {}",
+                      format_value(min), format_value(max));
+  };
+  return setting;
+}
+
+std::vector<Setting> build_settings() {
+  return {
+      define_setting("cluster_name", &C::cluster_name, "Equal on all nodes of a cluster."),
+      define_setting("data_directory", &C::data_directory,
+                     "Holds all persistent state. Its filesystem must support O_DIRECT."),
+      define_setting("datacenter", &C::datacenter, "The node's datacenter."),
+      define_setting("rack", &C::rack, "The node's rack."),
+      define_setting(
+          "seeds", &C::seeds,
+          "Nodes to contact, as HOST or HOST:INTERNODE_PORT. Use one list on all nodes."),
+      define_setting("sharding_ignore_msb", &C::sharding_ignore_msb, 1, 32,
+                     "The ring has 2^N stripes, each divided among the cores. Equal on all nodes."),
+      define_setting("listen_address", &C::listen_address,
+                     "The address of every port, by which peers and clients know this node."),
+      define_setting("cql_port", &C::cql_port, 1, UINT16_MAX,
+                     "The CQL port. Drivers need it to be equal on all nodes."),
+      define_setting("shard_aware_port", &C::shard_aware_port,
+                     "The CQL port on which the source port selects the core. 0 disables it."),
+      define_setting("internode_port", &C::internode_port, 1, UINT16_MAX,
+                     "The port for other nodes."),
+      define_setting("http_port", &C::http_port, 1, UINT16_MAX,
+                     "The port of /metrics and the admin API."),
+      define_setting("cores", &C::cores, 0, kMaxCoreCount,
+                     "The number of cores. 0 selects one for each CPU."),
+      define_setting("cpus", &C::cpus,
+                     "The CPUs to which the cores are pinned, in order. Empty selects all."),
+      define_setting("auxiliary_cpus", &C::auxiliary_cpus,
+                     "The CPUs of the auxiliary thread and kernel I/O workers. Empty selects all."),
+      define_setting("memory_per_core", &C::memory_per_core, {64_MiB}, {1024_GiB},
+                     "The memory budget of each core, allocated at start."),
+      define_setting("idle_poll_us", &C::idle_poll_us, 0us, 1s,
+                     "How long an idle core polls before it sleeps. Use 0 on shared CPUs."),
+      define_setting("stall_threshold_us", &C::stall_threshold_us,
+                     "A task that runs longer without yielding is logged. 0 disables this."),
+      define_setting("read_timeout_ms", &C::read_timeout_ms, 1ms, 1h,
+                     "The timeout of a read without USING TIMEOUT."),
+      define_setting("write_timeout_ms", &C::write_timeout_ms, 1ms, 1h,
+                     "The timeout of a write without USING TIMEOUT."),
+      define_setting("drain_timeout_ms", &C::drain_timeout_ms,
+                     "How long a stopping node waits for requests in flight."),
+      define_setting("max_connections", &C::max_connections, 1, 1'000'000,
+                     "CQL connections beyond this number are closed."),
+      define_setting("max_frame_size", &C::max_frame_size, {64_KiB}, {256_MiB},
+                     "The largest CQL request. At most 1/32 of memory_per_core takes effect."),
+      define_setting("log_level", &C::log_level, "debug, info, warning or error."),
+  };
+}
+
+// Converts a scalar, a null or a sequence of scalars to the text form of a setting.
+Result<std::string> get_yaml_text(const std::string& name, const YAML::Node& value) {
+  if (value.IsScalar() || value.IsNull()) return value.Scalar();
+  const auto is_scalar = [](const YAML::Node& element) { return element.IsScalar(); };
+  if (!value.IsSequence() || !std::all_of(value.begin(), value.end(), is_scalar)) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "setting '{}' must be a scalar or a list of scalars", name);
+  }
+  std::vector<std::string> elements;
+  for (const YAML::Node& element : value) elements.push_back(element.Scalar());
+  return format_value(elements);
+}
+
+Result<YAML::Node> parse_yaml_mapping(const std::string& yaml) {
+  try {
+    const YAML::Node root = YAML::Load(yaml);
+    if (root.IsMap() || root.IsNull()) return root;
+    return make_error(ErrorCode::invalid_configuration, "expected lines of the form 'name: value'");
+  } catch (const YAML::Exception& exception) {
+    return make_error(ErrorCode::invalid_configuration, "invalid YAML at line {}: {}",
+                      exception.mark.line + 1, exception.msg);
+  }
+}
+
+}  // namespace
+
+std::span<const Setting> get_settings() {
+  static const std::vector<Setting> settings = build_settings();
+  return settings;
+}
+
+Result<> apply_setting(Configuration& configuration, std::string_view name, std::string_view text) {
+  const auto setting = std::ranges::find(get_settings(), name, &Setting::name);
+  if (setting == get_settings().end()) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "unknown setting '{}'; 'widecore server --help' lists the settings", name);
+  }
+  if (const Result<> result = setting->assign_value(configuration, text); !result) {
+    return make_error(ErrorCode::invalid_configuration, "setting '{}' has invalid value '{}': {}",
+                      name, text, result.error().message);
+  }
+  return {};
+}
+
+Result<> apply_yaml_settings(Configuration& configuration, const std::string& yaml) {
+  ASSIGN_OR_RETURN(const YAML::Node root, parse_yaml_mapping(yaml));
+  std::set<std::string> names;
+  for (const auto& entry : root) {
+    const std::string name = entry.first.Scalar();
+    if (!names.insert(name).second) {
+      return make_error(ErrorCode::invalid_configuration, "setting '{}' appears twice", name);
+    }
+    ASSIGN_OR_RETURN(const std::string text, get_yaml_text(name, entry.second));
+    RETURN_IF_ERROR(apply_setting(configuration, name, text));
+  }
+  return {};
+}
+
+Result<Configuration> load_configuration_file(const std::string& path) {
+  std::error_code error;
+  const bool is_directory = std::filesystem::is_directory(path, error);
+  std::ifstream file(path);
+  if (is_directory || !file) {
+    return make_error(ErrorCode::invalid_configuration, "cannot read configuration file {}: {}",
+                      path, std::strerror(is_directory ? EISDIR : errno));
+  }
+  Configuration configuration;
+  const std::string yaml = (std::ostringstream() << file.rdbuf()).str();
+  if (const Result<> result = apply_yaml_settings(configuration, yaml); !result) {
+    return make_error(ErrorCode::invalid_configuration, "{}: {}", path, result.error().message);
+  }
+  if (!configuration.data_directory.empty()) {
+    configuration.data_directory =
+        std::filesystem::path(path).parent_path() / configuration.data_directory;
+  }
+  return configuration;
+}
+
+std::string format_configuration(const Configuration& configuration) {
+  std::string yaml;
+  for (const Setting& setting : get_settings()) {
+    YAML::Emitter value;
+    value << setting.format_value(configuration);
+    yaml += fmt::format("# {}\n{}: {}\n", setting.description, setting.name, value.c_str());
+  }
+  return yaml;
+}
+
+Result<> validate_configuration(const Configuration& configuration) {
+  for (const auto& [name, text] : {std::pair{"cluster_name", configuration.cluster_name},
+                                   {"data_directory", configuration.data_directory},
+                                   {"datacenter", configuration.datacenter},
+                                   {"rack", configuration.rack}}) {
+    if (!text.empty()) continue;
+    return make_error(ErrorCode::invalid_configuration, "setting '{}' must not be empty", name);
+  }
+  if (configuration.listen_address.is_wildcard()) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "setting 'listen_address' must be an address that peers can reach, not {}",
+                      format_ip_address(configuration.listen_address));
+  }
+  for (const std::string& seed : configuration.seeds) {
+    const Result<HostAndPort> parsed = split_host_and_port(seed, configuration.internode_port);
+    if (parsed) continue;
+    return make_error(ErrorCode::invalid_configuration, "setting 'seeds': {}",
+                      parsed.error().message);
+  }
+  std::map<uint16_t, std::string_view> names_by_port;
+  for (const auto& [name, port] : {std::pair{"cql_port", configuration.cql_port},
+                                   {"shard_aware_port", configuration.shard_aware_port},
+                                   {"internode_port", configuration.internode_port},
+                                   {"http_port", configuration.http_port}}) {
+    if (names_by_port.emplace(port, name).second) continue;
+    return make_error(ErrorCode::invalid_configuration, "settings '{}' and '{}' both have port {}",
+                      names_by_port[port], name, port);
+  }
+  return {};
+}
+
+RuntimeOptions make_runtime_options(const Configuration& configuration,
+                                    const std::vector<int>& available_cpus) {
+  const std::vector<int>& cpus =
+      configuration.cpus.ids.empty() ? available_cpus : configuration.cpus.ids;
+  RuntimeOptions options{.core_count = configuration.cores > 0
+                                           ? configuration.cores
+                                           : std::min<uint32_t>(cpus.size(), kMaxCoreCount),
+                         .auxiliary_cpus = configuration.auxiliary_cpus.ids,
+                         .memory_bytes_per_core = configuration.memory_per_core.bytes,
+                         .idle_poll_duration = configuration.idle_poll_us,
+                         .stall_threshold = configuration.stall_threshold_us,
+                         .handles_signals = true};
+  for (uint32_t core = 0; core < options.core_count; ++core) {
+    options.cpus.push_back(cpus[core % cpus.size()]);
+  }
+  // A polling core would delay the other cores on its CPU.
+  if (std::set(options.cpus.begin(), options.cpus.end()).size() < options.core_count) {
+    options.idle_poll_duration = 0us;
+  }
+  return options;
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/logging.h"
+#include "base/result.h"
+#include "runtime/runtime.h"
+#include "runtime/socket_address.h"
+#include "server/setting_values.h"
+
+namespace widecore::server {
+
+// The settings of one node, with their defaults. get_settings() describes each member.
+struct Configuration {
+  std::string cluster_name = "widecore";
+  std::string data_directory = "data";
+  std::string datacenter = "datacenter1";
+  std::string rack = "rack1";
+  std::vector<std::string> seeds;
+  uint32_t sharding_ignore_msb = 20;
+
+  IpAddress listen_address = make_ipv4_address(127, 0, 0, 1);
+  uint16_t cql_port = 9042;
+  uint16_t shard_aware_port = 19042;
+  uint16_t internode_port = 7000;
+  uint16_t http_port = 9180;
+
+  uint32_t cores = 0;
+  CpuList cpus;
+  CpuList auxiliary_cpus;
+  ByteSize memory_per_core{1_GiB};
+  std::chrono::microseconds idle_poll_us{200};
+  std::chrono::microseconds stall_threshold_us{500};
+
+  std::chrono::milliseconds read_timeout_ms{2000};
+  std::chrono::milliseconds write_timeout_ms{2000};
+  std::chrono::milliseconds drain_timeout_ms{10'000};
+  uint32_t max_connections = 30'000;
+  ByteSize max_frame_size{16_MiB};
+  LogLevel log_level = LogLevel::info;
+};
+
+// A key of the configuration file, which is also a flag of `widecore server`.
+struct Setting {
+  std::string name;
+  std::string description;
+  // Errors: invalid_configuration, with a message that says what was expected.
+  std::function<Result<>(Configuration&, std::string_view text)> assign_value;
+  std::function<std::string(const Configuration&)> format_value;
+};
+
+std::span<const Setting> get_settings();
+
+// All errors below are invalid_configuration, and name the setting.
+
+Result<> apply_setting(Configuration& configuration, std::string_view name, std::string_view text);
+// `yaml` is a mapping from setting names to scalars, or to sequences for list settings.
+Result<> apply_yaml_settings(Configuration& configuration, const std::string& yaml);
+// Blocks. A relative data_directory is resolved against the directory of `path`.
+Result<Configuration> load_configuration_file(const std::string& path);
+// Returns YAML with every setting and its description.
+std::string format_configuration(const Configuration& configuration);
+
+// Checks the constraints between settings.
+Result<> validate_configuration(const Configuration& configuration);
+// `available_cpus` apply if the setting `cpus` is empty.
+RuntimeOptions make_runtime_options(const Configuration& configuration,
+                                    const std::vector<int>& available_cpus);
+
+}  // namespace widecore::server

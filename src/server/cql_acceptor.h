@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/cross_core.h"
+#include "runtime/metrics.h"
+#include "runtime/socket.h"
+
+namespace widecore::server {
+
+class CqlServer;
+
+// Accepts CQL connections and hands each to its final core before anything is read from it.
+// Ownership: core 0, until the process ends.
+class CqlAcceptor {
+ public:
+  enum class CoreSelection : uint8_t {
+    fewest_connections,
+    source_port,  // The client's port modulo the core count.
+  };
+
+  // `servers` is indexed by core.
+  CqlAcceptor(std::vector<CqlServer*> servers, size_t max_connection_count);
+
+  void start_accepting(Listener listener, CoreSelection selection);
+  void close_listeners();
+
+ private:
+  Task<> accept_connections(Listener& listener, CoreSelection selection);
+  Task<> serve_on_core(CoreId core, AcceptedConnection connection);
+
+  const std::vector<CqlServer*> servers_;
+  const size_t max_connection_count_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<size_t> connection_counts_;  // By core.
+  Counter& refused_connections_;
+};
+
+}  // namespace widecore::server

@@ -1,0 +1,246 @@
+#include "server/cql_connection.h"
+
+#include <algorithm>
+
+#include "cql/query_processor.h"
+#include "protocol/error.h"
+#include "protocol/request.h"
+
+namespace widecore::server {
+namespace {
+
+using protocol::FrameHeader;
+using protocol::kFrameHeaderSize;
+using protocol::Opcode;
+
+// A larger body counts against CqlServer::large_frame_memory_, and is refused before STARTUP.
+constexpr size_t kMaxSmallBodySize = 64_KiB;
+// The estimated memory of a request in the coordinator, apart from its body and its response.
+constexpr size_t kRequestOverheadBytes = 8_KiB;
+// Above this, a connection is not read until the client has consumed half of it.
+constexpr size_t kMaxUnsentBytes = 512_KiB;
+// A client that is this far behind is disconnected instead of receiving another event.
+constexpr size_t kMaxUnsentBytesForEvent = 16_MiB;
+// Smaller responses gain little from compression, and larger ones would exceed a time slice.
+constexpr size_t kMinCompressedSize = 1_KiB;
+constexpr size_t kMaxCompressedSize = 64_KiB;
+// Bounds the wait for STARTUP, for the remainder of a frame, and for a client to read.
+constexpr Duration kClientTimeout = 60s;
+
+MonotonicTime get_client_deadline() { return get_cached_time() + kClientTimeout; }
+
+}  // namespace
+
+Task<> CqlConnection::serve_frames() {
+  co_await read_frames();
+  co_await requests_in_flight_.wait();
+  co_await socket_.drain_output(0, get_client_deadline());
+}
+
+Task<> CqlConnection::read_frames() {
+  while (co_await socket_.wait_for_input(kFrameHeaderSize,
+                                         is_started_ ? kNoDeadline : get_client_deadline())) {
+    const FrameHeader header = protocol::decode_frame_header(socket_.get_input());
+    if (const Result<> validity = check_header(header); !validity) [[unlikely]] {
+      co_return send_error(header.stream, validity.error());
+    }
+    Semaphore::Permit large_frame_permit;
+    if (header.body_size > kMaxSmallBodySize) [[unlikely]] {
+      large_frame_permit = co_await server_.large_frame_memory_.acquire(header.body_size);
+    }
+    const size_t frame_size = kFrameHeaderSize + header.body_size;
+    if (!co_await socket_.wait_for_input(frame_size, get_client_deadline())) co_return;
+    if (socket_.get_unsent_bytes() > kMaxUnsentBytes) [[unlikely]] {
+      if (!co_await socket_.drain_output(kMaxUnsentBytes / 2, get_client_deadline())) {
+        co_return socket_.close();
+      }
+    }
+
+    const Bytes body = socket_.get_input().substr(kFrameHeaderSize, header.body_size);
+    const size_t cost = get_request_cost(header.flags & protocol::kCompressedFlag
+                                             ? protocol::get_decompressed_size(body)
+                                             : body.size());
+    Semaphore::Permit memory_permit = server_.request_memory_.try_acquire(cost);
+    if (!memory_permit) [[unlikely]] {
+      server_.metrics_.admission_waits.increment();
+      memory_permit = co_await server_.request_memory_.acquire(cost);
+    }
+
+    std::unique_ptr<RequestState> state = server_.acquire_request_state();
+    state->stream = header.stream;
+    state->memory_permit = std::move(memory_permit);
+    state->large_frame_permit = std::move(large_frame_permit);
+    if (const Result<> result = dispatch_frame(header, body, std::move(state)); !result) {
+      send_error(header.stream, result.error());
+    }
+    socket_.consume_input(frame_size);
+    co_await yield_if_needed();
+  }
+}
+
+Result<> CqlConnection::check_header(const FrameHeader& header) const {
+  if (header.version != protocol::kRequestVersion) [[unlikely]] {
+    // Drivers match this exact text in order to retry with a lower version.
+    return make_error(ErrorCode::protocol_error, "Invalid or unsupported protocol version: {}",
+                      header.version);
+  }
+  const size_t max_size = is_started_ ? server_.options_.max_frame_size : kMaxSmallBodySize;
+  if (header.body_size > max_size) [[unlikely]] {
+    return make_error(ErrorCode::protocol_error,
+                      "frame body of {} bytes exceeds the limit of {} bytes", header.body_size,
+                      max_size);
+  }
+  return {};
+}
+
+size_t CqlConnection::get_request_cost(size_t body_size) const {
+  return std::min(body_size + kRequestOverheadBytes + average_response_size_,
+                  server_.options_.request_memory_bytes / 2);
+}
+
+Result<> CqlConnection::dispatch_frame(const FrameHeader& header, Bytes body,
+                                       std::unique_ptr<RequestState> state) {
+  if (header.stream < 0) [[unlikely]] {
+    return make_error(ErrorCode::protocol_error, "request has negative stream id {}",
+                      header.stream);
+  }
+  if (!(header.flags & protocol::kCompressedFlag)) {
+    state->body.assign(body);
+  } else if (startup_options_.uses_lz4) {
+    RETURN_IF_ERROR(protocol::decompress_body(body, server_.options_.max_frame_size, state->body));
+  } else {
+    return make_error(ErrorCode::protocol_error,
+                      "frame is compressed, but STARTUP selected no compression");
+  }
+  Bytes message = state->body;
+  if (header.flags & protocol::kCustomPayloadFlag) [[unlikely]] {
+    ASSIGN_OR_RETURN(const protocol::FrameBody parts, protocol::split_frame_body(header, message));
+    message = parts.message;
+  }
+
+  if (header.opcode == Opcode::options) {
+    protocol::append_supported_frame(socket_.get_output(), header.stream,
+                                     {server_.options_.sharding, protocol::kRateLimitErrorCode});
+    return {};
+  }
+  if (!is_started_) [[unlikely]] {
+    if (header.opcode == Opcode::startup) return handle_startup(header.stream, message);
+    return make_error(ErrorCode::protocol_error, "expected STARTUP or OPTIONS, got opcode {:#04x}",
+                      std::to_underlying(header.opcode));
+  }
+  if (server_.is_draining_) [[unlikely]] {
+    return make_error(ErrorCode::not_ready, "the node is draining; send requests to another node");
+  }
+  switch (header.opcode) {
+    case Opcode::execute:
+      serve_request<protocol::ExecuteRequest>(message, std::move(state));
+      return {};
+    case Opcode::query:
+      serve_request<protocol::QueryRequest>(message, std::move(state));
+      return {};
+    case Opcode::prepare:
+      serve_request<protocol::PrepareRequest>(message, std::move(state));
+      return {};
+    case Opcode::batch:
+      serve_request<protocol::BatchRequest>(message, std::move(state));
+      return {};
+    case Opcode::register_events:
+      return handle_register(header.stream, message);
+    default:
+      return make_error(ErrorCode::protocol_error, "unexpected opcode {:#04x} after STARTUP",
+                        std::to_underlying(header.opcode));
+  }
+}
+
+Result<> CqlConnection::handle_startup(int16_t stream, Bytes message) {
+  ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
+  is_started_ = true;
+  protocol::begin_response_frame(socket_.get_output(), stream, Opcode::ready);
+  return {};
+}
+
+Result<> CqlConnection::handle_register(int16_t stream, Bytes message) {
+  ASSIGN_OR_RETURN(const protocol::EventSubscriptions added, protocol::decode_register(message));
+  subscriptions_.topology_changes |= added.topology_changes;
+  subscriptions_.status_changes |= added.status_changes;
+  subscriptions_.schema_changes |= added.schema_changes;
+  protocol::begin_response_frame(socket_.get_output(), stream, Opcode::ready);
+  return {};
+}
+
+// `message` points into `state->body`.
+template <typename Request>
+DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<RequestState> state) {
+  requests_in_flight_.add_pending();
+  server_.requests_in_flight_.add_pending();
+  state->start_time = get_monotonic_time();
+  cql::Response& response = state->response;
+  Request request;
+  Result<> result = protocol::decode_request(message, request);
+  if (result) result = co_await server_.processor_.execute_request(session_, request, response);
+  if (result) [[likely]] {
+    send_result(state->stream, response);
+  } else {
+    response.error_context.accepts_rate_limit_error = startup_options_.accepts_rate_limit_error;
+    send_error(state->stream, result.error(), response.error_context);
+  }
+  record_latency(*state);
+  server_.release_request_state(std::move(state));
+  server_.requests_in_flight_.mark_done();
+  requests_in_flight_.mark_done();
+}
+
+void CqlConnection::send_result(int16_t stream, const cql::Response& response) {
+  const size_t size = response.body.size();
+  average_response_size_ = (average_response_size_ * 7 + size) / 8;
+  const bool has_warnings = !response.warnings.empty();
+  const bool is_compressed = startup_options_.uses_lz4 && !has_warnings &&
+                             size >= kMinCompressedSize && size <= kMaxCompressedSize;
+  ByteBuffer& output = socket_.get_output();
+  const size_t offset =
+      protocol::begin_response_frame(output, stream, Opcode::result,
+                                     (has_warnings ? protocol::kWarningFlag : 0) |
+                                         (is_compressed ? protocol::kCompressedFlag : 0));
+  if (has_warnings) protocol::append_string_list(output, response.warnings);
+  if (is_compressed) {
+    protocol::compress_body(response.body, output);
+  } else {
+    output.append(response.body);
+  }
+  protocol::finish_frame(output, offset);
+}
+
+void CqlConnection::send_error(int16_t stream, const Error& error,
+                               const protocol::ErrorContext& context) {
+  server_.metrics_.request_errors.increment();
+  if (error.code == ErrorCode::protocol_error) server_.metrics_.protocol_errors.increment();
+  protocol::append_error_frame(socket_.get_output(), stream, error, context);
+}
+
+void CqlConnection::record_latency(const RequestState& state) {
+  using protocol::OperationKind;
+  const OperationKind operation = state.response.error_context.operation;
+  const CqlServer::Metrics& metrics = server_.metrics_;
+  Histogram& histogram = operation == OperationKind::read           ? metrics.read_latency
+                         : operation <= OperationKind::logged_batch ? metrics.write_latency
+                                                                    : metrics.other_latency;
+  histogram.record_value(to_microseconds(get_monotonic_time() - state.start_time));
+}
+
+void CqlConnection::send_event(const protocol::ServerEvent& event) {
+  const auto* node_change = std::get_if<protocol::NodeChange>(&event);
+  const bool is_subscribed = node_change == nullptr            ? subscriptions_.schema_changes
+                             : node_change->is_status_change() ? subscriptions_.status_changes
+                                                               : subscriptions_.topology_changes;
+  if (!is_subscribed) return;
+  if (socket_.get_unsent_bytes() > kMaxUnsentBytesForEvent) return socket_.close();
+  protocol::append_event_frame(socket_.get_output(), event);
+}
+
+void CqlConnection::close_if_idle() {
+  if (requests_in_flight_.get_pending_count() == 0 && socket_.get_unsent_bytes() == 0) {
+    socket_.close();
+  }
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/frame.h"
+#include "server/cql_server.h"
+
+namespace widecore::server {
+
+// One client connection: framing, handshake, events and the dispatch of pipelined requests.
+// Ownership: the core of its CqlServer.
+class CqlConnection {
+ public:
+  CqlConnection(CqlServer& server, Socket socket) : server_(server), socket_(std::move(socket)) {}
+
+  // Completes when the connection has ended and none of its requests is in flight.
+  Task<> serve_frames();
+  // Does nothing unless the client registered for the type of `event`.
+  void send_event(const protocol::ServerEvent& event);
+  // Closes the connection unless a response is outstanding or unsent.
+  void close_if_idle();
+
+  size_t index_in_server = 0;
+
+ private:
+  using RequestState = CqlServer::RequestState;
+
+  Task<> read_frames();
+  // Errors: protocol_error: the frame boundaries are unknown from here on.
+  Result<> check_header(const protocol::FrameHeader& header) const;
+  // The share of the server's request memory that a request with `body_size` bytes takes.
+  size_t get_request_cost(size_t body_size) const;
+  // Each of these either produces a response, now or later, or returns the error to respond with.
+  Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body,
+                          std::unique_ptr<RequestState> state);
+  Result<> handle_startup(int16_t stream, Bytes message);
+  Result<> handle_register(int16_t stream, Bytes message);
+
+  template <typename Request>
+  DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
+  void send_result(int16_t stream, const cql::Response& response);
+  void send_error(int16_t stream, const Error& error, const protocol::ErrorContext& context = {});
+  void record_latency(const RequestState& state);
+
+  CqlServer& server_;
+  Socket socket_;
+  cql::Session session_;
+  bool is_started_ = false;
+  protocol::StartupOptions startup_options_;
+  protocol::EventSubscriptions subscriptions_;
+  WaitGroup requests_in_flight_;
+  size_t average_response_size_ = 0;
+};
+
+}  // namespace widecore::server

@@ -1,0 +1,88 @@
+#include "server/cql_server.h"
+
+#include "server/cql_connection.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr size_t kMaxFreeRequestStates = 256;
+constexpr size_t kMaxRecycledBufferBytes = 16_KiB;
+constexpr Duration kOutputPollInterval = 1ms;
+
+Histogram& register_latency_histogram(std::string operation) {
+  return register_histogram("widecore_cql_request_latency_seconds",
+                            "Time from the admission of a CQL request to its response.",
+                            {{"operation", std::move(operation)}});
+}
+
+}  // namespace
+
+CqlServer::Metrics::Metrics()
+    : read_latency(register_latency_histogram("read")),
+      write_latency(register_latency_histogram("write")),
+      other_latency(register_latency_histogram("other")),
+      request_errors(register_counter("widecore_cql_errors_total", "CQL error responses.")),
+      protocol_errors(register_counter("widecore_cql_protocol_errors_total",
+                                       "Malformed or unexpected CQL frames.")),
+      admission_waits(register_counter("widecore_cql_admission_waits_total",
+                                       "Times that a connection waited for request memory.")) {}
+
+CqlServer::CqlServer(cql::QueryProcessor& processor, CqlServerOptions options)
+    : processor_(processor),
+      options_(options),
+      request_memory_(options.request_memory_bytes),
+      large_frame_memory_(options.max_frame_size) {
+  register_metric_function("widecore_cql_connections", "Open CQL connections.",
+                           [this] { return connections_.size(); });
+  register_metric_function("widecore_cql_requests_in_flight", "CQL requests being executed.",
+                           [this] { return requests_in_flight_.get_pending_count(); });
+}
+
+Task<> CqlServer::serve_connection(AcceptedConnection accepted) {
+  if (is_draining_) co_return;
+  CqlConnection connection(*this, Socket(std::move(accepted)));
+  connection.index_in_server = connections_.size();
+  connections_.push_back(&connection);
+  co_await connection.serve_frames();
+  connections_.back()->index_in_server = connection.index_in_server;
+  connections_[connection.index_in_server] = connections_.back();
+  connections_.pop_back();
+}
+
+void CqlServer::publish_event(const protocol::ServerEvent& event) {
+  for (CqlConnection* connection : connections_) connection->send_event(event);
+}
+
+Task<> CqlServer::drain_requests(MonotonicTime deadline) {
+  is_draining_ = true;
+  co_await requests_in_flight_.wait_until(deadline);
+}
+
+Task<> CqlServer::close_connections(MonotonicTime deadline) {
+  while (!connections_.empty() && get_monotonic_time() < deadline) {
+    for (CqlConnection* connection : connections_) connection->close_if_idle();
+    co_await sleep_for(kOutputPollInterval);
+  }
+}
+
+std::unique_ptr<CqlServer::RequestState> CqlServer::acquire_request_state() {
+  if (free_request_states_.empty()) return std::make_unique<RequestState>();
+  std::unique_ptr<RequestState> state = std::move(free_request_states_.back());
+  free_request_states_.pop_back();
+  return state;
+}
+
+void CqlServer::release_request_state(std::unique_ptr<RequestState> state) {
+  if (free_request_states_.size() == kMaxFreeRequestStates ||
+      state->body.capacity() + state->response.body.capacity() > kMaxRecycledBufferBytes) {
+    return;
+  }
+  state->memory_permit.release();
+  state->large_frame_permit.release();
+  state->response.body.clear();
+  state->response.warnings.clear();
+  state->response.error_context.operation = protocol::OperationKind::other;
+  free_request_states_.push_back(std::move(state));
+}
+
+}  // namespace widecore::server

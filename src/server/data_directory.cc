@@ -1,0 +1,58 @@
+#include "server/data_directory.h"
+
+#include "base/checksum.h"
+#include "runtime/file.h"
+
+namespace widecore::server {
+namespace {
+
+std::string get_layout_path(const std::string& data_directory) {
+  return data_directory + "/sharding";
+}
+
+Task<Result<>> write_sharding_layout(std::string data_directory, ShardingLayout layout) {
+  const ByteBuffer contents = serialize(std::pair(layout, compute_crc32c(serialize(layout))));
+  co_return co_await replace_file(get_layout_path(data_directory), contents);
+}
+
+}  // namespace
+
+std::string get_store_directory(const std::string& data_directory, CoreId core) {
+  return fmt::format("{}/core{}", data_directory, core);
+}
+
+std::string get_metadata_directory(const std::string& data_directory) {
+  return data_directory + "/metadata";
+}
+
+Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory) {
+  const std::string path = get_layout_path(data_directory);
+  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
+  const auto decoded = deserialize<std::pair<ShardingLayout, uint32_t>>(contents);
+  if (decoded && decoded->second == compute_crc32c(serialize(decoded->first))) {
+    co_return decoded->first;
+  }
+  co_return make_error(ErrorCode::corruption, "{} is damaged", path);
+}
+
+Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout) {
+  CO_RETURN_IF_ERROR(co_await create_directories(data_directory));
+  CO_RETURN_IF_ERROR(co_await lock_directory(data_directory));
+  const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
+  if (stored == layout) co_return Result<>();
+  if (stored) {
+    co_return make_error(
+        ErrorCode::invalid_configuration,
+        "{} was written with cores={} and sharding_ignore_msb={}, but the settings are {} and {}",
+        data_directory, stored->core_count, stored->ignore_msb, layout.core_count,
+        layout.ignore_msb);
+  }
+  CO_ASSIGN_OR_RETURN(const bool has_stores,
+                      co_await check_path_exists(get_store_directory(data_directory, 0)));
+  if (has_stores || stored.error().code != ErrorCode::not_found) {
+    co_return std::unexpected(stored.error());
+  }
+  co_return co_await write_sharding_layout(data_directory, layout);
+}
+
+}  // namespace widecore::server

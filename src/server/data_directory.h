@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "base/serialization.h"
+#include "runtime/cross_core.h"
+
+// The top level of a node's data directory. docs/operations.md lists its entries.
+namespace widecore::server {
+
+// Determines which core's files hold a token.
+struct ShardingLayout {
+  uint32_t core_count = 0;
+  uint32_t ignore_msb = 0;
+  WIDECORE_FIELDS(core_count, ignore_msb)
+
+  bool operator==(const ShardingLayout&) const = default;
+};
+
+std::string get_store_directory(const std::string& data_directory, CoreId core);
+std::string get_metadata_directory(const std::string& data_directory);
+
+// Creates the directory if it is absent, locks it, and records `layout` in a new one.
+// Errors: conflict: another process uses the directory.
+//         invalid_configuration: its files have another layout. corruption, io_error, disk_full.
+Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout);
+// Errors: not_found, corruption, io_error.
+Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory);
+
+}  // namespace widecore::server

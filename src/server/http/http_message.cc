@@ -1,0 +1,124 @@
+#include "server/http/http_message.h"
+
+#include <absl/strings/ascii.h>
+#include <http_parser.h>
+
+namespace widecore::server {
+namespace {
+
+constexpr size_t kMaxMessageSize = 64_KiB;
+
+struct ParserState {
+  HttpMessage message;
+  std::string header_name;
+  bool is_in_header_value = false;
+  bool is_complete = false;
+};
+
+ParserState& get_state(http_parser* parser) { return *static_cast<ParserState*>(parser->data); }
+
+int complete_message(http_parser* parser) {
+  get_state(parser).is_complete = true;
+  http_parser_pause(parser, 1);
+  return 0;
+}
+
+// The parser may deliver each string in several pieces.
+http_parser_settings make_parser_settings() {
+  return {
+      .on_url =
+          [](http_parser* parser, const char* data, size_t size) {
+            get_state(parser).message.path.append(data, size);
+            return 0;
+          },
+      .on_header_field =
+          [](http_parser* parser, const char* data, size_t size) {
+            ParserState& state = get_state(parser);
+            if (std::exchange(state.is_in_header_value, false)) state.header_name.clear();
+            state.header_name += absl::AsciiStrToLower({data, size});
+            return 0;
+          },
+      .on_header_value =
+          [](http_parser* parser, const char* data, size_t size) {
+            ParserState& state = get_state(parser);
+            state.is_in_header_value = true;
+            state.message.headers[state.header_name].append(data, size);
+            return 0;
+          },
+      // 1 tells the parser that the message ends with its head.
+      .on_headers_complete =
+          [](http_parser* parser) { return parser->type == HTTP_RESPONSE ? 1 : 0; },
+      .on_body =
+          [](http_parser* parser, const char* data, size_t size) {
+            get_state(parser).message.body.append(data, size);
+            return 0;
+          },
+      .on_message_complete = complete_message,
+  };
+}
+
+Task<Result<HttpMessage>> read_message(Socket& socket, http_parser_type type,
+                                       MonotonicTime deadline) {
+  const http_parser_settings settings = make_parser_settings();
+  ParserState state;
+  http_parser parser;
+  http_parser_init(&parser, type);
+  parser.data = &state;
+  for (size_t remaining_size = kMaxMessageSize; !state.is_complete;) {
+    if (remaining_size == 0) {
+      co_return make_error(ErrorCode::protocol_error, "HTTP message exceeds {} bytes",
+                           kMaxMessageSize);
+    }
+    if (!co_await socket.wait_for_input(1, deadline)) {
+      co_return make_error(ErrorCode::connection_failed, "no complete HTTP message from {}",
+                           format_socket_address(socket.get_remote_address()));
+    }
+    const Bytes input = socket.get_input().substr(0, remaining_size);
+    const size_t parsed_size = http_parser_execute(&parser, &settings, input.data(), input.size());
+    if (!state.is_complete && HTTP_PARSER_ERRNO(&parser) != HPE_OK) {
+      co_return make_error(ErrorCode::protocol_error, "malformed HTTP message: {}",
+                           http_errno_description(HTTP_PARSER_ERRNO(&parser)));
+    }
+    socket.consume_input(parsed_size);
+    remaining_size -= parsed_size;
+  }
+  HttpMessage& message = state.message;
+  if (type == HTTP_REQUEST) {
+    message.method = http_method_str(static_cast<http_method>(parser.method));
+    message.path = message.path.substr(0, message.path.find('?'));
+  } else {
+    message.status = parser.status_code;
+  }
+  co_return std::move(message);
+}
+
+}  // namespace
+
+std::string_view HttpMessage::get_header(const std::string& name) const {
+  const auto header = headers.find(name);
+  return header == headers.end() ? std::string_view() : header->second;
+}
+
+Task<Result<HttpMessage>> read_http_request(Socket& socket, MonotonicTime deadline) {
+  return read_message(socket, HTTP_REQUEST, deadline);
+}
+
+Task<Result<HttpMessage>> read_http_response_head(Socket& socket, MonotonicTime deadline) {
+  return read_message(socket, HTTP_RESPONSE, deadline);
+}
+
+void append_http_response_head(ByteBuffer& output, int status, std::string_view content_type,
+                               std::string_view extra_headers) {
+  output.append(fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nX-Content-Type-Options: nosniff\r\n"
+      "Connection: close\r\n{}\r\n",
+      status, http_status_str(static_cast<http_status>(status)), content_type, extra_headers));
+}
+
+void append_http_text_response(ByteBuffer& output, int status, std::string_view text) {
+  append_http_response_head(output, status, "text/plain; charset=utf-8");
+  output.append(text);
+  output.push_back('\n');
+}
+
+}  // namespace widecore::server

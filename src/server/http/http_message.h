@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/result.h"
+#include "runtime/socket.h"
+
+// The HTTP/1.1 subset of the metrics endpoint and the admin API: one exchange per connection, and a
+// response body that ends with the connection.
+namespace widecore::server {
+
+struct HttpMessage {
+  std::string method;                          // Of a request.
+  std::string path;                            // Of a request, without its query.
+  int status = 0;                              // Of a response.
+  std::map<std::string, std::string> headers;  // With lower-case names.
+  std::string body;                            // Of a request.
+
+  // Returns an empty view for an absent header. `name` is lower-case.
+  std::string_view get_header(const std::string& name) const;
+};
+
+// Errors of both: protocol_error: the message is malformed or larger than 64 KiB.
+//                 connection_failed: the connection ended or `deadline` expired.
+Task<Result<HttpMessage>> read_http_request(Socket& socket, MonotonicTime deadline);
+// Leaves the body in the socket's input.
+Task<Result<HttpMessage>> read_http_response_head(Socket& socket, MonotonicTime deadline);
+
+// `extra_headers` is empty or a sequence of lines that end in CRLF.
+void append_http_response_head(ByteBuffer& output, int status, std::string_view content_type,
+                               std::string_view extra_headers = {});
+void append_http_text_response(ByteBuffer& output, int status, std::string_view text);
+
+}  // namespace widecore::server

@@ -1,0 +1,141 @@
+#include "server/http/http_server.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+#include "base/logging.h"
+#include "runtime/metrics.h"
+#include "server/admin/admin_command.h"
+#include "server/http/http_message.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr std::string_view kAdminPathPrefix = "/admin/";
+constexpr Duration kTransferTimeout = 10s;
+constexpr Duration kHeartbeatInterval = 1s;
+constexpr size_t kMaxConnectionCount = 256;
+constexpr size_t kMaxUnsentProgressBytes = 64_KiB;
+
+// A browser adds Origin to every POST, also after DNS rebinding, and a page cannot remove it.
+// Independently, a cross-origin page cannot send this content type without a CORS preflight, which
+// this server never grants.
+bool may_come_from_browser(const HttpMessage& request) {
+  const std::string_view content_type = request.get_header("content-type");
+  return request.headers.contains("origin") || request.headers.contains("sec-fetch-site") ||
+         content_type.substr(0, content_type.find(';')) != "application/json";
+}
+
+Result<AdminArguments> parse_arguments(const AdminCommand& command, const std::string& body) {
+  const Json object =
+      body.empty() ? Json::object() : Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (!object.is_object()) {
+    return make_error(ErrorCode::invalid_argument, "the request body must be a JSON object");
+  }
+  AdminArguments arguments;
+  for (const auto& [name, value] : object.items()) {
+    const auto parameter = std::ranges::find(command.parameters, name, &AdminParameter::name);
+    if (parameter == command.parameters.end()) {
+      return make_error(ErrorCode::invalid_argument, "command '{}' has no parameter '{}'",
+                        command.name, name);
+    }
+    if (value.is_structured() || value.is_null()) {
+      return make_error(ErrorCode::invalid_argument, "parameter '{}' must be a scalar", name);
+    }
+    const std::string text = value.is_string() ? value.get<std::string>() : format_json(value);
+    if (parameter->kind == AdminParameter::Kind::flag && text != "true") {
+      if (text == "false") continue;
+      return make_error(ErrorCode::invalid_argument, "parameter '{}' must be true or false", name);
+    }
+    arguments[name] = text;
+  }
+  for (const AdminParameter& parameter : command.parameters) {
+    if (parameter.kind == AdminParameter::Kind::required && !arguments.contains(parameter.name)) {
+      return make_error(ErrorCode::invalid_argument, "command '{}' needs parameter '{}'",
+                        command.name, parameter.name);
+    }
+  }
+  return arguments;
+}
+
+void send_line(Socket& socket, const Json& object) {
+  socket.get_output().append(format_json(object) + '\n');
+}
+
+// Streams one JSON object per line: heartbeats and progress, and last the result or the error.
+Task<> run_admin_command(Node& node, Socket& socket, const AdminCommand& command,
+                         AdminArguments arguments) {
+  append_http_response_head(socket.get_output(), 200, "application/x-ndjson");
+  Timer heartbeat_timer;
+  heartbeat_timer.set_callback([&] {
+    if (socket.get_unsent_bytes() == 0) send_line(socket, Json::object());
+    heartbeat_timer.arm_after(kHeartbeatInterval);
+  });
+  heartbeat_timer.arm_after(kHeartbeatInterval);
+
+  AdminCall call{node, std::move(arguments), [&](std::string_view text) {
+                   if (socket.get_unsent_bytes() > kMaxUnsentProgressBytes) return;
+                   send_line(socket, {{"progress", text}});
+                 }};
+  Result<Json> result = co_await command.execute(call);
+  if (result) {
+    send_line(socket, {{"result", std::move(*result)}});
+  } else {
+    log_warning("admin command '{}' failed: {}", command.name, result.error().message);
+    send_line(socket, {{"error", result.error().message}});
+  }
+}
+
+Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& request) {
+  const auto refuse = [&](int status, std::string_view reason) {
+    append_http_text_response(socket.get_output(), status, reason);
+  };
+  if (request.method != "POST") co_return refuse(405, "admin commands need the method POST");
+  if (may_come_from_browser(request)) {
+    co_return refuse(403, "admin commands need Content-Type: application/json and no Origin");
+  }
+  const std::string name = request.path.substr(kAdminPathPrefix.size());
+  const auto command = std::ranges::find(get_admin_commands(), name, &AdminCommand::name);
+  if (command == get_admin_commands().end()) co_return refuse(404, "unknown admin command");
+  Result<AdminArguments> arguments = parse_arguments(*command, request.body);
+  if (!arguments) co_return refuse(400, arguments.error().message);
+  if (node.get_state() == NodeState::starting && !command->is_available_while_starting) {
+    co_return refuse(503, "the node is still starting");
+  }
+  co_await run_admin_command(node, socket, *command, std::move(*arguments));
+}
+
+Task<> serve_connection(Node& node, Socket socket, Semaphore::Permit /*connection_permit*/) {
+  const Result<HttpMessage> request =
+      co_await read_http_request(socket, get_monotonic_time() + kTransferTimeout);
+  if (!request) {
+    append_http_text_response(socket.get_output(), 400, request.error().message);
+  } else if (request->path.starts_with(kAdminPathPrefix)) {
+    co_await serve_admin_request(node, socket, *request);
+  } else if (request->path == "/metrics" && request->method == "GET") {
+    const std::string metrics = co_await collect_metrics();
+    append_http_response_head(socket.get_output(), 200, "text/plain; version=0.0.4; charset=utf-8",
+                              fmt::format("Content-Length: {}\r\n", metrics.size()));
+    socket.get_output().append(metrics);
+  } else {
+    append_http_text_response(socket.get_output(), 404,
+                              "expected GET /metrics or POST /admin/COMMAND");
+  }
+  co_await socket.drain_output(0, get_monotonic_time() + kTransferTimeout);
+}
+
+}  // namespace
+
+Task<> serve_http(Node& node, Listener listener) {
+  Semaphore connection_limit(kMaxConnectionCount);
+  while (true) {
+    Semaphore::Permit permit = co_await connection_limit.acquire();
+    Result<AcceptedConnection> connection = co_await listener.accept_connection();
+    WIDECORE_ASSERT(connection, "{}", connection.error().message);
+    spawn(SchedulingClass::scan,
+          serve_connection(node, Socket(std::move(*connection)), std::move(permit)));
+  }
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "runtime/socket.h"
+#include "server/configuration.h"
+
+namespace widecore::storage {
+class Store;
+}
+namespace widecore::rpc {
+class RpcService;
+}
+namespace widecore::cluster {
+class ClusterService;
+}
+namespace widecore::replication {
+class Coordinator;
+}
+namespace widecore::cql {
+class QueryProcessor;
+}
+
+namespace widecore::server {
+
+class CqlAcceptor;
+class CqlServer;
+class EventPublisher;
+
+// The services of one core, in the order of construction. Only that core may use them.
+struct CoreServices {
+  std::unique_ptr<storage::Store> store;
+  std::unique_ptr<rpc::RpcService> rpc;
+  std::unique_ptr<cluster::ClusterService> cluster;
+  std::unique_ptr<replication::Coordinator> coordinator;
+  std::unique_ptr<cql::QueryProcessor> query_processor;
+  std::unique_ptr<CqlServer> cql_server;
+  std::unique_ptr<EventPublisher> event_publisher;
+};
+
+enum class NodeState : uint8_t { starting, serving, draining, drained };
+
+std::string_view get_node_state_name(NodeState state);
+
+// A database node on all cores of the current process, real or simulated. The runtime determines
+// its cores and memory, so it ignores those settings.
+// Ownership: core 0. Once started, it must live until the process ends.
+class Node {
+ public:
+  explicit Node(Configuration configuration);
+  ~Node();
+
+  // Recovers the data, founds or joins the cluster, and completes when the node serves CQL. After
+  // an error the process must end.
+  Task<Result<>> start();
+  // Stops serving clients, after completing their requests, and tells the peers to stop relying on
+  // this node. Idempotent. The state must not be `starting`.
+  Task<> drain();
+  // Starts the node, and ends the process: with status 1 if that fails, and with status 0 after a
+  // termination signal and a drain.
+  Task<> run_until_terminated();
+
+  NodeState get_state() const { return state_; }
+  const Configuration& get_configuration() const { return configuration_; }
+  // The services of the calling core, which may be any. They exist once the state is not
+  // `starting`.
+  CoreServices& get_services();
+
+ private:
+  SocketAddress get_address(uint16_t port) const { return {configuration_.listen_address, port}; }
+  Task<Result<>> check_ports_are_free();
+  Task<Result<>> create_services();
+  Task<Result<>> connect_services();
+  Task<Result<>> start_serving_clients();
+  // Returns one service of every core, indexed by core.
+  template <typename Service>
+  std::vector<Service*> collect_services(std::unique_ptr<Service> CoreServices::* member) const;
+
+  const Configuration configuration_;
+  NodeState state_ = NodeState::starting;
+  std::vector<CoreServices> services_by_core_;
+  std::unique_ptr<CqlAcceptor> cql_acceptor_;
+  Event drain_completion_;
+};
+
+}  // namespace widecore::server

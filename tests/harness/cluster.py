@@ -1,0 +1,222 @@
+"""A local cluster of node processes, controlled through the widecore command."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from cassandra import ConsistencyLevel
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
+from cassandra.policies import (
+    ConstantReconnectionPolicy,
+    DCAwareRoundRobinPolicy,
+    FallthroughRetryPolicy,
+    TokenAwarePolicy,
+    WhiteListRoundRobinPolicy,
+)
+from prometheus_client.parser import text_string_to_metric_families
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("WIDECORE_BINARY", REPOSITORY_ROOT / "build/dev/bin/widecore"))
+# Node I of the cluster in slot S listens on this prefix followed by the digits of S and I.
+ADDRESS_PREFIX = os.environ.get("WIDECORE_TEST_ADDRESS_PREFIX", "127.0.18.")
+SLOT_COUNT = 24
+SLOT_LOCK_PORT = 9041
+CQL_PORT = 9042
+SHARD_AWARE_PORT = 19042
+HTTP_PORT = 9180
+# Requests to a node must not go through a proxy named in the environment.
+HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def run_widecore(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+    command = [str(BINARY), *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=500, check=False)
+    assert not check or result.returncode == 0, f"{command}:\n{result.stdout}\n{result.stderr}"
+    return result
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 60) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline, f"timeout of {timeout_s} s waiting until {description}"
+        time.sleep(0.05)
+
+
+@dataclass(frozen=True)
+class Node:
+    number: int
+    address: str
+    directory: Path
+
+    def get_pid(self) -> int:
+        return int((self.directory / "pid").read_text())
+
+    def is_running(self) -> bool:
+        try:
+            return bool(Path(f"/proc/{self.get_pid()}/cmdline").read_bytes())
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    def send_signal(self, signal_number: int) -> None:
+        os.kill(self.get_pid(), signal_number)
+
+    def kill_process(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        wait_until(lambda: not self.is_running(), f"node {self.number} has exited")
+
+    def read_log(self) -> str:
+        return (self.directory / "widecore.log").read_text()
+
+    def run_admin_command(self, *arguments: object) -> Any:
+        return json.loads(
+            run_widecore("admin", "--host", self.address, *arguments, "--json").stdout
+        )
+
+    def sum_metric(self, name: str, **labels: str) -> float:
+        """Sums the samples of the metric `name` that have all of `labels`; there must be one."""
+        with HTTP_OPENER.open(f"http://{self.address}:{HTTP_PORT}/metrics", timeout=30) as response:
+            text = response.read().decode()
+        values = [
+            sample.value
+            for family in text_string_to_metric_families(text)
+            for sample in family.samples
+            if sample.name == name and labels.items() <= sample.labels.items()
+        ]
+        assert values, f"node {self.number} has no metric {name} with labels {labels}"
+        return sum(values)
+
+
+@dataclass(frozen=True)
+class ClusterOptions:
+    node_count: int = 3
+    cores_per_node: int = 2
+    memory_per_core: str = "256M"
+    settings: Mapping[str, object] | None = None
+
+
+class LocalCluster:
+    """Up to nine nodes. `nodes[0]` is node 1."""
+
+    def __init__(self, directory: Path, slot: int, options: ClusterOptions) -> None:
+        self.directory = directory
+        self.options = options
+        self.address_prefix = f"{ADDRESS_PREFIX}{slot}"
+        self.nodes = [self._make_node(number + 1) for number in range(options.node_count)]
+        self._slot = slot
+        self._drivers: list[Cluster] = []
+
+    def start_all_nodes(self) -> None:
+        # Concurrent clusters start at different CPUs.
+        cpus = sorted(os.sched_getaffinity(0))
+        offset = (self._slot - 1) * len(self.nodes) * self.options.cores_per_node % len(cpus)
+        settings = {"idle_poll_us": 0, **(self.options.settings or {})}
+        self.run_cluster_command(
+            "start",
+            f"--nodes={len(self.nodes)}",
+            f"--cores-per-node={self.options.cores_per_node}",
+            f"--memory-per-core={self.options.memory_per_core}",
+            f"--address-prefix={self.address_prefix}",
+            f"--cpus={','.join(map(str, cpus[offset:] + cpus[:offset]))}",
+            *(f"--set={name}={value}" for name, value in settings.items()),
+        )
+
+    def start_node(self, node: Node) -> None:
+        self.run_cluster_command("start-node", "--node", node.number)
+
+    def add_node(self) -> Node:
+        self.nodes.append(self._make_node(len(self.nodes) + 1))
+        self.start_node(self.nodes[-1])
+        return self.nodes[-1]
+
+    def run_cluster_command(self, command: str, *arguments: object) -> str:
+        return run_widecore("cluster", command, "--directory", self.directory, *arguments).stdout
+
+    def get_host_list(self) -> str:
+        return ",".join(node.address for node in self.nodes)
+
+    def open_session(self, coordinator: Node | None = None, **driver_options: Any) -> Session:
+        """Returns a QUORUM session without retries: token-aware, or bound to `coordinator`."""
+        if coordinator is None:
+            addresses = [node.address for node in self.nodes if node.is_running()]
+            policy = TokenAwarePolicy(DCAwareRoundRobinPolicy("datacenter1"))
+        else:
+            addresses = [coordinator.address]
+            policy = WhiteListRoundRobinPolicy(addresses)
+        profile = ExecutionProfile(
+            load_balancing_policy=policy,
+            retry_policy=FallthroughRetryPolicy(),
+            consistency_level=ConsistencyLevel.QUORUM,
+            request_timeout=60,
+        )
+        driver = Cluster(
+            addresses,
+            execution_profiles={EXEC_PROFILE_DEFAULT: profile},
+            reconnection_policy=ConstantReconnectionPolicy(0.2, max_attempts=None),
+            **driver_options,
+        )
+        self._drivers.append(driver)
+        return driver.connect(wait_for_all_pools=True)
+
+    def close_sessions(self) -> None:
+        while self._drivers:
+            self._drivers.pop().shutdown()
+
+    def _make_node(self, number: int) -> Node:
+        return Node(number, f"{self.address_prefix}{number}", self.directory / f"node{number}")
+
+
+@contextmanager
+def reserve_slot() -> Iterator[int]:
+    """Reserves a block of loopback addresses against other test processes, by binding a port."""
+    for slot in range(1, SLOT_COUNT + 1):
+        with socket.socket() as lock:
+            try:
+                lock.bind((f"{ADDRESS_PREFIX}{slot}0", SLOT_LOCK_PORT))
+            except OSError:
+                continue
+            yield slot
+            return
+    raise RuntimeError(f"all {SLOT_COUNT} address slots of {ADDRESS_PREFIX} are in use")
+
+
+@contextmanager
+def run_cluster(directory: Path, options: ClusterOptions) -> Iterator[LocalCluster]:
+    """Starts a cluster. On exit, kills its nodes, deletes their data and prints their logs."""
+    with reserve_slot() as slot:
+        cluster = LocalCluster(directory, slot, options)
+        try:
+            cluster.start_all_nodes()
+            yield cluster
+        finally:
+            cluster.close_sessions()
+            for node in cluster.nodes:
+                if node.is_running():
+                    node.kill_process()
+                with suppress(FileNotFoundError):
+                    print(f"Log of node {node.number}:\n{node.read_log()[-4000:]}")
+                shutil.rmtree(node.directory / "data", ignore_errors=True)
+
+
+def create_keyspace(session: Session, name: str, replication_factor: int = 3) -> None:
+    """Creates the keyspace and makes it the session's current one."""
+    session.execute(
+        f"CREATE KEYSPACE {name} WITH replication = "
+        f"{{'class': 'NetworkTopologyStrategy', 'replication_factor': {replication_factor}}}"
+    )
+    session.set_keyspace(name)
+
+
+def select_rows(
+    session: Session, statement: object, values: object = None
+) -> list[tuple[Any, ...]]:
+    return [tuple(row) for row in session.execute(statement, values)]

@@ -1,0 +1,83 @@
+"""A CQL connection that sends frames exactly as given, independently of any driver."""
+
+import socket
+import struct
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Self
+
+from harness.cluster import CQL_PORT
+
+HEADER = struct.Struct(">BBhBI")
+
+
+class Opcode(IntEnum):
+    ERROR = 0x00
+    STARTUP = 0x01
+    READY = 0x02
+    OPTIONS = 0x05
+    SUPPORTED = 0x06
+    QUERY = 0x07
+    RESULT = 0x08
+    PREPARE = 0x09
+    EXECUTE = 0x0A
+    REGISTER = 0x0B
+    EVENT = 0x0C
+    BATCH = 0x0D
+
+
+@dataclass(frozen=True)
+class Frame:
+    opcode: int
+    body: bytes = b""
+    stream: int = 0
+    flags: int = 0
+    version: int = 4
+
+    def encode(self) -> bytes:
+        header = HEADER.pack(self.version, self.flags, self.stream, self.opcode, len(self.body))
+        return header + self.body
+
+    def get_error_code(self) -> int:
+        assert self.opcode == Opcode.ERROR, self
+        return int.from_bytes(self.body[:4])
+
+
+def encode_string(text: str) -> bytes:
+    return struct.pack(">H", len(text.encode())) + text.encode()
+
+
+def make_query_frame(text: str, stream: int = 0) -> Frame:
+    """Returns a QUERY at consistency level ONE."""
+    body = struct.pack(">i", len(text.encode())) + text.encode() + b"\x00\x01\x00"
+    return Frame(Opcode.QUERY, body, stream)
+
+
+class RawConnection:
+    def __init__(self, address: str, port: int = CQL_PORT) -> None:
+        self.socket = socket.create_connection((address, port), timeout=60)
+        self._input = self.socket.makefile("rb")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._input.close()
+        self.socket.close()
+
+    def read_frame(self) -> Frame:
+        version, flags, stream, opcode, size = HEADER.unpack(self._input.read(HEADER.size))
+        return Frame(opcode, self._input.read(size), stream, flags, version)
+
+    def exchange_frame(self, frame: Frame) -> Frame:
+        self.socket.sendall(frame.encode())
+        return self.read_frame()
+
+    def send_startup(self, **options: str) -> None:
+        entries = {"CQL_VERSION": "3.0.0", **options}
+        body = struct.pack(">H", len(entries))
+        body += b"".join(encode_string(key) + encode_string(entries[key]) for key in entries)
+        assert self.exchange_frame(Frame(Opcode.STARTUP, body)).opcode == Opcode.READY
+
+    def is_closed_by_server(self) -> bool:
+        return self._input.read(1) == b""

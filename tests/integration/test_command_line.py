@@ -1,0 +1,128 @@
+"""The launcher, the admin API and start-up errors."""
+
+import json
+import socket
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from cassandra.cluster import Session
+
+from harness.cluster import (
+    ADDRESS_PREFIX,
+    CQL_PORT,
+    HTTP_OPENER,
+    HTTP_PORT,
+    ClusterOptions,
+    LocalCluster,
+    run_widecore,
+)
+from harness.load import CREATE_TABLE, create_records_table, find_wrong_keys, write_records
+
+
+def get_widecore_error(*arguments: object) -> str:
+    result = run_widecore(*arguments, check=False)
+    assert result.returncode != 0, result.stdout
+    return result.stderr
+
+
+def test_stop_and_start_keep_data_and_settings(cluster: LocalCluster) -> None:
+    def get_states() -> list[str]:
+        return [
+            node["state"] for node in json.loads(cluster.run_cluster_command("status", "--json"))
+        ]
+
+    write_records(create_records_table(cluster.open_session()), range(100))
+    cluster.close_sessions()
+    cluster.nodes[1].kill_process()
+    assert get_states() == ["serving", "stopped", "serving"]
+    cluster.run_cluster_command("stop")
+    assert get_states() == ["stopped"] * 3
+
+    arguments = ["cluster", "start", "--directory", cluster.directory]
+    assert "cannot be changed" in get_widecore_error(
+        *arguments, f"--address-prefix={ADDRESS_PREFIX}"
+    )
+    run_widecore(*arguments)
+    assert get_states() == ["serving"] * 3
+    session = cluster.open_session()
+    session.set_keyspace("ks")
+    assert find_wrong_keys(session, range(100)) == []
+
+
+def test_start_node_adds_a_node(cluster: LocalCluster) -> None:
+    added_node = cluster.add_node()
+    status = added_node.run_admin_command("status")
+    assert [node["address"] for node in status["nodes"]].count(added_node.address) == 1
+    assert len(cluster.open_session(added_node).cluster.metadata.all_hosts()) == 4
+
+
+def test_start_up_errors_name_their_cause(
+    start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1))
+    node = cluster.nodes[0]
+    server = ["server", "--config", node.directory / "widecore.yaml"]
+    other_address = f"--listen-address={cluster.address_prefix}2"
+    assert str(node.directory / "data") in get_widecore_error(*server, other_address)
+    assert "'cores' has invalid value 'many'" in get_widecore_error(*server, "--cores=many")
+    assert "missing.yaml" in get_widecore_error("server", "--config", tmp_path / "missing.yaml")
+
+    cluster.run_cluster_command("stop")
+    with socket.create_server((node.address, CQL_PORT)):
+        error = get_widecore_error("cluster", "start", "--directory", cluster.directory)
+    assert "node 1 exited" in error
+    assert "cql_port" in error
+    assert node.address in get_widecore_error("admin", "--host", node.address, "status")
+
+
+def test_launcher_refuses_invalid_arguments(tmp_path: Path) -> None:
+    start = ["cluster", "start", "--directory", tmp_path]
+    assert "loopback" in get_widecore_error(*start, "--address-prefix=not-an-address.")
+    assert "memory_per_core" in get_widecore_error(*start, "--memory-per-core=lots")
+    assert "unknown setting" in get_widecore_error(*start, "--set=colour=red")
+    assert "holds no cluster" in get_widecore_error("cluster", "stop", "--directory", tmp_path)
+
+
+def test_admin_status_flush_and_compact(shared_cluster: LocalCluster, session: Session) -> None:
+    node = shared_cluster.nodes[0]
+    text = run_widecore("admin", "--host", node.address, "status").stdout
+    assert all(peer.address in text for peer in shared_cluster.nodes)
+    session.execute(CREATE_TABLE)
+    sizes = []
+    for _ in range(2):
+        write_records(session, range(1000))
+        sizes.append(node.run_admin_command("flush")["sstable_bytes"])
+    assert 0 < node.run_admin_command("compact")["sstable_bytes"] <= sizes[1]
+    assert node.run_admin_command("status")["storage"]["sstable_count"] == 2
+    assert find_wrong_keys(session, range(1000)) == []
+
+
+@pytest.mark.parametrize(
+    ("method", "headers", "body", "expected_status"),
+    [
+        ("GET", {}, None, 405),
+        ("OPTIONS", {"Origin": "http://page.example"}, None, 405),
+        ("POST", {"Content-Type": "text/plain"}, b"{}", 403),
+        ("POST", {"Content-Type": "application/x-www-form-urlencoded"}, b"a=b", 403),
+        ("POST", {"Content-Type": "application/json", "Origin": "http://page.example"}, b"{}", 403),
+        ("POST", {"Content-Type": "application/json"}, b"[", 400),
+        ("POST", {"Content-Type": "application/json"}, b'{"unknown": 1}', 400),
+    ],
+)
+def test_admin_api_refuses_browser_and_malformed_requests(
+    shared_cluster: LocalCluster,
+    method: str,
+    headers: dict[str, str],
+    body: bytes | None,
+    expected_status: int,
+) -> None:
+    node = shared_cluster.nodes[0]
+    url = f"http://{node.address}:{HTTP_PORT}/admin/drain"
+    with pytest.raises(urllib.error.HTTPError) as error:
+        HTTP_OPENER.open(urllib.request.Request(url, body, headers, method=method))
+    assert error.value.code == expected_status
+    assert "Access-Control-Allow-Origin" not in error.value.headers
+    assert node.run_admin_command("status")["state"] == "serving"
