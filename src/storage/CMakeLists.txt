@@ -1,0 +1,1 @@
+add_widecore_module(storage widecore_runtime widecore_model)

@@ -1,0 +1,133 @@
+#include "storage/lsm/compaction_policy.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace widecore::storage {
+namespace {
+
+// The rolling compaction starts at the lower fill ratio, at 1/32 of the maximum rate, which it
+// reaches at the upper one. Its rate settles where it removes as much as flushes add.
+constexpr double kStartFillRatio = 0.5;
+constexpr double kMaxRateFillRatio = 0.9;
+constexpr double kRateDoublingCount = 5;
+// Limits write amplification when the resident budget is tiny compared with the data.
+constexpr uint64_t kMaxDataToUpperRatio = 256;
+
+constexpr uint64_t kMinFileCount = 512;
+constexpr uint64_t kMaxFileSize = 256_MiB;
+
+constexpr size_t kMinTierRunCount = 8;
+constexpr uint64_t kMaxTierSizeRatio = 4;
+constexpr uint64_t kMinTierRunSize = 256_KiB;  // All smaller runs count as this size.
+
+// A step ends when its output file is full, so it never passes more files of its target run.
+constexpr size_t kMaxStepFileCount = 64;
+
+}  // namespace
+
+CompactionBacklog measure_backlog(const TableMap& tables, const LsmOptions& options) {
+  CompactionBacklog backlog;
+  for (const auto& [table_id, version] : tables) {
+    backlog.total_bytes += version->get_size();
+    backlog.upper_bytes += version->get_upper_size();
+    backlog.max_run_count = std::max(backlog.max_run_count, version->runs.size());
+  }
+  backlog.fill_ratio =
+      static_cast<double>(backlog.upper_bytes) /
+      std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio + 1);
+  return backlog;
+}
+
+uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options) {
+  return std::max(options.min_file_size,
+                  std::min(std::bit_floor(backlog.total_bytes / kMinFileCount), kMaxFileSize));
+}
+
+uint32_t get_compaction_shares(const CompactionBacklog& backlog, const LsmOptions& options) {
+  // The run count raises the shares between half of the limit and the limit.
+  const double run_pressure = 2.0 * backlog.max_run_count / options.max_run_count - 1;
+  const double fill_pressure = std::min(backlog.fill_ratio, 1.0) - kStartFillRatio;
+  return static_cast<uint32_t>(
+      std::clamp(std::max(run_pressure * 1000, fill_pressure * 400), 50.0, 1000.0));
+}
+
+double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& options) {
+  const double headroom = std::clamp(
+      (kMaxRateFillRatio - backlog.fill_ratio) / (kMaxRateFillRatio - kStartFillRatio), 0.0, 1.0);
+  return options.max_compaction_bytes_per_second / std::exp2(headroom * kRateDoublingCount);
+}
+
+std::optional<TableId> select_rolling_table(const TableMap& tables,
+                                            const CompactionBacklog& backlog) {
+  if (backlog.fill_ratio < kStartFillRatio) return std::nullopt;
+  // The best table frees the most upper bytes for each byte that is written.
+  std::optional<TableId> best_table;
+  double best_ratio = 0;
+  for (const auto& [table_id, version] : tables) {
+    const double ratio = version->get_upper_size() / (version->get_size() + 1.0);
+    if (ratio <= best_ratio) continue;
+    best_ratio = ratio;
+    best_table = table_id;
+  }
+  return best_table;
+}
+
+std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options) {
+  const auto collect_ids = [&](size_t first, size_t end) {
+    std::set<RunId> ids;
+    for (size_t index = first; index < end; ++index) ids.insert(runs[index]->id);
+    return ids;
+  };
+  for (size_t end = runs.size(); end >= kMinTierRunCount; --end) {
+    const uint64_t max_size =
+        std::max(runs[end - 1]->size_bytes, kMinTierRunSize) * kMaxTierSizeRatio;
+    size_t first = end - 1;
+    while (first > 0 && runs[first - 1]->size_bytes <= max_size) --first;
+    if (end - first >= kMinTierRunCount) return collect_ids(first, end);
+  }
+  // No tier is full, yet the runs approach the limit at which flushes wait.
+  if (runs.size() >= std::max(kMinTierRunCount, options.max_run_count / 2)) {
+    return collect_ids(runs.size() - kMinTierRunCount, runs.size());
+  }
+  return {};
+}
+
+std::optional<TokenSpan> select_step_span(const RunList& runs, Token cursor,
+                                          uint64_t target_file_size) {
+  if (runs.empty()) return std::nullopt;
+  const auto find_upper_token = [&](Token token) {
+    std::optional<Token> lowest;
+    for (const auto& run : std::span(runs).subspan(1)) {
+      const auto next = run->find_next_token(token);
+      if (next && (!lowest || *next < *lowest)) lowest = next;
+    }
+    return lowest;
+  };
+  const Run& target = *runs.front();
+  std::optional<Token> first = find_upper_token(cursor);
+  // The previous step may have consumed only a part of a file, whose space is not free until then.
+  if (const auto files = target.get_files_from(cursor); !files.empty() && files[0].is_partial()) {
+    first = std::min(first.value_or(kMaxToken), files[0].span.first);
+  }
+  if (!first) return std::nullopt;
+
+  TokenSpan span{.first = *first};
+  const auto files = target.get_files_from(span.first);
+  uint64_t target_bytes = 0;
+  for (const RunFile& file : files.first(std::min(files.size(), kMaxStepFileCount))) {
+    if (file.span.first <= span.first) {
+      span.first = file.span.first;
+    } else if (!file.is_partial() && file.size_bytes >= target_file_size / 2 &&
+               find_upper_token(file.span.first).value_or(kMaxToken) > file.span.last) {
+      span.last = file.span.first - 1;
+      break;
+    }
+    target_bytes += file.size_bytes;
+    if (target_bytes > 2 * target_file_size) break;
+  }
+  return span;
+}
+
+}  // namespace widecore::storage

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "storage/lsm/lsm_options.h"
+#include "storage/lsm/table_version.h"
+
+// The decisions of compaction, as functions without I/O. docs/sstable-format.md describes them.
+namespace widecore::storage {
+
+struct CompactionBacklog {
+  uint64_t total_bytes = 0;
+  uint64_t upper_bytes = 0;
+  size_t max_run_count = 0;  // Of any table.
+  // upper_bytes as a fraction of what should remain outside the base runs.
+  double fill_ratio = 0;
+};
+
+CompactionBacklog measure_backlog(const TableMap& tables, const LsmOptions& options);
+
+uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options);
+uint32_t get_compaction_shares(const CompactionBacklog& backlog, const LsmOptions& options);
+// Returns the output rate of the rolling compaction, in bytes per second.
+double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& options);
+
+// Returns the table whose upper runs should be merged into its base run now.
+std::optional<TableId> select_rolling_table(const TableMap& tables,
+                                            const CompactionBacklog& backlog);
+
+// Returns runs of similar size that should be merged into one, or none. `runs` is in descending
+// order of size.
+std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options);
+
+// Returns the tokens, at or after `cursor`, over which the next step merges `runs` into the first
+// of them, or nothing if that is complete. It skips files that no other run has data for.
+std::optional<TokenSpan> select_step_span(const RunList& runs, Token cursor,
+                                          uint64_t target_file_size);
+
+}  // namespace widecore::storage

@@ -1,0 +1,192 @@
+#include "storage/lsm/compactor.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/logging.h"
+#include "storage/lsm/compaction_step.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+// The core counts as serving requests for this long after a read or a flush.
+constexpr Duration kActivityWindow = 2s;
+
+Counter& register_output_counter(std::string kind) {
+  return register_counter("widecore_compaction_written_bytes_total", "Bytes written by compaction",
+                          {{"kind", std::move(kind)}});
+}
+
+template <typename Predicate>
+RunList filter_runs(const TableVersion& version, Predicate is_included) {
+  RunList runs = version.runs;
+  std::erase_if(runs, [&](const auto& run) { return !is_included(run->id); });
+  return runs;
+}
+
+}  // namespace
+
+Compactor::Compactor(const LsmOptions& options, SSTableContext& context, VersionSet& versions,
+                     ResidentSet& resident_set)
+    : options_(options),
+      context_(context),
+      versions_(versions),
+      resident_set_(resident_set),
+      tier_bytes_(register_output_counter("tier")),
+      rolling_bytes_(register_output_counter("rolling")),
+      error_count_(register_counter("widecore_compaction_errors_total",
+                                    "Compaction steps that failed and were retried")),
+      flush_wait_count_(register_counter("widecore_compaction_flush_waits_total",
+                                         "Flushes that waited for compaction")) {}
+
+void Compactor::handle_version_change() {
+  backlog_ = measure_backlog(versions_.get_tables(), options_);
+  resident_set_.select_runs(versions_.get_tables());
+  set_scheduling_shares(SchedulingClass::compaction, get_compaction_shares(backlog_, options_));
+  is_idle_ = false;
+  has_work_.set();
+  has_progressed_.notify_all();
+}
+
+Task<> Compactor::wait_for_capacity() {
+  if (backlog_.max_run_count >= options_.max_run_count) flush_wait_count_.increment();
+  while (backlog_.max_run_count >= options_.max_run_count) co_await has_progressed_.wait();
+}
+
+Task<> Compactor::wait_until_idle() {
+  while (!is_idle_) co_await has_progressed_.wait();
+}
+
+Task<Result<>> Compactor::compact_table(TableId table_id) {
+  std::optional<Result<>> outcome;
+  MergeJob job{.table_id = table_id, .outcome = &outcome};
+  for (const auto& run : versions_.get_snapshot(table_id)->runs) job.run_ids.insert(run->id);
+  jobs_.push_back(std::move(job));
+  ++requested_job_count_;
+  is_idle_ = false;
+  has_work_.set();
+  while (!outcome) co_await has_progressed_.wait();
+  --requested_job_count_;
+  co_return *outcome;
+}
+
+Task<> Compactor::run_loop() {
+  while (true) {
+    has_work_.reset();
+    const Result<bool> has_worked = co_await run_next_step();
+    if (!has_worked) {
+      error_count_.increment();
+      log_error("compaction failed and will be retried: {}", has_worked.error().message);
+      co_await sleep_for(kRetryDelay);
+    } else if (!*has_worked && !has_work_.is_set()) {
+      is_idle_ = true;
+      has_progressed_.notify_all();
+      co_await has_work_.wait();
+    }
+    co_await yield_if_needed();
+  }
+}
+
+Task<Result<bool>> Compactor::run_next_step() {
+  plan_tier_jobs();
+  if (!jobs_.empty()) {
+    CO_RETURN_IF_ERROR(co_await advance_job(std::prev(jobs_.end())));
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await resident_set_.load_missing_chunk());
+  if (has_loaded) co_return true;
+  const auto table_id = select_rolling_table(versions_.get_tables(), backlog_);
+  if (!table_id) co_return false;
+  CO_RETURN_IF_ERROR(co_await advance_rolling_merge(*table_id));
+  co_return true;
+}
+
+void Compactor::plan_tier_jobs() {
+  for (const auto& [table_id, version] : versions_.get_tables()) {
+    const RunList free_runs = filter_runs(*version, [&](RunId run_id) {
+      return std::ranges::none_of(
+          jobs_, [&](const MergeJob& job) { return job.run_ids.contains(run_id); });
+    });
+    std::set<RunId> run_ids = select_tier_runs(free_runs, options_);
+    if (!run_ids.empty()) jobs_.push_back({.table_id = table_id, .run_ids = std::move(run_ids)});
+  }
+}
+
+Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job) {
+  RunList inputs = filter_runs(*versions_.get_snapshot(job->table_id),
+                               [&](RunId run_id) { return job->run_ids.contains(run_id); });
+  const auto span = select_step_span(inputs, job->cursor, get_target_file_size(backlog_, options_));
+  Result<> result;
+  if (span) {
+    const Result<Token> next_cursor =
+        co_await merge_span(job->table_id, std::move(inputs), *span, StepKind::tier);
+    if (next_cursor) {
+      job->cursor = *next_cursor;
+      co_return {};
+    }
+    result = std::unexpected(next_cursor.error());
+  } else if (inputs.size() > 1) {
+    // Another run became the largest during the pass, which left data behind the cursor.
+    job->cursor = kMinToken;
+    co_return {};
+  }
+  if (job->outcome) *job->outcome = result;
+  jobs_.erase(job);
+  has_progressed_.notify_all();
+  co_return result;
+}
+
+Task<Result<>> Compactor::advance_rolling_merge(TableId table_id) {
+  const TableVersion& version = *versions_.get_snapshot(table_id);
+  const uint64_t file_size = get_target_file_size(backlog_, options_);
+  auto span = select_step_span(version.runs, version.compaction_cursor, file_size);
+  if (!span) span = select_step_span(version.runs, kMinToken, file_size);
+  CO_RETURN_IF_ERROR(co_await merge_span(table_id, version.runs, *span, StepKind::rolling));
+  co_return {};
+}
+
+Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, TokenSpan span,
+                                          StepKind kind) {
+  const RunId target_id = inputs.front()->id;
+  const bool is_base = target_id == versions_.get_snapshot(table_id)->runs.front()->id;
+  const SSTableWriterOptions writer_options{
+      .expected_size = get_target_file_size(backlog_, options_),
+      .is_resident = !is_base && backlog_.fill_ratio <= 1};
+  const auto get_step_rate = [&] { return get_rate(kind); };
+  CO_ASSIGN_OR_RETURN(const CompactionOutput output,
+                      co_await CompactionStep(context_, inputs, span, writer_options, get_step_rate)
+                          .merge_inputs());
+
+  const Token next_cursor = output.span.last == kMaxToken ? kMinToken : output.span.last + 1;
+  CO_RETURN_IF_ERROR(co_await versions_.commit_edit([&](VersionEdit& edit) {
+    TableVersion& version = edit.edit_table(table_id);
+    for (const auto& input : inputs) {
+      Run run = version.copy_run(input->id);
+      run.remove_span(output.span);
+      if (run.id == target_id && output.sstable) run.add_file(RunFile(output.sstable));
+      version.store_run(std::move(run));
+    }
+    if (output.sstable) resident_set_.track_sstable(output.sstable);
+    if (kind == StepKind::rolling) version.compaction_cursor = next_cursor;
+  }));
+  if (output.sstable) {
+    (kind == StepKind::tier ? tier_bytes_ : rolling_bytes_)
+        .increment(output.sstable->get_index().data_size);
+  }
+  co_return next_cursor;
+}
+
+double Compactor::get_rate(StepKind kind) const {
+  constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+  if (backlog_.max_run_count >= options_.max_run_count * 2 / 3) return kUnlimited;
+  const MonotonicTime window_start = get_monotonic_time() - kActivityWindow;
+  const bool has_reads = context_.last_foreground_read_time > window_start;
+  if (kind == StepKind::tier || requested_job_count_ != 0) {
+    return has_reads ? options_.max_compaction_bytes_per_second : kUnlimited;
+  }
+  if (!has_reads && last_flush_time_ <= window_start && backlog_.fill_ratio > 1) return kUnlimited;
+  return get_rolling_rate(backlog_, options_);
+}
+
+}  // namespace widecore::storage

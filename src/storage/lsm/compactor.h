@@ -1,0 +1,70 @@
+#pragma once
+
+#include <list>
+
+#include "storage/lsm/compaction_policy.h"
+#include "storage/lsm/resident_set.h"
+#include "storage/lsm/version_set.h"
+
+namespace widecore::storage {
+
+// The background loop of an LSM tree. It performs one step at a time, in this order of priority:
+// merging runs of similar size, loading resident runs, and the rolling merge into a base run.
+// Ownership: one core; it is never destroyed while the loop can run.
+class Compactor {
+ public:
+  Compactor(const LsmOptions& options, SSTableContext& context, VersionSet& versions,
+            ResidentSet& resident_set);
+
+  // Never returns.
+  Task<> run_loop();
+  // Call after recovery and after each commit.
+  void handle_version_change();
+  void record_flush() { last_flush_time_ = get_monotonic_time(); }
+
+  const CompactionBacklog& get_backlog() const { return backlog_; }
+  Task<> wait_for_capacity();
+  Task<> wait_until_idle();
+  // Merges all present runs of the table into one. Calls must not overlap.
+  Task<Result<>> compact_table(TableId table_id);
+
+ private:
+  // One pass over the token range that merges a fixed set of runs.
+  struct MergeJob {
+    TableId table_id = 0;
+    std::set<RunId> run_ids;
+    Token cursor = kMinToken;
+    // Receives the outcome of a job of compact_table().
+    std::optional<Result<>>* outcome = nullptr;
+  };
+  enum class StepKind : uint8_t { tier, rolling };
+
+  // Returns false if there was nothing to do.
+  Task<Result<bool>> run_next_step();
+  void plan_tier_jobs();
+  Task<Result<>> advance_job(std::list<MergeJob>::iterator job);
+  Task<Result<>> advance_rolling_merge(TableId table_id);
+  // Merges the start of `span` of `inputs` into the first of them. Returns the token after the
+  // merged ones, which wraps.
+  Task<Result<Token>> merge_span(TableId table_id, RunList inputs, TokenSpan span, StepKind kind);
+  double get_rate(StepKind kind) const;
+
+  const LsmOptions& options_;
+  SSTableContext& context_;
+  VersionSet& versions_;
+  ResidentSet& resident_set_;
+  CompactionBacklog backlog_;
+  // The newest job runs first, so that a long merge does not let small runs accumulate.
+  std::list<MergeJob> jobs_;
+  size_t requested_job_count_ = 0;
+  MonotonicTime last_flush_time_ = MonotonicTime::min();
+  Event has_work_;
+  bool is_idle_ = false;
+  ConditionVariable has_progressed_;
+  Counter& tier_bytes_;
+  Counter& rolling_bytes_;
+  Counter& error_count_;
+  Counter& flush_wait_count_;
+};
+
+}  // namespace widecore::storage

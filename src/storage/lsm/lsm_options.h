@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace widecore::storage {
+
+struct LsmOptions {
+  // Private to one core. It is created if it is missing.
+  std::string directory;
+  // Memory for the runs that are not yet merged into a base run. Compaction rewrites the stored
+  // data about once for each 1.4 times this many flushed bytes.
+  size_t resident_budget_bytes = 0;
+  // Files grow from this size with the data, so that a core has at most about 1,000 of them.
+  uint64_t min_file_size = 4_MiB;
+  // The output rate of compaction while the core serves requests and has no large backlog.
+  uint64_t max_compaction_bytes_per_second = 256_MiB;
+  // Flushes wait while a table has this many runs. It must be at least 8.
+  size_t max_run_count = 48;
+};
+
+}  // namespace widecore::storage

@@ -1,0 +1,153 @@
+#include "storage/lsm/lsm_tree.h"
+
+#include "base/logging.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr Duration kFileRemovalPeriod = 1s;
+// Free files are kept for recycling up to this fraction of the data, or two files.
+constexpr uint64_t kDataBytesPerFreeByte = 32;
+
+// Removes `span` of the SSTable with `salt` from `version`, and returns the spans that it lost.
+std::vector<TokenSpan> discard_span(TableVersion& version, uint64_t salt, TokenSpan span) {
+  std::vector<TokenSpan> lost_spans;
+  for (const auto& run : RunList(version.runs)) {
+    for (const RunFile& file : run->get_files_from(span.first)) {
+      if (file.span.first > span.last) break;
+      if (file.sstable->get_descriptor().salt != salt) continue;
+      Run remainder = version.copy_run(run->id);
+      remainder.remove_span(lost_spans.emplace_back(file.span.intersect_with(span)));
+      version.store_run(std::move(remainder));
+    }
+  }
+  version.lost_spans.insert(version.lost_spans.end(), lost_spans.begin(), lost_spans.end());
+  return lost_spans;
+}
+
+}  // namespace
+
+LsmTree::LsmTree(LsmOptions options)
+    : options_(std::move(options)),
+      context_(options_.directory, options_.resident_budget_bytes),
+      versions_(context_, options_.directory),
+      resident_set_(context_.resident_budget),
+      compactor_(options_, context_, versions_, resident_set_),
+      flushed_bytes_(
+          register_counter("widecore_lsm_flushed_bytes_total", "SSTable bytes that flushes added")),
+      corruption_count_(register_counter("widecore_lsm_corruptions_total",
+                                         "Token spans that were discarded as corrupt")) {}
+
+Task<Result<std::unique_ptr<LsmTree>>> LsmTree::open_tree(LsmOptions options) {
+  CO_RETURN_IF_ERROR(co_await create_directories(options.directory));
+  std::unique_ptr<LsmTree> owner(new LsmTree(std::move(options)));
+  LsmTree& tree = *owner;
+  CO_RETURN_IF_ERROR(co_await tree.versions_.recover_tables());
+  tree.versions_.set_commit_listener([&tree] { tree.compactor_.handle_version_change(); });
+  tree.context_.report_corruption = [&tree](const SSTable& sstable, TokenSpan span) {
+    spawn(SchedulingClass::flush, tree.discard_corrupt_span(sstable.get_index().table_id,
+                                                            sstable.get_descriptor().salt, span));
+  };
+  tree.register_metrics();
+  tree.compactor_.handle_version_change();
+  spawn(SchedulingClass::compaction, tree.compactor_.run_loop());
+  spawn(SchedulingClass::compaction, tree.run_file_removal_loop());
+  co_return owner;
+}
+
+void LsmTree::register_metrics() {
+  const auto register_table_sum = [this](std::string_view name, std::string_view help,
+                                         size_t (*measure_table)(const TableVersion&)) {
+    register_metric_function(name, help, [this, measure_table] {
+      double sum = 0;
+      for (const auto& [table_id, version] : get_tables()) sum += measure_table(*version);
+      return sum;
+    });
+  };
+  register_table_sum("widecore_lsm_data_bytes", "SSTable bytes in use",
+                     [](const TableVersion& version) { return version.get_size(); });
+  register_table_sum("widecore_lsm_upper_bytes", "SSTable bytes outside the base runs",
+                     [](const TableVersion& version) { return version.get_upper_size(); });
+  register_table_sum("widecore_lsm_runs", "Sorted runs of all tables",
+                     [](const TableVersion& version) { return version.runs.size(); });
+  register_table_sum("widecore_lsm_lost_spans", "Token spans with unrepaired corruption",
+                     [](const TableVersion& version) { return version.lost_spans.size(); });
+  register_metric_function("widecore_lsm_resident_bytes", "Memory of resident runs",
+                           [this] { return get_resident_bytes(); });
+  register_metric_function("widecore_lsm_free_file_bytes", "Size of the files kept for recycling",
+                           [this] { return context_.file_pool.get_free_bytes(); });
+  register_metric_function(
+      "widecore_compaction_backlog_ratio",
+      "Bytes outside the base runs over their budget; above 1, lookups need extra disk reads",
+      [this] { return compactor_.get_backlog().fill_ratio; });
+}
+
+Task<Result<>> LsmTree::add_runs(std::vector<std::shared_ptr<SSTable>> sstables,
+                                 std::optional<std::string> checkpoint) {
+  std::map<TableId, Run> runs;
+  uint64_t size_bytes = 0;
+  for (const auto& sstable : sstables) {
+    runs[sstable->get_index().table_id].add_file(RunFile(sstable));
+    size_bytes += sstable->get_index().data_size;
+  }
+  CO_RETURN_IF_ERROR(co_await versions_.commit_edit([&](VersionEdit& edit) {
+    for (auto& [table_id, run] : runs) {
+      run.id = versions_.allocate_run_id();
+      edit.edit_table(table_id).store_run(std::move(run));
+    }
+    for (const auto& sstable : sstables) resident_set_.track_sstable(sstable);
+    if (checkpoint) edit.set_checkpoint(*checkpoint);
+  }));
+  flushed_bytes_.increment(size_bytes);
+  compactor_.record_flush();
+  co_return {};
+}
+
+Task<Result<>> LsmTree::compact_all() {
+  const Semaphore::Permit permit = co_await full_compaction_mutex_.acquire();
+  std::vector<TableId> table_ids;
+  for (const auto& [table_id, version] : get_tables()) table_ids.push_back(table_id);
+  for (const TableId table_id : table_ids) {
+    CO_RETURN_IF_ERROR(co_await compactor_.compact_table(table_id));
+  }
+  co_return {};
+}
+
+// If the commit fails, the next read of the block reports it again.
+Task<> LsmTree::discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan span) {
+  if (!pending_discards_.emplace(salt, span.first).second) co_return;
+  std::vector<TokenSpan> lost_spans;
+  const Result<> committed = co_await versions_.commit_edit(
+      [&](VersionEdit& edit) { lost_spans = discard_span(edit.edit_table(table_id), salt, span); });
+  pending_discards_.erase({salt, span.first});
+  if (!committed) {
+    log_error("cannot record corruption in table {}: {}", table_id, committed.error().message);
+    co_return;
+  }
+  for (const TokenSpan lost : lost_spans) {
+    corruption_count_.increment();
+    log_error("tokens {} to {} of table {} lost data: an SSTable block in {} is corrupt",
+              lost.first, lost.last, table_id, options_.directory);
+    if (loss_listener_) loss_listener_(table_id, lost);
+  }
+}
+
+Task<Result<>> LsmTree::clear_lost_span(TableId table_id, TokenSpan span) {
+  co_return co_await versions_.commit_edit([&](VersionEdit& edit) {
+    std::vector<TokenSpan>& lost_spans = edit.edit_table(table_id).lost_spans;
+    for (const TokenSpan lost : std::exchange(lost_spans, {})) {
+      lost.subtract_span(span, [&](TokenSpan part) { lost_spans.push_back(part); });
+    }
+  });
+}
+
+Task<> LsmTree::run_file_removal_loop() {
+  while (true) {
+    co_await sleep_for(kFileRemovalPeriod);
+    const CompactionBacklog& backlog = compactor_.get_backlog();
+    co_await context_.file_pool.remove_surplus_files(std::max(
+        2 * get_target_file_size(backlog, options_), backlog.total_bytes / kDataBytesPerFreeByte));
+  }
+}
+
+}  // namespace widecore::storage

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "storage/lsm/compactor.h"
+#include "storage/lsm/partition_reader.h"
+#include "storage/lsm/run_writer.h"
+#include "storage/lsm/table_scanner.h"
+
+namespace widecore::storage {
+
+// The SSTables of one core, for all tables. Write with a RunWriter; read a snapshot with a
+// PartitionReader or a TableScanner.
+//
+// A block that fails its checksum is discarded, and its tokens become a *lost span* of the table
+// (TableVersion::lost_spans), which is durable. Reads of a lost span fail with `corruption` until
+// it is cleared.
+//
+// Ownership: the opening core. Its background tasks refer to it, so it lives as long as the
+// process.
+class LsmTree {
+ public:
+  using LossListener = std::function<void(TableId table_id, TokenSpan span)>;
+
+  // Recovers the last committed state and starts compaction.
+  // Errors: corruption: the manifest is lost; unsupported_version; disk_full; io_error.
+  static Task<Result<std::unique_ptr<LsmTree>>> open_tree(LsmOptions options);
+
+  // The value last given to RunWriter::commit_runs(); initially empty.
+  const std::string& get_checkpoint() const { return versions_.get_checkpoint(); }
+  // The snapshot of a table without data has no runs.
+  TableSnapshot get_snapshot(TableId table_id) const { return versions_.get_snapshot(table_id); }
+  // The tables that have data or lost spans. The reference is valid until the caller suspends.
+  const TableMap& get_tables() const { return versions_.get_tables(); }
+  // The memory of indexes and filters. Resident runs use up to resident_budget_bytes in addition.
+  size_t get_index_bytes() const { return context_.index_bytes.get_value(); }
+  size_t get_resident_bytes() const { return context_.resident_budget.used_bytes; }
+
+  // Waits while compaction is too far behind. Call it before each flush.
+  Task<> wait_for_capacity() { return compactor_.wait_for_capacity(); }
+  // Waits until compaction has nothing to do.
+  Task<> wait_until_idle() { return compactor_.wait_until_idle(); }
+  // Merges the present runs of each table into one. Errors: corruption, disk_full, io_error.
+  Task<Result<>> compact_all();
+  // Durably discards the table's data, and any that is committed for it until the next restart.
+  Task<Result<>> drop_table(TableId table_id) { return versions_.drop_table(table_id); }
+
+  // `listener` is called for each span that is lost from now on. Earlier ones are in get_tables().
+  void set_loss_listener(LossListener listener) { loss_listener_ = std::move(listener); }
+  // Durably removes `span` from the table's lost spans, after its data was restored.
+  Task<Result<>> clear_lost_span(TableId table_id, TokenSpan span);
+
+ private:
+  friend class RunWriter;
+
+  explicit LsmTree(LsmOptions options);
+  void register_metrics();
+  Task<Result<>> add_runs(std::vector<std::shared_ptr<SSTable>> sstables,
+                          std::optional<std::string> checkpoint);
+  Task<> discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan span);
+  Task<> run_file_removal_loop();
+
+  const LsmOptions options_;
+  SSTableContext context_;
+  VersionSet versions_;
+  ResidentSet resident_set_;
+  Compactor compactor_;
+  Semaphore full_compaction_mutex_{1};
+  // The (SSTable salt, first token) of the corrupt spans that are being discarded.
+  std::set<std::pair<uint64_t, Token>> pending_discards_;
+  LossListener loss_listener_;
+  Counter& flushed_bytes_;
+  Counter& corruption_count_;
+};
+
+}  // namespace widecore::storage

@@ -1,0 +1,110 @@
+#include "storage/lsm/manifest.h"
+
+#include "base/checksum.h"
+#include "base/logging.h"
+#include "runtime/scheduler.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr Bytes kMagic = "WCMANIFS";
+constexpr uint32_t kFormatVersion = 1;
+
+struct DecodedCopy {
+  uint64_t sequence_number = 0;
+  ManifestContents contents;
+};
+
+AlignedBuffer encode_copy(uint64_t sequence_number, const ManifestContents& contents) {
+  const ByteBuffer body = serialize(contents);
+  ByteBuffer encoded(kMagic);
+  append_little_endian(encoded, kFormatVersion);
+  append_little_endian(encoded, sequence_number);
+  append_little_endian<uint32_t>(encoded, body.size());
+  encoded.append(body);
+  append_little_endian(encoded, compute_crc32c(encoded));
+  AlignedBuffer padded(align_up(encoded.size(), kDiskAlignment));
+  std::memcpy(padded.data(), encoded.data(), encoded.size());
+  std::memset(padded.data() + encoded.size(), 0, padded.size() - encoded.size());
+  return padded;
+}
+
+Task<Result<DecodedCopy>> read_copy(std::string path) {
+  CO_ASSIGN_OR_RETURN(const ByteBuffer stored, co_await read_whole_file(path));
+  ByteReader reader(stored);
+  const Bytes magic = reader.read_bytes(kMagic.size());
+  const auto version = reader.read_little_endian<uint32_t>();
+  const auto sequence_number = reader.read_little_endian<uint64_t>();
+  const Bytes body = reader.read_bytes(reader.read_little_endian<uint32_t>());
+  const Bytes checked = stored.view().substr(0, stored.size() - reader.get_remaining().size());
+  if (reader.read_little_endian<uint32_t>() != compute_crc32c(checked) || reader.has_failed() ||
+      magic != kMagic) {
+    co_return make_error(ErrorCode::corruption, "{}: truncated, or checksum mismatch", path);
+  }
+  if (version != kFormatVersion) {
+    co_return make_error(ErrorCode::unsupported_version,
+                         "{}: format version is {}, but this build reads version {}", path, version,
+                         kFormatVersion);
+  }
+  CO_ASSIGN_OR_RETURN(auto contents, deserialize<ManifestContents>(body));
+  co_return DecodedCopy{sequence_number, std::move(contents)};
+}
+
+}  // namespace
+
+std::string Manifest::get_path(size_t copy_index) const {
+  return fmt::format("{}/manifest-{}", directory_, copy_index);
+}
+
+Task<Result<ManifestContents>> Manifest::recover_contents(bool may_create) {
+  std::optional<DecodedCopy> newest;
+  std::vector<size_t> missing_indexes;
+  std::string problems;
+  for (size_t index = 0; index < copies_.size(); ++index) {
+    Result<DecodedCopy> copy = co_await read_copy(get_path(index));
+    if (copy) {
+      if (newest && newest->sequence_number >= copy->sequence_number) continue;
+      newest = std::move(*copy);
+      first_copy_index_ = 1 - index;
+      continue;
+    }
+    const Error& error = copy.error();
+    if (error.code == ErrorCode::not_found) {
+      missing_indexes.push_back(index);
+    } else if (error.code != ErrorCode::corruption) {
+      co_return std::unexpected(error);
+    }
+    problems += (problems.empty() ? "" : "; ") + error.message;
+  }
+  if (!newest && !(may_create && missing_indexes.size() == copies_.size())) {
+    co_return make_error(ErrorCode::corruption, "no copy of the manifest is valid: {}", problems);
+  }
+  if (newest && !problems.empty()) log_warning("restoring a copy of the manifest: {}", problems);
+
+  DecodedCopy recovered = std::move(newest).value_or(DecodedCopy());
+  sequence_number_ = recovered.sequence_number;
+  for (const size_t index : missing_indexes) {
+    const AlignedBuffer encoded = encode_copy(sequence_number_, recovered.contents);
+    CO_RETURN_IF_ERROR(co_await replace_file(get_path(index), encoded.view()));
+  }
+  for (size_t index = 0; index < copies_.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(copies_[index], co_await open_file(get_path(index), OpenMode::read_write));
+  }
+  // After a killed process, what was read may not be durable yet.
+  CO_RETURN_IF_ERROR(co_await copies_[1 - first_copy_index_].sync_data());
+  CO_RETURN_IF_ERROR(co_await sync_directory(directory_));
+  CO_RETURN_IF_ERROR(co_await store_contents(recovered.contents));
+  co_return std::move(recovered.contents);
+}
+
+Task<Result<>> Manifest::store_contents(const ManifestContents& contents) {
+  co_await yield_if_needed();
+  const AlignedBuffer encoded = encode_copy(++sequence_number_, contents);
+  for (size_t count = 0; count < copies_.size(); ++count) {
+    CO_RETURN_IF_ERROR(co_await copies_[first_copy_index_].write_synced_at(0, encoded.view()));
+    first_copy_index_ = 1 - first_copy_index_;
+  }
+  co_return {};
+}
+
+}  // namespace widecore::storage

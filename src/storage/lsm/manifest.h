@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "storage/lsm/table_version.h"
+
+namespace widecore::storage {
+
+struct ManifestFile {
+  SSTableDescriptor descriptor;
+  TokenSpan span;
+  WIDECORE_FIELDS(descriptor, span)
+};
+
+struct ManifestRun {
+  RunId id = 0;
+  std::vector<ManifestFile> files;
+  WIDECORE_FIELDS(id, files)
+};
+
+struct ManifestTable {
+  TableId id = 0;
+  std::vector<ManifestRun> runs;
+  std::vector<TokenSpan> lost_spans;
+  Token compaction_cursor = kMinToken;
+  WIDECORE_FIELDS(id, runs, lost_spans, compaction_cursor)
+};
+
+struct ManifestContents {
+  std::string checkpoint;
+  std::vector<ManifestTable> tables;
+  WIDECORE_FIELDS(checkpoint, tables)
+};
+
+// The durable list of a core's SSTables. It has two copies, which are overwritten in place one
+// after the other, so it survives a crash at any time, or the corruption of either copy.
+// Ownership: one core. Calls must not overlap.
+class Manifest {
+ public:
+  explicit Manifest(std::string directory) : directory_(std::move(directory)) {}
+
+  // Returns the newest valid contents, after writing them to both copies. If there is no copy and
+  // `may_create` is true, the contents are empty.
+  // Errors: corruption: no copy is valid; unsupported_version; those of the file functions.
+  Task<Result<ManifestContents>> recover_contents(bool may_create);
+
+  // Durability: on success `contents` survive power loss. After an error, recovery returns them or
+  // any contents given since the last success.
+  Task<Result<>> store_contents(const ManifestContents& contents);
+
+ private:
+  std::string get_path(size_t copy_index) const;
+
+  const std::string directory_;
+  std::array<File, 2> copies_;
+  // The copy that is overwritten first. The other one is valid.
+  size_t first_copy_index_ = 0;
+  uint64_t sequence_number_ = 0;
+};
+
+}  // namespace widecore::storage

@@ -1,0 +1,297 @@
+#include "storage/lsm/partition_reader.h"
+
+#include <algorithm>
+
+#include "model/merge.h"
+
+namespace widecore::storage {
+namespace {
+
+// The input size of one merge, which cannot yield.
+constexpr size_t kMaxMergeSize = 48_KiB;
+// Reading this many unneeded bytes costs less than another request.
+constexpr uint64_t kMaxCoalescedGap = 16_KiB;
+// The bytes prefetched from each run: an estimate from the row limit, doubled in each later round.
+constexpr uint64_t kEstimatedRowSize = 160;
+constexpr uint64_t kMaxPrefetchSize = 256_KiB;
+// Bounds the index entries that one grouped prefetch examines.
+constexpr size_t kMaxPrefetchBlockCount = 128;
+
+PositionRange intersect_range(PositionRange left, PositionRange right) {
+  return {std::max(left.start, right.start), std::min(left.end, right.end)};
+}
+
+// Returns the first block after `block` that may hold the start of a group.
+BlockIndex find_next_group_block(const SSTableIndex& index, const LargePartition& partition,
+                                 BlockIndex block, size_t group_component_count) {
+  const Bytes end = index.get_position_range(partition, block).end;
+  const Bytes group = get_prefix(end, group_component_count);
+  if (group.size() == end.size() || get_prefix(end, group_component_count - 1) == group) {
+    return block + 1;
+  }
+  return index.find_row_block(partition, std::string(group) + kAfterSuffix, false);
+}
+
+bool has_entries_in(Bytes block, PositionRange range) {
+  EntryCursor entry(block);
+  entry.advance_past(range.start);
+  return entry.is_valid() &&
+         (compare_positions(entry.get_position(), range.end) < 0 || entry.get_range_tombstone());
+}
+
+}  // namespace
+
+Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, PartitionKey key,
+                                               Slice slice, LostSpanPolicy policy) {
+  reset_partition(slice);
+  snapshot_ = std::move(snapshot);
+  if (policy == LostSpanPolicy::fail) {
+    CO_RETURN_IF_ERROR(snapshot_->check_span_is_intact({key.token, key.token}));
+  }
+  for (const auto& run : snapshot_->runs) {
+    const auto files = run->get_files_from(key.token);
+    if (!files.empty() && files[0].span.first <= key.token) plan_lookup(*files[0].sstable, key);
+  }
+  if (extents_.empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await load_extents({extents_.data(), extents_.size()}));
+  CO_RETURN_IF_ERROR(add_loaded_records(key));
+  merge_source_headers();
+  co_return {};
+}
+
+void PartitionReader::close_partition() {
+  reset_partition({});
+  snapshot_.reset();
+}
+
+void PartitionReader::reset_partition(const Slice& slice) {
+  slice_ = slice;
+  // Unlike clear(), resize() keeps the allocation.
+  sources_.resize(0);
+  extents_.resize(0);
+  stored_size_ = 0;
+  header_ = {};
+  has_limited_range_ = false;
+  const uint64_t row_size = slice.group_component_count == 0 ? kEstimatedRowSize : 8_KiB;
+  prefetch_size_ = std::min(slice.row_limit * row_size, kMaxPrefetchSize);
+}
+
+void PartitionReader::add_source(const Source& source) {
+  sources_.push_back(source);
+  stored_size_ += source.record_partition.size();
+  if (source.large) stored_size_ += source.sstable->get_index().get_size(source.large->row_blocks);
+}
+
+void PartitionReader::plan_lookup(const SSTable& sstable, const PartitionKey& key) {
+  const SSTableIndex& index = sstable.get_index();
+  if (!index.filter.may_contain(key.token)) return;
+  if (const LargePartition* large = index.find_large_partition(key.token, key.bytes)) {
+    add_source({.sstable = &sstable, .large = large});
+    const BlockIndex first_row_block = large->row_blocks.first;
+    if (large->has_header) {
+      extents_.emplace_back(sstable, BlockSpan{first_row_block - 1, first_row_block});
+    }
+    return plan_row_reads(sources_.back(), {});
+  }
+  // There are several blocks only if keys have equal tokens.
+  const BlockSpan blocks = index.find_blocks({key.token, key.token});
+  for (BlockIndex block = blocks.first; block < blocks.end; ++block) {
+    if (!index.has_flag(block, kIsRowBlock)) {
+      extents_.emplace_back(sstable, BlockSpan{block, block + 1});
+    }
+  }
+}
+
+Result<> PartitionReader::add_loaded_records(const PartitionKey& key) {
+  for (const Extent& extent : extents_) {
+    const SSTable* sstable = extent.get_sstable();
+    const BlockIndex block = extent.get_blocks().first;
+    if (sstable->get_index().has_flag(block, kIsRowBlock)) continue;
+    ASSIGN_OR_RETURN(Bytes records, extent.get_payload(block));
+    while (!records.empty()) {
+      const Record record = consume_record(records);
+      if (record.token > key.token) break;
+      if (record.token != key.token || record.key != key.bytes) continue;
+      if (record.is_large) {
+        std::ranges::find(sources_, sstable, &Source::sstable)->record_partition = record.partition;
+      } else {
+        add_source({.sstable = sstable, .record_partition = record.partition});
+      }
+    }
+  }
+  return {};
+}
+
+void PartitionReader::merge_source_headers() {
+  absl::InlinedVector<PartitionHeader, 4> headers;
+  for (const Source& source : sources_) {
+    const PartitionHeader header = parse_partition(source.record_partition).header;
+    if (!header.is_empty()) headers.push_back(header);
+  }
+  if (headers.size() == 1) header_ = headers.front();
+  if (headers.size() <= 1) return;
+  merged_header_.clear();
+  merge_headers(headers, merged_header_);
+  header_ = parse_partition(merged_header_).header;
+}
+
+std::optional<std::span<const Bytes>> PartitionReader::get_whole_versions() {
+  if (stored_size_ > kMaxMergeSize && sources_.size() > 1) return std::nullopt;
+  versions_.resize(0);
+  for (const Source& source : sources_) {
+    if (source.large) return std::nullopt;
+    versions_.push_back(source.record_partition);
+  }
+  return versions_;
+}
+
+// Appends extents for the blocks of `source` that the slice probably needs next within `unread`.
+void PartitionReader::plan_row_reads(const Source& source, PositionRange unread) {
+  absl::InlinedVector<PositionRange, 2> ranges;
+  if (slice_.ranges.empty()) ranges.push_back(unread);
+  for (ByteReader reader(slice_.ranges); !reader.is_at_end();) {
+    const PositionRange range = intersect_range(read_range(reader), unread);
+    if (!range.is_empty()) ranges.push_back(range);
+  }
+  if (slice_.is_reversed) std::ranges::reverse(ranges);
+
+  const SSTableIndex& index = source.sstable->get_index();
+  absl::InlinedVector<BlockIndex, 16> blocks;
+  // The first block of a range does not count, because the range may start at its very end.
+  uint64_t planned_size = 0;
+  const auto has_capacity = [&] {
+    return planned_size < prefetch_size_ && blocks.size() < kMaxPrefetchBlockCount;
+  };
+  for (const PositionRange range : ranges) {
+    if (!has_capacity()) break;
+    BlockIndex first = index.find_row_block(*source.large, range.start, false);
+    BlockIndex last = index.find_row_block(*source.large, range.end, true);
+    blocks.push_back(slice_.is_reversed ? last : first);
+    while (first < last && has_capacity()) {
+      if (slice_.is_reversed) {
+        --last;
+      } else if (slice_.group_component_count == 0) {
+        ++first;
+      } else {
+        first = find_next_group_block(index, *source.large, first, slice_.group_component_count);
+        if (first > last) break;
+      }
+      blocks.push_back(slice_.is_reversed ? last : first);
+      planned_size += index.get_size({blocks.back(), blocks.back() + 1});
+    }
+  }
+
+  std::ranges::sort(blocks);
+  for (size_t position = 0; position < blocks.size();) {
+    BlockSpan span{blocks[position], blocks[position] + 1};
+    for (++position; position < blocks.size(); ++position) {
+      const BlockIndex block = blocks[position];
+      if (block > span.end && index.get_size({span.end, block}) > kMaxCoalescedGap) break;
+      span.end = block + 1;
+    }
+    extents_.emplace_back(*source.sstable, span);
+  }
+}
+
+const Extent* PartitionReader::find_extent(const Source& source) const {
+  const auto has_block = [&](const Extent& extent) {
+    return extent.contains_block(*source.sstable, source.current_block);
+  };
+  if (source.scanned_extent && has_block(*source.scanned_extent)) return source.scanned_extent;
+  const auto extent = std::ranges::find_if(extents_, has_block);
+  return extent == extents_.end() ? nullptr : &*extent;
+}
+
+// Replaces the row extents of each source that lacks its current block.
+Task<Result<>> PartitionReader::load_current_blocks() {
+  const auto remove_row_extents = [&](const Source& source) {
+    const auto removed = std::ranges::remove_if(extents_, [&](const Extent& extent) {
+      return extent.get_sstable() == source.sstable &&
+             source.large->row_blocks.contains_block(extent.get_blocks().first);
+    });
+    extents_.erase(removed.begin(), removed.end());
+  };
+  prefetch_size_ = std::min(prefetch_size_ * 2, kMaxPrefetchSize);
+  for (const Source& source : sources_) {
+    if (!source.large || find_extent(source)) continue;
+    remove_row_extents(source);
+    plan_row_reads(source, slice_.is_reversed ? PositionRange{.end = boundary_}
+                                              : PositionRange{.start = boundary_});
+    if (!find_extent(source)) {
+      extents_.emplace_back(*source.sstable,
+                            BlockSpan{source.current_block, source.current_block + 1});
+    }
+  }
+  Result<> result = co_await load_extents({extents_.data(), extents_.size()});
+  if (!result) {
+    for (const Source& source : sources_) {
+      if (source.large) remove_row_extents(source);
+    }
+  }
+  co_return result;
+}
+
+Task<Result<BlockVersions>> PartitionReader::read_block_versions(PositionRange needed) {
+  boundary_ = slice_.is_reversed ? needed.end : needed.start;
+  PositionRange range;
+  bool is_loaded = true;
+  for (Source& source : sources_) {
+    if (!source.large) continue;
+    const SSTableIndex& index = source.sstable->get_index();
+    source.current_block = index.find_row_block(*source.large, boundary_, slice_.is_reversed);
+    range = intersect_range(range, index.get_position_range(*source.large, source.current_block));
+    is_loaded = is_loaded && find_extent(source) != nullptr;
+  }
+  if (!is_loaded) CO_RETURN_IF_ERROR(co_await load_current_blocks());
+  if (has_limited_range_) range.start = boundary_;
+
+  versions_.resize(0);
+  size_t input_size = 0;
+  PositionRange stored_range;
+  for (const Source& source : sources_) {
+    Bytes block = parse_partition(source.record_partition).entries;
+    if (source.large) {
+      CO_ASSIGN_OR_RETURN(block, find_extent(source)->get_payload(source.current_block));
+    }
+    if (!has_entries_in(block, range)) continue;
+    versions_.push_back(block);
+    input_size += block.size();
+    stored_range = source.large ? source.sstable->get_index().get_position_range(
+                                      *source.large, source.current_block)
+                                : PositionRange();
+  }
+  is_version_exact_ = versions_.size() == 1 && stored_range == range;
+  if (versions_.size() > 1 && input_size > kMaxMergeSize && !slice_.is_reversed) {
+    limit_merge_size(range);
+  }
+  co_return BlockVersions{range, versions_};
+}
+
+// Narrows `range` so that the versions have about kMaxMergeSize bytes in it.
+void PartitionReader::limit_merge_size(PositionRange& range) {
+  has_limited_range_ = true;
+  range.start = boundary_;
+  const size_t quota = kMaxMergeSize / versions_.size();
+  for (const Bytes block : versions_) {
+    EntryCursor entry(block);
+    entry.advance_past(range.start);
+    for (size_t size = 0; entry.is_valid() && size <= quota; entry.advance()) {
+      size += entry.get_bytes().size();
+    }
+    if (!entry.is_valid()) continue;
+    const Bytes position = entry.get_position();
+    range.end = std::min(range.end, entry.is_row() ? get_row_prefix(position) : position);
+  }
+}
+
+Task<Result<MergedBlock>> PartitionReader::read_block(PositionRange needed) {
+  CO_ASSIGN_OR_RETURN(const BlockVersions versions, co_await read_block_versions(needed));
+  if (is_version_exact_ && (!header_.tombstone || sources_.size() == 1)) {
+    co_return MergedBlock{versions.range, versions.blocks.front()};
+  }
+  merged_entries_.clear();
+  merge_entries(versions.blocks, {header_.tombstone, versions.range}, merged_entries_);
+  co_return MergedBlock{versions.range, merged_entries_};
+}
+
+}  // namespace widecore::storage

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "model/partition_format.h"
+#include "model/read_command.h"
+#include "storage/lsm/table_version.h"
+
+namespace widecore::storage {
+
+// Whether a read of tokens whose data was partly lost fails, or returns what remains.
+enum class LostSpanPolicy : uint8_t { fail, ignore };
+
+struct MergedBlock {
+  PositionRange range;
+  Bytes entries;  // The self-contained block of `range`.
+};
+
+struct BlockVersions {
+  PositionRange range;
+  // One for each run with entries in `range`. They may extend beyond it, and hold data that the
+  // partition tombstone covers: pass them to merge_entries().
+  std::span<const Bytes> blocks;
+};
+
+// Reads one partition from all runs of a table, in bounded memory:
+//
+//   co_await reader.open_partition(tree.get_snapshot(table_id), command.key, command.slice);
+//   ResultBuilder builder(command, reader.get_header(), result);
+//   while (!builder.is_finished()) {
+//     MergedBlock block = co_await reader.read_block(builder.get_needed_range());
+//     builder.consume_block(block.entries, block.range);
+//   }
+//
+// Errors of all functions: corruption, io_error. Calls must not overlap. A reader may be reused.
+class PartitionReader {
+ public:
+  // Reads, in one parallel round, the header and the blocks that `slice` probably needs. A
+  // partition that is small in a run is read whole. `slice` only guides prefetching and gives the
+  // direction; its ranges must stay valid while the reader is used.
+  Task<Result<>> open_partition(TableSnapshot snapshot, PartitionKey key, Slice slice = {},
+                                LostSpanPolicy policy = LostSpanPolicy::fail);
+  // Releases the snapshot and the loaded blocks.
+  void close_partition();
+
+  // If false, the header is empty and read_block() returns one empty block.
+  bool has_partition() const { return !sources_.empty(); }
+  // Merged from all runs. Valid until the reader is closed or reopened.
+  const PartitionHeader& get_header() const { return header_; }
+  // The total stored size of the partition's versions.
+  uint64_t get_stored_size() const { return stored_size_; }
+  // If the partition is small enough to merge at once and already loaded, returns its encoded
+  // versions, which merge_partitions() accepts. Valid until the next call of any other function.
+  std::optional<std::span<const Bytes>> get_whole_versions();
+
+  // Returns a block whose range includes the start of `needed` (its end, if the slice is reversed),
+  // and may extend beyond `needed` on both sides. If `needed` starts where the previous block
+  // ended, so does this block. The views are valid until the next call, which may be given them.
+  Task<Result<MergedBlock>> read_block(PositionRange needed);
+  // As read_block(), for a caller that merges further inputs.
+  Task<Result<BlockVersions>> read_block_versions(PositionRange needed);
+
+ private:
+  friend class TableScanner;
+
+  // The version of the partition in one run.
+  struct Source {
+    const SSTable* sstable = nullptr;
+    Bytes record_partition;
+    const LargePartition* large = nullptr;
+    const Extent* scanned_extent = nullptr;  // It may hold some row blocks.
+    BlockIndex current_block = 0;
+  };
+
+  void reset_partition(const Slice& slice);
+  void add_source(const Source& source);
+  void plan_lookup(const SSTable& sstable, const PartitionKey& key);
+  Result<> add_loaded_records(const PartitionKey& key);
+  void merge_source_headers();
+  void plan_row_reads(const Source& source, PositionRange unread);
+  const Extent* find_extent(const Source& source) const;
+  Task<Result<>> load_current_blocks();
+  void limit_merge_size(PositionRange& range);
+
+  TableSnapshot snapshot_;
+  Slice slice_;
+  absl::InlinedVector<Source, 8> sources_;
+  uint64_t stored_size_ = 0;
+  PartitionHeader header_;
+  ByteBuffer merged_header_;
+  absl::InlinedVector<Extent, 8> extents_;
+  uint64_t prefetch_size_ = 0;
+
+  std::string boundary_;  // The side of the needed range that the current block includes.
+  absl::InlinedVector<Bytes, 8> versions_;
+  bool has_limited_range_ = false;
+  bool is_version_exact_ = false;  // versions_ is one block of just the returned range.
+  ByteBuffer merged_entries_;
+};
+
+}  // namespace widecore::storage

@@ -1,0 +1,127 @@
+#include "storage/lsm/table_scanner.h"
+
+#include <algorithm>
+
+#include "runtime/synchronization.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr size_t kMinReadSize = 16_KiB;
+constexpr size_t kMaxReadSize = 256_KiB;
+constexpr size_t kScannerBufferSize = 4_MiB;  // Shared by all cursors of a scanner.
+
+bool is_after(const RunCursor* left, const RunCursor* right) {
+  const Record& left_record = left->get_record();
+  const Record& right_record = right->get_record();
+  return std::tie(left_record.token, left_record.key) >
+         std::tie(right_record.token, right_record.key);
+}
+
+}  // namespace
+
+RunCursor::RunCursor(const Run& run, TokenSpan span, size_t max_read_size)
+    : files_(run.get_files_from(span.first)),
+      span_(span),
+      read_size_(kMinReadSize),
+      max_read_size_(max_read_size) {
+  enter_first_file();
+}
+
+void RunCursor::enter_first_file() {
+  if (is_at_end()) return;
+  file_span_ = files_.front().span.intersect_with(span_);
+  if (file_span_.is_empty()) {
+    files_ = {};
+  } else {
+    unread_blocks_ = files_.front().sstable->get_index().find_blocks(file_span_);
+  }
+}
+
+Result<bool> RunCursor::try_advance() {
+  while (!is_at_end()) {
+    const SSTable& sstable = *files_.front().sstable;
+    if (!unread_records_.empty()) {
+      record_ = consume_record(unread_records_);
+      if (!file_span_.contains_token(record_.token)) continue;
+      large_partition_ = nullptr;
+      if (record_.is_large) {
+        large_partition_ = sstable.get_index().find_large_partition(record_.token, record_.key);
+        unread_blocks_.first = large_partition_->row_blocks.end;
+      }
+      break;
+    }
+    if (unread_blocks_.first >= unread_blocks_.end) {
+      files_ = files_.subspan(1);
+      enter_first_file();
+    } else if (extent_.contains_block(sstable, unread_blocks_.first)) {
+      ASSIGN_OR_RETURN(unread_records_, extent_.get_payload(unread_blocks_.first++));
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+Task<Result<>> RunCursor::load_next_extent() {
+  const SSTable& sstable = *files_.front().sstable;
+  extent_ = Extent(sstable, sstable.get_index().limit_size(unread_blocks_, read_size_));
+  read_size_ = std::min(read_size_ * 2, max_read_size_);
+  co_await yield_if_needed();
+  co_return co_await load_extents({&extent_, 1});
+}
+
+TableScanner::TableScanner(TableSnapshot snapshot, TokenSpan span, Slice slice,
+                           LostSpanPolicy policy)
+    : snapshot_(std::move(snapshot)), span_(span), slice_(slice), policy_(policy) {
+  cursors_.reserve(snapshot_->runs.size());
+  for (const auto& run : snapshot_->runs) {
+    const size_t max_read_size =
+        std::clamp(kScannerBufferSize / snapshot_->runs.size(), kMinReadSize, kMaxReadSize);
+    consumed_.push_back(&cursors_.emplace_back(*run, span, max_read_size));
+  }
+}
+
+Task<Result<bool>> TableScanner::advance_partition() {
+  while (!consumed_.empty()) {
+    std::vector<Task<Result<>>> loads;
+    for (RunCursor* cursor : consumed_) {
+      CO_ASSIGN_OR_RETURN(const bool has_advanced, cursor->try_advance());
+      if (!has_advanced) {
+        consumed_[loads.size()] = cursor;
+        loads.push_back(cursor->load_next_extent());
+      } else if (!cursor->is_at_end()) {
+        heap_.push_back(cursor);
+        std::ranges::push_heap(heap_, is_after);
+      }
+    }
+    consumed_.resize(loads.size());
+    if (!loads.empty()) CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(loads)));
+  }
+  if (policy_ == LostSpanPolicy::fail) {
+    const Token reached = heap_.empty() ? span_.last : heap_.front()->get_record().token;
+    CO_RETURN_IF_ERROR(snapshot_->check_span_is_intact({span_.first, reached}));
+  }
+  if (heap_.empty()) co_return false;
+  select_next_partition();
+  co_return true;
+}
+
+void TableScanner::select_next_partition() {
+  const RunCursor* first = heap_.front();
+  key_ = {first->get_extent().get_sstable()->get_index().table_id, first->get_record().token,
+          first->get_record().key};
+  reader_.reset_partition(slice_);
+  do {
+    std::ranges::pop_heap(heap_, is_after);
+    RunCursor* cursor = consumed_.emplace_back(heap_.back());
+    heap_.pop_back();
+    reader_.add_source({.sstable = cursor->get_extent().get_sstable(),
+                        .record_partition = cursor->get_record().partition,
+                        .large = cursor->get_large_partition(),
+                        .scanned_extent = &cursor->get_extent()});
+  } while (!heap_.empty() && !is_after(heap_.front(), first));
+  reader_.merge_source_headers();
+}
+
+}  // namespace widecore::storage

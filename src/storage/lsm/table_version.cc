@@ -1,0 +1,85 @@
+#include "storage/lsm/table_version.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+
+namespace widecore::storage {
+namespace {
+
+Token get_last_token(const RunFile& file) { return file.span.last; }
+
+}  // namespace
+
+RunFile::RunFile(std::shared_ptr<SSTable> file, TokenSpan used_span)
+    : span(used_span),
+      sstable(std::move(file)),
+      blocks(sstable->get_index().find_blocks(span)),
+      size_bytes(sstable->get_index().get_size(blocks)) {}
+
+std::span<const RunFile> Run::get_files_from(Token token) const {
+  return {std::ranges::lower_bound(files, token, {}, get_last_token), files.end()};
+}
+
+std::optional<Token> Run::find_next_token(Token token) const {
+  for (const RunFile& file : get_files_from(token)) {
+    const auto next = file.sstable->get_index().find_next_token(std::max(token, file.span.first));
+    if (next && *next <= file.span.last) return next;
+  }
+  return std::nullopt;
+}
+
+void Run::add_file(RunFile file) {
+  const auto next = std::ranges::lower_bound(files, file.span.first, {}, get_last_token);
+  WIDECORE_ASSERT(next == files.end() || next->span.first > file.span.last,
+                  "tokens {} to {} overlap a file of run {}", file.span.first, file.span.last, id);
+  size_bytes += file.size_bytes;
+  files.insert(next, std::move(file));
+}
+
+void Run::remove_span(TokenSpan span) {
+  const auto first = std::ranges::lower_bound(files, span.first, {}, get_last_token);
+  auto end = first;
+  std::vector<RunFile> remainders;
+  for (; end != files.end() && end->span.first <= span.last; ++end) {
+    size_bytes -= end->size_bytes;
+    end->span.subtract_span(span,
+                            [&](TokenSpan part) { remainders.emplace_back(end->sstable, part); });
+  }
+  files.erase(first, end);
+  for (RunFile& remainder : remainders) {
+    if (remainder.size_bytes != 0) add_file(std::move(remainder));
+  }
+}
+
+uint64_t TableVersion::get_size() const {
+  uint64_t size = 0;
+  for (const auto& run : runs) size += run->size_bytes;
+  return size;
+}
+
+Result<> TableVersion::check_span_is_intact(TokenSpan span) const {
+  for (const TokenSpan lost : lost_spans) {
+    if (lost.overlaps_span(span)) {
+      return make_error(ErrorCode::corruption,
+                        "stored data of tokens {} to {} was corrupt and is not repaired yet",
+                        lost.first, lost.last);
+    }
+  }
+  return {};
+}
+
+void TableVersion::store_run(Run run) {
+  std::erase_if(runs, [&](const auto& other) { return other->id == run.id; });
+  if (run.files.empty()) return;
+  const auto smaller = std::ranges::find_if(
+      runs, [&](const auto& other) { return other->size_bytes < run.size_bytes; });
+  runs.insert(smaller, std::make_shared<const Run>(std::move(run)));
+}
+
+Run TableVersion::copy_run(RunId id) const {
+  const auto found = std::ranges::find(runs, id, &Run::id);
+  return found == runs.end() ? Run{.id = id} : **found;
+}
+
+}  // namespace widecore::storage

@@ -1,0 +1,109 @@
+#include "storage/sstable/file_pool.h"
+
+#include <charconv>
+
+#include "base/logging.h"
+#include "runtime/timer.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr size_t kMaxFreeFileCount = 64;
+constexpr Duration kRemovalInterval = 10ms;
+
+std::string format_file_name(uint64_t number) { return fmt::format("{:08}.sst", number); }
+
+}  // namespace
+
+FilePool::FilePool(std::string directory)
+    : directory_(std::move(directory)),
+      created_count_(register_counter("widecore_sstable_files_created_total",
+                                      "SSTables that were written to a new file")),
+      recycled_count_(register_counter("widecore_sstable_files_recycled_total",
+                                       "SSTables that overwrote a free file")) {}
+
+std::string FilePool::get_path(uint64_t number) const {
+  return fmt::format("{}/{}", directory_, format_file_name(number));
+}
+
+Task<Result<std::set<uint64_t>>> FilePool::list_files() const {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory_));
+  std::set<uint64_t> numbers;
+  for (const DirectoryEntry& entry : entries) {
+    uint64_t number = 0;
+    std::from_chars(entry.name.data(), entry.name.data() + entry.name.size(), number);
+    if (entry.name == format_file_name(number)) numbers.insert(number);
+  }
+  co_return numbers;
+}
+
+Task<Result<>> FilePool::recover_free_files(const std::set<uint64_t>& used_numbers) {
+  if (!used_numbers.empty()) next_number_ = *used_numbers.rbegin() + 1;
+  CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_files());
+  for (const uint64_t number : numbers) {
+    next_number_ = std::max(next_number_, number + 1);
+    if (used_numbers.contains(number)) continue;
+    CO_ASSIGN_OR_RETURN(File file, co_await open_file(get_path(number), OpenMode::read_write));
+    release_file({number, std::move(file)});
+  }
+  co_return {};
+}
+
+Task<Result<PooledFile>> FilePool::acquire_file(uint64_t expected_size) {
+  expected_size = align_up(expected_size, kDiskAlignment);
+  const auto get_size_ratio = [&](const PooledFile& candidate) {
+    const uint64_t size = std::max<uint64_t>(candidate.file.get_size(), kDiskAlignment);
+    return static_cast<double>(std::max(size, expected_size)) / std::min(size, expected_size);
+  };
+  const auto closest = std::ranges::min_element(free_files_, {}, get_size_ratio);
+  PooledFile acquired;
+  if (closest != free_files_.end() && get_size_ratio(*closest) <= 2) {
+    acquired = take_free_file(closest);
+    recycled_count_.increment();
+  } else {
+    acquired.number = next_number_++;
+    CO_ASSIGN_OR_RETURN(acquired.file,
+                        co_await open_file(get_path(acquired.number), OpenMode::create));
+    has_unsynced_names_ = true;
+    created_count_.increment();
+  }
+  if (acquired.file.get_size() < expected_size) {
+    if (Result<> allocated = co_await acquired.file.allocate_space(expected_size); !allocated) {
+      release_file(std::move(acquired));
+      if (allocated.error().code == ErrorCode::disk_full) co_await remove_surplus_files(0);
+      co_return std::unexpected(std::move(allocated.error()));
+    }
+  }
+  co_return acquired;
+}
+
+void FilePool::release_file(PooledFile file) {
+  free_bytes_ += file.file.get_size();
+  free_files_.push_back(std::move(file));
+}
+
+Task<Result<>> FilePool::sync_file_names() {
+  if (!std::exchange(has_unsynced_names_, false)) co_return {};
+  Result<> result = co_await sync_directory(directory_);
+  if (!result) has_unsynced_names_ = true;
+  co_return result;
+}
+
+Task<> FilePool::remove_surplus_files(uint64_t max_free_bytes) {
+  while (free_bytes_ > max_free_bytes || free_files_.size() > kMaxFreeFileCount) {
+    const uint64_t number = take_free_file(free_files_.begin()).number;
+    if (const Result<> removed = co_await remove_file(get_path(number)); !removed) {
+      log_warning("cannot remove a free SSTable file: {}", removed.error().message);
+    }
+    co_await sleep_for(kRemovalInterval);
+  }
+}
+
+PooledFile FilePool::take_free_file(const std::deque<PooledFile>::iterator& file) {
+  PooledFile taken = std::move(*file);
+  free_files_.erase(file);
+  free_bytes_ -= taken.file.get_size();
+  return taken;
+}
+
+}  // namespace widecore::storage

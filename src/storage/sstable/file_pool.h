@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <string>
+
+#include "runtime/file.h"
+#include "runtime/metrics.h"
+
+namespace widecore::storage {
+
+struct PooledFile {
+  uint64_t number = 0;
+  File file;
+};
+
+// The SSTable files of one directory. A file that is no longer used is overwritten by a later
+// SSTable, because creating, extending and removing files stalls other I/O on the filesystem.
+// Ownership: one core.
+class FilePool {
+ public:
+  explicit FilePool(std::string directory);
+
+  std::string get_path(uint64_t number) const;
+  // Returns the numbers of the SSTable files in the directory.
+  Task<Result<std::set<uint64_t>>> list_files() const;
+  // Call once, before acquire_file(): all files but `used_numbers` become free.
+  Task<Result<>> recover_free_files(const std::set<uint64_t>& used_numbers);
+
+  // Returns a file of roughly `expected_size` bytes, with arbitrary contents.
+  Task<Result<PooledFile>> acquire_file(uint64_t expected_size);
+  // No manifest on disk may refer to `file`.
+  void release_file(PooledFile file);
+  // Makes the names of all acquired files durable. Calls must not overlap.
+  Task<Result<>> sync_file_names();
+  // Removes the oldest free files, with pauses, until at most `max_free_bytes` remain.
+  Task<> remove_surplus_files(uint64_t max_free_bytes);
+
+  uint64_t get_free_bytes() const { return free_bytes_; }
+
+ private:
+  PooledFile take_free_file(const std::deque<PooledFile>::iterator& file);
+
+  const std::string directory_;
+  std::deque<PooledFile> free_files_;
+  uint64_t free_bytes_ = 0;
+  uint64_t next_number_ = 1;
+  // Initially true, since a killed process may have left names that are not durable.
+  bool has_unsynced_names_ = true;
+  Counter& created_count_;
+  Counter& recycled_count_;
+};
+
+}  // namespace widecore::storage

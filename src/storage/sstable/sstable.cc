@@ -1,0 +1,145 @@
+#include "storage/sstable/sstable.h"
+
+#include "base/checksum.h"
+#include "runtime/synchronization.h"
+
+namespace widecore::storage {
+namespace {
+
+// Returns `stored` without its trailing checksum, or nothing if the checksum does not match.
+std::optional<Bytes> verify_checksum(Bytes stored, uint64_t salt, uint64_t offset) {
+  if (stored.size() < kChecksumSize) return std::nullopt;
+  const Bytes payload = stored.substr(0, stored.size() - kChecksumSize);
+  if (compute_crc32c(payload, get_checksum_seed(salt, offset)) !=
+      load_little_endian<uint32_t>(stored.data() + payload.size())) {
+    return std::nullopt;
+  }
+  return payload;
+}
+
+}  // namespace
+
+SSTableContext::SSTableContext(std::string directory, size_t resident_budget_bytes)
+    : file_pool(std::move(directory)),
+      resident_budget{.max_bytes = resident_budget_bytes},
+      index_bytes(register_gauge("widecore_sstable_index_bytes",
+                                 "Memory of SSTable indexes and Bloom filters")),
+      resident_read_count(register_counter("widecore_sstable_resident_reads_total",
+                                           "SSTable reads that were served from memory")),
+      foreground_read_count(register_counter("widecore_sstable_disk_reads_total",
+                                             "SSTable disk reads of foreground requests")),
+      foreground_read_bytes(register_counter("widecore_sstable_disk_read_bytes_total",
+                                             "SSTable bytes read by foreground requests")),
+      background_read_bytes(register_counter("widecore_sstable_background_read_bytes_total",
+                                             "SSTable bytes read by compaction and scans")),
+      written_bytes(register_counter("widecore_sstable_written_bytes_total",
+                                     "SSTable bytes written by flush and compaction")) {}
+
+SSTable::SSTable(SSTableContext& context, SSTableDescriptor descriptor, File file,
+                 SSTableIndex index, ResidentCopy resident_copy)
+    : context_(context),
+      descriptor_(descriptor),
+      file_(std::move(file)),
+      index_(std::move(index)),
+      resident_copy_(std::move(resident_copy)) {
+  context_.index_bytes.add_value(index_.get_memory_size());
+}
+
+SSTable::~SSTable() {
+  context_.index_bytes.add_value(-static_cast<int64_t>(index_.get_memory_size()));
+  context_.file_pool.release_file({descriptor_.file_number, std::move(file_)});
+}
+
+Task<Result<std::shared_ptr<SSTable>>> SSTable::open_existing(SSTableContext& context,
+                                                              SSTableDescriptor descriptor) {
+  const std::string path = context.file_pool.get_path(descriptor.file_number);
+  CO_ASSIGN_OR_RETURN(File file, co_await open_file(path, OpenMode::read_write));
+  CO_ASSIGN_OR_RETURN(const AlignedBuffer stored,
+                      co_await file.read_at(descriptor.index_offset, descriptor.index_size));
+  const auto encoded = verify_checksum(stored.view(), descriptor.salt, descriptor.index_offset);
+  if (!encoded) {
+    co_return make_error(ErrorCode::corruption, "{}: checksum mismatch in the index at offset {}",
+                         path, descriptor.index_offset);
+  }
+  Result<SSTableIndex> index = SSTableIndex::decode_from(*encoded);
+  if (!index) co_return make_error(index.error().code, "{}: {}", path, index.error().message);
+  co_return std::make_shared<SSTable>(context, descriptor, std::move(file), std::move(*index),
+                                      ResidentCopy(context.resident_budget));
+}
+
+Task<Result<>> SSTable::load_chunk(size_t chunk_index) {
+  const uint64_t offset = chunk_index * kChunkSize;
+  const size_t size = std::min(kChunkSize, index_.data_size - offset);
+  CO_ASSIGN_OR_RETURN(AlignedBuffer data, co_await file_.read_at(offset, size));
+  context_.background_read_bytes.increment(size);
+  if (resident_copy_.is_selected(chunk_index)) {
+    resident_copy_.offer_chunk(chunk_index, std::move(data));
+  }
+  co_return {};
+}
+
+bool Extent::try_load_from_memory() {
+  if (data_.size() != 0) return true;
+  const SSTableIndex& index = sstable_->index_;
+  auto copy =
+      sstable_->resident_copy_.copy_range(index.get_offset(blocks_.first), index.get_size(blocks_));
+  if (!copy) return false;
+  sstable_->context_.resident_read_count.increment();
+  data_ = std::move(*copy);
+  return true;
+}
+
+Task<Result<>> Extent::load_from_disk() {
+  SSTableContext& context = sstable_->context_;
+  const uint64_t size = sstable_->index_.get_size(blocks_);
+  if (is_background(get_scheduling_class())) {
+    context.background_read_bytes.increment(size);
+  } else {
+    context.foreground_read_count.increment();
+    context.foreground_read_bytes.increment(size);
+    context.last_foreground_read_time = get_cached_time();
+  }
+  Result<AlignedBuffer> data =
+      co_await sstable_->file_.read_at(sstable_->index_.get_offset(blocks_.first), size);
+  if (!data) [[unlikely]] {
+    if (data.error().code != ErrorCode::corruption) co_return std::unexpected(data.error());
+    co_return report_corruption(blocks_, "the file ends");
+  }
+  data_ = std::move(*data);
+  co_return {};
+}
+
+Result<Bytes> Extent::get_payload(BlockIndex block) const {
+  const SSTableIndex& index = sstable_->index_;
+  const Bytes stored = data_.view().substr(index.get_size({blocks_.first, block}),
+                                           index.get_size({block, block + 1}));
+  const auto payload = verify_checksum(stored, sstable_->descriptor_.salt, index.get_offset(block));
+  if (!payload) [[unlikely]]
+    return report_corruption({block, block + 1}, "checksum mismatch");
+  return *payload;
+}
+
+std::unexpected<Error> Extent::report_corruption(BlockSpan blocks, std::string_view reason) const {
+  const SSTableIndex& index = sstable_->index_;
+  const TokenSpan span{index.first_tokens[blocks.first], index.get_token_span(blocks.end - 1).last};
+  if (const auto& report = sstable_->context_.report_corruption) report(*sstable_, span);
+  return make_error(ErrorCode::corruption,
+                    "{}: {} in the {} bytes at offset {}, which hold tokens {} to {} of table {}",
+                    sstable_->file_.get_path(), reason, index.get_size(blocks),
+                    index.get_offset(blocks.first), span.first, span.last, index.table_id);
+}
+
+Task<Result<>> load_extents(std::span<Extent> extents) {
+  absl::InlinedVector<Extent*, 4> on_disk;
+  for (Extent& extent : extents) {
+    if (!extent.try_load_from_memory()) on_disk.push_back(&extent);
+  }
+  if (on_disk.empty()) co_return {};
+  if (on_disk.size() == 1) co_return co_await on_disk.front()->load_from_disk();
+  std::vector<Task<Result<>>> reads;
+  reads.reserve(on_disk.size());
+  for (Extent* extent : on_disk) reads.push_back(extent->load_from_disk());
+  co_return co_await when_all_succeed(std::move(reads));
+}
+
+}  // namespace widecore::storage

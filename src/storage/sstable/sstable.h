@@ -1,0 +1,132 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "runtime/clock.h"
+#include "storage/sstable/file_pool.h"
+#include "storage/sstable/resident_copy.h"
+#include "storage/sstable/sstable_index.h"
+
+namespace widecore::storage {
+
+class SSTable;
+
+// What the SSTables of one core share. It must outlive them.
+struct SSTableContext {
+  SSTableContext(std::string directory, size_t resident_budget_bytes);
+
+  FilePool file_pool;
+  ResidentBudget resident_budget;
+  // Called for each read that finds `span` of `sstable` corrupt.
+  std::function<void(const SSTable& sstable, TokenSpan span)> report_corruption;
+  MonotonicTime last_foreground_read_time = MonotonicTime::min();
+  Gauge& index_bytes;
+  Counter& resident_read_count;
+  Counter& foreground_read_count;
+  Counter& foreground_read_bytes;
+  Counter& background_read_bytes;
+  Counter& written_bytes;
+};
+
+// What the manifest stores to find and verify an SSTable.
+struct SSTableDescriptor {
+  uint64_t file_number = 0;
+  // A random value that seeds every checksum, so that old contents of a recycled file are invalid.
+  uint64_t salt = 0;
+  uint64_t index_offset = 0;
+  uint64_t index_size = 0;
+  WIDECORE_FIELDS(file_number, salt, index_offset, index_size)
+};
+
+inline constexpr size_t kChecksumSize = sizeof(uint32_t);
+
+// Returns the initial CRC of the block or index at `offset`.
+inline uint32_t get_checksum_seed(uint64_t salt, uint64_t offset) {
+  return static_cast<uint32_t>(mix_bits(salt + offset));
+}
+
+// A partition in a record block.
+struct Record {
+  Token token = 0;
+  Bytes key;
+  Bytes partition;  // Only the header, if `is_large`.
+  bool is_large = false;
+};
+
+// Decodes and removes the first record of `records`, which must have passed their checksum.
+inline Record consume_record(Bytes& records) {
+  const char* source = records.data() + sizeof(Token);
+  const size_t key_size = consume_varint(source);
+  const Bytes key(source, key_size);
+  source += key_size;
+  const uint64_t size_and_flag = consume_varint(source);
+  const Record record{load_little_endian<Token>(records.data()), key,
+                      Bytes(source, size_and_flag >> 1), (size_and_flag & 1) != 0};
+  records.remove_prefix(source + record.partition.size() - records.data());
+  return record;
+}
+
+// An immutable file of the partitions of one table, in (token, key) order.
+// Ownership: one core. Destruction frees the file for reuse.
+class SSTable {
+ public:
+  SSTable(SSTableContext& context, SSTableDescriptor descriptor, File file, SSTableIndex index,
+          ResidentCopy resident_copy);
+  SSTable(const SSTable&) = delete;
+  ~SSTable();
+
+  // Errors: not_found; corruption: the index is truncated or fails its checksum;
+  // unsupported_version; io_error.
+  static Task<Result<std::shared_ptr<SSTable>>> open_existing(SSTableContext& context,
+                                                              SSTableDescriptor descriptor);
+
+  const SSTableDescriptor& get_descriptor() const { return descriptor_; }
+  const SSTableIndex& get_index() const { return index_; }
+  uint64_t get_file_size() const { return file_.get_size(); }
+  ResidentCopy& get_resident_copy() { return resident_copy_; }
+  // Reads a selected chunk into the resident copy.
+  Task<Result<>> load_chunk(size_t chunk_index);
+
+ private:
+  friend class Extent;
+
+  SSTableContext& context_;
+  const SSTableDescriptor descriptor_;
+  File file_;
+  const SSTableIndex index_;
+  ResidentCopy resident_copy_;
+};
+
+// Consecutive blocks of an SSTable, which must outlive it, that are read with one request.
+class Extent {
+ public:
+  Extent() = default;
+  Extent(const SSTable& sstable, BlockSpan blocks) : sstable_(&sstable), blocks_(blocks) {}
+
+  const SSTable* get_sstable() const { return sstable_; }
+  BlockSpan get_blocks() const { return blocks_; }
+  bool contains_block(const SSTable& sstable, BlockIndex block) const {
+    return sstable_ == &sstable && blocks_.contains_block(block);
+  }
+
+  // Returns true if the extent is now loaded, and false if that needs the disk.
+  bool try_load_from_memory();
+  // Errors: corruption: the file is truncated; io_error.
+  Task<Result<>> load_from_disk();
+  // Verifies a block of a loaded extent and returns its payload. Errors: corruption.
+  Result<Bytes> get_payload(BlockIndex block) const;
+
+ private:
+  std::unexpected<Error> report_corruption(BlockSpan blocks, std::string_view reason) const;
+
+  const SSTable* sstable_ = nullptr;
+  BlockSpan blocks_;
+  AlignedBuffer data_;
+};
+
+// Loads those of `extents` that are not loaded yet, in one parallel round.
+Task<Result<>> load_extents(std::span<Extent> extents);
+
+}  // namespace widecore::storage

@@ -1,0 +1,170 @@
+#include "storage/sstable/sstable_index.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace widecore::storage {
+namespace {
+
+constexpr Bytes kMagic = "WCSSTABL";
+constexpr uint32_t kFormatVersion = 1;
+
+static_assert(std::has_unique_object_representations_v<LargePartition>);
+
+// Visits the arrays of `index` in their order on disk.
+template <typename Index, typename Visitor>
+void visit_arrays(Index& index, Visitor visit_array) {
+  visit_array(index.first_tokens);
+  visit_array(index.offsets_and_flags);
+  visit_array(index.large_partitions);
+  visit_array(index.string_ends);
+  visit_array(index.string_bytes);
+  visit_array(index.filter.words);
+}
+
+template <typename T>
+Bytes view_array(const std::vector<T>& array) {
+  return {reinterpret_cast<const char*>(array.data()), array.size() * sizeof(T)};
+}
+
+// Returns the first value of [first, end) for which `is_before` is false, or `end`.
+template <typename Predicate>
+BlockIndex find_partition_point(BlockIndex first, BlockIndex end, Predicate is_before) {
+  while (first < end) {
+    const BlockIndex middle = first + (end - first) / 2;
+    if (is_before(middle)) {
+      first = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return first;
+}
+
+}  // namespace
+
+TokenSpan SSTableIndex::get_token_span(BlockIndex block) const {
+  const Token first = first_tokens[block];
+  if (!has_flag(block, kHasSeveralTokens)) return {first, first};
+  if (block + 1 == get_block_count()) return {first, last_token};
+  return {first, first_tokens[block + 1] - (has_flag(block + 1, kContinuesLastToken) ? 0 : 1)};
+}
+
+size_t SSTableIndex::get_memory_size() const {
+  size_t size = sizeof(*this);
+  visit_arrays(*this, [&](const auto& array) { size += array.capacity() * sizeof(array[0]); });
+  return size;
+}
+
+BlockSpan SSTableIndex::find_blocks(TokenSpan span) const {
+  const auto begin = first_tokens.begin();
+  auto first = std::ranges::lower_bound(first_tokens, span.first);
+  // A point lookup nearly always ends within one block, which saves the second search.
+  auto end = first;
+  if (end != first_tokens.end() && *end <= span.last) ++end;
+  if (end != first_tokens.end() && *end <= span.last) {
+    end = std::upper_bound(end, first_tokens.end(), span.last);
+  }
+  if (first != begin && get_token_span(first - begin - 1).last >= span.first) --first;
+  return {static_cast<BlockIndex>(first - begin), static_cast<BlockIndex>(end - begin)};
+}
+
+std::optional<Token> SSTableIndex::find_next_token(Token token) const {
+  const BlockSpan blocks = find_blocks({.first = token});
+  if (blocks.first == blocks.end) return std::nullopt;
+  return std::max(token, first_tokens[blocks.first]);
+}
+
+BlockSpan SSTableIndex::limit_size(BlockSpan blocks, uint64_t max_size) const {
+  return {blocks.first, find_partition_point(blocks.first + 1, blocks.end, [&](BlockIndex block) {
+            return get_size({blocks.first, block + 1}) <= max_size;
+          })};
+}
+
+const LargePartition* SSTableIndex::find_large_partition(Token token, Bytes key) const {
+  for (auto partition =
+           std::ranges::lower_bound(large_partitions, token, {}, &LargePartition::token);
+       partition != large_partitions.end() && partition->token == token; ++partition) {
+    if (get_string(partition->key_string) == key) return &*partition;
+  }
+  return nullptr;
+}
+
+BlockIndex SSTableIndex::find_row_block(const LargePartition& partition, Bytes boundary,
+                                        bool is_before) const {
+  const BlockSpan blocks = partition.row_blocks;
+  return find_partition_point(blocks.first, blocks.end - 1, [&](BlockIndex block) {
+    const int order = compare_positions(get_position_range(partition, block).end, boundary);
+    return is_before ? order < 0 : order <= 0;
+  });
+}
+
+PositionRange SSTableIndex::get_position_range(const LargePartition& partition,
+                                               BlockIndex block) const {
+  const BlockSpan blocks = partition.row_blocks;
+  const uint32_t start_string = partition.key_string + (block - blocks.first);
+  return {block == blocks.first ? kMinPosition : get_string(start_string),
+          block + 1 == blocks.end ? kMaxPosition : get_string(start_string + 1)};
+}
+
+uint32_t SSTableIndex::append_string(Bytes bytes) {
+  string_bytes.insert(string_bytes.end(), bytes.begin(), bytes.end());
+  string_ends.push_back(string_bytes.size());
+  return string_ends.size() - 1;
+}
+
+Bytes SSTableIndex::get_string(uint32_t index) const {
+  const uint32_t start = index == 0 ? 0 : string_ends[index - 1];
+  return {string_bytes.data() + start, string_ends[index] - start};
+}
+
+absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) const {
+  header.assign(kMagic);
+  append_little_endian(header, kFormatVersion);
+  append_little_endian(header, filter.probe_count);
+  append_little_endian(header, table_id);
+  append_little_endian(header, last_token);
+  append_little_endian(header, data_size);
+  absl::InlinedVector<Bytes, 8> parts(1);
+  visit_arrays(*this, [&](const auto& array) {
+    append_little_endian<uint32_t>(header, array.size());
+    parts.push_back(view_array(array));
+  });
+  parts.front() = header;
+  return parts;
+}
+
+Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
+  ByteReader reader(encoded);
+  if (reader.read_bytes(kMagic.size()) != kMagic) {
+    return make_error(ErrorCode::corruption, "SSTable index does not start with {}", kMagic);
+  }
+  if (const auto version = reader.read_little_endian<uint32_t>(); version != kFormatVersion) {
+    return make_error(ErrorCode::unsupported_version,
+                      "SSTable format version is {}, but this build reads version {}", version,
+                      kFormatVersion);
+  }
+  SSTableIndex index;
+  index.filter.probe_count = reader.read_little_endian<uint32_t>();
+  index.table_id = reader.read_little_endian<TableId>();
+  index.last_token = reader.read_little_endian<Token>();
+  index.data_size = reader.read_little_endian<uint64_t>();
+  ByteReader counts = reader;
+  visit_arrays(index, [&](auto&) { reader.read_little_endian<uint32_t>(); });
+  visit_arrays(index, [&](auto& array) {
+    const size_t count = counts.read_little_endian<uint32_t>();
+    const Bytes bytes = reader.read_bytes(count * sizeof(array[0]));
+    if (bytes.empty()) return;
+    array.resize(count);
+    std::memcpy(array.data(), bytes.data(), bytes.size());
+  });
+  if (reader.has_failed() || !reader.is_at_end() || index.first_tokens.empty() ||
+      index.offsets_and_flags.size() != index.first_tokens.size() ||
+      index.filter.words.size() < BloomFilter::kWordsPerLine) {
+    return make_error(ErrorCode::corruption, "SSTable index of {} bytes has inconsistent counts",
+                      encoded.size());
+  }
+  return index;
+}
+
+}  // namespace widecore::storage

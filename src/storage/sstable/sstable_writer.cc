@@ -1,0 +1,279 @@
+#include "storage/sstable/sstable_writer.h"
+
+#include "base/assert.h"
+#include "base/checksum.h"
+#include "model/merge.h"
+#include "runtime/synchronization.h"
+
+namespace widecore::storage {
+namespace {
+
+// Records share a block up to these sizes. A resident block is copied and searched at each lookup.
+constexpr size_t kRecordBlockSize = 4_KiB;
+constexpr size_t kResidentRecordBlockSize = 1_KiB;
+
+// Row blocks grow with their boundaries, so that the index stays near 1% of the data.
+constexpr size_t kMinRowBlockSize = 4_KiB;
+constexpr size_t kMaxRowBlockSize = 64_KiB;
+constexpr size_t kRowBlockBytesPerBoundaryByte = 128;
+
+constexpr size_t kMaxFilterBitsPerToken = 12;
+constexpr size_t kDataBytesPerFilterBit = 12;  // The filter is at most 1.04% of the data.
+constexpr size_t kMaxTokenCount = 512 * 1024;  // Bounds the memory of SSTableWriter::tokens_.
+
+constexpr size_t kChunksPerWriteRound = 4;
+
+}  // namespace
+
+SSTableWriter::SSTableWriter(SSTableContext& context, SSTableWriterOptions options)
+    : context_(context),
+      options_(options),
+      salt_(get_random()()),
+      resident_copy_(context.resident_budget),
+      row_block_size_(kMinRowBlockSize) {}
+
+SSTableWriter::~SSTableWriter() {
+  if (file_.file.is_open()) context_.file_pool.release_file(std::move(file_));
+}
+
+void SSTableWriter::add_partition(const PartitionKey& key, Bytes partition) {
+  if (partition.size() <= kMaxRecordPartitionSize) return add_record(key, partition, {}, false);
+  const PartitionView view = parse_partition(partition);
+  begin_partition(key, view.header);
+  add_block(view.entries, {});
+  end_partition();
+}
+
+void SSTableWriter::begin_partition(const PartitionKey& key, const PartitionHeader& header) {
+  partition_.key_bytes.assign(key.bytes);
+  partition_.key = {key.table_id, key.token, partition_.key_bytes};
+  partition_.header.clear();
+  append_header(partition_.header, header);
+  partition_.has_header = !header.is_empty();
+  partition_.is_large = false;
+  partition_.pending.clear();
+  partition_.pending_start.clear();
+  partition_.pending_writer.emplace(partition_.pending);
+}
+
+void SSTableWriter::add_block(Bytes entries, PositionRange range) {
+  if (entries.empty()) return;
+  // A block of a suitable size is copied as it is, unless that would leave a tiny block before it.
+  const size_t pending_size = partition_.pending.size();
+  if (partition_.is_large && entries.size() >= row_block_size_ / 2 &&
+      entries.size() <= row_block_size_ * 3 / 2 &&
+      (pending_size == 0 || pending_size >= row_block_size_ / 4)) {
+    split_pending(range.start, false);
+    add_row_block(entries, range.start);
+    partition_.pending_start = range.end;
+    return;
+  }
+  merge_entries({&entries, 1}, {.range = range}, *partition_.pending_writer);
+  if (partition_.pending.size() > std::max(kMaxRecordPartitionSize, 2 * row_block_size_)) {
+    split_pending(range.end, true);
+  }
+}
+
+void SSTableWriter::end_partition() {
+  if (partition_.is_large) return split_pending(kMaxPosition, false);
+  partition_.pending_writer->finish();
+  if (partition_.pending.size() > kMaxRecordPartitionSize) {
+    split_pending(kMaxPosition, false);
+  } else if (partition_.has_header || !partition_.pending.empty()) {
+    add_record(partition_.key, partition_.header, partition_.pending, false);
+  }
+}
+
+// Turns the pending entries, whose range ends at `end`, into row blocks. With `keeps_last_block`
+// the last one stays pending, so that later entries can fill it.
+void SSTableWriter::split_pending(Bytes end, bool keeps_last_block) {
+  partition_.pending_writer->finish();
+  if (partition_.pending.empty()) return;
+  ByteBuffer last_block;
+  const std::string start = std::exchange(partition_.pending_start, std::string(end));
+  split_block(partition_.pending, {start, end}, row_block_size_,
+              [&](PositionRange range, Bytes block) {
+                if (!keeps_last_block || range.end != end || block.size() > row_block_size_) {
+                  return add_row_block(block, range.start);
+                }
+                last_block.assign(block);
+                partition_.pending_start = range.start;
+              });
+  partition_.pending.clear();
+  if (const Bytes entries = last_block; !entries.empty()) {
+    merge_entries({&entries, 1}, {.range = {partition_.pending_start, end}},
+                  *partition_.pending_writer);
+  }
+}
+
+void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
+  if (partition_.is_large) {
+    index_.append_string(start);
+    row_block_size_ = std::clamp(start.size() * kRowBlockBytesPerBoundaryByte, kMinRowBlockSize,
+                                 kMaxRowBlockSize);
+  } else {
+    partition_.is_large = true;
+    add_record(partition_.key, partition_.header, {}, true);
+    index_.large_partitions.push_back({.token = partition_.key.token,
+                                       .row_blocks = {.first = index_.get_block_count()},
+                                       .key_string = index_.append_string(partition_.key.bytes),
+                                       .has_header = partition_.has_header});
+  }
+  open_block(partition_.key.token, kIsRowBlock);
+  append_payload(entries);
+  close_block();
+  index_.large_partitions.back().row_blocks.end = index_.get_block_count();
+}
+
+// The stored partition is `header` followed by `entries`.
+void SSTableWriter::add_record(const PartitionKey& key, Bytes header, Bytes entries,
+                               bool is_large) {
+  WIDECORE_ASSERT(is_empty() || (key.table_id == index_.table_id && key.token >= index_.last_token),
+                  "table_id={} token={} follows table_id={} token={}", key.table_id, key.token,
+                  index_.table_id, index_.last_token);
+  const size_t partition_size = header.size() + entries.size();
+  record_prefix_.clear();
+  append_little_endian(record_prefix_, key.token);
+  append_sized_bytes(record_prefix_, key.bytes);
+  append_varint(record_prefix_, partition_size << 1 | (is_large ? 1 : 0));
+
+  const size_t block_size = options_.is_resident ? kResidentRecordBlockSize : kRecordBlockSize;
+  if (!open_block_offset_ || is_large ||
+      size_ - *open_block_offset_ + record_prefix_.size() + partition_size > block_size) {
+    open_block(key.token, 0);
+  } else if (key.token != index_.last_token) {
+    index_.offsets_and_flags.back() |= kHasSeveralTokens;
+  }
+  append_payload(record_prefix_);
+  append_payload(header);
+  append_payload(entries);
+  index_.table_id = key.table_id;
+  index_.last_token = key.token;
+  tokens_.push_back(key.token);
+}
+
+void SSTableWriter::open_block(Token token, uint8_t flags) {
+  close_block();
+  if (!is_empty() && token == index_.last_token) flags |= kContinuesLastToken;
+  index_.first_tokens.push_back(token);
+  index_.offsets_and_flags.push_back(size_ << SSTableIndex::kFlagBits | flags);
+  open_block_offset_ = size_;
+  checksum_ = get_checksum_seed(salt_, size_);
+}
+
+void SSTableWriter::close_block() {
+  if (!std::exchange(open_block_offset_, std::nullopt)) return;
+  char checksum[kChecksumSize];
+  store_little_endian(checksum, checksum_);
+  append_bytes({checksum, kChecksumSize});
+}
+
+void SSTableWriter::append_payload(Bytes bytes) {
+  if (bytes.empty()) return;
+  checksum_ = compute_crc32c(bytes, checksum_);
+  append_bytes(bytes);
+}
+
+void SSTableWriter::append_bytes(Bytes bytes) {
+  while (!bytes.empty()) {
+    const size_t used = size_ % kChunkSize;
+    if (used == 0) current_chunk_ = AlignedBuffer(kChunkSize);
+    const size_t count = std::min(bytes.size(), kChunkSize - used);
+    std::memcpy(current_chunk_.data() + used, bytes.data(), count);
+    bytes.remove_prefix(count);
+    size_ += count;
+    if (used + count == kChunkSize) full_chunks_.push_back(std::move(current_chunk_));
+  }
+}
+
+bool SSTableWriter::is_full_before(const PartitionKey& key, uint64_t target_size) const {
+  if (is_empty()) return false;
+  if (key.table_id != index_.table_id) return true;
+  // The margin is for the index and the last partition, so that a recycled file need not grow.
+  return key.token != index_.last_token &&
+         (size_ >= target_size - target_size / 32 || tokens_.size() >= kMaxTokenCount);
+}
+
+bool SSTableWriter::is_buffer_full() const { return full_chunks_.size() >= kChunksPerWriteRound; }
+
+Task<Result<>> SSTableWriter::write_buffered() {
+  if (!file_.file.is_open()) {
+    CO_ASSIGN_OR_RETURN(file_, co_await context_.file_pool.acquire_file(options_.expected_size));
+  }
+  std::vector<Task<Result<>>> writes;
+  writes.reserve(full_chunks_.size());
+  for (const AlignedBuffer& chunk : full_chunks_) {
+    const uint64_t offset = (written_chunk_count_ + writes.size()) * kChunkSize;
+    writes.push_back(file_.file.write_at(offset, chunk.view()));
+    context_.written_bytes.increment(chunk.size());
+  }
+  CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(writes)));
+  for (AlignedBuffer& chunk : full_chunks_) {
+    if (options_.is_resident) resident_copy_.offer_chunk(written_chunk_count_, std::move(chunk));
+    ++written_chunk_count_;
+  }
+  full_chunks_.clear();
+  co_return {};
+}
+
+Task<> SSTableWriter::build_filter() {
+  index_.filter = BloomFilter::create_empty(
+      tokens_.size(),
+      std::min(tokens_.size() * kMaxFilterBitsPerToken, size_ / kDataBytesPerFilterBit));
+  for (; !tokens_.empty(); tokens_.pop_front()) {
+    index_.filter.add_token(tokens_.front());
+    if (tokens_.size() % 256 == 0) co_await yield_if_needed();
+  }
+}
+
+Task<Result<>> SSTableWriter::append_index() {
+  index_.data_size = size_;
+  co_await build_filter();
+  index_.first_tokens.shrink_to_fit();
+  index_.offsets_and_flags.shrink_to_fit();
+  co_await yield_if_needed();
+  index_.large_partitions.shrink_to_fit();
+  index_.string_ends.shrink_to_fit();
+  index_.string_bytes.shrink_to_fit();
+
+  open_block_offset_ = size_;
+  checksum_ = get_checksum_seed(salt_, size_);
+  ByteBuffer header;
+  for (const Bytes part : index_.encode_parts(header)) {
+    for (size_t offset = 0; offset < part.size(); offset += kChunkSize) {
+      co_await yield_if_needed();
+      append_payload(part.substr(offset, kChunkSize));
+      if (is_buffer_full()) CO_RETURN_IF_ERROR(co_await write_buffered());
+    }
+  }
+  close_block();
+  co_return {};
+}
+
+// Pads the partial chunk with zeros, in a buffer of just that size since it may stay resident.
+void SSTableWriter::seal_last_chunk() {
+  const size_t used = size_ % kChunkSize;
+  if (used == 0) return;
+  AlignedBuffer& chunk = full_chunks_.emplace_back(align_up(used, kDiskAlignment));
+  std::memcpy(chunk.data(), current_chunk_.data(), used);
+  std::memset(chunk.data() + used, 0, chunk.size() - used);
+}
+
+Task<Result<std::shared_ptr<SSTable>>> SSTableWriter::finish_sstable() {
+  close_block();
+  CO_RETURN_IF_ERROR(co_await append_index());
+  seal_last_chunk();
+  options_.expected_size = size_;
+  CO_RETURN_IF_ERROR(co_await write_buffered());
+  if (const uint64_t padded_size = align_up(size_, kDiskAlignment);
+      file_.file.get_size() > 2 * padded_size) {
+    CO_RETURN_IF_ERROR(co_await file_.file.truncate_to(padded_size));
+  }
+  CO_RETURN_IF_ERROR(co_await file_.file.sync_data());
+  const SSTableDescriptor descriptor{file_.number, salt_, index_.data_size,
+                                     size_ - index_.data_size};
+  co_return std::make_shared<SSTable>(context_, descriptor, std::exchange(file_.file, File()),
+                                      std::move(index_), std::move(resident_copy_));
+}
+
+}  // namespace widecore::storage
