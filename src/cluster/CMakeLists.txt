@@ -1,0 +1,1 @@
+add_widecore_module(cluster widecore_model widecore_raft widecore_rpc widecore_runtime)

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/uuid.h"
+#include "model/placement.h"
+#include "model/schema.h"
+#include "runtime/socket_address.h"
+
+namespace widecore::cluster {
+
+// The index of an entry of the metadata log.
+using Epoch = uint64_t;
+
+struct NodeInfo {
+  NodeId id = 0;
+  // The id that drivers see. It outlives the replacement of the node's disk.
+  Uuid host_id;
+  // Random, and chosen when the node finds its disk empty. It is also the node's Raft server id.
+  uint64_t incarnation = 0;
+  SocketAddress address;         // The internode listener.
+  SocketAddress client_address;  // The CQL listener, as clients address it.
+  uint32_t core_count = 0;
+  std::string datacenter;
+  std::string rack;
+  std::vector<Token> tokens;
+  WIDECORE_FIELDS(id, host_id, incarnation, address, client_address, core_count, datacenter, rack,
+                  tokens)
+};
+
+// The nodes, and the settings that are fixed when the cluster is founded.
+struct Topology {
+  Epoch epoch = 0;  // Of the last change.
+  Uuid cluster_id;
+  std::string cluster_name;
+  uint32_t ignore_msb = 0;
+  uint32_t tokens_per_node = 0;
+  std::vector<NodeInfo> nodes;  // Indexed by NodeId.
+  WIDECORE_FIELDS(epoch, cluster_id, cluster_name, ignore_msb, tokens_per_node, nodes)
+
+  // Both search linearly, and return nullptr if there is no such node.
+  const NodeInfo* find_node_by_address(const SocketAddress& address) const;
+  const NodeInfo* find_node_by_incarnation(uint64_t incarnation) const;
+  std::vector<RingNode> list_ring_nodes() const;
+};
+
+// The schema and the ring at one epoch. It is immutable, and belongs to one core.
+class ClusterMetadata {
+ public:
+  // Shares the ring and the replica maps of `previous`, which may be null, if it has `topology`.
+  ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> schema,
+                  std::shared_ptr<const Topology> topology, NodeId local_node_id,
+                  const ClusterMetadata* previous);
+
+  Epoch get_epoch() const { return epoch_; }
+  const Schema& get_schema() const { return *schema_; }
+  const Topology& get_topology() const { return *topology_; }
+  const std::shared_ptr<const Schema>& share_schema() const { return schema_; }
+  const std::shared_ptr<const Topology>& share_topology() const { return topology_; }
+  const TokenRing& get_ring() const { return *ring_; }
+  const std::string& get_cluster_name() const { return topology_->cluster_name; }
+  uint32_t get_ignore_msb() const { return topology_->ignore_msb; }
+
+  // Indexed by NodeId. Ids are the same on all nodes and never change.
+  std::span<const NodeInfo> get_nodes() const { return topology_->nodes; }
+  const NodeInfo& get_node(NodeId id) const { return topology_->nodes[id]; }
+  NodeId get_local_node_id() const { return local_node_id_; }
+  const NodeInfo& get_local_node() const { return get_node(local_node_id_); }
+  bool is_in_local_datacenter(NodeId id) const { return is_in_local_datacenter_[id] != 0; }
+  uint32_t get_owning_core(NodeId id, Token token) const {
+    return widecore::get_owning_core(token, get_node(id).core_count, get_ignore_msb());
+  }
+
+  // Returns nullptr if there is no such keyspace. This is a lookup by string: hot paths keep the
+  // result for as long as the epoch is unchanged.
+  std::shared_ptr<const ReplicaMap> find_replica_map(std::string_view keyspace) const;
+
+ private:
+  Epoch epoch_;
+  std::shared_ptr<const Schema> schema_;
+  std::shared_ptr<const Topology> topology_;
+  NodeId local_node_id_;
+  std::shared_ptr<const TokenRing> ring_;
+  NameMap<std::shared_ptr<const ReplicaMap>> replica_maps_;
+  std::vector<uint8_t> is_in_local_datacenter_;
+};
+
+}  // namespace widecore::cluster

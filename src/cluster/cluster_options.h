@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/clock.h"
+#include "runtime/socket_address.h"
+
+namespace widecore::cluster {
+
+struct FailureDetectorOptions {
+  // A node probes one peer in each period, whatever the size of the cluster.
+  Duration probe_period = 200ms;
+  Duration probe_timeout = 500ms;
+  // A suspected node is marked down unless it refutes the suspicion within this time.
+  Duration suspicion_timeout = 2s;
+};
+
+struct ClusterOptions {
+  // Holds the node's identity and the metadata. It is created if it is missing.
+  std::string directory;
+  std::string cluster_name;
+  // Internode addresses. A new cluster forms once all of them run; afterwards one is enough. An
+  // empty list stands for the node's own address.
+  std::vector<SocketAddress> seeds;
+  SocketAddress client_address;
+  std::string datacenter = "datacenter1";
+  std::string rack = "rack1";
+
+  // Only the founder's values count: read the cluster's from ClusterMetadata.
+  uint32_t tokens_per_node = 12;
+  uint32_t ignore_msb = 20;
+
+  // A Raft election starts after 10 to 20 ticks without a leader.
+  Duration raft_tick_period = 100ms;
+  // Bounds the wait for the metadata quorum in change_schema() and catch_up_with_log().
+  Duration metadata_timeout = 8s;
+  // Bounds the wait for live peers to apply a committed schema change.
+  Duration schema_agreement_timeout = 2s;
+  FailureDetectorOptions failure_detector;
+};
+
+}  // namespace widecore::cluster

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_metadata.h"
+#include "cluster/cluster_options.h"
+#include "cluster/node_status.h"
+#include "model/schema_change.h"
+#include "runtime/task.h"
+
+namespace widecore::rpc {
+class RpcService;
+}
+
+namespace widecore::cluster {
+
+class ClusterController;
+
+// The metadata log as the local node sees it.
+struct ConsensusStatus {
+  std::vector<NodeId> voters;
+  std::optional<NodeId> leader;
+};
+
+// One core's view of the cluster. The metadata log and the failure detector run on core 0, which
+// sends their results to the other cores. Every function may be called on any core, on that core's
+// instance, unless it says otherwise.
+class ClusterService {
+ public:
+  ClusterService(rpc::RpcService& rpc, ClusterOptions options);
+  ~ClusterService();
+
+  // Loads the persisted metadata, or else founds or joins a cluster, waiting for the seeds without
+  // a time limit. A restart needs no other node. On success all cores have metadata, and the
+  // reachable peers are marked up. Call on core 0, after RpcService::start_listening(), with the
+  // instances of all cores by core id. Only the add_ functions may be called earlier.
+  // Errors: invalid_configuration: the options contradict the persisted metadata, or the cluster
+  //         refuses the node. corruption, unsupported_version, and those of the filesystem.
+  Task<Result<>> start(std::vector<ClusterService*> services_by_core);
+
+  // The current snapshot. Copy the pointer to use it after a suspension.
+  const std::shared_ptr<const ClusterMetadata>& get_metadata() const { return metadata_; }
+
+  // The local node is always up.
+  bool is_node_up(NodeId id) const { return get_liveness(id) != Liveness::down; }
+  Liveness get_liveness(NodeId id) const {
+    return id < statuses_.size() ? statuses_[id].liveness : Liveness::down;
+  }
+  // The value for system.local and system.peers. A node reports a version once all of its cores
+  // have it. A peer that is down is given the local node's, so that drivers do not wait for it.
+  Uuid get_schema_version(NodeId id) const;
+
+  // Listeners run on this core, inline, after the change is visible here. They are not called for
+  // the first snapshot. One call may cover several entries of the log.
+  using MetadataListener =
+      std::function<void(const ClusterMetadata& old_metadata, const ClusterMetadata& new_metadata)>;
+  void add_metadata_listener(MetadataListener listener);
+  // `node` is always in get_metadata().
+  using LivenessListener =
+      std::function<void(NodeId node, Liveness old_liveness, Liveness new_liveness)>;
+  void add_liveness_listener(LivenessListener listener);
+
+  // Applies `change` exactly once, linearizably. Also if the change is rejected, this completes
+  // only when all local cores have applied the log up to it, and the live peers have too or
+  // schema_agreement_timeout has expired.
+  // Errors: those of apply_schema_change(), unchanged.
+  //         invalid_configuration: a replication change would have to move data.
+  //         unavailable: nothing was applied. There is no metadata quorum, or a replica of the
+  //         table to truncate is down. timeout: the change may or may not be applied, or a replica
+  //         did not confirm a truncation.
+  Task<Result<>> change_schema(SchemaChange change);
+
+  // Completes when all local cores have every change that was committed before the call.
+  // Errors: unavailable: there is no metadata quorum.
+  Task<Result<>> catch_up_with_log();
+
+  // Tells the peers that this node is now `serving`, or `down` because it is about to stop. It
+  // waits for the reachable neighbours, for at most probe_timeout.
+  Task<> announce_liveness(Liveness liveness);
+
+  Task<ConsensusStatus> get_consensus_status();
+
+ private:
+  friend class CorePublisher;
+
+  void install_metadata(std::shared_ptr<const ClusterMetadata> metadata);
+  void install_status(NodeId id, const NodeStatus& status);
+
+  std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
+  ClusterController* controller_ = nullptr;              // Core 0's; used only there.
+  std::shared_ptr<const ClusterMetadata> metadata_;
+  std::vector<NodeStatus> statuses_;  // By NodeId.
+  std::vector<MetadataListener> metadata_listeners_;
+  std::vector<LivenessListener> liveness_listeners_;
+};
+
+}  // namespace widecore::cluster
