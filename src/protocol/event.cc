@@ -12,8 +12,7 @@ namespace {
 // Each array is indexed by the value of its enum.
 constexpr std::array<std::string_view, 3> kSchemaChangeTypeNames = {"CREATED", "UPDATED",
                                                                     "DROPPED"};
-constexpr std::array<std::string_view, 5> kSchemaChangeTargetNames = {"KEYSPACE", "TABLE", "TYPE",
-                                                                      "FUNCTION", "AGGREGATE"};
+constexpr std::array<std::string_view, 3> kSchemaChangeTargetNames = {"KEYSPACE", "TABLE", "TYPE"};
 constexpr std::array<std::string_view, 5> kNodeChangeTypeNames = {"NEW_NODE", "REMOVED_NODE",
                                                                   "MOVED_NODE", "UP", "DOWN"};
 
@@ -43,19 +42,19 @@ NodeChange read_node_change(ByteReader& reader) {
 
 }  // namespace
 
-void append_schema_change(ByteBuffer& output, const SchemaChange& change) {
-  append_string(output, kSchemaChangeTypeNames[std::to_underlying(change.type)]);
+void append_schema_change(ByteBuffer& output, const SchemaEvent& change) {
+  append_string(output, kSchemaChangeTypeNames[std::to_underlying(change.change)]);
   append_string(output, kSchemaChangeTargetNames[std::to_underlying(change.target)]);
   append_string(output, change.keyspace);
-  if (change.target != SchemaChangeTarget::keyspace) append_string(output, change.name);
+  if (change.target != SchemaEvent::Target::keyspace) append_string(output, change.name);
 }
 
-SchemaChange read_schema_change(ByteReader& reader) {
-  SchemaChange change;
-  change.type = read_enum<SchemaChangeType>(reader, kSchemaChangeTypeNames);
-  change.target = read_enum<SchemaChangeTarget>(reader, kSchemaChangeTargetNames);
+SchemaEvent read_schema_change(ByteReader& reader) {
+  SchemaEvent change;
+  change.change = read_enum<SchemaEvent::Change>(reader, kSchemaChangeTypeNames);
+  change.target = read_enum<SchemaEvent::Target>(reader, kSchemaChangeTargetNames);
   change.keyspace = read_string(reader);
-  if (change.target != SchemaChangeTarget::keyspace) change.name = read_string(reader);
+  if (change.target != SchemaEvent::Target::keyspace) change.name = read_string(reader);
   return change;
 }
 
@@ -66,7 +65,7 @@ void append_event_frame(ByteBuffer& output, const ServerEvent& event) {
     append_node_change(output, *change);
   } else {
     append_string(output, kSchemaEventName);
-    append_schema_change(output, std::get<SchemaChange>(event));
+    append_schema_change(output, std::get<SchemaEvent>(event));
   }
   finish_frame(output, offset);
 }

@@ -5,6 +5,7 @@
 
 #include "base/encoding.h"
 #include "base/result.h"
+#include "model/schema.h"
 
 // Server events, and the schema change that also appears as a result.
 namespace widecore::protocol {
@@ -12,17 +13,6 @@ namespace widecore::protocol {
 constexpr std::string_view kTopologyEventName = "TOPOLOGY_CHANGE";
 constexpr std::string_view kStatusEventName = "STATUS_CHANGE";
 constexpr std::string_view kSchemaEventName = "SCHEMA_CHANGE";
-
-enum class SchemaChangeType : uint8_t { created, updated, dropped };
-enum class SchemaChangeTarget : uint8_t { keyspace, table, type, function, aggregate };
-
-struct SchemaChange {
-  SchemaChangeType type = SchemaChangeType::created;
-  SchemaChangeTarget target = SchemaChangeTarget::keyspace;
-  std::string keyspace;
-  std::string name;  // Empty if `target` is keyspace.
-  bool operator==(const SchemaChange&) const = default;
-};
 
 enum class NodeChangeType : uint8_t { added, removed, moved, up, down };
 
@@ -34,13 +24,13 @@ struct NodeChange {
   bool operator==(const NodeChange&) const = default;
 };
 
-using ServerEvent = std::variant<NodeChange, SchemaChange>;
+using ServerEvent = std::variant<NodeChange, SchemaEvent>;
 
 void append_event_frame(ByteBuffer& output, const ServerEvent& event);
 // Errors: protocol_error.
 Result<ServerEvent> decode_event(Bytes body);
 
-void append_schema_change(ByteBuffer& output, const SchemaChange& change);
-SchemaChange read_schema_change(ByteReader& reader);
+void append_schema_change(ByteBuffer& output, const SchemaEvent& change);
+SchemaEvent read_schema_change(ByteReader& reader);
 
 }  // namespace widecore::protocol

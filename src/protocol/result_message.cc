@@ -94,7 +94,7 @@ void append_set_keyspace_result(ByteBuffer& output, std::string_view keyspace) {
   append_string(output, keyspace);
 }
 
-void append_schema_change_result(ByteBuffer& output, const SchemaChange& change) {
+void append_schema_change_result(ByteBuffer& output, const SchemaEvent& change) {
   append_kind(output, ResultKind::schema_change);
   append_schema_change(output, change);
 }
@@ -178,10 +178,10 @@ Result<PreparedResult> decode_prepared_result(Bytes body) {
   return result;
 }
 
-Result<SchemaChange> decode_schema_change_result(Bytes body) {
+Result<SchemaEvent> decode_schema_change_result(Bytes body) {
   ByteReader reader(body);
   expect_kind(reader, ResultKind::schema_change);
-  SchemaChange change = read_schema_change(reader);
+  SchemaEvent change = read_schema_change(reader);
   if (reader.has_failed()) return make_malformed_message_error("Schema_change");
   return change;
 }

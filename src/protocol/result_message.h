@@ -28,7 +28,7 @@ struct ColumnSpec {
 
 void append_void_result(ByteBuffer& output);
 void append_set_keyspace_result(ByteBuffer& output, std::string_view keyspace);
-void append_schema_change_result(ByteBuffer& output, const SchemaChange& change);
+void append_schema_change_result(ByteBuffer& output, const SchemaEvent& change);
 
 // The metadata of a Rows result. It is encoded once, so that a prepared statement can keep it.
 class RowsMetadata {
@@ -73,6 +73,6 @@ struct RowsResult {
 Result<ResultKind> decode_result_kind(Bytes body);
 Result<RowsResult> decode_rows_result(Bytes body);
 Result<PreparedResult> decode_prepared_result(Bytes body);
-Result<SchemaChange> decode_schema_change_result(Bytes body);
+Result<SchemaEvent> decode_schema_change_result(Bytes body);
 
 }  // namespace widecore::protocol

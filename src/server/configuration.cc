@@ -193,10 +193,8 @@ Result<> validate_configuration(const Configuration& configuration) {
                       parsed.error().message);
   }
   std::map<uint16_t, std::string_view> names_by_port;
-  for (const auto& [name, port] : {std::pair{"cql_port", configuration.cql_port},
-                                   {"shard_aware_port", configuration.shard_aware_port},
-                                   {"internode_port", configuration.internode_port},
-                                   {"http_port", configuration.http_port}}) {
+  for (const auto& [name, member] : kPortSettings) {
+    const uint16_t port = configuration.*member;
     if (names_by_port.emplace(port, name).second) continue;
     return make_error(ErrorCode::invalid_configuration, "settings '{}' and '{}' both have port {}",
                       names_by_port[port], name, port);

@@ -44,6 +44,17 @@ struct Configuration {
   LogLevel log_level = LogLevel::info;
 };
 
+struct PortSetting {
+  std::string_view name;
+  uint16_t Configuration::* member;
+};
+
+constexpr PortSetting kCqlPort{"cql_port", &Configuration::cql_port};
+constexpr PortSetting kShardAwarePort{"shard_aware_port", &Configuration::shard_aware_port};
+constexpr PortSetting kInternodePort{"internode_port", &Configuration::internode_port};
+constexpr PortSetting kHttpPort{"http_port", &Configuration::http_port};
+constexpr PortSetting kPortSettings[] = {kCqlPort, kShardAwarePort, kInternodePort, kHttpPort};
+
 // A key of the configuration file, which is also a flag of `widecore server`.
 struct Setting {
   std::string name;

@@ -27,7 +27,6 @@ namespace widecore::server {
 
 class CqlAcceptor;
 class CqlServer;
-class EventPublisher;
 
 // The services of one core, in the order of construction. Only that core may use them.
 struct CoreServices {
@@ -37,7 +36,6 @@ struct CoreServices {
   std::unique_ptr<replication::Coordinator> coordinator;
   std::unique_ptr<cql::QueryProcessor> query_processor;
   std::unique_ptr<CqlServer> cql_server;
-  std::unique_ptr<EventPublisher> event_publisher;
 };
 
 enum class NodeState : uint8_t { starting, serving, draining, drained };
@@ -69,10 +67,10 @@ class Node {
   CoreServices& get_services();
 
  private:
-  SocketAddress get_address(uint16_t port) const { return {configuration_.listen_address, port}; }
-  Task<Result<>> check_ports_are_free();
-  Task<Result<>> create_services();
-  Task<Result<>> connect_services();
+  Task<Result<Listener>> open_listener(PortSetting port) const;
+  Task<Result<>> check_ports_are_free() const;
+  Task<Result<>> create_replica_services();
+  Task<Result<>> join_cluster();
   Task<Result<>> start_serving_clients();
   // Returns one service of every core, indexed by core.
   template <typename Service>

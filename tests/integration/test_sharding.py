@@ -16,9 +16,10 @@ IGNORE_MSB = 20
 
 def count_misrouted_requests(cluster: LocalCluster) -> tuple[float, float]:
     """Returns the requests that arrived on a wrong node, and those on a wrong core."""
+    metric = "widecore_coordinator_requests_total"
     return (
-        sum(node.sum_metric("widecore_wrong_node_requests_total") for node in cluster.nodes),
-        sum(node.sum_metric("widecore_wrong_core_requests_total") for node in cluster.nodes),
+        sum(node.sum_metric(metric, route="non_replica_node") for node in cluster.nodes),
+        sum(node.sum_metric(metric, route="other_core") for node in cluster.nodes),
     )
 
 

@@ -44,12 +44,12 @@ Task<Json> fetch_status(const Configuration& configuration) {
   co_return is_this_node ? std::move(*status) : Json();
 }
 
-// Tells whether `status` is that of a serving node that sees all of `peers` as up.
+// Tells whether `status` is that of a serving node that sees all of `peers` as serving.
 bool is_ready(Json status, const std::vector<LaunchedNode>& peers) {
   return status["state"] == "serving" && std::ranges::all_of(peers, [&](const LaunchedNode& peer) {
            return std::ranges::any_of(status["nodes"], [&](Json& node) {
              return node["address"] == format_ip_address(peer.configuration.listen_address) &&
-                    node["is_up"] == true;
+                    node["is_serving"] == true;
            });
          });
 }

@@ -190,8 +190,8 @@ TEST(EventTest, EventsRoundTrip) {
   for (const ServerEvent& event : std::vector<ServerEvent>{
            NodeChange{NodeChangeType::down, "\x7f\x00\x00\x01"s, 9042},
            NodeChange{NodeChangeType::added, std::string(16, 'a'), 1},
-           SchemaChange{SchemaChangeType::dropped, SchemaChangeTarget::table, "ks", "t"},
-           SchemaChange{SchemaChangeType::created, SchemaChangeTarget::keyspace, "ks"}}) {
+           SchemaEvent{SchemaEvent::Change::dropped, SchemaEvent::Target::table, "ks", "t"},
+           SchemaEvent{SchemaEvent::Change::created, SchemaEvent::Target::keyspace, "ks"}}) {
     ByteBuffer frame;
     append_event_frame(frame, event);
     EXPECT_EQ(decode_event(get_body(frame, Opcode::event)).value(), event);

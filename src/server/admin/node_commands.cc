@@ -1,0 +1,116 @@
+#include <algorithm>
+
+#include "cluster/cluster_service.h"
+#include "runtime/cross_core.h"
+#include "server/admin/admin_command.h"
+#include "server/node.h"
+#include "storage/store.h"
+
+namespace widecore::server {
+namespace {
+
+using cluster::Liveness;
+using storage::StoreStatistics;
+
+Task<Json> describe_members(cluster::ClusterService& cluster) {
+  const cluster::ConsensusStatus consensus = co_await cluster.get_consensus_status();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = cluster.get_metadata();
+  Json members = Json::array();
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    const bool is_voter = std::ranges::count(consensus.voters, node.id) > 0;
+    members.push_back({{"address", format_ip_address(node.address.ip)},
+                       {"host_id", format_uuid(node.host_id)},
+                       {"datacenter", node.datacenter},
+                       {"rack", node.rack},
+                       {"core_count", node.core_count},
+                       {"token_count", node.tokens.size()},
+                       {"is_up", cluster.is_node_up(node.id)},
+                       {"is_serving", cluster.get_liveness(node.id) == Liveness::serving},
+                       {"metadata_role", consensus.leader == node.id ? "leader"
+                                         : is_voter                  ? "voter"
+                                                                     : "follower"}});
+    co_await yield_if_needed();
+  }
+  co_return members;
+}
+
+Task<Json> describe_storage(Node& node) {
+  const std::vector<StoreStatistics> cores =
+      co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
+  const auto compute_total = [&](uint64_t StoreStatistics::* member) {
+    uint64_t total = 0;
+    for (const StoreStatistics& statistics : cores) total += statistics.*member;
+    return total;
+  };
+  co_return Json{{"sstable_count", compute_total(&StoreStatistics::sstable_count)},
+                 {"sstable_bytes", compute_total(&StoreStatistics::sstable_bytes)},
+                 {"log_bytes", compute_total(&StoreStatistics::log_bytes)},
+                 {"memtable_bytes", compute_total(&StoreStatistics::memtable_bytes)},
+                 {"cache_bytes", compute_total(&StoreStatistics::cache_bytes)},
+                 {"cache_hit_count", compute_total(&StoreStatistics::cache_hit_count)},
+                 {"cache_miss_count", compute_total(&StoreStatistics::cache_miss_count)}};
+}
+
+Task<Result<Json>> execute_status(AdminCall& call) {
+  Node& node = call.node;
+  const Configuration& configuration = node.get_configuration();
+  Json status = {{"address", format_ip_address(configuration.listen_address)},
+                 {"state", get_node_state_name(node.get_state())},
+                 {"version", WIDECORE_VERSION},
+                 {"cluster_name", configuration.cluster_name},
+                 {"data_directory", configuration.data_directory}};
+  if (node.get_state() == NodeState::starting) co_return status;
+  cluster::ClusterService& cluster = *node.get_services().cluster;
+  status["metadata_epoch"] = cluster.get_metadata()->get_epoch();
+  status["storage"] = co_await describe_storage(node);
+  status["nodes"] = co_await describe_members(cluster);
+  co_return status;
+}
+
+std::string format_status(const Json& status) {
+  std::vector<std::vector<std::string>> summary = {{"Node", status.at("address")},
+                                                   {"State", status.at("state")},
+                                                   {"Version", status.at("version")},
+                                                   {"Cluster", status.at("cluster_name")}};
+  if (!status.contains("nodes")) return format_table(summary);
+  const auto format_size = [&](const char* key) {
+    return format_byte_count(status.at("storage").at(key));
+  };
+  summary.push_back({"Disk", fmt::format("{} in SSTables, {} in the commit log",
+                                         format_size("sstable_bytes"), format_size("log_bytes"))});
+  summary.push_back(
+      {"Memory", fmt::format("{} in memtables, {} in the row cache", format_size("memtable_bytes"),
+                             format_size("cache_bytes"))});
+  std::vector<std::vector<std::string>> members = {
+      {"ADDRESS", "STATUS", "DATACENTER", "RACK", "CORES", "METADATA", "HOST ID"}};
+  for (const Json& node : status.at("nodes")) {
+    const char* liveness = node.at("is_serving") ? "up" : node.at("is_up") ? "starting" : "DOWN";
+    members.push_back({node.at("address"), liveness, node.at("datacenter"), node.at("rack"),
+                       node.at("core_count").dump(), node.at("metadata_role"), node.at("host_id")});
+  }
+  return format_table(summary) + '\n' + format_table(members);
+}
+
+Task<Result<Json>> execute_drain(AdminCall& call) {
+  co_await call.node.drain();
+  co_return Json{{"state", get_node_state_name(call.node.get_state())}};
+}
+
+}  // namespace
+
+AdminCommand make_status_command() {
+  return {.name = "status",
+          .description = "Show this node's state and its view of the cluster",
+          .execute = execute_status,
+          .format_result = format_status,
+          .is_available_while_starting = true};
+}
+
+AdminCommand make_drain_command() {
+  return {.name = "drain",
+          .description = "Complete the requests in flight and stop serving, until a restart",
+          .execute = execute_drain,
+          .format_result = [](const Json&) { return std::string("The node is drained.\n"); }};
+}
+
+}  // namespace widecore::server

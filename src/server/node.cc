@@ -1,0 +1,263 @@
+#include "server/node.h"
+
+#include "base/logging.h"
+#include "cluster/cluster_service.h"
+#include "cql/query_processor.h"
+#include "protocol/handshake.h"
+#include "replication/coordinator.h"
+#include "rpc/rpc_service.h"
+#include "runtime/process.h"
+#include "server/cql_acceptor.h"
+#include "server/cql_server.h"
+#include "server/data_directory.h"
+#include "server/event_publisher.h"
+#include "server/http/http_server.h"
+#include "storage/store.h"
+
+namespace widecore::server {
+namespace {
+
+// The kernel releases the sockets and locks of a killed process a moment after it has exited.
+constexpr Duration kReleaseTimeout = 2s;
+constexpr Duration kReleasePollInterval = 20ms;
+// How long a draining node keeps its connections, so that clients see errors that they can retry
+// instead of a lost connection, and peers complete what they have sent.
+constexpr Duration kDrainGracePeriod = 200ms;
+
+// The division of a core's memory budget. The remainder is for socket buffers, internode queues
+// and allocator fragmentation.
+constexpr double kStoreMemoryFraction = 0.75;
+constexpr double kRequestMemoryFraction = 1.0 / 32;
+constexpr double kUnfinishedWriteMemoryFraction = 1.0 / 32;
+constexpr double kStatementCacheMemoryFraction = 1.0 / 64;
+
+size_t get_memory_share(double fraction) {
+  return static_cast<size_t>(static_cast<double>(get_memory_budget()) * fraction);
+}
+
+// Calls `acquire`, which returns Task<Result<T>>, until it does not fail with `in_use_code` or
+// kReleaseTimeout has expired.
+template <typename Acquire>
+std::invoke_result_t<Acquire> retry_while_in_use(ErrorCode in_use_code, Acquire acquire) {
+  const MonotonicTime deadline = get_monotonic_time() + kReleaseTimeout;
+  while (true) {
+    auto result = co_await acquire();
+    if (result || result.error().code != in_use_code || get_monotonic_time() >= deadline) {
+      co_return result;
+    }
+    co_await sleep_for(kReleasePollInterval);
+  }
+}
+
+// Runs `function`, which returns Task<Result<>>, on every core, and returns the first error.
+template <typename Function>
+Task<Result<>> run_on_all_cores_until_error(Function function) {
+  for (Result<>& result : co_await run_on_all_cores(function)) CO_RETURN_IF_ERROR(result);
+  co_return Result<>();
+}
+
+Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& configuration) {
+  cluster::ClusterOptions options{
+      .directory = get_metadata_directory(configuration.data_directory),
+      .cluster_name = configuration.cluster_name,
+      .client_address = {configuration.listen_address, configuration.cql_port},
+      .datacenter = configuration.datacenter,
+      .rack = configuration.rack,
+      .ignore_msb = configuration.sharding_ignore_msb};
+  for (const std::string& seed : configuration.seeds) {
+    CO_ASSIGN_OR_RETURN(const SocketAddress address,
+                        co_await resolve_address(seed, configuration.internode_port));
+    options.seeds.push_back(address);
+  }
+  co_return options;
+}
+
+Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& configuration) {
+  const std::string directory = get_store_directory(configuration.data_directory, get_core_id());
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Store> store,
+                      co_await storage::Store::open({
+                          .directory = directory,
+                          .memory_bytes = get_memory_share(kStoreMemoryFraction),
+                          .ignore_msb = configuration.sharding_ignore_msb,
+                      }));
+  if (store->has_lost_data()) {
+    co_return make_error(ErrorCode::corruption,
+                         "the commit log in {} is damaged, and acknowledged writes are missing",
+                         directory);
+  }
+  co_return store;
+}
+
+void retain_live_tables(storage::Store& store, const Schema& schema) {
+  std::vector<TableId> table_ids;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [table_name, table] : keyspace->tables) table_ids.push_back(table->table_id);
+  }
+  store.retain_tables(std::move(table_ids), schema.next_table_id);
+}
+
+// Builds the services that need the cluster's metadata.
+void create_client_services(CoreServices& services, const Configuration& configuration) {
+  cluster::ClusterService& cluster = *services.cluster;
+  retain_live_tables(*services.store, cluster.get_metadata()->get_schema());
+  cluster.add_metadata_listener([&services](const auto& /*old_metadata*/, const auto& metadata) {
+    retain_live_tables(*services.store, metadata.get_schema());
+  });
+  services.query_processor = std::make_unique<cql::QueryProcessor>(
+      cluster, *services.coordinator,
+      cql::QueryOptions{.read_timeout = configuration.read_timeout_ms,
+                        .write_timeout = configuration.write_timeout_ms,
+                        .statement_cache_bytes = get_memory_share(kStatementCacheMemoryFraction)});
+  const size_t request_memory_bytes = get_memory_share(kRequestMemoryFraction);
+  services.cql_server = std::make_unique<CqlServer>(
+      *services.query_processor,
+      CqlServerOptions{
+          .sharding = {get_core_id(), get_core_count(), configuration.sharding_ignore_msb,
+                       configuration.shard_aware_port},
+          .request_memory_bytes = request_memory_bytes,
+          .max_frame_size = std::min(configuration.max_frame_size.bytes, request_memory_bytes)});
+  publish_cluster_events(cluster, *services.cql_server);
+}
+
+}  // namespace
+
+std::string_view get_node_state_name(NodeState state) {
+  constexpr std::string_view kNames[] = {"starting", "serving", "draining", "drained"};
+  return kNames[std::to_underlying(state)];
+}
+
+Node::Node(Configuration configuration)
+    : configuration_(std::move(configuration)), services_by_core_(get_core_count()) {}
+
+Node::~Node() = default;
+
+CoreServices& Node::get_services() { return services_by_core_[get_core_id()]; }
+
+template <typename Service>
+std::vector<Service*> Node::collect_services(
+    std::unique_ptr<Service> CoreServices::* member) const {
+  std::vector<Service*> instances;
+  instances.reserve(services_by_core_.size());
+  for (const CoreServices& services : services_by_core_)
+    instances.push_back((services.*member).get());
+  return instances;
+}
+
+Task<Result<>> Node::start() {
+  log_info("starting widecore {} with {} cores of {} memory in {}", WIDECORE_VERSION,
+           get_core_count(), format_value(ByteSize{get_memory_budget()}),
+           configuration_.data_directory);
+  CO_RETURN_IF_ERROR(co_await retry_while_in_use(ErrorCode::conflict, [this] {
+    return open_data_directory(configuration_.data_directory,
+                               {get_core_count(), configuration_.sharding_ignore_msb});
+  }));
+  CO_RETURN_IF_ERROR(co_await check_ports_are_free());
+  CO_ASSIGN_OR_RETURN(Listener http_listener, co_await open_listener(kHttpPort));
+  spawn(serve_http(*this, std::move(http_listener)));
+  CO_RETURN_IF_ERROR(co_await create_replica_services());
+  CO_RETURN_IF_ERROR(co_await join_cluster());
+  co_return co_await start_serving_clients();
+}
+
+Task<Result<Listener>> Node::open_listener(PortSetting port) const {
+  const SocketAddress address{configuration_.listen_address, configuration_.*port.member};
+  Result<Listener> listener = co_await retry_while_in_use(
+      ErrorCode::already_exists, [&]() -> Task<Result<Listener>> { co_return listen_on(address); });
+  if (listener) co_return listener;
+  co_return make_error(listener.error().code, "{}; check the settings listen_address and {}",
+                       listener.error().message, port.name);
+}
+
+// A node must not join a cluster and then fail to open a port.
+Task<Result<>> Node::check_ports_are_free() const {
+  for (const PortSetting& port : kPortSettings) CO_RETURN_IF_ERROR(co_await open_listener(port));
+  co_return Result<>();
+}
+
+Task<Result<>> Node::create_replica_services() {
+  CO_ASSIGN_OR_RETURN(const cluster::ClusterOptions cluster_options,
+                      co_await make_cluster_options(configuration_));
+  const rpc::RpcOptions rpc_options{
+      .cluster_name = configuration_.cluster_name,
+      .address = {configuration_.listen_address, configuration_.internode_port}};
+  CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {
+    CoreServices& services = get_services();
+    CO_ASSIGN_OR_RETURN(services.store, co_await open_store(configuration_));
+    services.rpc = std::make_unique<rpc::RpcService>(rpc_options);
+    services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
+    services.coordinator = std::make_unique<replication::Coordinator>(
+        *services.rpc, *services.cluster, *services.store,
+        replication::ReplicationOptions{.max_unfinished_write_bytes =
+                                            get_memory_share(kUnfinishedWriteMemoryFraction)});
+    co_return Result<>();
+  }));
+  co_await run_on_all_cores([this] {
+    get_services().coordinator->connect_cores(collect_services(&CoreServices::coordinator));
+  });
+  co_return Result<>();
+}
+
+Task<Result<>> Node::join_cluster() {
+  CoreServices& services = get_services();
+  CO_RETURN_IF_ERROR(services.rpc->start_listening(collect_services(&CoreServices::rpc)));
+  CO_RETURN_IF_ERROR(co_await services.cluster->start(collect_services(&CoreServices::cluster)));
+  const uint32_t cluster_ignore_msb = services.cluster->get_metadata()->get_ignore_msb();
+  if (cluster_ignore_msb == configuration_.sharding_ignore_msb) co_return Result<>();
+  co_return make_error(ErrorCode::invalid_configuration,
+                       "setting 'sharding_ignore_msb' is {}, but the cluster uses {}",
+                       configuration_.sharding_ignore_msb, cluster_ignore_msb);
+}
+
+Task<Result<>> Node::start_serving_clients() {
+  co_await run_on_all_cores([this] { create_client_services(get_services(), configuration_); });
+  co_await run_on_all_cores([this] {
+    get_services().query_processor->connect_cores(collect_services(&CoreServices::query_processor));
+  });
+  cql_acceptor_ = std::make_unique<CqlAcceptor>(collect_services(&CoreServices::cql_server),
+                                                configuration_.max_connections);
+  if (configuration_.shard_aware_port != 0) {
+    CO_ASSIGN_OR_RETURN(Listener listener, co_await open_listener(kShardAwarePort));
+    cql_acceptor_->start_accepting(std::move(listener), CqlAcceptor::CoreSelection::source_port);
+  }
+  CO_ASSIGN_OR_RETURN(Listener listener, co_await open_listener(kCqlPort));
+  log_info("serving CQL on {}", format_socket_address(listener.get_address()));
+  cql_acceptor_->start_accepting(std::move(listener),
+                                 CqlAcceptor::CoreSelection::fewest_connections);
+  co_await get_services().cluster->announce_liveness(cluster::Liveness::serving);
+  state_ = NodeState::serving;
+  co_return Result<>();
+}
+
+Task<> Node::drain() {
+  if (state_ != NodeState::serving) {
+    co_await drain_completion_.wait();
+    co_return;
+  }
+  log_info("draining");
+  state_ = NodeState::draining;
+  cql_acceptor_->close_listeners();
+  const MonotonicTime deadline = get_monotonic_time() + configuration_.drain_timeout_ms;
+  co_await run_on_all_cores([&] { return get_services().cql_server->drain_requests(deadline); });
+  co_await get_services().cluster->announce_liveness(cluster::Liveness::down);
+  co_await sleep_for(kDrainGracePeriod);
+  const MonotonicTime close_deadline = get_monotonic_time() + kDrainGracePeriod;
+  co_await run_on_all_cores(
+      [&] { return get_services().cql_server->close_connections(close_deadline); });
+  state_ = NodeState::drained;
+  drain_completion_.set();
+}
+
+Task<> Node::run_until_terminated() {
+  spawn([](Node& node) -> Task<> {
+    const Result<> result = co_await node.start();
+    if (result) co_return;
+    log_error("cannot start: {}", result.error().message);
+    co_await exit_process(EXIT_FAILURE);
+  }(*this));
+  co_await wait_for_termination_signal();
+  if (state_ != NodeState::starting) co_await drain();
+  log_info("node stopped");
+  co_await exit_process(EXIT_SUCCESS);
+}
+
+}  // namespace widecore::server
