@@ -38,23 +38,24 @@ void set_scheduling_shares(SchedulingClass scheduling_class, uint32_t shares);
 // The fraction of recent time (about 10 ms) that this core spent on foreground work, 0 to 1.
 double get_foreground_load();
 
-// A suspended coroutine and its class: the building block of custom awaiters.
+class Core;
+
+// A suspended coroutine with its core and class: the building block of custom awaiters.
 class Waiter {
  public:
   Waiter() = default;
   // Call from await_suspend().
   explicit Waiter(std::coroutine_handle<> handle,
-                  SchedulingClass scheduling_class = get_scheduling_class())
-      : handle_(handle), scheduling_class_(scheduling_class) {}
+                  SchedulingClass scheduling_class = get_scheduling_class());
 
   bool is_waiting() const { return static_cast<bool>(handle_); }
-  // Queues the coroutine on the current core, if there is one, and clears this object. It never
-  // resumes the coroutine inline.
+  // Queues the coroutine, if there is one, and clears this object. It never resumes the coroutine
+  // inline. A call from another core aborts, except in a simulation, where tests may use it.
   void wake();
 
  private:
-  friend class Core;
   std::coroutine_handle<> handle_;
+  Core* core_ = nullptr;
   SchedulingClass scheduling_class_ = SchedulingClass::system;
 };
 

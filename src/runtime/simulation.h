@@ -16,7 +16,8 @@
 
 // Runs any number of machines deterministically on the calling thread, in virtual time. The same
 // seed and the same calls give the same execution. The run_ functions are called from outside;
-// faults may be injected from outside or from a task on any machine.
+// faults may be injected from outside or from a task on any machine. The objects of a process are
+// abandoned, never freed, so a driver of many seeds runs batches of them in child processes.
 //
 // Log messages are printed, with virtual time, machine and core, only if the environment variable
 // WIDECORE_SIMULATION_LOG is set to debug, info, warning or error.
@@ -77,14 +78,14 @@ class SimulatedMachine {
 
  private:
   friend class SimulatedBackend;
-  void stop_process(bool resets_connections);
+  friend class Simulation;
+  void stop_process();
 
   Simulation& simulation_;
   MachineOptions options_;
   SimulatedDisk disk_;
   std::function<Task<>()> main_task_;
   SimulatedProcess* process_ = nullptr;
-  std::vector<std::unique_ptr<SimulatedProcess>> all_processes_;
   std::optional<int> exit_status_;
   Duration clock_skew_{};
 };
@@ -159,7 +160,7 @@ class Simulation {
 
   const uint64_t seed_;
   std::unique_ptr<EventQueue> events_;
-  std::shared_ptr<SimulatedNetwork> network_;
+  std::unique_ptr<SimulatedNetwork> network_;
   std::vector<std::unique_ptr<SimulatedMachine>> machines_;
 };
 

@@ -55,10 +55,11 @@ class SimulatedDisk {
   // The process must not be running.
   void restore_snapshot(const Snapshot& snapshot);
   void wipe_contents();
+  // Drops, reorders and tears what was not synced.
+  void apply_power_loss();
 
  private:
-  friend class SimulatedMachine;
-  friend class SimulatedFileSystemBackend;
+  friend class SimulatedFileDriver;
 
   DiskOptions options_;
   Random random_;

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <coroutine>
+#include <expected>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/cross_core.h"
+#include "runtime/file.h"
+#include "runtime/socket.h"
+
+// The seam between the portable runtime and its environment. It has two implementations: io_uring
+// (uring/) and the simulator (simulation/).
+namespace widecore {
+
+// A value or an errno.
+template <typename T = void>
+using SystemResult = std::expected<T, int>;
+
+struct ReadyTask {
+  std::coroutine_handle<> handle;
+  SchedulingClass scheduling_class;
+};
+
+enum class DiskOperation : uint8_t { read, write, synced_write, sync, allocate };
+
+struct DiskRequest {
+  DiskOperation operation;
+  uint64_t offset = 0;
+  char* data = nullptr;
+  size_t size = 0;
+};
+
+class FileHandle {
+ public:
+  virtual ~FileHandle() = default;
+
+  // Returns the number of bytes transferred, which may be short.
+  virtual Task<SystemResult<size_t>> execute_request(DiskRequest request) = 0;
+  // Blocks: call it through FileDriver::run_blocking_job().
+  virtual SystemResult<> truncate_to(uint64_t size) = 0;
+
+  size_t alignment = kDiskAlignment;
+  uint64_t size_bytes = 0;
+};
+
+class FileDriver {
+ public:
+  virtual ~FileDriver() = default;
+
+  // Runs `job` away from the core. All the other functions block, so only a job calls them.
+  virtual Task<> run_blocking_job(absl::FunctionRef<void()> job) = 0;
+
+  virtual SystemResult<std::unique_ptr<FileHandle>> open_file(const std::string& path,
+                                                              OpenMode mode) = 0;
+  virtual SystemResult<> remove_file(const std::string& path) = 0;
+  virtual SystemResult<> rename_file(const std::string& old_path, const std::string& new_path) = 0;
+  virtual SystemResult<> link_file(const std::string& old_path, const std::string& new_path) = 0;
+  virtual SystemResult<bool> check_is_directory(const std::string& path) = 0;
+  virtual SystemResult<> create_directory(const std::string& path) = 0;
+  virtual SystemResult<> remove_directory(const std::string& path) = 0;
+  virtual SystemResult<std::vector<DirectoryEntry>> list_directory(const std::string& path) = 0;
+  virtual SystemResult<> sync_directory(const std::string& path) = 0;
+  virtual SystemResult<> lock_directory(const std::string& path) = 0;
+  virtual SystemResult<DiskSpace> get_disk_space(const std::string& path) = 0;
+};
+
+// A connected socket that no core receives from yet. Destruction closes it unless it was attached.
+class UnattachedSocket {
+ public:
+  virtual ~UnattachedSocket() = default;
+
+  // Fills `destination`. The errno is ETIMEDOUT at `deadline`.
+  virtual Task<SystemResult<>> read_exactly(std::span<char> destination,
+                                            MonotonicTime deadline) = 0;
+  // Transfers the connection to a new stream on the current core.
+  virtual SocketStream* attach_to_core() = 0;
+
+  SocketAddress local_address;
+  SocketAddress remote_address;
+};
+
+class ListenerHandle {
+ public:
+  virtual ~ListenerHandle() = default;
+
+  // Returns null after close().
+  virtual Task<std::unique_ptr<UnattachedSocket>> accept_connection() = 0;
+  virtual void close() = 0;
+
+  SocketAddress address;
+};
+
+class NetworkDriver {
+ public:
+  virtual ~NetworkDriver() = default;
+
+  virtual SystemResult<std::unique_ptr<ListenerHandle>> listen_on(const SocketAddress& address) = 0;
+  virtual Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(
+      SocketAddress destination, ConnectOptions options) = 0;
+  // Blocks: call it on the auxiliary thread.
+  virtual std::optional<IpAddress> resolve_name(const std::string& host) = 0;
+};
+
+// One core's environment. It drives the core's loop.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  virtual MonotonicTime read_clock() = 0;
+  virtual WallTime read_wall_clock() = 0;
+  // With `is_preemptible`, pending I/O completions end the slice before `deadline`.
+  virtual bool is_slice_expired(MonotonicTime deadline, bool is_preemptible) = 0;
+  // Called when code that does not run on this core has given it work.
+  virtual void handle_external_wakeup() = 0;
+
+  virtual void send_to_core(CoreId destination, ReadyTask task) = 0;
+  virtual Task<> run_auxiliary_job(absl::FunctionRef<void()> job) = 0;
+  virtual void exit_process(int exit_status) = 0;
+
+  virtual FileDriver& get_file_driver() = 0;
+  virtual NetworkDriver& get_network_driver() = 0;
+};
+
+}  // namespace widecore

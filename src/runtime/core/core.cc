@@ -1,0 +1,146 @@
+#include "runtime/core/core.h"
+
+#include <algorithm>
+
+namespace widecore {
+namespace {
+
+// Leaves 20 us of the 100 us bound for the work between two yield checks.
+constexpr Duration kTimeSlice = 80us;
+// Foreground tasks run for at most this long before their output is sent and I/O is polled.
+constexpr Duration kMaxForegroundPhase = 200us;
+// Bounds an iteration also when the clock stands still, as it does in a simulation.
+constexpr size_t kMaxTasksPerPhase = 1024;
+constexpr Duration kMinChargedTime = 1us;
+constexpr Duration kLoadWindow = 10ms;
+constexpr uint32_t kForegroundShares = 1000;
+constexpr uint32_t kDefaultShares = 100;
+
+}  // namespace
+
+Core::Core(Backend& backend, const CoreIdentity& identity)
+    : backend_(backend), identity_(identity) {
+  shares.fill(kDefaultShares);
+}
+
+void Core::schedule_task(ReadyTask task) {
+  if (this != current_core) [[unlikely]]
+    backend_.handle_external_wakeup();
+  if (!is_background(task.scheduling_class)) {
+    foreground_tasks_.push_back(task);
+    return;
+  }
+  BackgroundQueue& queue = background_queues_[std::to_underlying(task.scheduling_class)];
+  if (queue.tasks.empty()) {
+    // A class earns no credit while it has no work.
+    queue.virtual_time = std::max(queue.virtual_time, foreground_virtual_time_ - kTimeSlice);
+  }
+  queue.tasks.push_back(task.handle);
+  ++background_task_count_;
+}
+
+void Core::schedule_flush(SocketStream& stream) {
+  if (this != current_core) [[unlikely]]
+    backend_.handle_external_wakeup();
+  sockets_to_flush_.push_back(stream);
+}
+
+bool Core::has_ready_work() const {
+  return !foreground_tasks_.empty() || background_task_count_ > 0 || !sockets_to_flush_.empty();
+}
+
+void Core::run_task(ReadyTask task) {
+  current_class = task.scheduling_class;
+  task.handle.resume();
+  const MonotonicTime start = std::exchange(cached_time_, backend_.read_clock());
+  ClassStatistics& statistics = statistics_[std::to_underlying(task.scheduling_class)];
+  ++statistics.task_count;
+  statistics.run_time += cached_time_ - start;
+}
+
+size_t Core::run_foreground() {
+  cached_time_ = backend_.read_clock();
+  current_class = SchedulingClass::system;
+  is_slice_expired_ = is_slice_preemptible_ = false;
+  slice_deadline_ = cached_time_ + kTimeSlice;
+  timers_.expire_timers(cached_time_);
+
+  const MonotonicTime phase_deadline = cached_time_ + kMaxForegroundPhase;
+  size_t task_count = 0;
+  while (!foreground_tasks_.empty() && !is_stopped_) {
+    const ReadyTask task = foreground_tasks_.front();
+    foreground_tasks_.pop_front();
+    slice_deadline_ = cached_time_ + kTimeSlice;
+    run_task(task);
+    ++task_count;
+    if (is_slice_expired_ || cached_time_ >= phase_deadline || task_count == kMaxTasksPerPhase) {
+      break;
+    }
+  }
+  has_run_foreground_ = task_count > 0;
+  return task_count;
+}
+
+size_t Core::flush_sockets() {
+  size_t socket_count = 0;
+  for (; !sockets_to_flush_.empty() && !is_stopped_; ++socket_count) {
+    sockets_to_flush_.pop_front().flush_output();
+  }
+  return socket_count;
+}
+
+void Core::account_foreground_time() {
+  if (has_run_foreground_) {
+    cached_time_ = backend_.read_clock();
+    const Duration busy_time = cached_time_ - iteration_start_;
+    load_window_busy_time_ += busy_time;
+    foreground_virtual_time_ += std::max(busy_time, kMinChargedTime);
+  }
+  if (cached_time_ - load_window_start_ >= kLoadWindow) {
+    foreground_load_ = std::min(
+        1.0, to_seconds(load_window_busy_time_) / to_seconds(cached_time_ - load_window_start_));
+    load_window_start_ = cached_time_;
+    load_window_busy_time_ = {};
+  }
+}
+
+Core::BackgroundQueue* Core::select_background_queue() {
+  if (background_task_count_ == 0) return nullptr;
+  BackgroundQueue* selected = nullptr;
+  for (BackgroundQueue& queue : background_queues_) {
+    if (queue.tasks.empty()) continue;
+    if (selected == nullptr || queue.virtual_time < selected->virtual_time) selected = &queue;
+  }
+  return selected;
+}
+
+size_t Core::run_background_slice() {
+  account_foreground_time();
+  BackgroundQueue* const queue = select_background_queue();
+  if (queue == nullptr) return 0;
+  const bool has_had_share = queue->virtual_time > foreground_virtual_time_;
+  if (has_had_share && has_run_foreground_) return 0;
+  // Idle time is free, but it is given back as soon as I/O completes.
+  foreground_virtual_time_ = std::max(foreground_virtual_time_, queue->virtual_time);
+  is_slice_preemptible_ = has_had_share;
+  is_slice_expired_ = false;
+
+  const size_t class_index = queue - background_queues_.data();
+  const MonotonicTime start = cached_time_ = backend_.read_clock();
+  slice_deadline_ = start + kTimeSlice;
+  size_t task_count = 0;
+  while (!queue->tasks.empty() && !is_stopped_) {
+    const std::coroutine_handle<> handle = queue->tasks.front();
+    queue->tasks.pop_front();
+    --background_task_count_;
+    run_task({handle, static_cast<SchedulingClass>(class_index)});
+    if (++task_count == kMaxTasksPerPhase || should_yield()) break;
+  }
+  const Duration run_time = cached_time_ - start;
+  queue->virtual_time +=
+      std::max(run_time, kMinChargedTime) * kForegroundShares / shares[class_index];
+  if (slice_histogram_ != nullptr) slice_histogram_->record_value(to_microseconds(run_time));
+  return task_count;
+}
+
+}  // namespace widecore

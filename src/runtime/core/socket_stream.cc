@@ -1,0 +1,100 @@
+#include "runtime/core/socket_stream.h"
+
+#include <cerrno>
+
+#include "runtime/core/core.h"
+
+namespace widecore {
+
+SocketStream::SocketStream(const SocketAddress& local_address, const SocketAddress& remote_address)
+    : core_(get_current_core()),
+      local_address_(local_address),
+      remote_address_(remote_address),
+      read_timer_([this] { reader_.wake(); }) {}
+
+void SocketStream::prepare_input() {
+  const size_t remaining = get_input_size();
+  if (remaining == 0 && input_.capacity() > kMaxRetainedBytes) {
+    input_ = {};
+  } else if (consumed_bytes_ >= remaining) {
+    if (remaining > 0) std::memcpy(input_.data(), input_.data() + consumed_bytes_, remaining);
+    input_.resize(remaining);
+  } else {
+    // Moving the larger part would make a reader of small messages quadratic.
+    if (staged_input_.empty()) return;
+    std::memmove(input_.data(), input_.data() + consumed_bytes_, remaining);
+    input_.resize(remaining);
+  }
+  consumed_bytes_ = 0;
+  if (staged_input_.empty()) return;
+  if (input_.empty()) {
+    input_.swap(staged_input_);
+  } else {
+    input_.append(staged_input_);
+    staged_input_.clear();
+  }
+  if (can_receive()) resume_receiving();
+}
+
+void SocketStream::deliver_input(Bytes bytes) {
+  if (!can_receive()) return;
+  if (awaited_bytes_ == 0 || get_input_size() >= awaited_bytes_ + kMaxStagedInputBytes) {
+    staged_input_.append(bytes);
+    return;
+  }
+  input_.append(bytes);
+  if (get_input_size() >= awaited_bytes_) wake_reader();
+}
+
+void SocketStream::wake_reader() {
+  read_timer_.cancel();
+  reader_.wake();
+}
+
+void SocketStream::handle_end_of_input() {
+  if (!can_receive()) return;
+  state_ = State::input_ended;
+  wake_reader();
+}
+
+void SocketStream::handle_failure(int error_number) {
+  if (state_ == State::failed) return;
+  state_ = State::failed;
+  error_number_ = error_number;
+  wake_reader();
+  output_drained_.notify_all();
+}
+
+void SocketStream::close() {
+  if (std::exchange(is_closed_, true)) return;
+  handle_failure(ECONNABORTED);
+  unlink();
+  close_transport();
+}
+
+void SocketStream::request_flush() {
+  if (state_ == State::failed) [[unlikely]] {
+    output_.clear();
+  } else if (!is_linked()) {
+    core_.schedule_flush(*this);
+  }
+}
+
+void SocketStream::flush_output() {
+  if (state_ == State::failed || !sending_.empty() || output_.empty()) return;
+  sending_.swap(output_);
+  start_send(sending_);
+}
+
+void SocketStream::complete_send(size_t sent_bytes) {
+  if (state_ == State::failed) return;
+  sent_bytes_ += sent_bytes;
+  output_drained_.notify_all();
+  if (sent_bytes_ < sending_.size()) return start_send(sending_.view().substr(sent_bytes_));
+  sent_bytes_ = 0;
+  sending_.clear();
+  if (sending_.capacity() > kMaxRetainedBytes) sending_ = {};
+  if (!output_.empty()) request_flush();
+}
+
+}  // namespace widecore

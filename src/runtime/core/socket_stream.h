@@ -1,0 +1,75 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "runtime/socket_address.h"
+#include "runtime/synchronization.h"
+
+namespace widecore {
+
+class Core;
+
+// The buffers and state of one connection. A backend derives from it and supplies the transport.
+// It is linked into its core's flush list while it has output to send.
+class SocketStream : public ListNode {
+ public:
+  SocketStream(const SocketAddress& local_address, const SocketAddress& remote_address);
+
+  // Starts one send of all buffered output, unless a send is in progress.
+  void flush_output();
+
+ protected:
+  virtual ~SocketStream() = default;
+
+  // Sends a prefix of `bytes`, and later calls complete_send() or handle_failure().
+  virtual void start_send(Bytes bytes) = 0;
+  // Called when is_input_full() may have become false.
+  virtual void resume_receiving() = 0;
+  // Called once. Later deliveries and completions are ignored.
+  virtual void close_transport() = 0;
+  // Called after close_transport(); deletes the stream once no operation refers to it.
+  virtual void release_stream() = 0;
+
+  void deliver_input(Bytes bytes);
+  void handle_end_of_input();
+  void handle_failure(int error_number);
+  void complete_send(size_t sent_bytes);
+  bool is_input_full() const { return staged_input_.size() >= kMaxStagedInputBytes; }
+  bool can_receive() const { return state_ == State::open; }
+
+ private:
+  friend class Socket;
+  enum class State : uint8_t { open, input_ended, failed };
+  static constexpr size_t kMaxStagedInputBytes = 256_KiB;
+  // An empty buffer with a larger capacity is freed.
+  static constexpr size_t kMaxRetainedBytes = 512_KiB;
+
+  size_t get_input_size() const { return input_.size() - consumed_bytes_; }
+  size_t get_unsent_bytes() const { return output_.size() + sending_.size() - sent_bytes_; }
+  // Invalidates the reader's view and moves the staged input behind it.
+  void prepare_input();
+  void request_flush();
+  void wake_reader();
+  void close();
+
+  Core& core_;
+  const SocketAddress local_address_;
+  const SocketAddress remote_address_;
+  State state_ = State::open;
+  bool is_closed_ = false;
+  int error_number_ = 0;
+
+  // The reader's view must not move, so input goes to `staged_input_` unless the reader waits.
+  ByteBuffer input_;
+  ByteBuffer staged_input_;
+  size_t consumed_bytes_ = 0;
+  size_t awaited_bytes_ = 0;  // Not 0 from the reader's suspension to its resumption.
+  Waiter reader_;
+  Timer read_timer_;
+
+  ByteBuffer output_;
+  ByteBuffer sending_;
+  size_t sent_bytes_ = 0;
+  ConditionVariable output_drained_;
+};
+
+}  // namespace widecore

@@ -1,0 +1,213 @@
+#include "runtime/simulation/simulated_network.h"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace widecore {
+namespace {
+
+constexpr size_t kWindowBytes = 256_KiB;
+constexpr double kSplitProbability = 0.1;
+
+EndpointPointer share_endpoint(SimulatedEndpoint& endpoint) {
+  return {endpoint.connection.lock(), &endpoint};
+}
+
+void notify_owner(const SimulatedEndpoint& endpoint) {
+  if (endpoint.notify_owner) endpoint.notify_owner();
+}
+
+SimulatedHost::Link find_link(const SimulatedHost& source, const SimulatedHost& destination) {
+  const auto link = destination.incoming_links.find(source.address);
+  return link == destination.incoming_links.end() ? SimulatedHost::Link() : link->second;
+}
+
+std::vector<EndpointPointer> list_open_endpoints(SimulatedHost& host) {
+  std::vector<EndpointPointer> endpoints;
+  for (const auto& weak_endpoint : host.endpoints) {
+    EndpointPointer endpoint = weak_endpoint.lock();
+    if (endpoint && !endpoint->is_closed) endpoints.push_back(std::move(endpoint));
+  }
+  host.endpoints.assign(endpoints.begin(), endpoints.end());
+  return endpoints;
+}
+
+}  // namespace
+
+void SimulatedNetwork::add_host(const std::string& name, const IpAddress& address) {
+  const bool is_new = hosts_.try_emplace(address, name, address).second;
+  WIDECORE_ASSERT(is_new, "two machines have the address {}", format_ip_address(address));
+}
+
+std::optional<IpAddress> SimulatedNetwork::find_host_address(std::string_view name) const {
+  for (const auto& [address, host] : hosts_) {
+    if (host.name == name) return address;
+  }
+  return std::nullopt;
+}
+
+void SimulatedNetwork::close_host_sockets(SimulatedHost& host) {
+  while (!host.listening_ports.empty()) close_port(host, host.listening_ports.begin()->first);
+  for (const EndpointPointer& endpoint : list_open_endpoints(host)) close_endpoint(*endpoint);
+}
+
+void SimulatedNetwork::reset_connections(SimulatedHost& first, const SimulatedHost& second) {
+  for (const EndpointPointer& endpoint : list_open_endpoints(first)) {
+    if (endpoint->peer->host != &second) continue;
+    for (SimulatedEndpoint* side : {endpoint.get(), endpoint->peer}) {
+      side->segments_in_flight.clear();
+      side->error_number = ECONNRESET;
+      events_.schedule_after({}, [shared = share_endpoint(*side)] { notify_owner(*shared); });
+    }
+  }
+}
+
+void SimulatedNetwork::resume_deliveries(SimulatedHost& host) {
+  for (const EndpointPointer& endpoint : std::exchange(host.blocked_endpoints, {})) {
+    // Stands for the retransmission timer.
+    events_.schedule_after(events_.draw_duration(options.min_latency, 10 * options.max_latency),
+                           [this, endpoint] { deliver_segments(endpoint); });
+  }
+}
+
+void SimulatedNetwork::heal_links() {
+  for (auto& [address, host] : hosts_) {
+    host.incoming_links.clear();
+    resume_deliveries(host);
+  }
+}
+
+uint16_t SimulatedNetwork::allocate_port(SimulatedHost& host) {
+  if (host.next_ephemeral_port == 49152) host.next_ephemeral_port = 32768;
+  return host.next_ephemeral_port++;
+}
+
+SystemResult<EndpointPointer> SimulatedNetwork::open_connection(SimulatedHost& host,
+                                                                SocketAddress source,
+                                                                const SocketAddress& destination) {
+  const bool is_loopback = !destination.ip.is_ipv6 && destination.ip.bytes[0] == 127;
+  auto remote_host = hosts_.find(destination.ip);
+  if (remote_host == hosts_.end() && is_loopback) remote_host = hosts_.find(host.address);
+  if (remote_host == hosts_.end()) return std::unexpected(EHOSTUNREACH);
+  if (source.ip.is_wildcard()) source.ip = host.address;
+  for (const EndpointPointer& endpoint : list_open_endpoints(host)) {
+    if (endpoint->address == source && endpoint->peer->address == destination) {
+      return std::unexpected(EADDRINUSE);
+    }
+  }
+  if (source.port == 0) source.port = allocate_port(host);
+
+  const auto connection = std::make_shared<std::array<SimulatedEndpoint, 2>>();
+  auto& [client, server] = *connection;
+  client = {this, &host, source, &server, connection};
+  server = {this, &remote_host->second, destination, &client, connection};
+  host.endpoints.push_back(share_endpoint(client));
+  send_segment(client, SegmentType::connect);
+  return share_endpoint(client);
+}
+
+size_t SimulatedNetwork::send_bytes(SimulatedEndpoint& endpoint, Bytes bytes) {
+  bytes = bytes.substr(0, kWindowBytes - endpoint.peer->unread_bytes);
+  if (bytes.empty()) return 0;
+  endpoint.peer->unread_bytes += bytes.size();
+  events_.trace_bytes(bytes);
+  Random& random = events_.get_random();
+  const size_t split = random.draw_bool(kSplitProbability) ? random.draw_below(bytes.size()) : 0;
+  if (split > 0) send_segment(endpoint, SegmentType::data, bytes.substr(0, split));
+  send_segment(endpoint, SegmentType::data, bytes.substr(split));
+  return bytes.size();
+}
+
+void SimulatedNetwork::consume_input(SimulatedEndpoint& endpoint, size_t size) {
+  if (endpoint.unread_bytes == kWindowBytes) {
+    events_.schedule_after(options.min_latency,
+                           [peer = share_endpoint(*endpoint.peer)] { notify_owner(*peer); });
+  }
+  endpoint.input.erase(0, size);
+  endpoint.unread_bytes -= size;
+}
+
+void SimulatedNetwork::close_endpoint(SimulatedEndpoint& endpoint) {
+  endpoint.is_closed = true;
+  endpoint.notify_owner = nullptr;
+  if (endpoint.error_number != 0 || !endpoint.host->is_powered) return;
+  send_segment(endpoint, endpoint.input.empty() ? SegmentType::end_of_stream : SegmentType::reset);
+}
+
+void SimulatedNetwork::close_port(SimulatedHost& host, uint16_t port_number) {
+  const std::shared_ptr<SimulatedPort> port = host.listening_ports.at(port_number);
+  host.listening_ports.erase(port_number);
+  port->is_closed = true;
+  port->has_changed.notify_all();
+  for (const EndpointPointer& endpoint : std::exchange(port->backlog, {}))
+    close_endpoint(*endpoint);
+}
+
+void SimulatedNetwork::send_segment(SimulatedEndpoint& source, SegmentType type, Bytes bytes) {
+  Duration latency = events_.draw_duration(options.min_latency, options.max_latency) +
+                     find_link(*source.host, *source.peer->host).delay;
+  if (options.spike_probability > 0 && events_.get_random().draw_bool(options.spike_probability)) {
+    latency += events_.draw_duration({}, options.max_spike);
+  }
+  source.peer->segments_in_flight.push_back(
+      {type, std::string(bytes), events_.get_time() + latency});
+  if (!source.peer->is_delivery_scheduled) schedule_delivery(*source.peer);
+}
+
+void SimulatedNetwork::schedule_delivery(SimulatedEndpoint& endpoint) {
+  endpoint.is_delivery_scheduled = !endpoint.segments_in_flight.empty();
+  if (!endpoint.is_delivery_scheduled) return;
+  events_.schedule_at(endpoint.segments_in_flight.front().arrival_time,
+                      [this, shared = share_endpoint(endpoint)] { deliver_segments(shared); });
+}
+
+void SimulatedNetwork::deliver_segments(const EndpointPointer& endpoint) {
+  SimulatedHost& host = *endpoint->host;
+  if (!host.is_powered || find_link(*endpoint->peer->host, host).is_blocked) {
+    host.blocked_endpoints.push_back(endpoint);
+    return;
+  }
+  auto& segments = endpoint->segments_in_flight;
+  while (!segments.empty() && segments.front().arrival_time <= events_.get_time()) {
+    SimulatedEndpoint::Segment segment = std::move(segments.front());
+    segments.pop_front();
+    receive_segment(endpoint, std::move(segment));
+  }
+  schedule_delivery(*endpoint);
+  notify_owner(*endpoint);
+}
+
+void SimulatedNetwork::receive_segment(const EndpointPointer& endpoint,
+                                       SimulatedEndpoint::Segment segment) {
+  if (endpoint->error_number != 0) return;
+  const auto port = endpoint->host->listening_ports.find(endpoint->address.port);
+  const bool is_refused =
+      segment.type == SegmentType::connect &&
+      (port == endpoint->host->listening_ports.end() || endpoint->peer->is_closed);
+  if (is_refused || (endpoint->is_closed && segment.type == SegmentType::data)) {
+    endpoint->error_number = ECONNRESET;
+    return send_segment(*endpoint, SegmentType::reset);
+  }
+  switch (segment.type) {
+    case SegmentType::connect:
+      endpoint->is_established = true;
+      endpoint->host->endpoints.push_back(endpoint);
+      port->second->backlog.push_back(endpoint);
+      port->second->has_changed.notify_all();
+      return send_segment(*endpoint, SegmentType::accept);
+    case SegmentType::accept:
+      endpoint->is_established = true;
+      return;
+    case SegmentType::data:
+      endpoint->input += segment.bytes;
+      return;
+    case SegmentType::end_of_stream:
+      endpoint->has_input_ended = true;
+      return;
+    case SegmentType::reset:
+      endpoint->error_number = endpoint->is_established ? ECONNRESET : ECONNREFUSED;
+      return;
+  }
+}
+
+}  // namespace widecore

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "runtime/core/backend.h"
+#include "runtime/simulation.h"
+#include "runtime/simulation/event_queue.h"
+
+namespace widecore {
+
+struct SimulatedHost;
+class SimulatedNetwork;
+
+// One end of a simulated TCP connection, as the kernel holds it.
+struct SimulatedEndpoint {
+  enum class SegmentType : uint8_t { connect, accept, data, end_of_stream, reset };
+  struct Segment {
+    SegmentType type;
+    std::string bytes;
+    MonotonicTime arrival_time;
+  };
+
+  SimulatedNetwork* network = nullptr;
+  SimulatedHost* host = nullptr;
+  SocketAddress address;
+  SimulatedEndpoint* peer = nullptr;
+  std::weak_ptr<void> connection;  // Owns both endpoints.
+
+  std::deque<Segment> segments_in_flight;  // Towards this endpoint.
+  bool is_delivery_scheduled = false;
+  size_t unread_bytes = 0;  // In flight or in `input`; bounded by the window.
+  std::string input;
+
+  bool is_established = false;
+  bool has_input_ended = false;
+  bool is_closed = false;
+  int error_number = 0;
+  // Called after any of the above changed, or the peer's window opened.
+  std::function<void()> notify_owner;
+};
+using EndpointPointer = std::shared_ptr<SimulatedEndpoint>;
+
+// The connections that a listening port has accepted and the process has not taken yet.
+struct SimulatedPort {
+  std::deque<EndpointPointer> backlog;
+  ConditionVariable has_changed;
+  bool is_closed = false;
+};
+
+struct SimulatedHost {
+  struct Link {
+    bool is_blocked = false;
+    Duration delay{};
+  };
+
+  std::string name;
+  IpAddress address;
+  bool is_powered = true;
+  uint16_t next_ephemeral_port = 32768;
+  std::map<uint16_t, std::shared_ptr<SimulatedPort>> listening_ports;
+  std::vector<std::weak_ptr<SimulatedEndpoint>> endpoints;
+  std::map<IpAddress, Link> incoming_links;        // By source; absent if healthy.
+  std::vector<EndpointPointer> blocked_endpoints;  // Their next segment cannot be delivered.
+};
+
+// Ordered, reliable byte streams between hosts, with latency, flow control and faults.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(EventQueue& events) : events_(events) {}
+
+  NetworkOptions options;
+
+  void add_host(const std::string& name, const IpAddress& address);
+  SimulatedHost& get_host(const IpAddress& address) { return hosts_.at(address); }
+  std::optional<IpAddress> find_host_address(std::string_view name) const;
+
+  // Closes the host's ports and endpoints. Peers are told only if the host is powered.
+  void close_host_sockets(SimulatedHost& host);
+  void reset_connections(SimulatedHost& first, const SimulatedHost& second);
+  // Retries the deliveries to `host` after a link or its power was restored.
+  void resume_deliveries(SimulatedHost& host);
+  void heal_links();
+
+  // Starts the handshake and returns the local endpoint.
+  SystemResult<EndpointPointer> open_connection(SimulatedHost& host, SocketAddress source,
+                                                const SocketAddress& destination);
+  // Returns the number of bytes that fit the peer's window.
+  size_t send_bytes(SimulatedEndpoint& endpoint, Bytes bytes);
+  // Removes `size` bytes from `endpoint.input` and opens the window.
+  void consume_input(SimulatedEndpoint& endpoint, size_t size);
+  void close_endpoint(SimulatedEndpoint& endpoint);
+  void close_port(SimulatedHost& host, uint16_t port_number);
+  uint16_t allocate_port(SimulatedHost& host);
+
+ private:
+  using SegmentType = SimulatedEndpoint::SegmentType;
+
+  void send_segment(SimulatedEndpoint& source, SegmentType type, Bytes bytes = {});
+  void schedule_delivery(SimulatedEndpoint& endpoint);
+  void deliver_segments(const EndpointPointer& endpoint);
+  void receive_segment(const EndpointPointer& endpoint, SimulatedEndpoint::Segment segment);
+
+  EventQueue& events_;
+  std::map<IpAddress, SimulatedHost> hosts_;
+};
+
+}  // namespace widecore

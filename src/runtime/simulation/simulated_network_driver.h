@@ -1,0 +1,24 @@
+#pragma once
+
+#include "runtime/core/backend.h"
+#include "runtime/simulation/simulated_network.h"
+
+namespace widecore {
+
+// The sockets of one process on a SimulatedHost.
+class SimulatedNetworkDriver final : public NetworkDriver {
+ public:
+  SimulatedNetworkDriver(SimulatedNetwork& network, SimulatedHost& host)
+      : network_(network), host_(host) {}
+
+  SystemResult<std::unique_ptr<ListenerHandle>> listen_on(const SocketAddress& address) override;
+  Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(SocketAddress destination,
+                                                                   ConnectOptions options) override;
+  std::optional<IpAddress> resolve_name(const std::string& host) override;
+
+ private:
+  SimulatedNetwork& network_;
+  SimulatedHost& host_;
+};
+
+}  // namespace widecore

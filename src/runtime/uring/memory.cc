@@ -1,0 +1,105 @@
+#include "runtime/uring/memory.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <new>
+
+#include "base/assert.h"
+#include "runtime/aligned_buffer.h"
+#include "runtime/process.h"
+
+#ifndef WIDECORE_SANITIZE
+#include <mimalloc.h>
+#endif
+
+namespace widecore {
+namespace {
+
+// Negative if this thread has freed more than it allocated.
+constinit thread_local int64_t allocated_bytes = 0;
+
+}  // namespace
+
+size_t get_allocated_bytes() { return std::max<int64_t>(allocated_bytes, 0); }
+
+void prefault_memory(std::span<char> memory) {
+  constexpr size_t kPageBytes = 4096;
+  for (size_t offset = 0; offset < memory.size(); offset += kPageBytes) {
+    static_cast<volatile char*>(memory.data())[offset] = 0;
+  }
+}
+
+#ifdef WIDECORE_SANITIZE
+
+Result<std::span<char>> map_memory_arena(size_t /*size*/) { return {}; }
+void install_memory_arena(std::span<char> /*arena*/) {}
+
+}  // namespace widecore
+
+#else
+
+Result<std::span<char>> map_memory_arena(size_t size) {
+  // mimalloc divides an arena into aligned segments of 32 MiB.
+  constexpr size_t kSegmentBytes = 32_MiB;
+  const size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  size = align_down(size, kSegmentBytes);
+  void* const mapping = size > physical_bytes
+                            ? MAP_FAILED
+                            : mmap(nullptr, size + kSegmentBytes, PROT_READ | PROT_WRITE,
+                                   MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "cannot reserve a memory budget of {} MiB; the machine has {} MiB",
+                      size / 1_MiB, physical_bytes / 1_MiB);
+  }
+  auto* const start =
+      reinterpret_cast<char*>(align_up(reinterpret_cast<uintptr_t>(mapping), kSegmentBytes));
+  madvise(start, size, MADV_HUGEPAGE);  // Without huge pages the arena is slower but works.
+  return std::span(start, size);
+}
+
+void install_memory_arena(std::span<char> arena) {
+  if (arena.empty()) return;
+  // Memory that is declared large is never decommitted or reset, so freeing makes no system call.
+  mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/true, /*is_large=*/true,
+                      /*is_zero=*/true, /*numa_node=*/-1);
+}
+
+namespace {
+
+void* count_allocation(void* memory, size_t size) {
+  WIDECORE_ASSERT(memory != nullptr, "out of memory: size={}", size);
+  allocated_bytes += static_cast<int64_t>(mi_usable_size(memory));
+  return memory;
+}
+
+void free_allocation(void* memory) {
+  if (memory == nullptr) return;
+  allocated_bytes -= static_cast<int64_t>(mi_usable_size(memory));
+  mi_free(memory);
+}
+
+}  // namespace
+}  // namespace widecore
+
+using widecore::count_allocation;
+using widecore::free_allocation;
+
+void* operator new(size_t size) { return count_allocation(mi_malloc(size), size); }
+void* operator new[](size_t size) { return operator new(size); }
+void* operator new(size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
+void* operator new[](size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
+void* operator new(size_t size, std::align_val_t alignment) {
+  return count_allocation(mi_malloc_aligned(size, static_cast<size_t>(alignment)), size);
+}
+void operator delete(void* memory) noexcept { free_allocation(memory); }
+void operator delete[](void* memory) noexcept { free_allocation(memory); }
+void operator delete(void* memory, size_t) noexcept { free_allocation(memory); }
+void operator delete[](void* memory, size_t) noexcept { free_allocation(memory); }
+void operator delete(void* memory, std::align_val_t) noexcept { free_allocation(memory); }
+void operator delete(void* memory, size_t, std::align_val_t) noexcept { free_allocation(memory); }
+
+#endif
