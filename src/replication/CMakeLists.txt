@@ -1,0 +1,1 @@
+add_widecore_module(replication widecore_model widecore_storage widecore_rpc widecore_cluster)

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "replication/replication_options.h"
+
+namespace widecore::replication {
+
+// Estimates the read latency of one replica core from this core's reads.
+class LatencyEstimator {
+ public:
+  // A replica that was avoided for kProbeInterval appears fast, so that one read measures it again.
+  Duration estimate_latency(MonotonicTime now) const {
+    if (now - last_request_time_ > kProbeInterval) return {};
+    return std::max(average_, get_silence(now));
+  }
+  Duration get_average() const { return average_; }
+  // The time since the first request after the replica's last answer.
+  Duration get_silence(MonotonicTime now) const {
+    return silence_start_ ? now - *silence_start_ : Duration::zero();
+  }
+
+  void record_request(MonotonicTime now) {
+    is_probing_ = now - last_request_time_ > kProbeInterval;
+    last_request_time_ = now;
+    if (!silence_start_) silence_start_ = now;
+  }
+  void record_answer(Duration latency) {
+    silence_start_.reset();
+    add_sample(latency);
+  }
+  // `elapsed` is a lower bound of the latency of a request that was cancelled.
+  void record_cancellation(Duration elapsed) {
+    if (elapsed > average_) add_sample(2 * elapsed);
+  }
+  void record_failure() { average_ = kMaxSample; }
+
+ private:
+  static constexpr Duration kProbeInterval = 20ms;
+  static constexpr Duration kMaxSample = 20ms;
+
+  void add_sample(Duration latency) {
+    // Probes are rare, so each has more weight.
+    average_ += (std::min(latency, kMaxSample) - average_) / (is_probing_ ? 2 : 16);
+  }
+
+  Duration average_{};
+  MonotonicTime last_request_time_;
+  std::optional<MonotonicTime> silence_start_;
+  bool is_probing_ = false;
+};
+
+// Decides when a read is also sent to a spare replica, and limits how often.
+class HedgePolicy {
+ public:
+  explicit HedgePolicy(const ReplicationOptions& options)
+      : options_(options), quantile_(options.max_hedge_delay) {}
+
+  // The upper bound does not depend on the slow replica, so the delay cannot grow with its own
+  // timeouts.
+  Duration get_hedge_delay(Duration spare_latency) const {
+    return std::min(quantile_, std::max(options_.max_hedge_delay, 2 * spare_latency));
+  }
+  // Moves the estimate up 32 times as far as down, so it settles where 1 in 33 samples exceeds it.
+  void record_latency(Duration latency) {
+    quantile_ += latency > quantile_ ? quantile_ / 32 : -quantile_ / 1024;
+    quantile_ = std::max(std::min(quantile_, kMaxQuantile), options_.min_hedge_delay);
+  }
+
+  void record_read() { budget_ = std::min(budget_ + options_.max_hedge_ratio, kMaxBurst); }
+  bool try_spend_budget() {
+    if (budget_ < 1) return false;
+    budget_ -= 1;
+    return true;
+  }
+
+ private:
+  static constexpr Duration kMaxQuantile = 200ms;
+  static constexpr double kMaxBurst = 256;
+
+  const ReplicationOptions& options_;
+  Duration quantile_;
+  double budget_ = kMaxBurst;
+};
+
+}  // namespace widecore::replication

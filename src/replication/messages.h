@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "base/checksum.h"
+#include "model/read_command.h"
+#include "rpc/verb.h"
+
+// The requests that a coordinator sends to replicas. docs/internode-protocol.md lists the payloads.
+namespace widecore::replication {
+
+inline constexpr rpc::Verb kWriteVerb{64, rpc::Lane::foreground, SchedulingClass::write};
+inline constexpr rpc::Verb kReadVerb{65, rpc::Lane::foreground, SchedulingClass::read};
+inline constexpr rpc::Verb kScanVerb{66, rpc::Lane::bulk, SchedulingClass::scan};
+
+inline uint64_t compute_digest(const ReadResult& result) {
+  return compute_hash(result.partition,
+                      result.has_more ? compute_hash(result.resume_position) : uint64_t{0});
+}
+
+// The response is empty if the replica's result has `expected_digest`, and otherwise a serialized
+// ReadResult, so a mismatch needs no second round trip.
+struct ReadRequest {
+  ReadCommand command;
+  std::optional<uint64_t> expected_digest;
+};
+
+inline void append_read_request(ByteBuffer& output, const ReadRequest& request) {
+  append_read_command(output, request.command);
+  serialize_into(output, request.expected_digest);
+}
+
+// The result points into the reader's input. The caller checks reader.has_failed().
+inline ReadRequest read_read_request(ByteReader& reader) {
+  ReadRequest request{read_read_command(reader)};
+  deserialize_from(reader, request.expected_digest);
+  return request;
+}
+
+}  // namespace widecore::replication

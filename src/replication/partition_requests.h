@@ -1,0 +1,15 @@
+#pragma once
+
+#include "replication/coordinator_context.h"
+
+// Coordination of single-partition requests on the core that owns the token. The contracts are
+// those of Coordinator.
+namespace widecore::replication {
+
+Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                Mutation mutation, RequestOptions options);
+
+Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                         const ReadCommand& command, RequestOptions options);
+
+}  // namespace widecore::replication

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/result.h"
+#include "model/consistency_level.h"
+
+namespace widecore::replication {
+
+// Counts the answers of one round against a consistency level. Replicas form groups, each with its
+// own required count: one group per datacenter for EACH_QUORUM, and otherwise a single one.
+class Quorum {
+ public:
+  using GroupIndex = uint8_t;
+  // The group of a replica whose answer does not count.
+  static constexpr GroupIndex kNoGroup = UINT8_MAX;
+
+  void reset(ConsistencyLevel consistency) {
+    consistency_ = consistency;
+    groups_.clear();
+  }
+  void add_group(uint32_t required_count) {
+    groups_.push_back({.required = static_cast<uint8_t>(std::min(required_count, 255U))});
+  }
+  // Returns whether the group needed this member to reach its required count.
+  bool add_member(GroupIndex group, bool is_live) {
+    if (group == kNoGroup) return false;
+    groups_[group].live += is_live;
+    return ++groups_[group].size <= groups_[group].required;
+  }
+
+  void record_answer(GroupIndex group) {
+    if (group != kNoGroup) ++groups_[group].answered;
+  }
+  void record_failure(GroupIndex group, const Error& error);
+
+  size_t get_group_count() const { return groups_.size(); }
+  // Negative if the group has more answers than it needs.
+  int get_missing_count(GroupIndex group) const {
+    return groups_[group].required - groups_[group].answered;
+  }
+  bool is_available() const {
+    return std::ranges::all_of(groups_, [](const Group& group) { return group.is_available(); });
+  }
+  bool is_reached() const {
+    return std::ranges::all_of(groups_, [](const Group& group) { return group.is_reached(); });
+  }
+  bool is_unreachable() const {
+    return std::ranges::any_of(groups_, [](const Group& group) { return group.is_unreachable(); });
+  }
+
+  // Requires !is_available().
+  Error describe_unavailability() const;
+  // Requires !is_reached(). Lost connections make a read unavailable, but a write time out, because
+  // the replicas may have applied it.
+  Error describe_failure(bool is_write) const;
+
+ private:
+  struct Group {
+    uint8_t required = 0;
+    uint8_t size = 0;
+    uint8_t live = 0;
+    uint8_t answered = 0;
+    uint8_t failed = 0;
+
+    bool is_available() const { return live >= required; }
+    bool is_reached() const { return answered >= required; }
+    bool is_unreachable() const { return size - failed < required; }
+  };
+
+  ConsistencyLevel consistency_ = ConsistencyLevel::one;
+  absl::InlinedVector<Group, 2> groups_;
+  // An error reported by a replica takes precedence over a connection failure.
+  std::optional<Error> cause_;
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,198 @@
+#include "replication/read_round.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kScanHedgeDelay = 200ms;
+// A replica that has answered nothing for this long is hedged regardless of the budget. A replica
+// that is merely overloaded keeps answering, so this exemption does not add to an overload.
+constexpr Duration kSilenceThreshold = 3ms;
+constexpr Duration kBudgetRetryInterval = 1ms;
+
+// Penalties in the choice of replicas.
+constexpr Duration kNonPreferredPenalty = 100us;
+constexpr Duration kRemoteDatacenterPenalty = 50ms;
+constexpr Duration kSuspectPenalty = 1h;
+
+}  // namespace
+
+ReadRound::ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, rpc::Verb verb,
+                     RequestSerializer append_request, MonotonicTime deadline)
+    : context_(context),
+      verb_(verb),
+      append_request_(append_request),
+      deadline_(deadline),
+      quorum_(plan.quorum),
+      attempts_(plan.replicas.size()),
+      timer_([this] { handle_timer(); }) {
+  for (size_t index = 0; index < attempts_.size(); ++index) {
+    attempts_[index].round = this;
+    attempts_[index].target = &plan.replicas[index];
+  }
+}
+
+void ReadRound::add_known_answer(size_t replica_index) {
+  attempts_[replica_index].state = State::answered;
+  quorum_.record_answer(attempts_[replica_index].target->group);
+}
+
+bool ReadRound::await_ready() {
+  if (quorum_.is_reached()) return true;
+  const MonotonicTime now = get_monotonic_time();
+  context_.hedge_policy.record_read();
+  start_required_attempts(now);
+  return is_finished_;
+}
+
+Result<> ReadRound::await_resume() {
+  if (quorum_.is_reached()) return {};
+  return context_.report_failure(quorum_.describe_failure(/*is_write=*/false));
+}
+
+Duration ReadRound::estimate_cost(const PlannedReplica& target, MonotonicTime now) {
+  const Replica& replica = *target.replica;
+  Duration cost = replica.read_latency.estimate_latency(now);
+  if (!target.is_preferred) cost = 2 * cost + kNonPreferredPenalty;
+  if (!target.is_in_local_datacenter) cost += kRemoteDatacenterPenalty;
+  if (!target.is_live || (!replica.is_local() && replica.peer->has_failed_to_connect())) {
+    cost += kSuspectPenalty;
+  }
+  return cost;
+}
+
+ReadRound::Attempt* ReadRound::find_best_spare(Quorum::GroupIndex group, MonotonicTime now) {
+  Attempt* best = nullptr;
+  Duration best_cost = Duration::max();
+  for (Attempt& attempt : attempts_) {
+    if (attempt.state != State::unused || attempt.target->group != group) continue;
+    if (const Duration cost = estimate_cost(*attempt.target, now); cost < best_cost) {
+      best = &attempt;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+// A local attempt may complete inline, so each step derives what is needed from the current state.
+void ReadRound::start_required_attempts(MonotonicTime now) {
+  for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count(); ++group) {
+    const auto is_in_flight = [&](const Attempt& attempt) {
+      return attempt.state == State::in_flight && attempt.target->group == group;
+    };
+    while (!is_finished_ &&
+           std::ranges::count_if(attempts_, is_in_flight) < quorum_.get_missing_count(group)) {
+      if (quorum_.is_unreachable()) return finish_round(now);
+      start_attempt(*find_best_spare(group, now), now);
+    }
+  }
+  if (!is_finished_) arm_hedge_timer(now);
+}
+
+void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
+  Replica& replica = *attempt.target->replica;
+  attempt.state = State::in_flight;
+  attempt.start_time = now;
+  if (!is_scan()) replica.read_latency.record_request(now);
+  if (replica.is_local()) {
+    ByteBuffer request;
+    append_request_(request);
+    // The task must start inline, in a foreground class, to link itself to the attempt.
+    spawn(SchedulingClass::read, run_local_attempt(&attempt, context_.local_replica.execute_request(
+                                                                 verb_, std::move(request))));
+    return;
+  }
+  rpc::Peer& peer =
+      is_scan() ? context_.rpc.get_peer(replica.peer->get_endpoint(), verb_.lane) : *replica.peer;
+  const rpc::SendStatus status = peer.start_call(verb_, attempt, append_request_);
+  if (status != rpc::SendStatus::queued)
+    record_failure(attempt, peer.describe_send_failure(status));
+}
+
+Task<> ReadRound::run_local_attempt(Attempt* attempt, Task<Result<ByteBuffer>> request) {
+  attempt->local_task_link = &attempt;
+  if (attempt->round->is_scan()) request = run_in_class(SchedulingClass::scan, std::move(request));
+  Result<ByteBuffer> response = co_await request;
+  if (attempt == nullptr) co_return;
+  attempt->local_task_link = nullptr;
+  if (response) {
+    attempt->round->handle_answer(*attempt, std::move(*response));
+  } else {
+    attempt->round->handle_failure(*attempt, response.error());
+  }
+}
+
+void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
+  const MonotonicTime now = get_monotonic_time();
+  attempt.state = State::answered;
+  attempt.response = std::move(response);
+  if (!is_scan()) {
+    attempt.target->replica->read_latency.record_answer(now - attempt.start_time);
+    context_.hedge_policy.record_latency(now - attempt.start_time);
+  }
+  quorum_.record_answer(attempt.target->group);
+  if (quorum_.is_reached()) finish_round(now);
+}
+
+void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
+  record_failure(attempt, error);
+  start_required_attempts(get_monotonic_time());
+}
+
+void ReadRound::record_failure(Attempt& attempt, const Error& error) {
+  attempt.state = State::failed;
+  if (!is_scan()) attempt.target->replica->read_latency.record_failure();
+  quorum_.record_failure(attempt.target->group, error);
+}
+
+void ReadRound::arm_hedge_timer(MonotonicTime now) {
+  MonotonicTime wake_time = deadline_;
+  for (const Attempt& spare : attempts_) {
+    if (spare.state != State::unused || spare.target->group == Quorum::kNoGroup) continue;
+    const Duration spare_latency = spare.target->replica->read_latency.get_average();
+    wake_time = std::min(
+        wake_time,
+        now + (is_scan() ? kScanHedgeDelay : context_.hedge_policy.get_hedge_delay(spare_latency)));
+  }
+  timer_.arm_at(wake_time);
+}
+
+void ReadRound::handle_timer() {
+  const MonotonicTime now = get_monotonic_time();
+  if (now >= deadline_) return finish_round(now);
+  for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count() && !is_finished_; ++group) {
+    Attempt* spare = quorum_.get_missing_count(group) > 0 ? find_best_spare(group, now) : nullptr;
+    if (spare == nullptr) continue;
+    if (!is_scan() && !is_waiting_for_silent_replica(now) &&
+        !context_.hedge_policy.try_spend_budget()) {
+      context_.metrics.deferred_hedges.increment();
+      return timer_.arm_at(std::min(deadline_, now + kBudgetRetryInterval));
+    }
+    context_.metrics.hedges.increment();
+    start_attempt(*spare, now);
+  }
+  if (!is_finished_) arm_hedge_timer(now);
+}
+
+bool ReadRound::is_waiting_for_silent_replica(MonotonicTime now) const {
+  return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    const LatencyEstimator& latency = attempt.target->replica->read_latency;
+    return attempt.state == State::in_flight &&
+           latency.get_silence(now) >= std::max(kSilenceThreshold, 2 * latency.get_average());
+  });
+}
+
+void ReadRound::finish_round(MonotonicTime now) {
+  is_finished_ = true;
+  timer_.cancel();
+  for (Attempt& attempt : attempts_) {
+    if (attempt.state != State::in_flight) continue;
+    attempt.cancel_call();
+    if (attempt.local_task_link != nullptr) *attempt.local_task_link = nullptr;
+    if (is_scan()) continue;
+    attempt.target->replica->read_latency.record_cancellation(now - attempt.start_time);
+    context_.hedge_policy.record_latency(now - attempt.start_time);
+  }
+  waiter_.wake();
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/fixed_array.h>
+#include <absl/functional/function_ref.h>
+
+#include "replication/coordinator_context.h"
+
+namespace widecore::replication {
+
+// Collects the answers of enough replicas to one read or scan request. It asks the fastest ones,
+// replaces a failed one at once, and hedges a slow one. `co_await round` runs it, and returns
+// nothing or the error for the client. The constructor's arguments must outlive the round.
+class ReadRound {
+ public:
+  using RequestSerializer = absl::FunctionRef<void(ByteBuffer&)>;
+
+  ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, rpc::Verb verb,
+            RequestSerializer append_request, MonotonicTime deadline);
+
+  // Counts an empty answer of a replica, by its index in the plan, without asking it.
+  void add_known_answer(size_t replica_index);
+
+  bool is_complete() const { return quorum_.is_reached(); }
+  // Returns null unless the replica answered.
+  const ByteBuffer* find_answer(size_t replica_index) const {
+    const Attempt& attempt = attempts_[replica_index];
+    return attempt.state == State::answered ? &attempt.response : nullptr;
+  }
+
+  bool await_ready();
+  void await_suspend(std::coroutine_handle<> handle) { waiter_ = Waiter(handle); }
+  Result<> await_resume();
+
+ private:
+  enum class State : uint8_t { unused, in_flight, answered, failed };
+
+  // The request to one replica.
+  struct Attempt final : rpc::Call {
+    void handle_response(Bytes payload) override {
+      round->handle_answer(*this, ByteBuffer(payload));
+    }
+    void handle_failure(const Error& error) override { round->handle_failure(*this, error); }
+
+    ReadRound* round = nullptr;
+    const PlannedReplica* target = nullptr;
+    State state = State::unused;
+    MonotonicTime start_time;
+    ByteBuffer response;
+    // Points into the task of a local request, which outlives a round that does not need it.
+    Attempt** local_task_link = nullptr;
+  };
+
+  static Task<> run_local_attempt(Attempt* attempt, Task<Result<ByteBuffer>> request);
+  static Duration estimate_cost(const PlannedReplica& target, MonotonicTime now);
+
+  bool is_scan() const { return verb_.id == kScanVerb.id; }
+  Attempt* find_best_spare(Quorum::GroupIndex group, MonotonicTime now);
+  void start_required_attempts(MonotonicTime now);
+  void start_attempt(Attempt& attempt, MonotonicTime now);
+  void handle_answer(Attempt& attempt, ByteBuffer response);
+  void handle_failure(Attempt& attempt, const Error& error);
+  void record_failure(Attempt& attempt, const Error& error);
+  void arm_hedge_timer(MonotonicTime now);
+  void handle_timer();
+  bool is_waiting_for_silent_replica(MonotonicTime now) const;
+  void finish_round(MonotonicTime now);
+
+  CoordinatorContext& context_;
+  const rpc::Verb verb_;
+  const RequestSerializer append_request_;
+  const MonotonicTime deadline_;
+  Quorum quorum_;
+  absl::FixedArray<Attempt, 3> attempts_;
+  Timer timer_;
+  Waiter waiter_;
+  bool is_finished_ = false;
+};
+
+}  // namespace widecore::replication

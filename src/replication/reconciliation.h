@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+
+#include "model/read_command.h"
+
+// Combines the differing results that replicas returned for one partition.
+namespace widecore::replication {
+
+bool are_results_equal(const ReadResult& left, const ReadResult& right);
+
+// Merges `versions` and applies `command`. The result ends at the first position about which some
+// version says nothing, because it stopped at a limit or skipped the rest of a group; it then has
+// has_more. `versions` answer `requested_slice`, which is command.slice or a wider form of it.
+ReadResult reconcile_results(const ReadCommand& command, const Slice& requested_slice,
+                             std::span<const ReadResult* const> versions);
+
+// Removes the grouping of `slice` and raises its row limit. Returns false, with `slice` unchanged,
+// if neither restricted any of `versions`.
+bool widen_slice(Slice& slice, std::span<const ReadResult* const> versions);
+
+// Returns an encoded partition with the parts of `reconciled` that `version` lacks, or no bytes.
+ByteBuffer compute_repair(const ReadResult& reconciled, const ReadResult& version);
+
+}  // namespace widecore::replication

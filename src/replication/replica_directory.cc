@@ -1,0 +1,130 @@
+#include "replication/replica_directory.h"
+
+namespace widecore::replication {
+namespace {
+
+// The replicas whose answers count.
+enum class Scope : uint8_t { all_datacenters, local_datacenter, each_datacenter };
+
+uint32_t compute_majority(uint32_t replication_factor) { return replication_factor / 2 + 1; }
+
+// Adds the groups that `consistency` requires. With Scope::each_datacenter they follow the order of
+// settings.datacenter_factors.
+Result<Scope> add_groups(const ReplicationSettings& settings, std::string_view local_datacenter,
+                         ConsistencyLevel consistency, Operation operation, Quorum& groups) {
+  using enum ConsistencyLevel;
+  const bool has_datacenters = settings.strategy == ReplicationStrategy::network_topology;
+  const Scope local_scope = has_datacenters ? Scope::local_datacenter : Scope::all_datacenters;
+  const auto require = [&](uint32_t replica_count, Scope scope = Scope::all_datacenters) {
+    groups.add_group(std::max(replica_count, 1U));
+    return scope;
+  };
+  groups.reset(consistency);
+  switch (consistency) {
+    case any:
+      if (operation != Operation::write) break;
+      return require(1);
+    case one:
+    case two:
+    case three:
+      return require(static_cast<uint32_t>(consistency));
+    case all:
+      return require(settings.get_total_factor());
+    case local_one:
+      return require(1, local_scope);
+    case local_quorum:
+      return require(compute_majority(settings.get_datacenter_factor(local_datacenter)),
+                     local_scope);
+    case each_quorum:
+      if (has_datacenters && settings.get_total_factor() != 0) {
+        for (const auto& [name, factor] : settings.datacenter_factors) {
+          groups.add_group(factor == 0 ? 0 : compute_majority(factor));
+        }
+        return Scope::each_datacenter;
+      }
+      [[fallthrough]];
+    case quorum:
+      return require(compute_majority(settings.get_total_factor()));
+    case serial:
+    case local_serial:
+      return make_error(ErrorCode::invalid_argument,
+                        "consistency level {} is not supported: it needs lightweight transactions",
+                        get_consistency_level_name(consistency));
+  }
+  return make_error(ErrorCode::invalid_argument, "consistency level ANY applies only to writes");
+}
+
+}  // namespace
+
+bool ReplicaDirectory::is_local_node_replica(const ReplicaMap& replica_map, Token token) const {
+  const std::span<const NodeId> nodes = replica_map.get_replicas(token);
+  return std::ranges::find(nodes, cluster_.get_metadata()->get_local_node_id()) != nodes.end();
+}
+
+CoreId ReplicaDirectory::get_local_owning_core(Token token) const {
+  return get_owning_core(token, get_core_count(), cluster_.get_metadata()->get_ignore_msb());
+}
+
+Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token token,
+                                        ConsistencyLevel consistency, Operation operation,
+                                        ReplicaPlan& plan) {
+  const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
+  if (indexed_epoch_ != metadata.get_topology().epoch || replica_index_.empty()) [[unlikely]] {
+    indexed_epoch_ = metadata.get_topology().epoch;
+    replica_index_.assign(metadata.get_nodes().size(), {});
+  }
+  const ReplicationSettings& settings = replica_map.get_settings();
+  ASSIGN_OR_RETURN(const Scope scope, add_groups(settings, metadata.get_local_node().datacenter,
+                                                 consistency, operation, plan.quorum));
+
+  const std::span<const NodeId> nodes = replica_map.get_replicas(token);
+  size_t index = std::ranges::find(nodes, metadata.get_local_node_id()) - nodes.begin();
+  for (size_t count = 0; count < nodes.size(); ++count, ++index) {
+    if (index == nodes.size()) index = 0;
+    const NodeId node_id = nodes[index];
+    // `replica_map` may come from a core that has newer metadata.
+    if (node_id >= replica_index_.size()) continue;
+    const cluster::NodeInfo& node = metadata.get_node(node_id);
+
+    PlannedReplica& target = plan.replicas.emplace_back();
+    if (node_id == metadata.get_local_node_id()) {
+      target.replica = &local_replica_;
+    } else {
+      // Any core serves a scan, so use the one to which this core is probably connected.
+      target.replica = &get_remote_replica(node, operation == Operation::scan
+                                                     ? get_core_id() % node.core_count
+                                                     : metadata.get_owning_core(node_id, token));
+    }
+    target.is_live = is_replica_live(node_id, *target.replica);
+    target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
+    if (scope == Scope::local_datacenter && !target.is_in_local_datacenter) {
+      target.group = Quorum::kNoGroup;
+    } else if (scope == Scope::each_datacenter) {
+      target.group = std::distance(settings.datacenter_factors.begin(),
+                                   settings.datacenter_factors.find(node.datacenter));
+    }
+    target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
+  }
+  if (!plan.quorum.is_available()) return std::unexpected(plan.quorum.describe_unavailability());
+  return {};
+}
+
+Replica& ReplicaDirectory::get_remote_replica(const cluster::NodeInfo& node, CoreId core) {
+  std::vector<Replica*>& replicas_by_core = replica_index_[node.id];
+  if (replicas_by_core.empty()) replicas_by_core.resize(node.core_count);
+  Replica*& replica = replicas_by_core[core];
+  if (replica == nullptr) [[unlikely]] {
+    const rpc::Endpoint endpoint{node.address, core};
+    replica = &remote_replicas_[endpoint];
+    replica->peer = &rpc_.get_peer(endpoint, rpc::Lane::foreground);
+  }
+  return *replica;
+}
+
+// The state of this core's own connection is more recent than the failure detector's.
+bool ReplicaDirectory::is_replica_live(NodeId node, const Replica& replica) const {
+  if (replica.is_local() || replica.peer->is_connected()) return true;
+  return cluster_.is_node_up(node) && !replica.peer->is_backing_off();
+}
+
+}  // namespace widecore::replication

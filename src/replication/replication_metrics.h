@@ -1,0 +1,62 @@
+#pragma once
+
+#include "runtime/metrics.h"
+
+namespace widecore::replication {
+
+struct ReplicationMetrics {
+  static Counter& register_route(const char* route) {
+    return register_counter("widecore_coordinator_requests_total",
+                            "Single-partition requests, by where they arrived.",
+                            {{"route", route}});
+  }
+  static Counter& register_failure(const char* reason) {
+    return register_counter("widecore_coordinator_failures_total",
+                            "Requests that did not reach their consistency level.",
+                            {{"reason", reason}});
+  }
+  static Counter& register_replica_request(const char* operation) {
+    return register_counter("widecore_replica_requests_total",
+                            "Requests received from the coordinators of other nodes.",
+                            {{"operation", operation}});
+  }
+
+  Counter& owning_core_requests = register_route("owning_core");
+  Counter& other_core_requests = register_route("other_core");
+  Counter& non_replica_requests = register_route("non_replica_node");
+
+  Counter& unavailable_requests = register_failure("unavailable");
+  Counter& timed_out_requests = register_failure("timeout");
+  Counter& overloaded_requests = register_failure("overloaded");
+  Counter& failed_requests = register_failure("replica_failure");
+
+  Counter& replica_reads = register_replica_request("read");
+  Counter& replica_writes = register_replica_request("write");
+  Counter& replica_scans = register_replica_request("scan");
+
+  Counter& hedges = register_counter("widecore_coordinator_hedges_total",
+                                     "Reads sent to a spare replica after the hedge delay.");
+  Counter& deferred_hedges = register_counter("widecore_coordinator_deferred_hedges_total",
+                                              "Hedges postponed because the budget was used up.");
+  Counter& read_mismatches =
+      register_counter("widecore_coordinator_read_mismatches_total",
+                       "Read rounds in which the replicas' results differed.");
+  Counter& short_read_retries =
+      register_counter("widecore_coordinator_short_read_retries_total",
+                       "Read rounds repeated with wider limits because no live row remained.");
+  Counter& read_repairs = register_counter("widecore_coordinator_read_repairs_total",
+                                           "Reads that wrote missing data back to replicas.");
+  Counter& unacknowledged_writes =
+      register_counter("widecore_coordinator_unacknowledged_replica_writes_total",
+                       "Writes to a replica that ended without its acknowledgement.");
+  Counter& throttled_writes = register_counter("widecore_coordinator_throttled_writes_total",
+                                               "Writes delayed because a replica was lagging.");
+  Gauge& unfinished_write_bytes =
+      register_gauge("widecore_coordinator_unfinished_write_bytes",
+                     "Bytes of the writes that have not reached their consistency level yet.");
+  Gauge& background_writes =
+      register_gauge("widecore_coordinator_background_writes",
+                     "Writes that were answered and still await a replica's acknowledgement.");
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,154 @@
+#include "replication/write_round.h"
+
+namespace widecore::replication {
+namespace {
+
+// Added to each mutation's size, for its frame and log record headers.
+constexpr size_t kWriteOverheadBytes = 64;
+// Beyond this count, released rounds stop waiting for remote replicas.
+constexpr int64_t kMaxBackgroundWriteCount = 16384;
+
+// Without back-pressure, a client that waits for a quorum outruns the slowest replica until that
+// replica's queue overflows. The delay grows linearly with the replica's backlog between the two
+// sizes. A replica that has stopped acknowledging delays nothing.
+constexpr size_t kThrottleStartBytes = 512_KiB;
+constexpr size_t kThrottleFullBytes = 2_MiB;
+constexpr Duration kMaxThrottleDelay = 50ms;
+constexpr Duration kMaxThrottledSilence = 100ms;
+
+}  // namespace
+
+Result<WriteRound::Handle> WriteRound::create(CoordinatorContext& context, const ReplicaPlan& plan,
+                                              size_t mutation_bytes, MonotonicTime deadline) {
+  const size_t charged_bytes = mutation_bytes + kWriteOverheadBytes;
+  const auto unfinished_bytes =
+      static_cast<size_t>(context.metrics.unfinished_write_bytes.get_value());
+  const size_t limit = context.options.max_unfinished_write_bytes;
+  if (unfinished_bytes != 0 && unfinished_bytes + charged_bytes > limit) {
+    return context.report_failure(
+        {ErrorCode::overloaded,
+         fmt::format("unfinished writes of {} bytes reach max_unfinished_write_bytes={}",
+                     unfinished_bytes, limit)});
+  }
+  return Handle(new WriteRound(context, plan, charged_bytes, deadline));
+}
+
+WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, size_t charged_bytes,
+                       MonotonicTime deadline)
+    : context_(context),
+      charged_bytes_(charged_bytes),
+      quorum_(plan.quorum),
+      attempts_(plan.replicas.size()),
+      deadline_timer_([this] { handle_deadline(); }) {
+  for (size_t index = 0; index < attempts_.size(); ++index) {
+    attempts_[index].round = this;
+    attempts_[index].target = plan.replicas[index];
+  }
+  context_.metrics.unfinished_write_bytes.add_value(charged_bytes_ + sizeof(WriteRound));
+  deadline_timer_.arm_at(deadline);
+}
+
+void WriteRound::send_mutation(size_t replica_index, const Mutation& mutation) {
+  Attempt& attempt = attempts_[replica_index];
+  Replica& replica = *attempt.target.replica;
+  if (replica.is_local()) {
+    const auto sequence = context_.local_replica.submit_write(mutation, *this, replica_index);
+    if (!sequence) return record_failure(attempt, sequence.error());
+  } else {
+    const rpc::SendStatus status = replica.peer->start_call(
+        kWriteVerb, attempt, [&](ByteBuffer& output) { append_mutation(output, mutation); });
+    if (status != rpc::SendStatus::queued) {
+      return record_failure(attempt, replica.peer->describe_send_failure(status));
+    }
+  }
+  attempt.is_in_flight = true;
+  ++in_flight_count_;
+  replica.unacknowledged_write_bytes += charged_bytes_;
+  if (!quorum_.is_reached() && !quorum_.is_unreachable()) has_outcome_.reset();
+}
+
+void WriteRound::add_known_acknowledgement(size_t replica_index) {
+  quorum_.record_answer(attempts_[replica_index].target.group);
+  if (quorum_.is_reached()) has_outcome_.set();
+}
+
+std::unexpected<Error> WriteRound::report_failure() {
+  return context_.report_failure(quorum_.describe_failure(/*is_write=*/true));
+}
+
+Duration WriteRound::get_throttle_delay() const {
+  size_t backlog_bytes = kThrottleStartBytes;
+  for (const Attempt& attempt : attempts_) {
+    const Replica& replica = *attempt.target.replica;
+    if (attempt.is_in_flight && attempt.target.is_in_local_datacenter &&
+        get_cached_time() - replica.last_acknowledgement_time < kMaxThrottledSilence) {
+      backlog_bytes = std::max(backlog_bytes, replica.unacknowledged_write_bytes);
+    }
+  }
+  const auto excess_bytes =
+      static_cast<int64_t>(std::min(backlog_bytes, kThrottleFullBytes) - kThrottleStartBytes);
+  return kMaxThrottleDelay * excess_bytes / int64_t{kThrottleFullBytes - kThrottleStartBytes};
+}
+
+void WriteRound::on_write_durable(uint64_t tag, const storage::LogRecord& /*record*/) {
+  complete_attempt(attempts_[tag], nullptr);
+}
+
+void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
+  mark_attempt_ended(attempt);
+  if (error != nullptr) {
+    record_failure(attempt, *error);
+  } else {
+    attempt.target.replica->last_acknowledgement_time = get_cached_time();
+    quorum_.record_answer(attempt.target.group);
+  }
+  if (quorum_.is_reached() || in_flight_count_ == 0) has_outcome_.set();
+  free_if_finished();
+}
+
+void WriteRound::mark_attempt_ended(Attempt& attempt) {
+  attempt.is_in_flight = false;
+  --in_flight_count_;
+  attempt.target.replica->unacknowledged_write_bytes -= charged_bytes_;
+}
+
+void WriteRound::record_failure(const Attempt& attempt, const Error& error) {
+  context_.metrics.unacknowledged_writes.increment();
+  quorum_.record_failure(attempt.target.group, error);
+  if (quorum_.is_unreachable()) has_outcome_.set();
+}
+
+// A local write cannot be cancelled, so the round stays until the store reports it.
+void WriteRound::cancel_remote_attempts() {
+  for (Attempt& attempt : attempts_) {
+    if (!attempt.is_pending()) continue;
+    attempt.cancel_call();
+    mark_attempt_ended(attempt);
+    context_.metrics.unacknowledged_writes.increment();
+  }
+}
+
+void WriteRound::handle_deadline() {
+  cancel_remote_attempts();
+  has_outcome_.set();
+  free_if_finished();
+}
+
+void WriteRound::release_round() {
+  is_released_ = true;
+  context_.metrics.unfinished_write_bytes.add_value(
+      -static_cast<int64_t>(charged_bytes_ + sizeof(WriteRound)));
+  context_.metrics.background_writes.add_value(1);
+  if (context_.metrics.background_writes.get_value() > kMaxBackgroundWriteCount) {
+    cancel_remote_attempts();
+  }
+  free_if_finished();
+}
+
+void WriteRound::free_if_finished() {
+  if (!is_released_ || in_flight_count_ != 0) return;
+  context_.metrics.background_writes.add_value(-1);
+  delete this;
+}
+
+}  // namespace widecore::replication

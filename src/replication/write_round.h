@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/fixed_array.h>
+
+#include <memory>
+
+#include "replication/coordinator_context.h"
+
+namespace widecore::replication {
+
+// Collects the replicas' acknowledgements of one write. When its owner releases it, the round keeps
+// waiting for the remaining replicas in the background and then frees itself.
+class WriteRound final : private storage::WriteListener {
+ public:
+  struct Releaser {
+    void operator()(WriteRound* round) const { round->release_round(); }
+  };
+  using Handle = std::unique_ptr<WriteRound, Releaser>;
+
+  // Errors: overloaded: `mutation_bytes` would exceed max_unfinished_write_bytes.
+  static Result<Handle> create(CoordinatorContext& context, const ReplicaPlan& plan,
+                               size_t mutation_bytes, MonotonicTime deadline);
+
+  // Replicas are named by their index in the plan, and each is used at most once. `mutation` is
+  // copied.
+  void send_mutation(size_t replica_index, const Mutation& mutation);
+  // Counts a replica that is known to have synced the data.
+  void add_known_acknowledgement(size_t replica_index);
+
+  // `co_await` returns true once the consistency level is reached, no write is in flight, too many
+  // have failed or the round's deadline has expired, or false at `wake_time`.
+  [[nodiscard]] ConditionVariable::Awaiter wait_for_outcome(MonotonicTime wake_time = kNoDeadline) {
+    if (in_flight_count_ == 0) has_outcome_.set();
+    return has_outcome_.wait_until(wake_time);
+  }
+  bool has_succeeded() const { return quorum_.is_reached(); }
+  // Returns the error for the client. Requires !has_succeeded().
+  std::unexpected<Error> report_failure();
+  // The time by which to delay the client, so that a lagging replica can keep up.
+  Duration get_throttle_delay() const;
+
+ private:
+  // The write to one replica.
+  struct Attempt final : rpc::Call {
+    void handle_response(Bytes /*payload*/) override { round->complete_attempt(*this, nullptr); }
+    void handle_failure(const Error& error) override { round->complete_attempt(*this, &error); }
+
+    WriteRound* round = nullptr;
+    PlannedReplica target;
+    bool is_in_flight = false;
+  };
+
+  WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, size_t charged_bytes,
+             MonotonicTime deadline);
+  ~WriteRound() = default;
+
+  void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
+  // `error` is null for an acknowledgement. This may free the round.
+  void complete_attempt(Attempt& attempt, const Error* error);
+  void mark_attempt_ended(Attempt& attempt);
+  void record_failure(const Attempt& attempt, const Error& error);
+  void cancel_remote_attempts();
+  void handle_deadline();
+  void release_round();
+  void free_if_finished();
+
+  CoordinatorContext& context_;
+  const size_t charged_bytes_;
+  Quorum quorum_;
+  absl::FixedArray<Attempt, 3> attempts_;
+  size_t in_flight_count_ = 0;
+  Event has_outcome_;
+  Timer deadline_timer_;
+  bool is_released_ = false;
+};
+
+}  // namespace widecore::replication
