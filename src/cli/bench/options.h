@@ -40,7 +40,7 @@ struct BenchOptions {
   bool warms_cache = false;     // Reads every user once before measuring.
   bool reloads = false;
 
-  uint32_t thread_count = 8;
+  uint32_t thread_count = 0;
   std::vector<int> cpus;
   uint64_t seed = 0;
   double rate = 0;  // Operations per second; 0 searches for the highest rate that passes.

@@ -1,0 +1,181 @@
+#include "cli/bench/bench_command.h"
+
+#include <algorithm>
+#include <random>
+
+#include "base/logging.h"
+#include "cli/bench/benchmark.h"
+#include "runtime/runtime.h"
+
+namespace widecore::cli {
+namespace {
+
+using bench::BenchOptions;
+
+constexpr uint32_t kLargeUserCount = 2'200'000;
+constexpr uint32_t kCachedUserCount = 250'000;
+constexpr uint32_t kStandardThreadCount = 8;
+
+Result<> apply_workload_defaults(BenchOptions& options) {
+  const bool is_ingest = options.workload == "ingest";
+  options.warms_cache = options.workload == "bid-lookup-cached";
+  options.has_loaded_rows = !is_ingest;
+  if (is_ingest) options.traffic.write_fraction = 1;
+  if (options.keyspace.empty()) options.keyspace = is_ingest ? "fanwise_ingest" : "fanwise";
+  if (options.dataset.user_count == 0) {
+    options.dataset.user_count = options.warms_cache ? kCachedUserCount : kLargeUserCount;
+  }
+  if (options.run_count == 0) options.run_count = options.rate == 0 ? 3 : 1;
+  if (options.seed == 0) options.seed = std::random_device()();
+  if (options.thread_count == 0) {
+    options.thread_count =
+        options.cpus.empty()
+            ? std::clamp<uint32_t>(get_available_cpus().size() / 2, 1, kStandardThreadCount)
+            : options.cpus.size();
+  }
+  if (!options.cpus.empty() && options.cpus.size() != options.thread_count) {
+    return make_error(ErrorCode::invalid_argument, "--cpus lists {} CPUs, but --threads is {}",
+                      options.cpus.size(), options.thread_count);
+  }
+  if (options.dataset.min_value_bytes > options.dataset.max_value_bytes) {
+    return make_error(ErrorCode::invalid_argument, "--min-value-bytes {} exceeds --max-value-bytes {}",
+                      options.dataset.min_value_bytes, options.dataset.max_value_bytes);
+  }
+  return {};
+}
+
+Task<int> run_benchmark(const BenchOptions& options) {
+  // The sessions' background tasks use the benchmark until the process exits.
+  static bench::Benchmark* benchmark = nullptr;
+  benchmark = new bench::Benchmark(options);
+  const Result<bench::BenchResult> result = co_await benchmark->run_workload();
+  if (!result) {
+    log_error("{}", result.error().message);
+    co_return 1;
+  }
+  fmt::print("{}", options.prints_json ? bench::format_result_json(options, *result)
+                                       : bench::format_result_text(options, *result));
+  co_return 0;
+}
+
+Result<int> run_bench_command(BenchOptions& options) {
+  RETURN_IF_ERROR(apply_workload_defaults(options));
+  const bool has_spare_cpus = get_available_cpus().size() >= 2 * kStandardThreadCount;
+  return run_runtime({.core_count = options.thread_count,
+                      .cpus = options.cpus,
+                      .idle_poll_duration = has_spare_cpus || !options.cpus.empty() ? 2ms : 0ms},
+                     [&] { return run_benchmark(options); });
+}
+
+void add_data_options(CLI::App& command, BenchOptions& options) {
+  const auto check_name = [](const std::string& name) {
+    const auto is_allowed = [](unsigned char letter) { return std::isalnum(letter) || letter == '_'; };
+    return std::ranges::all_of(name, is_allowed) ? "" : "use letters, digits and underscores";
+  };
+  command.add_option("--users", options.dataset.user_count, "Number of users; 0: the workload's")
+      ->check(CLI::Range(0U, 1U << 31));
+  command.add_option("--features", options.dataset.median_feature_count, "Median features per user")
+      ->check(CLI::Range(1U, bench::kMaxFeatureCount));
+  command.add_option("--min-value-bytes", options.dataset.min_value_bytes);
+  command.add_option("--max-value-bytes", options.dataset.max_value_bytes)->check(CLI::Range(0, 1 << 20));
+  command.add_option("--keyspace", options.keyspace, "Default: fanwise, or fanwise_ingest")->check(check_name);
+  command.add_option("--replication-factor", options.replication_factor)->check(CLI::Range(1, 16));
+  command.add_option("--table-options", options.table_options, "CQL appended to CREATE TABLE's options");
+  command.add_flag("--reload", options.reloads, "Drop the benchmark's table first");
+}
+
+void add_traffic_options(CLI::App& command, BenchOptions& options) {
+  bench::TrafficOptions& traffic = options.traffic;
+  std::map<std::string, ConsistencyLevel> levels;
+  using enum ConsistencyLevel;
+  for (const ConsistencyLevel level : {one, two, three, quorum, all, local_one, local_quorum}) {
+    levels.emplace(get_consistency_level_name(level), level);
+  }
+  command
+      .add_option_function<std::string>(
+          "--consistency",
+          [&options, levels](const std::string& name) { options.consistency = levels.at(name); })
+      ->transform(CLI::IsMember(levels, CLI::ignore_case))
+      ->default_str("QUORUM");
+  command.add_option("--write-fraction", traffic.write_fraction)->check(CLI::Range(0.0, 1.0));
+  command.add_option("--unknown-user-fraction", traffic.unknown_user_fraction)->check(CLI::Range(0.0, 1.0));
+  command.add_option("--newest-weight", traffic.newest_weight, "Share of GROUP BY reads")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--history-weight", traffic.history_weight, "Share of single-feature reads")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--first-rows-weight", traffic.first_rows_weight, "Share of LIMIT 32 reads")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--read-skew", traffic.read_skew, "Zipf exponent")->check(CLI::Range(0.0, 4.0));
+  command.add_option("--write-skew", traffic.write_skew, "Zipf exponent")->check(CLI::Range(0.0, 4.0));
+  command.add_option("--seed", options.seed, "Seed of the traffic; 0: random");
+}
+
+void add_measurement_options(CLI::App& command, BenchOptions& options) {
+  command.add_option("--rate", options.rate, "Operations/s; 0: search for the highest that passes")
+      ->check(CLI::Range(0.0, 1e9));
+  command.add_option("--start-rate", options.start_rate, "First rate of the search")
+      ->check(CLI::Range(100.0, 1e9));
+  command.add_option("--duration", options.duration_seconds, "Seconds per measured run")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--runs", options.run_count, "Measured runs; 0: three after a search, else one");
+  command.add_option("--step-duration", options.step_seconds, "Seconds per search step")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--warmup", options.warmup_seconds, "Seconds of unmeasured traffic")
+      ->check(CLI::Range(0, 1'000'000));
+  command.add_option("--read-budget-ms", options.read_budget_ms)->check(CLI::PositiveNumber);
+  command.add_option("--write-budget-ms", options.write_budget_ms)->check(CLI::PositiveNumber);
+  command.add_option("--timeout-ms", options.timeout_ms)->check(CLI::PositiveNumber);
+  command.add_flag("--json", options.prints_json, "Print the result as one line of JSON");
+}
+
+void add_client_options(CLI::App& command, BenchOptions& options) {
+  client::SessionOptions& session = options.session;
+  command.add_option("--hosts", session.hosts, "Contact points, separated by commas")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--port", session.port, "CQL port");
+  command.add_option("--metrics-port", options.metrics_port, "Port of the nodes' /metrics");
+  command.add_option("--threads", options.thread_count, "Client threads; 0: 8, or half of the CPUs")
+      ->check(CLI::Range(0, 256));
+  command.add_option_function<std::string>(
+      "--cpus",
+      [&options](const std::string& text) {
+        auto cpus = parse_cpu_list(text);
+        if (!cpus) throw CLI::ValidationError("--cpus", cpus.error().message);
+        options.cpus = std::move(*cpus);
+      },
+      "Pin one client thread to each of these CPUs, such as 8-15");
+  command.add_option("--connections", session.connections_per_core,
+                   "Connections of each client thread to each server core")
+      ->check(CLI::Range(1, 1024));
+  command.add_flag_callback(
+      "--stock-routing",
+      [&session] {
+        session.prefers_one_replica = false;
+        session.min_hedge_delay.reset();
+      },
+      "Send to a random replica and never hedge, as stock drivers do");
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app, int& exit_code) {
+  auto options = std::make_shared<BenchOptions>();
+  options->session.hosts = {"127.0.0.1"};
+  CLI::App& command = *app.add_subcommand("bench", "Run a checked workload against any CQL server");
+  command.option_defaults()->always_capture_default();
+  command.add_option("workload", options->workload)
+      ->required()
+      ->check(CLI::IsMember({"bid-lookup", "bid-lookup-cached", "ingest"}));
+  add_client_options(command, *options);
+  add_data_options(command, *options);
+  add_traffic_options(command, *options);
+  add_measurement_options(command, *options);
+  command.callback([options, &exit_code] {
+    const Result<int> status = run_bench_command(*options);
+    if (!status) log_error("{}", status.error().message);
+    exit_code = status.value_or(1);
+  });
+}
+
+}  // namespace widecore::cli

@@ -1,0 +1,185 @@
+#include "cli/bench/benchmark.h"
+
+#include <numeric>
+
+#include "base/logging.h"
+#include "runtime/cross_core.h"
+
+namespace widecore::cli::bench {
+namespace {
+
+constexpr Duration kProgressInterval = 5s;
+constexpr Duration kStartDelay = 100ms;
+constexpr Duration kPauseAfterFailure = 2s;
+constexpr double kMinRate = 100;
+constexpr double kSearchPrecision = 1.05;
+constexpr double kConfirmationBackoff = 0.9;
+constexpr int kMaxConfirmationCount = 8;
+constexpr uint32_t kIngestSampleSize = 10000;
+
+}  // namespace
+
+Benchmark::Benchmark(const BenchOptions& options)
+    : options_(options),
+      dataset_(options.dataset),
+      tracker_(dataset_.get_total_feature_count(), get_wall_time().time_since_epoch() / 1ms),
+      generators_(get_core_count()),
+      next_seed_(options.seed) {}
+
+Task<Result<>> Benchmark::connect_generators() {
+  auto results = co_await run_on_all_cores([this]() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(auto table, co_await FeatureTable::open(options_, dataset_));
+    generators_[get_core_id()] =
+        std::make_unique<LoadGenerator>(options_, dataset_, tracker_, std::move(table));
+    co_return {};
+  });
+  for (Result<>& result : results) CO_RETURN_IF_ERROR(std::move(result));
+  co_return {};
+}
+
+Task<Result<>> Benchmark::run_user_phase(std::string name, uint64_t user_count, UserPhase phase) {
+  const MonotonicTime start_time = get_monotonic_time();
+  std::vector<Result<>> results;
+  const auto run_everywhere = [&]() -> Task<> {
+    results = co_await run_on_all_cores([&] { return phase(*generators_[get_core_id()]); });
+  };
+  WaitGroup running;
+  running.spawn(run_everywhere());
+  while (!co_await running.wait_until(get_monotonic_time() + kProgressInterval)) {
+    const auto counts = co_await run_on_all_cores(
+        [this] { return generators_[get_core_id()]->get_finished_user_count(); });
+    log_info("{}: {} of {} users", name, std::reduce(counts.begin(), counts.end()), user_count);
+  }
+  for (Result<>& result : results) {
+    if (!result) co_return make_error(result.error().code, "{}: {}", name, result.error().message);
+  }
+  log_info("{}: {} users in {:.1f} s", name, user_count, to_seconds(get_monotonic_time() - start_time));
+  co_return {};
+}
+
+Task<Result<>> Benchmark::load_missing_users() {
+  FeatureTable& table = generators_[0]->get_table();
+  CO_ASSIGN_OR_RETURN(const uint32_t loaded_count, co_await table.read_loaded_user_count());
+  const uint32_t user_count = options_.dataset.user_count;
+  if (loaded_count >= user_count) co_return {};
+  for (uint32_t version = 0; version < kMaxLoadedVersionCount; ++version) {
+    CO_RETURN_IF_ERROR(co_await run_user_phase(
+        fmt::format("load pass {} of {}", version + 1, kMaxLoadedVersionCount),
+        user_count - loaded_count, [&](LoadGenerator& generator) {
+          return generator.load_users(loaded_count, user_count, version);
+        }));
+  }
+  co_return co_await table.write_loaded_user_count(user_count);
+}
+
+Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t duration_seconds) {
+  const uint32_t interval_seconds = duration_seconds > 30 ? 10 : 2;
+  for (uint32_t end = interval_seconds; end < duration_seconds; end += interval_seconds) {
+    co_await sleep_until(start_time + std::chrono::seconds(end) + kStartDelay);
+    const auto counts = co_await run_on_all_cores([&] {
+      SecondCounts sum;
+      const auto& seconds = generators_[get_core_id()]->get_statistics().seconds;
+      for (uint32_t index = end - interval_seconds; index < end; ++index) sum.add_counts(seconds[index]);
+      return sum;
+    });
+    SecondCounts totals;
+    for (const SecondCounts& count : counts) totals.add_counts(count);
+    log_info("{:4} s: {} reads/s, {} writes/s, {:.2f}% of reads late, {} errors", end,
+             totals.read_count / interval_seconds, totals.write_count / interval_seconds,
+             totals.get_late_read_fraction() * 100, totals.error_count);
+  }
+}
+
+Task<RunResult> Benchmark::run_traffic(double rate, uint32_t duration_seconds, bool logs_progress) {
+  const auto nodes = generators_[0]->get_table().get_session().get_topology().addresses;
+  RunResult run{.rate = rate, .seed = next_seed_++};
+  run.metrics_before = co_await fetch_server_metrics(nodes, options_.metrics_port);
+  const TrafficPhase phase{rate / get_core_count(), get_monotonic_time() + kStartDelay,
+                           duration_seconds, run.seed};
+  WaitGroup progress;
+  if (logs_progress) progress.spawn(log_traffic_progress(phase.start_time, duration_seconds));
+  co_await run_on_all_cores([&] { return generators_[get_core_id()]->run_traffic(phase); });
+  co_await progress.wait();
+  run.metrics_after = co_await fetch_server_metrics(nodes, options_.metrics_port);
+  for (const auto& generator : generators_) run.statistics.merge_from(generator->get_statistics());
+  if (!run.statistics.first_error.empty()) log_warning("first error: {}", run.statistics.first_error);
+  if (run.statistics.wrong_answer_count != 0) {
+    log_error("first wrong answer: {}", run.statistics.first_wrong_answer);
+    has_wrong_answer_ = true;
+  }
+  co_return run;
+}
+
+// A rate fails only if it fails twice: one disturbance of the machine would end the search early.
+Task<bool> Benchmark::run_search_step(double rate) {
+  for (int attempt = 0; attempt < 2 && !has_wrong_answer_; ++attempt) {
+    const RunResult& step =
+        result_.search_steps.emplace_back(co_await run_traffic(rate, options_.step_seconds, false));
+    log_info("search: {}", format_run(step));
+    if (step.has_passed()) co_return true;
+    co_await sleep_for(kPauseAfterFailure);
+  }
+  co_return false;
+}
+
+// Doubles or halves the rate until the outcome changes, then bisects. Returns 0 if nothing passes.
+Task<double> Benchmark::search_rate() {
+  double passed_rate = 0;
+  double failed_rate = 0;
+  for (double rate = options_.start_rate; rate >= kMinRate && !has_wrong_answer_;) {
+    (co_await run_search_step(rate) ? passed_rate : failed_rate) = rate;
+    if (failed_rate == 0 || passed_rate == 0) {
+      rate = failed_rate == 0 ? rate * 2 : rate / 2;
+    } else if (failed_rate > passed_rate * kSearchPrecision) {
+      rate = std::round(std::sqrt(passed_rate * failed_rate));
+    } else {
+      break;
+    }
+  }
+  co_return passed_rate;
+}
+
+Task<bool> Benchmark::measure_rate(double rate) {
+  for (uint32_t index = 0; index < options_.run_count && !has_wrong_answer_; ++index) {
+    const RunResult& run =
+        result_.runs.emplace_back(co_await run_traffic(rate, options_.duration_seconds, true));
+    log_info("run {} of {}: {}", index + 1, options_.run_count, format_run(run));
+    if (!run.has_passed() && options_.rate == 0) co_return false;
+  }
+  co_return !has_wrong_answer_;
+}
+
+Task<Result<BenchResult>> Benchmark::run_workload() {
+  CO_RETURN_IF_ERROR(co_await FeatureTable::create_schema(options_));
+  CO_RETURN_IF_ERROR(co_await connect_generators());
+  const auto verify_users = [this](uint32_t user_count) {
+    return run_user_phase("verify", user_count, [user_count](LoadGenerator& generator) {
+      return generator.verify_users(0, user_count);
+    });
+  };
+  if (options_.has_loaded_rows) CO_RETURN_IF_ERROR(co_await load_missing_users());
+  if (options_.warms_cache) CO_RETURN_IF_ERROR(co_await verify_users(options_.dataset.user_count));
+  if (options_.warmup_seconds != 0) {
+    const RunResult warmup = co_await run_traffic(
+        options_.rate != 0 ? options_.rate : options_.start_rate, options_.warmup_seconds, true);
+    log_info("warm-up: {}", format_run(warmup));
+  }
+
+  if (options_.rate != 0) {
+    result_.rate = options_.rate;
+    co_await measure_rate(options_.rate);
+  } else {
+    double rate = co_await search_rate();
+    for (int count = 0; count < kMaxConfirmationCount && rate != 0 && result_.rate == 0; ++count) {
+      if (co_await measure_rate(rate)) result_.rate = rate;
+      rate = std::round(rate * kConfirmationBackoff);
+    }
+  }
+  if (has_wrong_answer_) co_return make_error(ErrorCode::corruption, "the server gave a wrong answer");
+  if (!options_.has_loaded_rows) {
+    CO_RETURN_IF_ERROR(co_await verify_users(std::min(kIngestSampleSize, options_.dataset.user_count)));
+  }
+  co_return std::move(result_);
+}
+
+}  // namespace widecore::cli::bench

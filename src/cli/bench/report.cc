@@ -1,0 +1,144 @@
+#include "cli/bench/report.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace widecore::cli::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr double kMaxLateFraction = 0.01;
+// Above this p99 send delay the generator takes a notable part of the latency budget.
+constexpr double kMaxSendDelayMs = 0.5;
+
+double get_quantile_ms(const Histogram& histogram, double fraction) {
+  return static_cast<double>(histogram.get_quantile(fraction) / 1000) / 1000;
+}
+
+double get_worst_second_late_fraction(const RunStatistics& statistics) {
+  double worst = 0;
+  for (const SecondCounts& second : statistics.seconds) {
+    worst = std::max(worst, second.get_late_read_fraction());
+  }
+  return worst;
+}
+
+bool is_generator_limited(const RunResult& run) {
+  return get_quantile_ms(run.statistics.send_delay, 0.99) > kMaxSendDelayMs;
+}
+
+struct ServerCost {
+  double cpu_us_per_operation;
+  double disk_reads_per_lookup;
+};
+
+std::optional<ServerCost> compute_server_cost(const RunResult& run) {
+  if (!run.metrics_before || !run.metrics_after) return std::nullopt;
+  const SecondCounts totals = run.statistics.compute_totals();
+  return ServerCost{
+      (run.metrics_after->busy_seconds - run.metrics_before->busy_seconds) * 1e6 /
+          std::max<uint64_t>(totals.read_count + totals.write_count, 1),
+      (run.metrics_after->lookup_disk_read_count - run.metrics_before->lookup_disk_read_count) /
+          std::max<uint64_t>(totals.read_count, 1)};
+}
+
+Json describe_latency(const Histogram& histogram) {
+  return {{"p50", get_quantile_ms(histogram, 0.5)},
+          {"p99", get_quantile_ms(histogram, 0.99)},
+          {"p999", get_quantile_ms(histogram, 0.999)},
+          {"max", get_quantile_ms(histogram, 1)}};
+}
+
+Json describe_run(const RunResult& run) {
+  const RunStatistics& statistics = run.statistics;
+  const SecondCounts totals = statistics.compute_totals();
+  Json json = {{"rate", run.rate},
+               {"passed", run.has_passed()},
+               {"seed", run.seed},
+               {"duration_seconds", statistics.seconds.size()},
+               {"reads", totals.read_count},
+               {"writes", totals.write_count},
+               {"read_ms", describe_latency(statistics.read_latency)},
+               {"write_ms", describe_latency(statistics.write_latency)},
+               {"send_delay_ms", describe_latency(statistics.send_delay)},
+               {"generator_limited", is_generator_limited(run)},
+               {"late_read_fraction", totals.get_late_read_fraction()},
+               {"worst_second_late_read_fraction", get_worst_second_late_fraction(statistics)},
+               {"wrong_answers", statistics.wrong_answer_count},
+               {"errors", Json::object()}};
+  for (const auto& [code, count] : statistics.error_counts) {
+    json["errors"][std::string(get_error_code_name(code))] = count;
+  }
+  if (const auto cost = compute_server_cost(run)) {
+    json["rate_per_core"] = run.rate / run.metrics_after->core_count;
+    json["cpu_us_per_operation"] = cost->cpu_us_per_operation;
+    json["disk_reads_per_lookup"] = cost->disk_reads_per_lookup;
+    json["backlog_bytes"] = {run.metrics_before->backlog_bytes, run.metrics_after->backlog_bytes};
+  }
+  for (const SecondCounts& second : statistics.seconds) {
+    json["late_read_fraction_by_second"].push_back(
+        std::round(second.get_late_read_fraction() * 1e4) / 1e4);
+  }
+  return json;
+}
+
+}  // namespace
+
+bool RunResult::has_passed() const {
+  const SecondCounts totals = statistics.compute_totals();
+  return statistics.wrong_answer_count == 0 && totals.get_late_read_fraction() <= kMaxLateFraction &&
+         totals.get_late_write_fraction() <= kMaxLateFraction;
+}
+
+std::string format_run(const RunResult& run) {
+  const RunStatistics& statistics = run.statistics;
+  const SecondCounts totals = statistics.compute_totals();
+  std::string text = fmt::format("{} {:.0f} ops/s for {} s:", run.has_passed() ? "pass" : "FAIL",
+                                 run.rate, statistics.seconds.size());
+  if (totals.read_count != 0) {
+    text += fmt::format(
+        " read p50 {:.2f} p99 {:.2f} p99.9 {:.2f} ms, {:.2f}% late (worst second {:.1f}%),",
+        get_quantile_ms(statistics.read_latency, 0.5), get_quantile_ms(statistics.read_latency, 0.99),
+        get_quantile_ms(statistics.read_latency, 0.999), totals.get_late_read_fraction() * 100,
+        get_worst_second_late_fraction(statistics) * 100);
+  }
+  text += fmt::format(" write p99 {:.2f} ms, {} errors, {} wrong answers",
+                      get_quantile_ms(statistics.write_latency, 0.99), totals.error_count,
+                      statistics.wrong_answer_count);
+  if (const auto cost = compute_server_cost(run)) {
+    text += fmt::format(", {:.1f} us CPU/op, {:.2f} disk reads/lookup, backlog {:.0f} to {:.0f} MB",
+                        cost->cpu_us_per_operation, cost->disk_reads_per_lookup,
+                        run.metrics_before->backlog_bytes / 1e6, run.metrics_after->backlog_bytes / 1e6);
+  }
+  if (is_generator_limited(run)) text += ", the generator was behind its schedule";
+  return text;
+}
+
+std::string format_result_text(const BenchOptions& options, const BenchResult& result) {
+  std::string text = fmt::format("{}: {} users, {}\n", options.workload, options.dataset.user_count,
+                                 get_consistency_level_name(options.consistency));
+  for (const RunResult& run : result.runs) text += fmt::format("  {}\n", format_run(run));
+  if (result.rate == 0) return text + "no rate passed\n";
+  text += fmt::format("{}: {:.0f} operations/s",
+                      options.rate == 0 ? "highest confirmed rate" : "offered rate", result.rate);
+  if (const auto& metrics = result.runs.back().metrics_after) {
+    text += fmt::format(", {:.0f} per server core", result.rate / metrics->core_count);
+  }
+  return text + "\n";
+}
+
+std::string format_result_json(const BenchOptions& options, const BenchResult& result) {
+  Json json = {{"workload", options.workload},
+               {"users", options.dataset.user_count},
+               {"consistency", get_consistency_level_name(options.consistency)},
+               {"read_budget_ms", options.read_budget_ms},
+               {"rate", result.rate},
+               {"runs", Json::array()},
+               {"search_steps", Json::array()}};
+  for (const RunResult& run : result.runs) json["runs"].push_back(describe_run(run));
+  for (const RunResult& run : result.search_steps) json["search_steps"].push_back(describe_run(run));
+  return json.dump() + "\n";
+}
+
+}  // namespace widecore::cli::bench

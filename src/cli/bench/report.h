@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/bench/options.h"
+#include "cli/bench/server_metrics.h"
+#include "cli/bench/statistics.h"
+
+namespace widecore::cli::bench {
+
+struct RunResult {
+  double rate = 0;
+  uint64_t seed = 0;
+  RunStatistics statistics;
+  std::optional<ServerMetrics> metrics_before;
+  std::optional<ServerMetrics> metrics_after;
+
+  // At most 1% of reads and of writes are late, and no answer is wrong.
+  bool has_passed() const;
+};
+
+struct BenchResult {
+  // The given rate, or the highest that passed all measured runs; 0 if the search found none.
+  double rate = 0;
+  std::vector<RunResult> search_steps;
+  std::vector<RunResult> runs;  // Includes those of rates that failed their confirmation.
+};
+
+// One line.
+std::string format_run(const RunResult& run);
+std::string format_result_text(const BenchOptions& options, const BenchResult& result);
+std::string format_result_json(const BenchOptions& options, const BenchResult& result);
+
+}  // namespace widecore::cli::bench

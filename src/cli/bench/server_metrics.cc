@@ -1,0 +1,48 @@
+#include "cli/bench/server_metrics.h"
+
+#include <charconv>
+#include <ranges>
+
+#include "runtime/socket.h"
+
+namespace widecore::cli::bench {
+namespace {
+
+constexpr Duration kTimeout = 1s;
+
+void add_sample(std::string_view line, ServerMetrics& metrics) {
+  const std::string_view name = line.substr(0, line.find_first_of("{ "));
+  double value = 0;
+  std::from_chars(line.data() + line.rfind(' ') + 1, line.data() + line.size(), value);
+  if (name == "widecore_core_busy_seconds_total") {
+    metrics.busy_seconds += value;
+    ++metrics.core_count;
+  } else if (name == "widecore_disk_reads_total" && line.contains("class=\"read\"")) {
+    metrics.lookup_disk_read_count += value;
+  } else if (name == "widecore_compaction_backlog_bytes") {
+    metrics.backlog_bytes += value;
+  }
+}
+
+}  // namespace
+
+Task<std::optional<ServerMetrics>> fetch_server_metrics(std::vector<SocketAddress> nodes,
+                                                        uint16_t port) {
+  ServerMetrics metrics;
+  for (const SocketAddress& node : nodes) {
+    const SocketAddress address{node.ip, port};
+    Result<Socket> socket = co_await connect_to(address, {.timeout = kTimeout});
+    if (!socket) co_return std::nullopt;
+    socket->get_output().append(
+        fmt::format("GET /metrics HTTP/1.0\r\nHost: {}\r\n\r\n", format_socket_address(address)));
+    co_await socket->wait_for_input(SIZE_MAX, get_monotonic_time() + kTimeout);
+    const double previous_core_count = metrics.core_count;
+    for (const auto line : std::views::split(socket->get_input(), '\n')) {
+      add_sample({line.begin(), line.end()}, metrics);
+    }
+    if (metrics.core_count == previous_core_count) co_return std::nullopt;
+  }
+  co_return metrics;
+}
+
+}  // namespace widecore::cli::bench

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "runtime/socket_address.h"
+#include "runtime/task.h"
+
+namespace widecore::cli::bench {
+
+// Sums over all cores of a widecore cluster.
+struct ServerMetrics {
+  double core_count = 0;
+  double busy_seconds = 0;
+  double lookup_disk_read_count = 0;
+  double backlog_bytes = 0;
+};
+
+// Returns nothing unless every node serves widecore's metrics on `port`.
+Task<std::optional<ServerMetrics>> fetch_server_metrics(std::vector<SocketAddress> nodes,
+                                                        uint16_t port);
+
+}  // namespace widecore::cli::bench
