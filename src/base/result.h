@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <expected>
 #include <string>
+#include <string_view>
 #include <utility>
 
 namespace widecore {
@@ -33,6 +34,9 @@ enum class ErrorCode : uint8_t {
   replica_failure,
   conflict,  // A precondition changed concurrently; the caller may retry.
 };
+
+// Returns the enumerator's name.
+std::string_view get_error_code_name(ErrorCode code);
 
 // The replica counts that CQL reports with `unavailable`, `timeout` and `replica_failure`.
 struct ReplicaCounts {

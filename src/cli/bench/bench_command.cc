@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "cli/bench/benchmark.h"
 #include "runtime/runtime.h"
+#include "server/setting_values.h"
 
 namespace widecore::cli {
 namespace {
@@ -38,7 +39,8 @@ Result<> apply_workload_defaults(BenchOptions& options) {
                       options.cpus.size(), options.thread_count);
   }
   if (options.dataset.min_value_bytes > options.dataset.max_value_bytes) {
-    return make_error(ErrorCode::invalid_argument, "--min-value-bytes {} exceeds --max-value-bytes {}",
+    return make_error(ErrorCode::invalid_argument,
+                      "--min-value-bytes {} exceeds --max-value-bytes {}",
                       options.dataset.min_value_bytes, options.dataset.max_value_bytes);
   }
   return {};
@@ -69,18 +71,24 @@ Result<int> run_bench_command(BenchOptions& options) {
 
 void add_data_options(CLI::App& command, BenchOptions& options) {
   const auto check_name = [](const std::string& name) {
-    const auto is_allowed = [](unsigned char letter) { return std::isalnum(letter) || letter == '_'; };
+    const auto is_allowed = [](unsigned char letter) {
+      return std::isalnum(letter) || letter == '_';
+    };
     return std::ranges::all_of(name, is_allowed) ? "" : "use letters, digits and underscores";
   };
   command.add_option("--users", options.dataset.user_count, "Number of users; 0: the workload's")
       ->check(CLI::Range(0U, 1U << 31));
-  command.add_option("--features", options.dataset.median_feature_count, "Median features per user")
+  command
+      .add_option("--features", options.dataset.median_feature_count, "Median features per user")
       ->check(CLI::Range(1U, bench::kMaxFeatureCount));
   command.add_option("--min-value-bytes", options.dataset.min_value_bytes);
-  command.add_option("--max-value-bytes", options.dataset.max_value_bytes)->check(CLI::Range(0, 1 << 20));
-  command.add_option("--keyspace", options.keyspace, "Default: fanwise, or fanwise_ingest")->check(check_name);
+  command.add_option("--max-value-bytes", options.dataset.max_value_bytes)
+      ->check(CLI::Range(0, 1 << 20));
+  command.add_option("--keyspace", options.keyspace, "Default: fanwise, or fanwise_ingest")
+      ->check(check_name);
   command.add_option("--replication-factor", options.replication_factor)->check(CLI::Range(1, 16));
-  command.add_option("--table-options", options.table_options, "CQL appended to CREATE TABLE's options");
+  command.add_option("--table-options", options.table_options,
+                     "CQL appended to CREATE TABLE's options");
   command.add_flag("--reload", options.reloads, "Drop the benchmark's table first");
 }
 
@@ -98,15 +106,18 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
       ->transform(CLI::IsMember(levels, CLI::ignore_case))
       ->default_str("QUORUM");
   command.add_option("--write-fraction", traffic.write_fraction)->check(CLI::Range(0.0, 1.0));
-  command.add_option("--unknown-user-fraction", traffic.unknown_user_fraction)->check(CLI::Range(0.0, 1.0));
+  command.add_option("--unknown-user-fraction", traffic.unknown_user_fraction)
+      ->check(CLI::Range(0.0, 1.0));
   command.add_option("--newest-weight", traffic.newest_weight, "Share of GROUP BY reads")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--history-weight", traffic.history_weight, "Share of single-feature reads")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--first-rows-weight", traffic.first_rows_weight, "Share of LIMIT 32 reads")
       ->check(CLI::NonNegativeNumber);
-  command.add_option("--read-skew", traffic.read_skew, "Zipf exponent")->check(CLI::Range(0.0, 4.0));
-  command.add_option("--write-skew", traffic.write_skew, "Zipf exponent")->check(CLI::Range(0.0, 4.0));
+  command.add_option("--read-skew", traffic.read_skew, "Zipf exponent")
+      ->check(CLI::Range(0.0, 4.0));
+  command.add_option("--write-skew", traffic.write_skew, "Zipf exponent")
+      ->check(CLI::Range(0.0, 4.0));
   command.add_option("--seed", options.seed, "Seed of the traffic; 0: random");
 }
 
@@ -117,7 +128,8 @@ void add_measurement_options(CLI::App& command, BenchOptions& options) {
       ->check(CLI::Range(100.0, 1e9));
   command.add_option("--duration", options.duration_seconds, "Seconds per measured run")
       ->check(CLI::Range(1, 1'000'000));
-  command.add_option("--runs", options.run_count, "Measured runs; 0: three after a search, else one");
+  command.add_option("--runs", options.run_count,
+                     "Measured runs; 0: three after a search, else one");
   command.add_option("--step-duration", options.step_seconds, "Seconds per search step")
       ->check(CLI::Range(1, 1'000'000));
   command.add_option("--warmup", options.warmup_seconds, "Seconds of unmeasured traffic")
@@ -135,18 +147,21 @@ void add_client_options(CLI::App& command, BenchOptions& options) {
       ->allow_extra_args(false);
   command.add_option("--port", session.port, "CQL port");
   command.add_option("--metrics-port", options.metrics_port, "Port of the nodes' /metrics");
-  command.add_option("--threads", options.thread_count, "Client threads; 0: 8, or half of the CPUs")
+  command
+      .add_option("--threads", options.thread_count, "Client threads; 0: 8, or half of the CPUs")
       ->check(CLI::Range(0, 256));
   command.add_option_function<std::string>(
       "--cpus",
       [&options](const std::string& text) {
-        auto cpus = parse_cpu_list(text);
-        if (!cpus) throw CLI::ValidationError("--cpus", cpus.error().message);
-        options.cpus = std::move(*cpus);
+        server::CpuList cpus;
+        if (auto result = server::parse_value(text, cpus); !result)
+          throw CLI::ValidationError("--cpus", result.error().message);
+        options.cpus = std::move(cpus.ids);
       },
       "Pin one client thread to each of these CPUs, such as 8-15");
-  command.add_option("--connections", session.connections_per_core,
-                   "Connections of each client thread to each server core")
+  command
+      .add_option("--connections", session.connections_per_core,
+                  "Connections of each client thread to each server core")
       ->check(CLI::Range(1, 1024));
   command.add_flag_callback(
       "--stock-routing",

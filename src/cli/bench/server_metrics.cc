@@ -17,9 +17,9 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
   if (name == "widecore_core_busy_seconds_total") {
     metrics.busy_seconds += value;
     ++metrics.core_count;
-  } else if (name == "widecore_disk_reads_total" && line.contains("class=\"read\"")) {
+  } else if (name == "widecore_sstable_disk_reads_total") {
     metrics.lookup_disk_read_count += value;
-  } else if (name == "widecore_compaction_backlog_bytes") {
+  } else if (name == "widecore_lsm_upper_bytes") {
     metrics.backlog_bytes += value;
   }
 }
