@@ -10,8 +10,8 @@ namespace widecore {
 // The configured memory of this core, or 0 if it has no budget. Services size their caches and
 // queues as fractions of it; together they leave 20% for buffers and allocator fragmentation.
 size_t get_memory_budget();
-// The heap bytes that this thread has allocated and not freed. It is 0 in a simulation and in a
-// sanitizer build, so it is for metrics and last-resort admission control.
+// The heap bytes in use by the whole operating system process, or 0 in a sanitizer build. It reads
+// one cache line of every thread and is not deterministic in a simulation, so it is for metrics.
 size_t get_allocated_bytes();
 
 // Ends the process with `exit_status`, without running destructors. It never completes.

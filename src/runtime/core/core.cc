@@ -55,7 +55,9 @@ void Core::run_task(ReadyTask task) {
   const MonotonicTime start = std::exchange(cached_time_, backend_.read_clock());
   ClassStatistics& statistics = statistics_[std::to_underlying(task.scheduling_class)];
   ++statistics.task_count;
-  statistics.run_time += cached_time_ - start;
+  const Duration run_time = cached_time_ - start;
+  statistics.run_time += run_time;
+  if (run_time > longest_task_.run_time) longest_task_ = {run_time, task.scheduling_class};
 }
 
 size_t Core::run_foreground() {

@@ -28,6 +28,11 @@ class Core {
     Duration run_time{};
   };
 
+  struct LongestTask {
+    Duration run_time{};
+    SchedulingClass scheduling_class = SchedulingClass::system;
+  };
+
   Core(Backend& backend, const CoreIdentity& identity);
 
   // Starts the interval that counts as foreground time if any foreground task runs in it.
@@ -62,6 +67,8 @@ class Core {
   const ClassStatistics& get_statistics(SchedulingClass scheduling_class) const {
     return statistics_[std::to_underlying(scheduling_class)];
   }
+  // The longest task since the last call.
+  LongestTask take_longest_task() { return std::exchange(longest_task_, {}); }
   // `histogram` then receives the duration of every background slice, in microseconds.
   void set_slice_histogram(Histogram& histogram) { slice_histogram_ = &histogram; }
 
@@ -105,6 +112,7 @@ class Core {
   Duration load_window_busy_time_{};
   double foreground_load_ = 0;
   std::array<ClassStatistics, kSchedulingClassCount> statistics_;
+  LongestTask longest_task_;
   Histogram* slice_histogram_ = nullptr;
 };
 

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <new>
 
@@ -18,12 +20,32 @@
 namespace widecore {
 namespace {
 
-// Negative if this thread has freed more than it allocated.
-constinit thread_local int64_t allocated_bytes = 0;
+// One thread's allocated minus freed bytes. Only that thread writes it.
+struct alignas(64) AllocationCounter {
+  std::atomic<int64_t> bytes;
+};
+
+// Threads beyond the array's size share counters and may lose updates.
+constinit std::array<AllocationCounter, 1024> allocation_counters{};
+constinit std::atomic<size_t> counted_thread_count = 0;
+constinit thread_local AllocationCounter* thread_counter = nullptr;
+
+[[maybe_unused]] void add_allocated_bytes(int64_t bytes) {
+  if (thread_counter == nullptr) [[unlikely]] {
+    thread_counter = &allocation_counters[counted_thread_count++ % allocation_counters.size()];
+  }
+  thread_counter->bytes.store(thread_counter->bytes.load(std::memory_order_relaxed) + bytes,
+                              std::memory_order_relaxed);
+}
 
 }  // namespace
 
-size_t get_allocated_bytes() { return std::max<int64_t>(allocated_bytes, 0); }
+size_t get_allocated_bytes() {
+  int64_t sum = 0;
+  const size_t count = std::min(counted_thread_count.load(), allocation_counters.size());
+  for (size_t index = 0; index < count; ++index) sum += allocation_counters[index].bytes;
+  return std::max<int64_t>(sum, 0);
+}
 
 void prefault_memory(std::span<char> memory) {
   constexpr size_t kPageBytes = 4096;
@@ -63,6 +85,8 @@ Result<std::span<char>> map_memory_arena(size_t size) {
 
 void install_memory_arena(std::span<char> arena) {
   if (arena.empty()) return;
+  // Otherwise a thread's first segment would come from the operating system.
+  mi_option_set(mi_option_eager_commit_delay, 0);
   // Memory that is declared large is never decommitted or reset, so freeing makes no system call.
   mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/true, /*is_large=*/true,
                       /*is_zero=*/true, /*numa_node=*/-1);
@@ -72,13 +96,13 @@ namespace {
 
 void* count_allocation(void* memory, size_t size) {
   WIDECORE_ASSERT(memory != nullptr, "out of memory: size={}", size);
-  allocated_bytes += static_cast<int64_t>(mi_usable_size(memory));
+  add_allocated_bytes(static_cast<int64_t>(mi_usable_size(memory)));
   return memory;
 }
 
 void free_allocation(void* memory) {
   if (memory == nullptr) return;
-  allocated_bytes -= static_cast<int64_t>(mi_usable_size(memory));
+  add_allocated_bytes(-static_cast<int64_t>(mi_usable_size(memory)));
   mi_free(memory);
 }
 
@@ -93,7 +117,9 @@ void* operator new[](size_t size) { return operator new(size); }
 void* operator new(size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
 void* operator new[](size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
 void* operator new(size_t size, std::align_val_t alignment) {
-  return count_allocation(mi_malloc_aligned(size, static_cast<size_t>(alignment)), size);
+  // mimalloc 2.0.9 wrongly assumes that a block is aligned if its size is a multiple of
+  // `alignment`.
+  return count_allocation(mi_malloc_aligned(size | 1, static_cast<size_t>(alignment)), size);
 }
 void operator delete(void* memory) noexcept { free_allocation(memory); }
 void operator delete[](void* memory) noexcept { free_allocation(memory); }

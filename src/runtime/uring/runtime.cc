@@ -1,0 +1,184 @@
+#include "runtime/runtime.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <barrier>
+#include <thread>
+
+#include "runtime/uring/memory.h"
+#include "runtime/uring/uring_backend.h"
+
+namespace widecore {
+namespace {
+
+constexpr uint32_t kMaxCoreCount = 256;
+
+// Blocks SIGTERM and SIGINT in the calling thread and in those that it starts, and makes them
+// readable from a descriptor.
+class TerminationSignals {
+ public:
+  TerminationSignals() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    sigaddset(&signals, SIGINT);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
+    descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  }
+  ~TerminationSignals() {
+    signalfd_siginfo information{};
+    while (read(descriptor_.get(), &information, sizeof(information)) > 0) {
+    }
+    pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
+  }
+
+  Task<> forward_signal(IoRing& ring) const {
+    co_await RingRequest(ring, [this](io_uring_sqe* entry) {
+      io_uring_prep_poll_add(entry, descriptor_.get(), POLLIN);
+    });
+    get_current_core().termination_signal.set();
+  }
+
+ private:
+  sigset_t previous_mask_{};
+  FileDescriptor descriptor_;
+};
+
+Result<> validate_options(const RuntimeOptions& options) {
+  if (options.core_count == 0 || options.core_count > kMaxCoreCount) {
+    return make_error(ErrorCode::invalid_configuration, "core_count={} is not between 1 and {}",
+                      options.core_count, kMaxCoreCount);
+  }
+  if (!options.cpus.empty() && options.cpus.size() != options.core_count) {
+    return make_error(ErrorCode::invalid_configuration, "{} CPUs are listed for core_count={}",
+                      options.cpus.size(), options.core_count);
+  }
+  // A process may widen its own affinity, so only an attempt shows whether a CPU is usable.
+  Result<> result;
+  std::jthread([&] {
+    for (const std::vector<int>* cpus : {&options.cpus, &options.auxiliary_cpus}) {
+      for (const int cpu : *cpus) {
+        if (cpu >= 0 && set_thread_affinity({&cpu, 1})) continue;
+        result = make_error(ErrorCode::invalid_configuration, "CPU {} is not available", cpu);
+      }
+    }
+  }).join();
+  return result;
+}
+
+void raise_resource_limits() {
+  for (const int resource : {RLIMIT_NOFILE, RLIMIT_MEMLOCK}) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(resource, &limit);
+  }
+  // Growing the descriptor table of a process with threads waits for an RCU grace period, which
+  // would stall a core for milliseconds. It never shrinks, so grow it now.
+  constexpr long kPreallocatedDescriptors = 32768;
+  const FileDescriptor highest(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC,
+            std::min(kPreallocatedDescriptors, sysconf(_SC_OPEN_MAX)) - 1));
+}
+
+void pin_to_core(const RuntimeOptions& options, CoreId core) {
+  if (!options.cpus.empty()) set_thread_affinity({&options.cpus[core], 1});
+}
+
+// Calls `function(core)` on one new thread for each core, and joins them.
+template <typename Function>
+void run_core_threads(const RuntimeOptions& options, Function function) {
+  std::vector<std::jthread> threads;
+  threads.reserve(options.core_count);
+  for (CoreId core = 0; core < options.core_count; ++core) {
+    threads.emplace_back([&, core] {
+      pthread_setname_np(pthread_self(), ("core-" + std::to_string(core)).c_str());
+      pin_to_core(options, core);
+      function(core);
+    });
+  }
+}
+
+Result<> reserve_memory(const RuntimeOptions& options) {
+  if (options.memory_bytes_per_core == 0) return {};
+  ASSIGN_OR_RETURN(const std::span<char> arena,
+                   map_memory_arena(options.memory_bytes_per_core * options.core_count));
+  const size_t part_bytes = arena.size() / options.core_count;
+  run_core_threads(
+      options, [&](CoreId core) { prefault_memory(arena.subspan(core * part_bytes, part_bytes)); });
+  install_memory_arena(arena);
+  return {};
+}
+
+Task<> run_main_task(const std::function<Task<int>()>& main_task) {
+  co_await yield_now();
+  get_current_core().get_backend().exit_process(co_await main_task());
+}
+
+void stop_worker_threads(RuntimeContext& context) {
+  context.auxiliary_thread.stop_thread();
+  for (CoreLinks& links : context.cores) links.file_thread.stop_thread();
+}
+
+Result<> run_cores(RuntimeContext& context, const std::function<Task<int>()>& main_task,
+                   const std::optional<TerminationSignals>& signals) {
+  std::vector<Result<>> results(context.options.core_count);
+  std::barrier all_cores(context.options.core_count);
+  run_core_threads(context.options, [&](CoreId core) {
+    const auto backend = std::make_unique<UringBackend>(context, core);
+    results[core] = backend->initialize();
+    all_cores.arrive_and_wait();
+    if (std::ranges::all_of(results, &Result<>::has_value)) {
+      if (core == 0 && signals) spawn(signals->forward_signal(backend->get_ring()));
+      if (core == 0) spawn(run_main_task(main_task));
+      backend->run_loop();
+    }
+    // Other cores and unfinished jobs may refer to this core's objects until they have stopped.
+    all_cores.arrive_and_wait();
+    if (core == 0) stop_worker_threads(context);
+    all_cores.arrive_and_wait();
+  });
+  for (Result<>& result : results) RETURN_IF_ERROR(std::move(result));
+  return {};
+}
+
+}  // namespace
+
+Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()> main_task) {
+  raise_resource_limits();
+  RETURN_IF_ERROR(validate_options(options));
+  set_log_sink(UringBackend::write_log_message);
+  std::optional<TerminationSignals> signals;
+  if (options.handles_signals) signals.emplace();
+
+  RuntimeOptions resolved_options = options;
+  if (options.auxiliary_cpus.empty()) resolved_options.auxiliary_cpus = get_available_cpus();
+  const auto context = std::make_unique<RuntimeContext>(std::move(resolved_options));
+  context->auxiliary_thread.start_thread("auxiliary", context->options.auxiliary_cpus);
+  for (CoreId core = 0; core < options.core_count; ++core) {
+    context->cores[core].file_thread.start_thread(fmt::format("files-{}", core),
+                                                  context->options.auxiliary_cpus);
+  }
+  Result<> result = reserve_memory(options);
+  if (result) result = run_cores(*context, main_task, signals);
+  stop_worker_threads(*context);
+  RETURN_IF_ERROR(std::move(result));
+  return *context->get_exit_status();
+}
+
+std::vector<int> get_available_cpus() {
+  cpu_set_t set{};
+  sched_getaffinity(0, sizeof(set), &set);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+}  // namespace widecore

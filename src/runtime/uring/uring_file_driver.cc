@@ -1,0 +1,173 @@
+#include "runtime/uring/uring_file_driver.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "runtime/core/core.h"
+
+namespace widecore {
+namespace {
+
+constexpr uint32_t kMinSectorBytes = 512;
+
+SystemResult<> check_call(int result) {
+  if (result < 0) return std::unexpected(errno);
+  return {};
+}
+
+SystemResult<FileDescriptor> open_directory(const std::string& path) {
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  RETURN_IF_ERROR(check_call(descriptor.get()));
+  return descriptor;
+}
+
+void prepare_disk_request(io_uring_sqe* entry, int descriptor, const DiskRequest& request) {
+  switch (request.operation) {
+    case DiskOperation::read:
+      return io_uring_prep_read(entry, descriptor, request.data, request.size, request.offset);
+    case DiskOperation::write:
+    case DiskOperation::synced_write:
+      io_uring_prep_write(entry, descriptor, request.data, request.size, request.offset);
+      if (request.operation == DiskOperation::synced_write) entry->rw_flags = RWF_DSYNC;
+      return;
+    case DiskOperation::sync:
+      return io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+    case DiskOperation::allocate:
+      return io_uring_prep_fallocate(entry, descriptor, 0, 0, request.size);
+  }
+}
+
+class UringFile final : public FileHandle {
+ public:
+  UringFile(IoRing& ring, WorkerClient& worker, FileDescriptor descriptor)
+      : ring_(ring), worker_(worker), descriptor_(std::move(descriptor)) {}
+
+  ~UringFile() override {
+    if (current_core == nullptr) return;
+    // Closing the last reference to a removed file frees its extents, which takes milliseconds.
+    const auto close_descriptor = [](void* descriptor, SchedulingClass) {
+      delete static_cast<FileDescriptor*>(descriptor);
+    };
+    worker_.send_message({close_descriptor, new FileDescriptor(std::move(descriptor_))});
+  }
+
+  Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
+    while (true) {
+      const int result = co_await RingRequest(ring_, [&](io_uring_sqe* entry) {
+        prepare_disk_request(entry, descriptor_.get(), request);
+      });
+      if (result >= 0) co_return result;
+      if (result != -EINTR && result != -EAGAIN) co_return std::unexpected(-result);
+    }
+  }
+
+  SystemResult<> truncate_to(uint64_t size) override {
+    return check_call(ftruncate(descriptor_.get(), size));
+  }
+
+ private:
+  IoRing& ring_;
+  WorkerClient& worker_;
+  FileDescriptor descriptor_;
+};
+
+}  // namespace
+
+SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::string& path,
+                                                                     OpenMode mode) {
+  int flags = O_CLOEXEC | (mode == OpenMode::read_only ? O_RDONLY : O_RDWR);
+  if (mode == OpenMode::create) flags |= O_CREAT | O_TRUNC;
+  FileDescriptor descriptor(open(path.c_str(), flags, 0644));
+  RETURN_IF_ERROR(check_call(descriptor.get()));
+  // A filesystem without direct I/O, such as tmpfs before Linux 6.6, uses the page cache. Only the
+  // owner of a file may set O_NOATIME.
+  if (fcntl(descriptor.get(), F_SETFL, O_DIRECT | O_NOATIME) < 0) {
+    fcntl(descriptor.get(), F_SETFL, O_DIRECT);
+  }
+  struct statx status{};
+  RETURN_IF_ERROR(check_call(statx(descriptor.get(), "", AT_EMPTY_PATH,
+                                   STATX_TYPE | STATX_SIZE | STATX_DIOALIGN, &status)));
+  if (S_ISDIR(status.stx_mode)) return std::unexpected(EISDIR);
+  auto file = std::make_unique<UringFile>(ring_, worker_, std::move(descriptor));
+  file->size_bytes = status.stx_size;
+  if ((status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0) {
+    file->alignment =
+        std::max({status.stx_dio_offset_align, status.stx_dio_mem_align, kMinSectorBytes});
+  }
+  return file;
+}
+
+SystemResult<> UringFileDriver::remove_file(const std::string& path) {
+  return check_call(unlink(path.c_str()));
+}
+
+SystemResult<> UringFileDriver::rename_file(const std::string& old_path,
+                                            const std::string& new_path) {
+  return check_call(rename(old_path.c_str(), new_path.c_str()));
+}
+
+SystemResult<> UringFileDriver::link_file(const std::string& old_path,
+                                          const std::string& new_path) {
+  return check_call(link(old_path.c_str(), new_path.c_str()));
+}
+
+SystemResult<bool> UringFileDriver::check_is_directory(const std::string& path) {
+  struct stat status{};
+  RETURN_IF_ERROR(check_call(stat(path.c_str(), &status)));
+  return S_ISDIR(status.st_mode);
+}
+
+SystemResult<> UringFileDriver::create_directory(const std::string& path) {
+  return check_call(mkdir(path.c_str(), 0755));
+}
+
+SystemResult<> UringFileDriver::remove_directory(const std::string& path) {
+  return check_call(rmdir(path.c_str()));
+}
+
+SystemResult<std::vector<DirectoryEntry>> UringFileDriver::list_directory(const std::string& path) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(path.c_str()), closedir);
+  if (!directory) return std::unexpected(errno);
+  std::vector<DirectoryEntry> entries;
+  while (true) {
+    errno = 0;
+    const dirent* const entry = readdir(directory.get());
+    if (entry == nullptr && errno != 0) return std::unexpected(errno);
+    if (entry == nullptr) return entries;
+    const std::string_view name = entry->d_name;
+    if (name == "." || name == "..") continue;
+    struct stat status{};
+    if (fstatat(dirfd(directory.get()), entry->d_name, &status, AT_SYMLINK_NOFOLLOW) == 0) {
+      entries.push_back(
+          {std::string(name), S_ISDIR(status.st_mode), static_cast<uint64_t>(status.st_size)});
+    } else if (errno != ENOENT) {
+      return std::unexpected(errno);
+    }
+  }
+}
+
+SystemResult<> UringFileDriver::sync_directory(const std::string& path) {
+  ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_directory(path));
+  return check_call(fsync(descriptor.get()));
+}
+
+SystemResult<> UringFileDriver::lock_directory(const std::string& path) {
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, open_directory(path));
+  RETURN_IF_ERROR(check_call(flock(descriptor.get(), LOCK_EX | LOCK_NB)));
+  locked_directories_.push_back(std::move(descriptor));
+  return {};
+}
+
+SystemResult<DiskSpace> UringFileDriver::get_disk_space(const std::string& path) {
+  struct statvfs status{};
+  RETURN_IF_ERROR(check_call(statvfs(path.c_str(), &status)));
+  return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+}
+
+}  // namespace widecore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "runtime/core/backend.h"
+#include "runtime/uring/io_ring.h"
+
+namespace widecore {
+
+// TCP on the core's io_uring: one multishot receive and at most one send per connection.
+class UringNetworkDriver final : public NetworkDriver {
+ public:
+  struct Statistics {
+    uint64_t send_count = 0;
+    uint64_t sent_bytes = 0;
+    uint64_t receive_count = 0;
+    uint64_t received_bytes = 0;
+  };
+
+  explicit UringNetworkDriver(IoRing& ring) : ring_(ring) {}
+
+  SystemResult<std::unique_ptr<ListenerHandle>> listen_on(const SocketAddress& address) override;
+  Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(SocketAddress destination,
+                                                                   ConnectOptions options) override;
+  std::optional<IpAddress> resolve_name(const std::string& host) override;
+
+  IoRing& get_ring() { return ring_; }
+  Statistics& get_statistics() { return statistics_; }
+
+ private:
+  IoRing& ring_;
+  Statistics statistics_;
+};
+
+}  // namespace widecore

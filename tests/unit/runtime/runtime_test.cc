@@ -1,0 +1,118 @@
+#include "runtime/runtime.h"
+
+#include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstring>
+#include <ctime>
+#include <thread>
+
+#include "base/logging.h"
+#include "runtime/metrics.h"
+#include "runtime/process.h"
+#include "support/coroutine_test.h"
+
+namespace widecore {
+namespace {
+
+Task<int> return_zero() { co_return 0; }
+
+TEST(RuntimeTest, RejectsInvalidOptions) {
+  for (const RuntimeOptions& options : std::vector<RuntimeOptions>{{.core_count = 0},
+                                                                   {.core_count = 2, .cpus = {0}},
+                                                                   {.cpus = {-1}},
+                                                                   {.cpus = {100'000}}}) {
+    EXPECT_EQ(get_error_code(run_runtime(options, return_zero)), ErrorCode::invalid_configuration);
+  }
+}
+
+TEST(RuntimeTest, PinsCores) {
+  const int cpu = get_available_cpus().back();
+  EXPECT_EQ(run_runtime({.cpus = {cpu}},
+                        []() -> Task<int> {
+                          EXPECT_EQ(get_available_cpus().size(), 1);
+                          co_return sched_getcpu();
+                        }),
+            cpu);
+}
+
+TEST(RuntimeTest, AnyCoreEndsTheProcessAndItsLogIsWritten) {
+  testing::internal::CaptureStderr();
+  const Result<int> status = run_runtime({.core_count = 3}, []() -> Task<int> {
+    co_await run_on_core(2, []() -> Task<> {
+      for (int index = 0; index < 600; ++index) log_error("message {}", index);
+      co_await exit_process(7);
+    });
+    co_return 0;
+  });
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::EndsWith("Z ERROR [core 2] message 599\n"));
+  EXPECT_EQ(status, 7);
+}
+
+TEST(RuntimeTest, DeliversTerminationSignal) {
+  EXPECT_EQ(run_runtime({.core_count = 2, .handles_signals = true},
+                        []() -> Task<int> {
+                          co_await run_on_core(1, [] { kill(getpid(), SIGTERM); });
+                          co_await wait_for_termination_signal();
+                          co_return 5;
+                        }),
+            5);
+}
+
+TEST(RuntimeTest, MessagesWakeSleepingCores) {
+  EXPECT_EQ(run_runtime({.core_count = 2, .idle_poll_duration = 0us},
+                        []() -> Task<int> {
+                          int sum = 0;
+                          for (int round = 0; round < 5000; ++round) {
+                            sum += co_await run_on_core(1, get_core_id);
+                          }
+                          EXPECT_GT(get_metric_value("widecore_loop_sleeps_total"), 0);
+                          co_return sum;
+                        }),
+            5000);
+}
+
+TEST(RuntimeTest, StallDetectorSeparatesCpuTimeFromBlockedTime) {
+  testing::internal::CaptureStderr();
+  EXPECT_OK(run_runtime({.stall_threshold = 20ms}, []() -> Task<int> {
+    std::this_thread::sleep_for(50ms);
+    co_await sleep_for(1ms);
+    EXPECT_EQ(get_metric_value("widecore_stalls_total"), 0);
+    EXPECT_GE(get_metric_value("widecore_core_interruptions_total"), 1);
+    const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 20;
+    while (std::clock() < end) {
+    }
+    co_await sleep_for(1ms);
+    EXPECT_EQ(get_metric_value("widecore_stalls_total"), 1);
+    co_return 0;
+  }));
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::ContainsRegex("stall: a task of class system .* backtrace: 0x"));
+}
+
+#ifndef WIDECORE_SANITIZE
+TEST(RuntimeTest, AllocationWithinTheBudgetCausesNoPageFaults) {
+  EXPECT_OK(run_runtime({.memory_bytes_per_core = 256_MiB}, []() -> Task<int> {
+    const auto count_page_faults = [] {
+      rusage usage{};
+      getrusage(RUSAGE_THREAD, &usage);
+      return usage.ru_minflt;
+    };
+    const size_t bytes_before = get_allocated_bytes();
+    const long faults_before = count_page_faults();
+    for (const size_t size : {64_KiB, 1_KiB, 4_MiB, 256_KiB}) {
+      std::vector<std::string> blocks(160_MiB / size, std::string(size - 1, 'x'));
+      EXPECT_NEAR(get_allocated_bytes() - bytes_before, 160_MiB, 10_MiB);
+    }
+    // 160,000 pages were written; the remaining faults are code and stack.
+    EXPECT_LT(count_page_faults() - faults_before, 100);
+    co_return 0;
+  }));
+}
+#endif
+
+}  // namespace
+}  // namespace widecore

@@ -1,0 +1,160 @@
+#include "runtime/socket.h"
+
+#include <algorithm>
+
+#include "backend_test.h"
+
+namespace widecore {
+namespace {
+
+constexpr SocketAddress kAnyLoopbackPort{make_ipv4_address(127, 0, 0, 1), 0};
+
+class SocketTest : public BackendTest {
+ protected:
+  // Calls `test` with the two ends of a new connection.
+  void run_with_connection(const std::function<Task<>(Socket&, Socket&)>& test) {
+    run_test([&]() -> Task<> {
+      CO_ASSERT_OK_AND_ASSIGN(Listener listener, listen_on(kAnyLoopbackPort));
+      CO_ASSERT_OK_AND_ASSIGN(Socket client, co_await connect_to(listener.get_address()));
+      CO_ASSERT_OK_AND_ASSIGN(auto connection, co_await listener.accept_connection());
+      Socket server(std::move(connection));
+      EXPECT_EQ(server.get_remote_address(), client.get_local_address());
+      co_await test(client, server);
+    });
+  }
+};
+INSTANTIATE_FOR_BOTH_BACKENDS(SocketTest);
+
+TEST_P(SocketTest, SlowReaderBlocksTheWriterAndReceivesEveryByte) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    std::string data(48_MiB, '\0');
+    std::ranges::generate(data, Random(1));
+    client.get_output().append(data);
+    EXPECT_FALSE(co_await client.drain_output(0, get_monotonic_time() + 100ms));
+    EXPECT_GT(client.get_unsent_bytes(), 0);
+    Random random(2);
+    for (Bytes expected = data; !expected.empty();) {
+      const size_t size =
+          std::min(expected.size(), 1 + random.draw_below(1 << random.draw_below(21)));
+      CO_ASSERT_TRUE(co_await server.wait_for_input(size));
+      CO_ASSERT_TRUE(server.get_input().starts_with(expected.substr(0, size)));
+      server.consume_input(size);
+      expected.remove_prefix(size);
+    }
+    EXPECT_TRUE(co_await client.drain_output());
+  });
+}
+
+TEST_P(SocketTest, InputViewStaysValidWhileMoreArrives) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    client.get_output().append("first");
+    CO_ASSERT_TRUE(co_await server.wait_for_input(5));
+    const Bytes view = server.get_input();
+    server.consume_input(2);
+    client.get_output().append(std::string(100'000, 'x'));
+    co_await sleep_for(5ms);
+    EXPECT_EQ(view, "first");
+    CO_ASSERT_TRUE(co_await server.wait_for_input(100'003));
+    EXPECT_TRUE(server.get_input().starts_with("rstx"));
+  });
+}
+
+TEST_P(SocketTest, InputBeforeTheEndOfStreamStaysReadable) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    EXPECT_FALSE(co_await server.wait_for_input(1, get_monotonic_time() + 1ms));
+    EXPECT_TRUE(server.is_open());
+    client.get_output().append("last");
+    EXPECT_TRUE(co_await client.drain_output());
+    client.close();
+    EXPECT_FALSE(co_await server.wait_for_input(5));
+    EXPECT_EQ(server.get_input(), "last");
+    EXPECT_FALSE(server.is_open());
+    EXPECT_EQ(server.get_error().code, ErrorCode::connection_failed);
+  });
+}
+
+TEST_P(SocketTest, CloseWakesWaitersAndFailsThePeersWrites) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    client.get_output().append(std::string(48_MiB, 'x'));
+    server.get_output().append(std::string(48_MiB, 'x'));
+    Timer timer([&] { client.close(); });
+    timer.arm_after(5ms);
+    WaitGroup group;
+    group.spawn(invoke_as_task([&]() -> Task<> { EXPECT_FALSE(co_await client.drain_output()); }));
+    EXPECT_FALSE(co_await client.wait_for_input(100_MiB));
+    co_await group.wait();
+    EXPECT_FALSE(co_await server.drain_output());
+  });
+}
+
+TEST_P(SocketTest, AnotherCoreAdoptsAConnectionAfterItsPreamble) {
+  run_test([]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(Listener listener, listen_on(kAnyLoopbackPort));
+    CO_ASSERT_OK_AND_ASSIGN(Socket client, co_await connect_to(listener.get_address()));
+    CO_ASSERT_OK_AND_ASSIGN(auto connection, co_await listener.accept_connection());
+    EXPECT_EQ(get_error_code(co_await connection.read_preamble(4, 1ms)), ErrorCode::timeout);
+    client.get_output().append("headbody");
+    EXPECT_EQ((co_await connection.read_preamble(4, 1min)).value().view(), "head");
+    co_await run_on_core(1, [&]() -> Task<> {
+      Socket server(std::move(connection));
+      CO_ASSERT_TRUE(co_await server.wait_for_input(4));
+      server.get_output().append(server.get_input());
+      EXPECT_TRUE(co_await server.drain_output());
+    });
+    CO_ASSERT_TRUE(co_await client.wait_for_input(4));
+    EXPECT_EQ(client.get_input(), "body");
+  });
+}
+
+TEST_P(SocketTest, MoreConnectionsThanReceiveBuffersAllReceive) {
+  run_test([]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(Listener listener, listen_on(kAnyLoopbackPort));
+    std::vector<std::pair<Socket, Socket>> connections(300);
+    for (auto& [client, server] : connections) {
+      CO_ASSERT_OK_AND_ASSIGN(client, co_await connect_to(listener.get_address()));
+      server = Socket((co_await listener.accept_connection()).value());
+    }
+    for (auto& [client, server] : connections) client.get_output().append("request");
+    for (auto& [client, server] : connections) {
+      CO_ASSERT_TRUE(co_await server.wait_for_input(7));
+      EXPECT_EQ(server.get_input(), "request");
+    }
+  });
+}
+
+TEST_P(SocketTest, ReportsAddressConflictsAndRefusals) {
+  run_test([]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(Listener listener, listen_on(kAnyLoopbackPort));
+    const SocketAddress address = listener.get_address();
+    EXPECT_EQ(get_error_code(listen_on(address)), ErrorCode::already_exists);
+    const IpAddress source_ip = make_ipv4_address(127, 0, 0, 2);
+    CO_ASSERT_OK_AND_ASSIGN(Socket client, co_await connect_to(address, {{{source_ip, 0}}}));
+    CO_ASSERT_OK_AND_ASSIGN(auto connection, co_await listener.accept_connection());
+    EXPECT_EQ(connection.get_remote_address().ip, source_ip);
+    EXPECT_EQ(get_error_code(co_await connect_to(address, {client.get_local_address()})),
+              ErrorCode::already_exists);
+
+    Timer timer([&] { listener.close(); });
+    timer.arm_after(1ms);
+    EXPECT_EQ(get_error_code(co_await listener.accept_connection()), ErrorCode::connection_failed);
+    EXPECT_EQ(get_error_code(co_await connect_to(address)), ErrorCode::connection_failed);
+    EXPECT_EQ((co_await resolve_address("localhost:12", 1)).value().port, 12);
+  });
+}
+
+TEST(SocketAddressTest, ParsesAndFormats) {
+  const auto normalize = [](std::string_view text) {
+    const Result<SocketAddress> address = parse_socket_address(text, 9042);
+    return address ? format_socket_address(*address) : "invalid";
+  };
+  EXPECT_EQ(normalize("10.0.0.1"), "10.0.0.1:9042");
+  EXPECT_EQ(normalize("10.0.0.1:1"), "10.0.0.1:1");
+  EXPECT_EQ(normalize("0:0::1"), "[::1]:9042");
+  EXPECT_EQ(normalize("[::1]:65535"), "[::1]:65535");
+  for (const char* text : {"", ":1", "10.0.0", "10.0.0.1:", "10.0.0.1:65536", "[::1]x1", "[::1"}) {
+    EXPECT_EQ(normalize(text), "invalid") << text;
+  }
+}
+
+}  // namespace
+}  // namespace widecore
