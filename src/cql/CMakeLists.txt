@@ -1,1 +1,1 @@
-add_widecore_module(cql widecore_model)
+add_widecore_module(cql widecore_cluster widecore_model widecore_protocol)

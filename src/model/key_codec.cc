@@ -172,6 +172,21 @@ void restore_transformed_value(ByteBuffer& output, const CqlType& type, size_t s
   restore_composite(output, type, ordered);
 }
 
+[[gnu::noinline]] void decode_any_component(ByteBuffer& output, const CqlType& type, Bytes& input) {
+  const size_t start = output.size();
+  consume_component(input, output);
+  if (output.size() == start) return;
+  switch (get_key_order(type.kind)) {
+    case KeyOrder::unsigned_bytes:
+      return;
+    case KeyOrder::signed_integer:
+      output.data()[start] ^= kSignBit;
+      return;
+    case KeyOrder::transformed:
+      return restore_transformed_value(output, type, start);
+  }
+}
+
 }  // namespace
 
 void append_key_component(ByteBuffer& output, const CqlType& type, bool is_descending,
@@ -197,18 +212,25 @@ void append_key_component(ByteBuffer& output, const CqlType& type, bool is_desce
 }
 
 void decode_key_component(ByteBuffer& output, const CqlType& type, Bytes& input) {
-  const size_t start = output.size();
-  consume_component(input, output);
-  if (output.size() == start) return;
-  switch (get_key_order(type.kind)) {
-    case KeyOrder::unsigned_bytes:
-      return;
-    case KeyOrder::signed_integer:
-      output.data()[start] ^= kSignBit;
-      return;
-    case KeyOrder::transformed:
-      return restore_transformed_value(output, type, start);
+  // The two cases that dominate reads: 64-bit integers, and ascending text without a zero byte.
+  constexpr uint8_t kAscendingWordTag = kFixedAscendingTag + sizeof(uint64_t);
+  constexpr uint8_t kDescendingWordTag = kFixedDescendingTag + sizeof(uint64_t);
+  const uint8_t tag = input.size() > 1 ? input[0] : 0;
+  if (type.kind == TypeKind::timestamp || type.kind == TypeKind::bigint) {
+    if ((tag == kAscendingWordTag || tag == kDescendingWordTag) &&
+        input.size() > sizeof(uint64_t)) {
+      const uint64_t mask = tag == kAscendingWordTag ? uint64_t{0x80} : ~uint64_t{0x80};
+      append_little_endian(output, load_little_endian<uint64_t>(input.data() + 1) ^ mask);
+      return input.remove_prefix(1 + sizeof(uint64_t));
+    }
+  } else if (tag == kVariableAscendingTag && get_key_order(type.kind) == KeyOrder::unsigned_bytes) {
+    const size_t end = input.find('\0');
+    if (end < input.size() - 1 && input[end + 1] == '\0') {
+      output.append({input.data() + 1, end - 1});
+      return input.remove_prefix(end + 2);
+    }
   }
+  decode_any_component(output, type, input);
 }
 
 Result<void> append_partition_key(ByteBuffer& output, std::span<const Bytes> components) {

@@ -21,6 +21,7 @@ constexpr std::string_view kColumnColumns =
 
 // The text that follows CREATE TABLE. Drivers check the column types. They also require the tables
 // of features that widecore does not have; those stay empty.
+// NOLINTBEGIN(bugprone-suspicious-missing-comma)
 constexpr std::string_view kTableDefinitions[] = {
     "system.local (key text PRIMARY KEY, bootstrapped text, broadcast_address inet, "
     "cluster_name text, cql_version text, listen_address inet, native_protocol_version text, "
@@ -62,6 +63,7 @@ constexpr std::string_view kTableDefinitions[] = {
     "PRIMARY KEY (keyspace_name, table_name))",
     "system_virtual_schema.columns ({column_columns})",
 };
+// NOLINTEND(bugprone-suspicious-missing-comma)
 
 std::string format_option_columns() {
   std::string text =

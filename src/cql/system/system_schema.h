@@ -1,12 +1,8 @@
 #pragma once
 
-#include <string_view>
-
 #include "model/schema.h"
 
 namespace widecore::cql {
-
-constexpr std::string_view kPartitionerName = "org.apache.cassandra.dht.Murmur3Partitioner";
 
 // Builds the keyspaces for which is_system_keyspace() holds. Each core keeps its own result.
 Schema build_system_schema();

@@ -189,6 +189,7 @@ TEST(KeyCodecTest, PreservesOrderAndValue) {
         ASSERT_EQ(get_component_size(component + "\x01"), component.size());
         const std::string decoded = decode_component(type, component);
         ASSERT_OK(validate_value(type, decoded));
+        ASSERT_EQ(compare_by_definition(type, decoded, left), std::weak_ordering::equivalent);
         ASSERT_EQ(encode_component(type, decoded, is_descending), component);
         for (const std::string& right : values) {
           const std::weak_ordering expected = compare_by_definition(type, left, right);

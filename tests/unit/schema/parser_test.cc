@@ -233,8 +233,8 @@ TEST(ParserTest, AnswersMutatedStatementsWithTreeOrPrintableError) {
       kFullBatch,
       "DESCRIBE ONLY KEYSPACE k WITH INTERNALS",
       "INSERT INTO t (a, b) VALUES ({a: $$\u00e9$$, b: (int) -1.5e3}, {0xff: -P1D, 1h: '\u00e9'})",
-      "CREATE TABLE IF NOT EXISTS k.t (a map<int, frozen<u>> static, b int, PRIMARY KEY ((a), b)) "
-      "WITH CLUSTERING ORDER BY (b DESC) AND caching = {'a': 1}",
+      ("CREATE TABLE IF NOT EXISTS k.t (a map<int, frozen<u>> static, b int, PRIMARY KEY ((a), b)) "
+       "WITH CLUSTERING ORDER BY (b DESC) AND caching = {'a': 1}"),
       "ALTER TABLE t RENAME IF EXISTS a TO b AND c TO d"};
   Random random(1);
   int accepted_count = 0;

@@ -75,8 +75,8 @@ TEST_F(SchemaChangeTest, HonoursConditions) {
   for (const std::string_view text :
        {"CREATE TABLE IF NOT EXISTS t (k int PRIMARY KEY, c counter)",
         "CREATE TYPE IF NOT EXISTS u (b int)",
-        "CREATE KEYSPACE IF NOT EXISTS ks WITH replication = {'class': 'SimpleStrategy', "
-        "'replication_factor': 1}",
+        ("CREATE KEYSPACE IF NOT EXISTS ks WITH replication = {'class': 'SimpleStrategy', "
+         "'replication_factor': 1}"),
         "DROP TABLE IF EXISTS absent", "DROP TABLE IF EXISTS absent.t",
         "DROP TYPE IF EXISTS absent", "DROP KEYSPACE IF EXISTS absent",
         "ALTER TABLE IF EXISTS absent ADD v int"}) {

@@ -1,0 +1,74 @@
+#include "cql/system/system_tables.h"
+
+#include <algorithm>
+
+#include "cluster/cluster_service.h"
+#include "cql/system/schema_rows.h"
+#include "protocol/handshake.h"
+
+namespace widecore::cql {
+namespace {
+
+// Drivers choose their schema queries by this version, and cqlsh needs 4 for DESCRIBE.
+constexpr std::string_view kReleaseVersion = "4.0.0";
+
+void start_node_row(SystemRowWriter& writer, const cluster::ClusterService& cluster,
+                    const cluster::NodeInfo& node) {
+  writer.add_row();
+  writer.set_value("data_center", node.datacenter);
+  writer.set_value("rack", node.rack);
+  writer.set_value("host_id", node.host_id.view());
+  writer.set_value("release_version", kReleaseVersion);
+  writer.set_value("rpc_address", node.client_address.ip.view());
+  writer.set_value("schema_version", cluster.get_schema_version(node.id).view());
+  std::vector<std::string> tokens(node.tokens.size());
+  std::ranges::transform(node.tokens, tokens.begin(),
+                         [](Token token) { return std::to_string(token); });
+  std::ranges::sort(tokens);
+  writer.set_elements("tokens", tokens);
+}
+
+void write_local_row(SystemRowWriter& writer, const cluster::ClusterService& cluster) {
+  const cluster::NodeInfo& node = cluster.get_metadata()->get_local_node();
+  start_node_row(writer, cluster, node);
+  writer.set_value("key", "local");
+  writer.set_value("bootstrapped", "COMPLETED");
+  writer.set_value("broadcast_address", node.address.ip.view());
+  writer.set_value("listen_address", node.address.ip.view());
+  writer.set_value("cluster_name", cluster.get_metadata()->get_cluster_name());
+  writer.set_value("cql_version", protocol::kCqlVersion);
+  writer.set_value("native_protocol_version", "4");
+  writer.set_value("partitioner", protocol::kPartitionerName);
+}
+
+void write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& cluster,
+                     std::span<const Bytes> key_prefix) {
+  const cluster::ClusterMetadata& metadata = *cluster.get_metadata();
+  std::map<Bytes, const cluster::NodeInfo*> peers;
+  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
+    const Bytes address = node.address.ip.view();
+    // Drivers reject the row of a node without tokens.
+    if (node.id == metadata.get_local_node_id() || node.tokens.empty()) continue;
+    if (key_prefix.empty() || key_prefix[0] == address) peers[address] = &node;
+  }
+  for (const auto& [address, node] : peers) {
+    start_node_row(writer, cluster, *node);
+    writer.set_value("peer", address);
+  }
+}
+
+}  // namespace
+
+std::vector<SystemRow> read_system_table(const cluster::ClusterService& cluster,
+                                         const Schema& system_schema, const TableSchema& table,
+                                         std::span<const Bytes> key_prefix) {
+  if (table.keyspace == "system_schema") {
+    return list_schema_rows(cluster.get_metadata()->get_schema(), system_schema, table, key_prefix);
+  }
+  SystemRowWriter writer(table);
+  if (table.name == "local") write_local_row(writer, cluster);
+  if (table.name == "peers") write_peer_rows(writer, cluster, key_prefix);
+  return writer.release_rows();
+}
+
+}  // namespace widecore::cql
