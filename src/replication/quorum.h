@@ -37,7 +37,7 @@ class Quorum {
   }
   void record_failure(GroupIndex group, const Error& error);
 
-  size_t get_group_count() const { return groups_.size(); }
+  GroupIndex get_group_count() const { return static_cast<GroupIndex>(groups_.size()); }
   // Negative if the group has more answers than it needs.
   int get_missing_count(GroupIndex group) const {
     return groups_[group].required - groups_[group].answered;

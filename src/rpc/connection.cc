@@ -117,6 +117,7 @@ void Connection::dispatch_frame(const Frame& frame) {
     case FrameKind::error:
       return complete_call(frame);
     case FrameKind::ping:
+      idle_tick_count_ = 0;  // The peer may be waiting for a slow handler.
       return send_empty_frame(FrameKind::pong);
     case FrameKind::pong:
       return;

@@ -1,0 +1,1 @@
+add_widecore_test(rpc widecore_rpc)
