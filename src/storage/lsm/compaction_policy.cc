@@ -27,7 +27,8 @@ constexpr size_t kMaxStepFileCount = 64;
 
 }  // namespace
 
-CompactionBacklog measure_backlog(const TableMap& tables, const LsmOptions& options) {
+CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_bytes,
+                                  const LsmOptions& options) {
   CompactionBacklog backlog;
   for (const auto& [table_id, version] : tables) {
     backlog.total_bytes += version->get_size();
@@ -35,7 +36,7 @@ CompactionBacklog measure_backlog(const TableMap& tables, const LsmOptions& opti
     backlog.max_run_count = std::max(backlog.max_run_count, version->runs.size());
   }
   backlog.fill_ratio =
-      static_cast<double>(backlog.upper_bytes) /
+      static_cast<double>(std::max(backlog.upper_bytes, resident_bytes)) /
       std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio + 1);
   return backlog;
 }

@@ -17,7 +17,9 @@ struct CompactionBacklog {
   double fill_ratio = 0;
 };
 
-CompactionBacklog measure_backlog(const TableMap& tables, const LsmOptions& options);
+// `resident_bytes` can exceed the size of the upper runs, since memory is released in chunks.
+CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_bytes,
+                                  const LsmOptions& options);
 
 uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options);
 uint32_t get_compaction_shares(const CompactionBacklog& backlog, const LsmOptions& options);

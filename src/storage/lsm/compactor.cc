@@ -41,8 +41,8 @@ Compactor::Compactor(const LsmOptions& options, SSTableContext& context, Version
                                          "Flushes that waited for compaction")) {}
 
 void Compactor::handle_version_change() {
-  backlog_ = measure_backlog(versions_.get_tables(), options_);
   resident_set_.select_runs(versions_.get_tables());
+  backlog_ = measure_backlog(versions_.get_tables(), context_.resident_budget.used_bytes, options_);
   set_scheduling_shares(SchedulingClass::compaction, get_compaction_shares(backlog_, options_));
   is_idle_ = false;
   has_work_.set();
