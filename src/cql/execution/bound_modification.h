@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "cql/execution/cell_collector.h"
+#include "cql/execution/key_selection.h"
+
+namespace widecore::cql {
+
+// An INSERT, UPDATE or DELETE with its values. It encodes the change to each selected partition.
+// Errors of all functions: invalid_argument.
+class BoundModification {
+ public:
+  // All arguments must outlive this object.
+  BoundModification(const ModificationPlan& plan, EvaluationContext& context, WriteClock& clock)
+      : plan_(plan), context_(context), clock_(clock) {}
+
+  // Must be called first.
+  Result<> bind_values(Timestamp timestamp);
+
+  // Empty if the statement selects no row.
+  std::span<const Bytes> get_partition_keys() const { return keys_; }
+  // Returns the ranges of the stored rows that encode_partition() needs, as in Slice.
+  Bytes encode_read_ranges();
+
+  // Returns an encoded partition of at most `max_bytes`, which is in the context's arena. If the
+  // plan needs current lists, `current` is the stored partition, and must stay valid for the call.
+  Result<Bytes> encode_partition(size_t max_bytes, Bytes current = {});
+
+ private:
+  Result<> bind_json_inputs();
+  Result<> bind_times(Timestamp timestamp);
+  Result<> append_rows(ByteBuffer& output, size_t max_bytes, Bytes current_entries);
+
+  const ModificationPlan& plan_;
+  EvaluationContext& context_;
+  WriteClock& clock_;
+  std::vector<Value> json_inputs_;
+  WriteTimes times_;
+  BytesList keys_;
+  BytesList prefixes_;  // Of the rows to change or delete.
+  Bytes deleted_ranges_;
+};
+
+}  // namespace widecore::cql

@@ -1,0 +1,55 @@
+#include "cql/execution/bound_values.h"
+
+#include <map>
+
+#include "model/cql_value.h"
+
+namespace widecore::cql {
+
+Result<> BoundValues::order_by_name(std::span<const BindMarker> markers,
+                                    std::span<const Value> values,
+                                    std::span<const std::string_view> names) {
+  std::map<std::string_view, Value> values_by_name;
+  for (size_t index = 0; index < names.size(); ++index) {
+    values_by_name.emplace(names[index], values[index]);
+  }
+  for (const BindMarker& marker : markers) {
+    const auto entry = values_by_name.find(marker.name);
+    if (entry == values_by_name.end()) {
+      return make_invalid_error("no value is given for bind marker {}", marker.name);
+    }
+    changed_values_.push_back(entry->second);
+  }
+  return {};
+}
+
+Result<> BoundValues::bind_values(std::span<const BindMarker> markers,
+                                  std::span<const Value> values,
+                                  std::span<const std::string_view> names,
+                                  EvaluationContext& context) {
+  if (!names.empty()) {
+    RETURN_IF_ERROR(order_by_name(markers, values, names));
+    values = changed_values_;
+  }
+  if (values.size() != markers.size()) {
+    return make_invalid_error("the statement has {} bind markers, but {} values are given",
+                              markers.size(), values.size());
+  }
+  for (size_t index = 0; index < markers.size(); ++index) {
+    if (!values[index].has_bytes()) continue;
+    const BindMarker& marker = markers[index];
+    const Bytes value = values[index].get_bytes();
+    if (const Result<> status = validate_value(marker.type, value); !status) {
+      return make_invalid_error("bind marker {}: {}", marker.name, status.error().message);
+    }
+    if (!marker.needs_normalization) continue;
+    if (changed_values_.empty()) changed_values_.assign(values.begin(), values.end());
+    ByteBuffer normalized;
+    append_normalized_value(normalized, marker.type, value);
+    changed_values_[index] = context.arena.store_buffer(std::move(normalized));
+  }
+  context.bound_values = changed_values_.empty() ? values : changed_values_;
+  return {};
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,117 @@
+#include "cql/execution/cell_collector.h"
+
+#include <algorithm>
+
+#include "cql/value/number.h"
+#include "model/cql_value.h"
+#include "model/key_codec.h"
+#include "runtime/clock.h"
+
+namespace widecore::cql {
+
+using Kind = ColumnOperation::Kind;
+
+Bytes CellCollector::make_key_path(const ColumnSchema& column, Bytes key) {
+  ByteBuffer path;
+  append_key_component(path, column.type.parameters[0], /*is_descending=*/false, key);
+  return arena_.store_buffer(std::move(path));
+}
+
+void CellCollector::add_elements(const ColumnSchema& column, Bytes value,
+                                 const ListSegment& segment) {
+  const ElementList elements = split_elements(column.type, value);
+  for (size_t index = 0; index < elements.size(); ++index) {
+    const Value element = elements[index];
+    if (element.is_null()) continue;
+    if (column.type.kind == TypeKind::list) {
+      add_cell(column, arena_.store_buffer(make_list_path(segment, index)), element);
+    } else if (column.type.kind == TypeKind::user_type) {
+      add_cell(column, arena_.store_buffer(make_field_path(index)), element);
+    } else {
+      add_cell(column, make_key_path(column, element.get_bytes()),
+               column.type.kind == TypeKind::map ? elements[++index] : Value(Bytes()));
+    }
+  }
+}
+
+Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operation, Value value,
+                                                   EvaluationContext& context, WriteClock& clock) {
+  const ColumnSchema& column = *operation.column;
+  if (operation.kind == Kind::assign_element) {
+    ASSIGN_OR_RETURN(const Bytes key,
+                     evaluate_required_term(operation.key, context, "element key"));
+    add_cell(column, column.type.is_collection() ? make_key_path(column, key) : key, value);
+    return {};
+  }
+  // The tombstone of an assignment must not cover the new elements.
+  if (operation.kind == Kind::assign && times_.tombstone.timestamp - 1 != kMissingTimestamp) {
+    add_cell(column, {}, Value());
+    --cells_.back().liveness.timestamp;
+  }
+  if (value.is_null()) return {};
+  if (operation.kind == Kind::remove_keys) {
+    for (const Value key : split_elements(operation.value.type, value.get_bytes())) {
+      add_cell(column, make_key_path(column, key.get_bytes()), Value());
+    }
+    return {};
+  }
+  ListSegment segment;
+  if (column.type.kind == TypeKind::list) {
+    const int64_t order = clock.issue_timestamp(context.now_microseconds);
+    segment = {operation.kind == Kind::prepend_elements ? -order : order,
+               static_cast<uint32_t>(get_random()())};
+  }
+  add_elements(column, value.get_bytes(), segment);
+  return {};
+}
+
+Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, Value value,
+                                             CellCursor current_cells, EvaluationContext& context) {
+  const ColumnSchema& column = *operation.column;
+  std::vector<Cell> elements;
+  for (Cell cell; current_cells.read_next(cell);) {
+    if (cell.column_id == column.id && cell.is_live(times_.tombstone.deletion_time)) {
+      elements.push_back(cell);
+    }
+  }
+  if (operation.kind == Kind::assign_list_element) {
+    ASSIGN_OR_RETURN(const Bytes key, evaluate_required_term(operation.key, context, "list index"));
+    const int64_t index = decode_integer(key);
+    if (key.empty() || index < 0 || index >= std::ssize(elements)) {
+      return make_invalid_error("list index {} is out of bounds: {} has {} elements", index,
+                                column.name, elements.size());
+    }
+    add_cell(column, elements[index].path, value);
+    return {};
+  }
+  ElementList removed = split_elements(column.type, value.get_bytes());
+  const auto is_less = [&](Value left, Value right) {
+    return compare_values(column.type.parameters[0], left.get_bytes(), right.get_bytes()) < 0;
+  };
+  std::ranges::sort(removed, is_less);
+  for (const Cell& element : elements) {
+    if (std::ranges::binary_search(removed, Value(element.value), is_less)) {
+      add_cell(column, element.path, Value());
+    }
+  }
+  return {};
+}
+
+Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operations,
+                                         CellCursor current_cells, EvaluationContext& context,
+                                         WriteClock& clock) {
+  for (const ColumnOperation& operation : operations) {
+    ASSIGN_OR_RETURN(const Value value, evaluate_term(operation.value, context));
+    if (value.is_unset()) continue;
+    if (!operation.column->type.is_multi_cell() || operation.kind == Kind::delete_column) {
+      add_cell(*operation.column, {}, value);
+    } else if (operation.needs_current_list()) {
+      RETURN_IF_ERROR(apply_list_operation(operation, value, current_cells, context));
+    } else {
+      RETURN_IF_ERROR(apply_multi_cell_operation(operation, value, context, clock));
+    }
+  }
+  return {};
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "cql/plan/modification_plan.h"
+#include "cql/value/cell_path.h"
+#include "model/partition_format.h"
+
+namespace widecore::cql {
+
+// Issues the coordinator's write timestamps, which strictly increase on one core.
+class WriteClock {
+ public:
+  Timestamp issue_timestamp(int64_t now_microseconds) {
+    return last_timestamp_ = std::max(last_timestamp_ + 1, now_microseconds);
+  }
+
+ private:
+  Timestamp last_timestamp_ = 0;
+};
+
+// The times that one statement writes.
+struct WriteTimes {
+  Liveness liveness;
+  Tombstone tombstone;
+};
+
+// Turns column operations into the cells of one row. Views point into the operands or `arena`.
+class CellCollector {
+ public:
+  CellCollector(const WriteTimes& times, ValueArena& arena) : times_(times), arena_(arena) {}
+
+  // `current_cells` are those of the stored row, if an operation needs them.
+  // Errors: invalid_argument.
+  Result<> apply_operations(std::span<const ColumnOperation> operations, CellCursor current_cells,
+                            EvaluationContext& context, WriteClock& clock);
+
+  // Adds the cells that hold `value` in `column`, and no tombstone.
+  void add_value(const ColumnSchema& column, Bytes value, const ListSegment& segment = {}) {
+    if (column.type.is_multi_cell()) return add_elements(column, value, segment);
+    add_cell(column, {}, value);
+  }
+
+  std::span<Cell> get_cells() { return cells_; }
+
+ private:
+  // A null `value` deletes.
+  void add_cell(const ColumnSchema& column, Bytes path, Value value) {
+    const Liveness deletion{times_.tombstone.timestamp, times_.tombstone.deletion_time};
+    cells_.push_back({column.id, value.is_null(), value.is_null() ? deletion : times_.liveness,
+                      path, value.get_bytes()});
+  }
+  void add_elements(const ColumnSchema& column, Bytes value, const ListSegment& segment);
+  Bytes make_key_path(const ColumnSchema& column, Bytes key);
+  Result<> apply_multi_cell_operation(const ColumnOperation& operation, Value value,
+                                      EvaluationContext& context, WriteClock& clock);
+  Result<> apply_list_operation(const ColumnOperation& operation, Value value,
+                                CellCursor current_cells, EvaluationContext& context);
+
+  const WriteTimes& times_;
+  ValueArena& arena_;
+  absl::InlinedVector<Cell, 8> cells_;
+};
+
+}  // namespace widecore::cql

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cql/execution/cell_collector.h"
+#include "cql/query_options.h"
+#include "model/schema.h"
+
+namespace widecore::cluster {
+class ClusterService;
+}
+namespace widecore::replication {
+class Coordinator;
+}
+
+namespace widecore::cql {
+
+// What the statements of one core execute against.
+struct ExecutionServices {
+  cluster::ClusterService& cluster;
+  replication::Coordinator& coordinator;
+  const QueryOptions options;
+  const Schema system_schema;
+  WriteClock write_clock;
+};
+
+inline int64_t get_wall_microseconds() { return get_wall_time().time_since_epoch().count(); }
+
+inline WallSeconds get_wall_seconds(const EvaluationContext& context) {
+  return context.now_microseconds / 1'000'000;
+}
+
+// Sets `timeout` to the value of USING TIMEOUT, if that is given. Errors: invalid_argument.
+Result<> evaluate_timeout(const std::optional<Term>& term, EvaluationContext& context,
+                          Duration& timeout);
+
+}  // namespace widecore::cql

@@ -1,0 +1,290 @@
+#include "cql/execution/page_builder.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace widecore::cql {
+namespace {
+
+// Bounds what the selectors of one row may compute.
+constexpr size_t kMaxRowBytes = 64_MiB;
+
+}  // namespace
+
+PageBuilder::PageBuilder(const SelectPlan& plan, const RowFilter& filter,
+                         EvaluationContext& context, const PageOptions& options, WallSeconds now,
+                         ByteBuffer& output)
+    : plan_(plan),
+      filter_(filter),
+      context_(context),
+      options_(options),
+      now_(now),
+      output_(output),
+      decoder_(plan.layout, now),
+      bound_buffer_count_(context.arena.get_buffer_count()),
+      max_row_count_(plan.sort_column_count != 0 ? kNoRowLimit
+                                                 : std::min(options.page_size, options.limit)) {
+  context.inputs = decoder_.get_inputs();
+  output.clear();
+  plan.metadata.append_rows_prefix(output, options.skips_metadata);
+  output.extend(sizeof(int32_t));
+  rows_offset_ = output.size();
+}
+
+void PageBuilder::begin_partition(Bytes key) {
+  key_ = key;
+  decoder_.decode_partition_key(key);
+  remaining_partition_limit_ = options_.per_partition_limit;
+  is_partition_finished_ = false;
+  has_partition_rows_ = false;
+}
+
+void PageBuilder::resume_partition(const PagingState& state) {
+  begin_partition(state.partition_key);
+  boundary_.assign(state.boundary);
+  remaining_partition_limit_ =
+      std::min(remaining_partition_limit_, state.remaining_partition_limit);
+  is_partition_finished_ = state.is_partition_finished;
+  has_partition_rows_ = state.has_partition_rows;
+}
+
+uint32_t PageBuilder::get_row_demand() const {
+  const bool emits_each_row = filter_.is_empty() && plan_.aggregates.empty() &&
+                              (!plan_.group_column_count || plan_.pushes_down_groups);
+  return emits_each_row && max_row_count_ != kNoRowLimit ? max_row_count_ - row_count_
+                                                         : kNoRowLimit;
+}
+
+Slice PageBuilder::get_slice(Bytes ranges) const {
+  Slice slice{.ranges = ranges, .row_limit = get_row_demand(), .is_reversed = plan_.is_reversed};
+  if (plan_.pushes_down_groups) slice.group_component_count = *plan_.group_column_count;
+  if (!filter_.is_empty()) return slice;
+  if (plan_.reads_first_row_only) {
+    slice.row_limit = 1;
+  } else if (!plan_.group_column_count || plan_.pushes_down_groups) {
+    slice.row_limit =
+        std::min(slice.row_limit, is_partition_finished_ ? options_.per_partition_limit
+                                                         : remaining_partition_limit_);
+  }
+  return slice;
+}
+
+bool PageBuilder::record_error(Error error) {
+  status_ = std::unexpected(std::move(error));
+  is_page_complete_ = true;
+  return false;
+}
+
+void PageBuilder::set_boundary_past(Bytes prefix) {
+  boundary_.assign(prefix);
+  if (!plan_.is_reversed) boundary_.push_back(kAfterSuffix);
+}
+
+inline bool PageBuilder::emit_row(Bytes position) {
+  const size_t offset = output_.size();
+  for (const Term& term : plan_.outputs) {
+    if (term.kind == Term::Kind::input) [[likely]] {
+      protocol::append_value(output_, context_.inputs[term.index]);
+      continue;
+    }
+    Result<Value> value = evaluate_term(term, context_);
+    if (!value) return record_error(std::move(value.error()));
+    if (value->is_unset()) return record_error(make_invalid_error("a selector is unset").error());
+    protocol::append_value(output_, *value);
+    if (output_.size() - offset > kMaxRowBytes) {
+      return record_error(
+          make_invalid_error("a result row exceeds the limit of {} bytes", kMaxRowBytes).error());
+    }
+  }
+  context_.arena.release_buffers(bound_buffer_count_);
+  if (plan_.sort_column_count != 0) {
+    sort_entries_.emplace_back(std::string(get_prefix(position, plan_.sort_column_count)), offset,
+                               output_.size() - offset);
+  }
+  if (++row_count_ < max_row_count_ && output_.size() < options_.byte_limit) [[likely]]
+    return true;
+  is_page_complete_ = true;
+  if (row_count_ == max_row_count_ || options_.page_size != kNoRowLimit) return false;
+  return record_error(make_invalid_error("the result exceeds the limit of {} bytes; use paging",
+                                         options_.byte_limit)
+                          .error());
+}
+
+inline bool PageBuilder::count_partition_row() {
+  is_partition_finished_ |= --remaining_partition_limit_ == 0 || plan_.reads_first_row_only;
+  return !is_partition_finished_;
+}
+
+void PageBuilder::open_group(Bytes position) {
+  has_open_group_ = true;
+  group_prefix_.assign(get_prefix(position, plan_.group_column_count.value_or(0)));
+  group_inputs_.clear();
+  for (const Value input : decoder_.get_inputs()) protocol::append_value(group_inputs_, input);
+  accumulators_.clear();
+  for (const Aggregate& aggregate : plan_.aggregates) accumulators_.emplace_back(aggregate);
+}
+
+bool PageBuilder::close_group() {
+  has_open_group_ = false;
+  ElementList inputs;
+  for (ByteReader reader(group_inputs_); !reader.is_at_end();) {
+    inputs.push_back(protocol::read_value(reader));
+  }
+  inputs.resize(plan_.layout.inputs.size());
+  ElementList results;
+  for (Accumulator& accumulator : accumulators_) {
+    Result<Value> result = accumulator.compute_result(context_.arena);
+    if (!result) return record_error(std::move(result.error()));
+    results.push_back(*result);
+  }
+  context_.inputs = inputs;
+  context_.aggregate_results = results;
+  const bool has_space = emit_row(group_prefix_);
+  context_.inputs = decoder_.get_inputs();
+  context_.aggregate_results = {};
+  set_boundary_past(group_prefix_);
+  return count_partition_row() && has_space;
+}
+
+bool PageBuilder::aggregate_row(Bytes position) {
+  if (has_open_group_ && !position.starts_with(group_prefix_.view()) && !close_group())
+    return false;
+  if (!has_open_group_) open_group(position);
+  for (Accumulator& accumulator : accumulators_) {
+    if (Result<> status = accumulator.add_row(context_); !status) {
+      return record_error(std::move(status.error()));
+    }
+  }
+  context_.arena.release_buffers(bound_buffer_count_);
+  is_partition_finished_ |= plan_.reads_first_row_only;
+  return !is_partition_finished_;
+}
+
+// `position` is empty for the static-only row.
+inline bool PageBuilder::consume_row(Bytes position) {
+  if (!filter_.is_empty()) {
+    Result<bool> is_match = filter_.test_row(context_);
+    context_.arena.release_buffers(bound_buffer_count_);
+    if (!is_match) return record_error(std::move(is_match.error()));
+    if (!*is_match) return true;
+  }
+  if (!plan_.aggregates.empty()) return aggregate_row(position);
+  if (plan_.group_column_count && !plan_.pushes_down_groups) {
+    emitted_group_prefix_ = get_prefix(position, *plan_.group_column_count);
+  }
+  const bool has_space = emit_row(position);
+  if (count_partition_row() && has_space) [[likely]]
+    return true;
+  if (!is_partition_finished_ && row_count_ < options_.limit) {
+    set_boundary_past(
+        get_prefix(position, plan_.group_column_count.value_or(plan_.table->clustering_count)));
+  }
+  return false;
+}
+
+inline bool PageBuilder::consume_entry(const EntryCursor& entry) {
+  if (!entry.is_row()) return true;
+  const Bytes position = entry.get_position();
+  if (!emitted_group_prefix_.empty() && position.starts_with(emitted_group_prefix_)) return true;
+  const Row row = entry.get_row();
+  if (decoder_.decode_row(position, row)) [[likely]] {
+    has_partition_rows_ = true;
+    return consume_row(position);
+  }
+  if (!plan_.pushes_down_groups || !Row(row).is_live(now_)) return true;
+  // Only a dropped column keeps the row live, so a replica may have skipped the rest of its group.
+  set_boundary_past(get_row_prefix(position));
+  return false;
+}
+
+Result<> PageBuilder::consume_result(const ReadResult& result) {
+  const PartitionView partition = parse_partition(result.partition);
+  has_static_values_ = decoder_.decode_static_cells(partition.header.static_cells);
+  emitted_group_prefix_ = {};
+  bool is_consumed = true;
+  if (plan_.is_reversed) {
+    std::vector<EntryCursor> entries;
+    for (EntryCursor entry(partition.entries); entry.is_valid(); entry.advance()) {
+      entries.push_back(entry);
+    }
+    is_consumed = std::all_of(entries.rbegin(), entries.rend(),
+                              [this](const EntryCursor& entry) { return consume_entry(entry); });
+  } else {
+    for (EntryCursor entry(partition.entries); is_consumed && entry.is_valid(); entry.advance()) {
+      is_consumed = consume_entry(entry);
+    }
+  }
+  if (is_consumed && result.has_more) {
+    const Bytes resume_position = result.resume_position;
+    if (!emitted_group_prefix_.empty() && resume_position.starts_with(emitted_group_prefix_)) {
+      set_boundary_past(emitted_group_prefix_);
+    } else {
+      boundary_.assign(resume_position);
+    }
+  } else if (status_ && (is_consumed || is_partition_finished_)) {
+    finish_partition();
+  }
+  return std::move(status_);
+}
+
+void PageBuilder::finish_partition() {
+  is_partition_finished_ = true;
+  if (!has_partition_rows_ && has_static_values_ && plan_.returns_static_only_row) {
+    decoder_.clear_row();
+    consume_row({});
+  }
+  if (status_ && has_open_group_ && plan_.group_column_count) close_group();
+}
+
+void PageBuilder::end_page_if_possible() {
+  const bool is_single_group = !plan_.aggregates.empty() && !plan_.group_column_count;
+  if (options_.page_size != kNoRowLimit && !key_.empty() && !has_open_group_ && !is_single_group) {
+    is_page_complete_ = true;
+  }
+}
+
+void PageBuilder::sort_rows() {
+  std::ranges::sort(sort_entries_, [&](const SortEntry& left, const SortEntry& right) {
+    if (left.clustering_prefix == right.clustering_prefix) return left.offset < right.offset;
+    return plan_.is_reversed ? right.clustering_prefix < left.clustering_prefix
+                             : left.clustering_prefix < right.clustering_prefix;
+  });
+  row_count_ = std::min(row_count_, options_.limit);
+  ByteBuffer sorted(output_.view().substr(0, rows_offset_));
+  for (const SortEntry& entry : std::span(sort_entries_).first(row_count_)) {
+    sorted.append(output_.view().substr(entry.offset, entry.size));
+  }
+  output_.swap(sorted);
+}
+
+Result<> PageBuilder::finish_page(bool has_more_partitions) {
+  if (!plan_.aggregates.empty() && !plan_.group_column_count) {
+    if (!has_open_group_) {
+      open_group({});
+      group_inputs_.clear();
+    }
+    close_group();
+    RETURN_IF_ERROR(std::move(status_));
+    is_page_complete_ = false;
+  }
+  if (plan_.sort_column_count != 0) sort_rows();
+  store_big_endian(output_.data() + rows_offset_ - sizeof(int32_t), row_count_);
+  if (!is_page_complete_ || row_count_ == options_.limit ||
+      (is_partition_finished_ && !has_more_partitions)) {
+    return {};
+  }
+  const ByteBuffer paging_state = encode_paging_state(
+      {.partition_key = key_,
+       .is_partition_finished = is_partition_finished_,
+       .boundary = is_partition_finished_ ? Bytes() : boundary_.view(),
+       .has_partition_rows = has_partition_rows_,
+       .remaining_partition_limit = remaining_partition_limit_,
+       .remaining_limit = options_.limit - (options_.limit == kNoRowLimit ? 0 : row_count_)});
+  ByteBuffer page;
+  plan_.metadata.append_rows_prefix(page, options_.skips_metadata, paging_state);
+  page.append(output_.view().substr(rows_offset_ - sizeof(int32_t)));
+  output_.swap(page);
+  return {};
+}
+
+}  // namespace widecore::cql

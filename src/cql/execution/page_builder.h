@@ -1,0 +1,109 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cql/execution/paging_state.h"
+#include "cql/execution/row_decoder.h"
+#include "cql/execution/row_filter.h"
+
+namespace widecore::cql {
+
+struct PageOptions {
+  uint32_t page_size = kNoRowLimit;  // kNoRowLimit: the result is not paged.
+  uint32_t limit = kNoRowLimit;      // What earlier pages have left of LIMIT.
+  uint32_t per_partition_limit = kNoRowLimit;
+  // A page ends at this size. An unpaged result that reaches it is an error.
+  size_t byte_limit = 0;
+  bool skips_metadata = false;
+};
+
+// Turns the read results of a SELECT into one page in wire format. It filters, groups, aggregates,
+// sorts and limits rows, and does no I/O:
+//
+//   for each partition, until is_page_complete():
+//     begin_partition(key)
+//     while needs_partition_rows(): consume_result(the read of get_slice() from get_boundary())
+//   finish_page()
+//
+// Errors of all functions: invalid_argument: a selector failed, or the result is too large.
+class PageBuilder {
+ public:
+  // All arguments must outlive the builder. The Rows body replaces the content of `output`.
+  PageBuilder(const SelectPlan& plan, const RowFilter& filter, EvaluationContext& context,
+              const PageOptions& options, WallSeconds now, ByteBuffer& output);
+
+  // `key` must stay valid until the next partition begins or the page is finished.
+  void begin_partition(Bytes key);
+  void resume_partition(const PagingState& state);
+  Result<> consume_result(const ReadResult& result);
+
+  bool is_page_complete() const { return is_page_complete_; }
+  bool needs_partition_rows() const { return !is_page_complete_ && !is_partition_finished_; }
+  // Where reading of the current partition stopped.
+  Bytes get_boundary() const { return boundary_; }
+  // The slice for the next read of the current partition, or else of a new one.
+  Slice get_slice(Bytes ranges) const;
+  // How many live rows of all partitions the page can still use.
+  uint32_t get_row_demand() const;
+
+  // Completes the page short of its size, if the query can resume at this point.
+  void end_page_if_possible();
+  // `has_more_partitions` tells whether any partition follows the current one.
+  Result<> finish_page(bool has_more_partitions);
+
+ private:
+  struct SortEntry {
+    std::string clustering_prefix;
+    size_t offset = 0;
+    size_t size = 0;
+  };
+
+  // These return false once no further row of the read result may be consumed.
+  bool consume_entry(const EntryCursor& entry);
+  bool consume_row(Bytes position);
+  bool aggregate_row(Bytes position);
+  bool close_group();
+  bool count_partition_row();
+  bool emit_row(Bytes position);
+  bool record_error(Error error);
+
+  void open_group(Bytes position);
+  void finish_partition();
+  void set_boundary_past(Bytes prefix);
+  void sort_rows();
+
+  const SelectPlan& plan_;
+  const RowFilter& filter_;
+  EvaluationContext& context_;
+  const PageOptions options_;
+  const WallSeconds now_;
+  ByteBuffer& output_;
+  RowDecoder decoder_;
+  const size_t bound_buffer_count_;  // The arena's buffers that outlive a row.
+  size_t rows_offset_ = 0;
+  uint32_t row_count_ = 0;
+  uint32_t max_row_count_ = 0;
+  bool is_page_complete_ = false;
+  Result<> status_;
+
+  // The current partition.
+  Bytes key_;
+  ByteBuffer boundary_;
+  uint32_t remaining_partition_limit_ = 0;
+  bool is_partition_finished_ = true;
+  bool has_partition_rows_ = false;
+  bool has_static_values_ = false;
+  // Without aggregates and push-down: the group that has had its row, within the read result.
+  Bytes emitted_group_prefix_;
+
+  // The open group of a query with aggregates.
+  bool has_open_group_ = false;
+  ByteBuffer group_prefix_;
+  ByteBuffer group_inputs_;  // Those of its first row, as [value]s.
+  std::vector<Accumulator> accumulators_;
+
+  std::vector<SortEntry> sort_entries_;
+};
+
+}  // namespace widecore::cql

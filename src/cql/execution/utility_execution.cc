@@ -1,0 +1,77 @@
+#include "cql/execution/utility_execution.h"
+
+#include "cluster/cluster_service.h"
+#include "cql/ddl/ddl.h"
+#include "cql/system/describe.h"
+
+namespace widecore::cql {
+namespace {
+
+Result<> use_keyspace(const ExecutionServices& services, const UseStatement& statement,
+                      Session& session, Response& response) {
+  const std::string& name = statement.keyspace;
+  if (services.system_schema.find_keyspace(name) == nullptr &&
+      services.cluster.get_metadata()->get_schema().find_keyspace(name) == nullptr) {
+    return make_invalid_error("Keyspace '{}' does not exist", name);
+  }
+  session.keyspace = name;
+  protocol::append_set_keyspace_result(response.body, name);
+  return {};
+}
+
+Result<> describe_objects(const ExecutionServices& services, const DescribeStatement& statement,
+                          std::string_view keyspace, Response& response) {
+  const cluster::ClusterMetadata& metadata = *services.cluster.get_metadata();
+  ASSIGN_OR_RETURN(const DescribeResult result,
+                   execute_describe(statement, {metadata.get_schema(), services.system_schema,
+                                                metadata.get_cluster_name(), keyspace}));
+  const TableSchema table{.keyspace = "system", .name = "describe"};
+  std::vector<protocol::ColumnSpec> columns;
+  columns.reserve(result.column_names.size());
+  for (const std::string& name : result.column_names) {
+    columns.push_back(make_column_spec(table, name, {TypeKind::text}));
+  }
+  protocol::RowsMetadata(columns).append_rows_prefix(response.body, /*skip_metadata=*/false);
+  protocol::append_int(response.body, result.rows.size());
+  for (const std::vector<std::string>& row : result.rows) {
+    for (const Bytes value : row) protocol::append_value(response.body, value);
+  }
+  return {};
+}
+
+Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,
+                             const std::string& keyspace, Response& response) {
+  QualifiedName target = get_statement_target(statement, keyspace);
+  response.error_context.keyspace = std::move(target.keyspace);
+  response.error_context.table = std::move(target.name);
+  if (std::holds_alternative<TruncateTable>(statement.change)) {
+    response.error_context.operation = protocol::OperationKind::truncate;
+  }
+  CO_ASSIGN_OR_RETURN(SchemaStatementResult result,
+                      co_await execute_schema_statement(services.cluster, statement, keyspace));
+  response.warnings = std::move(result.warnings);
+  if (result.event) {
+    protocol::append_schema_change_result(response.body, *result.event);
+  } else {
+    protocol::append_void_result(response.body);
+  }
+  co_return Result<>();
+}
+
+}  // namespace
+
+Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer statement,
+                               Session& session, Response& response) {
+  const auto& plan = std::get<UtilityPlan>(statement->plan->body);
+  response.body.clear();
+  if (const auto* use = std::get_if<UseStatement>(&plan.statement)) {
+    co_return use_keyspace(services, *use, session, response);
+  }
+  if (const auto* describe = std::get_if<DescribeStatement>(&plan.statement)) {
+    co_return describe_objects(services, *describe, plan.keyspace, response);
+  }
+  co_return co_await change_schema(services, std::get<SchemaStatement>(plan.statement),
+                                   plan.keyspace, response);
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "cql/term/term_compiler.h"
+#include "model/key_codec.h"
+
+namespace widecore::cql {
+
+// Tells RowDecoder where each part of a stored row goes among the inputs of a SELECT.
+struct RowLayout {
+  static constexpr uint32_t kNoInput = UINT32_MAX;
+
+  struct ClusteringComponent {
+    const CqlType* type = nullptr;
+    KeyOrder order = KeyOrder::transformed;
+    uint32_t input_index = kNoInput;
+  };
+  struct CellTarget {
+    uint32_t input_index = kNoInput;  // Receives the value of a single-cell column.
+    bool has_derived_input = false;
+    bool is_dropped = false;
+  };
+  // The inputs of the static or of the regular columns.
+  struct CellInputs {
+    std::vector<uint32_t> value_indexes;
+    // Those that are computed from the cells: collections, write times and TTLs.
+    std::vector<uint32_t> derived_indexes;
+  };
+
+  RowLayout() = default;
+  RowLayout(const TableSchema& table, std::span<const RowInput> row_inputs);
+
+  std::vector<RowInput> inputs;
+  // The input index of each partition key column. Empty if none is an input.
+  std::vector<uint32_t> partition_key_indexes;
+  // The clustering columns up to the last one that is an input.
+  std::vector<ClusteringComponent> clustering;
+  std::vector<CellTarget> cell_targets;  // By ColumnId.
+  CellInputs static_inputs;
+  CellInputs regular_inputs;
+};
+
+}  // namespace widecore::cql

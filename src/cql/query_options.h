@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "runtime/clock.h"
+
+namespace widecore::cql {
+
+// The settings of one core's QueryProcessor.
+struct QueryOptions {
+  // These apply to a statement without USING TIMEOUT.
+  Duration read_timeout = 2s;
+  Duration write_timeout = 2s;
+  Duration scan_timeout = 10s;
+  // A write whose timestamp is further ahead of the coordinator's clock is refused.
+  Duration max_timestamp_lead = 72h;
+  // A page ends at this size.
+  size_t page_bytes = 1_MiB;
+  size_t max_unpaged_result_bytes = 32_MiB;
+  // The total size of the mutations of one statement or batch.
+  size_t max_write_bytes = 16_MiB;
+  // One prepared statement may use an eighth of it.
+  size_t statement_cache_bytes = 16_MiB;
+};
+
+}  // namespace widecore::cql

@@ -1,0 +1,153 @@
+#include "cql/query_processor.h"
+
+#include "cql/execution/select_execution.h"
+#include "cql/execution/utility_execution.h"
+#include "cql/execution/write_execution.h"
+#include "cql/statement_registry.h"
+#include "cql/system/system_tables.h"
+#include "runtime/cross_core.h"
+
+namespace widecore::cql {
+namespace {
+
+using protocol::OperationKind;
+
+Task<Result<>> make_failed_task(Error error) { co_return std::unexpected(std::move(error)); }
+
+void begin_response(Response& response, ConsistencyLevel consistency) {
+  response.warnings.clear();
+  response.error_context.operation = OperationKind::other;
+  response.error_context.consistency = consistency;
+}
+
+std::unexpected<Error> make_unprepared_error(Bytes id, Response& response) {
+  response.error_context.statement_id = id;
+  return make_error(ErrorCode::unprepared,
+                    "prepared statement {:.32} is unknown, or its table has changed",
+                    format_hex(id));
+}
+
+}  // namespace
+
+QueryProcessor::QueryProcessor(cluster::ClusterService& cluster,
+                               replication::Coordinator& coordinator, QueryOptions options)
+    : services_(std::make_unique<ExecutionServices>(cluster, coordinator, options,
+                                                    build_system_schema())),
+      statements_(std::make_unique<StatementRegistry>(*services_)),
+      compiled_query_count_(
+          register_counter("widecore_cql_unprepared_statements_total",
+                           "Statements that were compiled for a single execution.")),
+      unknown_statement_count_(
+          register_counter("widecore_cql_unknown_statement_ids_total",
+                           "Requests that failed because a statement must be prepared again.")) {
+  register_metric_function("widecore_cql_prepared_statements", "Statements in the cache.",
+                           [this] { return statements_->get_cache().get_statement_count(); });
+}
+
+QueryProcessor::~QueryProcessor() = default;
+
+void QueryProcessor::connect_cores(std::vector<QueryProcessor*> processors_by_core) {
+  processors_by_core_ = std::move(processors_by_core);
+}
+
+// This and the QUERY and EXECUTE overloads are not coroutines, which saves a frame for each.
+Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
+                                                 const protocol::QueryParameters& parameters,
+                                                 Response& response) {
+  const auto& body = statement->plan->body;
+  OperationKind& operation = response.error_context.operation;
+  if (std::holds_alternative<SelectPlan>(body)) {
+    operation = OperationKind::read;
+    return execute_select(*services_, std::move(statement), parameters, response);
+  }
+  if (std::holds_alternative<ModificationPlan>(body)) {
+    operation = OperationKind::write;
+    return execute_modification(*services_, std::move(statement), parameters, response);
+  }
+  if (const auto* batch = std::get_if<BatchPlan>(&body)) {
+    operation = batch->is_logged ? OperationKind::logged_batch : OperationKind::unlogged_batch;
+    return execute_batch_statement(*services_, std::move(statement), parameters, response);
+  }
+  return execute_utility(*services_, std::move(statement), session, response);
+}
+
+Task<Result<>> QueryProcessor::execute_request(Session& session,
+                                               const protocol::QueryRequest& request,
+                                               Response& response) {
+  begin_response(response, request.parameters.consistency);
+  compiled_query_count_.increment();
+  Result<StatementPointer> statement = statements_->compile_text(request.text, session.keyspace);
+  if (!statement) return make_failed_task(std::move(statement.error()));
+  return execute_statement(std::move(*statement), session, request.parameters, response);
+}
+
+Task<Result<>> QueryProcessor::execute_request(Session& session,
+                                               const protocol::ExecuteRequest& request,
+                                               Response& response) {
+  begin_response(response, request.parameters.consistency);
+  StatementPointer statement = statements_->find_statement(request.statement_id);
+  if (statement == nullptr) [[unlikely]] {
+    unknown_statement_count_.increment();
+    return make_failed_task(make_unprepared_error(request.statement_id, response).error());
+  }
+  return execute_statement(std::move(statement), session, request.parameters, response);
+}
+
+// A failure leaves the statement unknown here, and the client then prepares it again.
+void QueryProcessor::adopt_statement(Bytes id, std::string_view text, std::string_view keyspace) {
+  if (statements_->find_statement(id) != nullptr) return;
+  if (Result<StatementPointer> statement = statements_->compile_text(text, keyspace)) {
+    std::ignore = statements_->get_cache().insert_statement(id, std::move(*statement));
+  }
+}
+
+Task<Result<>> QueryProcessor::execute_request(Session& session,
+                                               const protocol::PrepareRequest& request,
+                                               Response& response) {
+  begin_response(response, ConsistencyLevel::one);
+  const std::string keyspace = session.keyspace;
+  CO_ASSIGN_OR_RETURN(const StatementPointer statement,
+                      statements_->compile_text(request.text, keyspace));
+  // A qualified statement keeps its id if the client prepares it again after a USE.
+  const std::string id =
+      compute_statement_id(statement->plan->uses_session_keyspace ? keyspace : "", request.text);
+  CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
+  co_await run_on_all_cores(
+      [&] { processors_by_core_[get_core_id()]->adopt_statement(id, request.text, keyspace); });
+  response.body.clear();
+  protocol::append_prepared_result(response.body, describe_plan(*statement->plan, id));
+  co_return Result<>();
+}
+
+Task<Result<>> QueryProcessor::execute_request(Session& session,
+                                               const protocol::BatchRequest& request,
+                                               Response& response) {
+  begin_response(response, request.consistency);
+  if (request.type == protocol::BatchType::counter) {
+    co_return make_invalid_error("counters are not supported, so neither is a COUNTER BATCH");
+  }
+  response.error_context.operation = request.type == protocol::BatchType::logged
+                                         ? OperationKind::logged_batch
+                                         : OperationKind::unlogged_batch;
+  std::vector<StatementPointer> statements;
+  statements.reserve(request.entries.size());
+  for (size_t index = 0; index < request.entries.size(); ++index) {
+    const protocol::BatchEntry& entry = request.entries[index];
+    if (entry.is_prepared) {
+      if (statements.emplace_back(statements_->find_statement(entry.statement)) == nullptr) {
+        unknown_statement_count_.increment();
+        co_return make_unprepared_error(entry.statement, response);
+      }
+    } else if (index > 0 && entry.statement == request.entries[index - 1].statement) {
+      statements.push_back(statements.back());
+    } else {
+      compiled_query_count_.increment();
+      CO_ASSIGN_OR_RETURN(statements.emplace_back(),
+                          statements_->compile_text(entry.statement, session.keyspace));
+      co_await yield_if_needed();
+    }
+  }
+  co_return co_await execute_batch_request(*services_, statements, request, response);
+}
+
+}  // namespace widecore::cql

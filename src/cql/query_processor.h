@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cql/query_options.h"
+#include "cql/session.h"
+#include "protocol/request.h"
+#include "runtime/metrics.h"
+#include "runtime/task.h"
+
+namespace widecore::cluster {
+class ClusterService;
+}
+namespace widecore::replication {
+class Coordinator;
+}
+
+namespace widecore::cql {
+
+struct ExecutionServices;
+struct PreparedStatement;
+class StatementRegistry;
+
+// Executes the CQL requests that arrive on one core, for any key.
+// Ownership: the constructing core. Requests may run concurrently, also on one session.
+class QueryProcessor {
+ public:
+  QueryProcessor(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
+                 QueryOptions options = {});
+  ~QueryProcessor();
+
+  // Call once on each core, before the first request, with the node's instances by core id. PREPARE
+  // then makes a statement known to all of them.
+  void connect_cores(std::vector<QueryProcessor*> processors_by_core);
+
+  // Each stores a RESULT body in `response.body`, and sets `response.error_context` also on
+  // success. The task must be awaited at once. The arguments, and the bytes that `request` points
+  // to, must stay valid until it ends.
+  // Errors: syntax_error, invalid_argument, invalid_configuration, unauthorized, already_exists:
+  //           nothing was applied.
+  //         unprepared: the statement id is unknown, or its table was changed or dropped.
+  //         protocol_error: the paging state does not belong to the query.
+  //         Those of the Coordinator and of the metadata log.
+  Task<Result<>> execute_request(Session& session, const protocol::QueryRequest& request,
+                                 Response& response);
+  Task<Result<>> execute_request(Session& session, const protocol::PrepareRequest& request,
+                                 Response& response);
+  Task<Result<>> execute_request(Session& session, const protocol::ExecuteRequest& request,
+                                 Response& response);
+  Task<Result<>> execute_request(Session& session, const protocol::BatchRequest& request,
+                                 Response& response);
+
+ private:
+  Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,
+                                   Session& session, const protocol::QueryParameters& parameters,
+                                   Response& response);
+  // Makes a statement that another core has prepared known to this one.
+  void adopt_statement(Bytes id, std::string_view text, std::string_view keyspace);
+
+  std::unique_ptr<ExecutionServices> services_;
+  std::unique_ptr<StatementRegistry> statements_;
+  Counter& compiled_query_count_;
+  Counter& unknown_statement_count_;
+  std::vector<QueryProcessor*> processors_by_core_;
+};
+
+}  // namespace widecore::cql

@@ -1,0 +1,60 @@
+#include "cql/statement_cache.h"
+
+#include <openssl/md5.h>
+
+namespace widecore::cql {
+namespace {
+
+// `id` has MD5_DIGEST_LENGTH bytes.
+std::pair<uint64_t, uint64_t> make_key(Bytes id) {
+  return {load_little_endian<uint64_t>(id.data()), load_little_endian<uint64_t>(id.data() + 8)};
+}
+
+}  // namespace
+
+std::string compute_statement_id(std::string_view keyspace, std::string_view text) {
+  MD5_CTX context;
+  MD5_Init(&context);
+  MD5_Update(&context, keyspace.data(), keyspace.size());
+  MD5_Update(&context, text.data(), text.size());
+  std::string id(MD5_DIGEST_LENGTH, '\0');
+  MD5_Final(reinterpret_cast<uint8_t*>(id.data()), &context);
+  return id;
+}
+
+StatementCache::StatementCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {
+  index_.reserve(capacity_bytes / (2 * sizeof(StatementPlan)));
+}
+
+StatementPointer* StatementCache::find_statement(Bytes id) {
+  if (id.size() != MD5_DIGEST_LENGTH) return nullptr;
+  const auto entry = index_.find(make_key(id));
+  if (entry == index_.end()) return nullptr;
+  entries_.splice(entries_.begin(), entries_, entry->second);
+  return &entry->second->statement;
+}
+
+Result<> StatementCache::insert_statement(Bytes id, StatementPointer statement) {
+  const size_t size = statement->plan->estimated_bytes;
+  if (size > capacity_bytes_ / 8) {
+    return make_invalid_error("the prepared statement needs {} bytes; the limit is {}", size,
+                              capacity_bytes_ / 8);
+  }
+  erase_statement(id);
+  while (used_bytes_ + size > capacity_bytes_) erase_key(entries_.back().key);
+  used_bytes_ += size;
+  entries_.emplace_front(make_key(id), std::move(statement));
+  index_.emplace(make_key(id), entries_.begin());
+  return {};
+}
+
+void StatementCache::erase_statement(Bytes id) { erase_key(make_key(id)); }
+
+void StatementCache::erase_key(Key key) {
+  const auto node = index_.extract(key);
+  if (node.empty()) return;
+  used_bytes_ -= node.mapped()->statement->plan->estimated_bytes;
+  entries_.erase(node.mapped());
+}
+
+}  // namespace widecore::cql

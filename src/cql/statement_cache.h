@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <string>
+
+#include "cql/prepared_statement.h"
+
+namespace widecore::cql {
+
+// Returns the MD5 of `keyspace` and `text`, which is equal on all nodes and after restarts.
+std::string compute_statement_id(std::string_view keyspace, std::string_view text);
+
+// The prepared statements of one core. Beyond its capacity it evicts the least recently used.
+class StatementCache {
+ public:
+  explicit StatementCache(size_t capacity_bytes);
+
+  // Returns nullptr if `id` is unknown. The caller may assign a statement with the same plan.
+  StatementPointer* find_statement(Bytes id);
+  // Replaces a statement with the same id.
+  // Errors: invalid_argument: the statement exceeds an eighth of the capacity.
+  Result<> insert_statement(Bytes id, StatementPointer statement);
+  void erase_statement(Bytes id);
+
+  size_t get_statement_count() const { return entries_.size(); }
+
+ private:
+  using Key = std::pair<uint64_t, uint64_t>;
+  struct Entry {
+    Key key;
+    StatementPointer statement;
+  };
+
+  void erase_key(Key key);
+
+  const size_t capacity_bytes_;
+  size_t used_bytes_ = 0;
+  std::list<Entry> entries_;  // The most recently used first.
+  absl::flat_hash_map<Key, std::list<Entry>::iterator> index_;
+};
+
+}  // namespace widecore::cql

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string_view>
+
+#include "cql/execution/execution_services.h"
+#include "cql/statement_cache.h"
+
+namespace widecore::cql {
+
+// Compiles statements against the current metadata, and keeps the prepared ones of one core.
+class StatementRegistry {
+ public:
+  explicit StatementRegistry(const ExecutionServices& services)
+      : services_(services), cache_(services.options.statement_cache_bytes) {}
+
+  // Errors: those of compile_statement().
+  Result<StatementPointer> compile_text(std::string_view text, std::string_view keyspace) const;
+
+  // Returns nullptr if `id` is unknown, or if a table of the statement was changed or dropped.
+  StatementPointer find_statement(Bytes id);
+  StatementCache& get_cache() { return cache_; }
+
+ private:
+  // Returns nullptr if a table of `plan` is no longer current.
+  StatementPointer attach_placement(std::shared_ptr<const StatementPlan> plan) const;
+
+  const ExecutionServices& services_;
+  StatementCache cache_;
+};
+
+}  // namespace widecore::cql

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "cql/term/term.h"
+#include "cql/value/number.h"
+
+namespace widecore::cql {
+
+enum class AggregateKind : uint8_t { count, min, max, sum, avg };
+
+std::optional<AggregateKind> find_aggregate_kind(std::string_view name);
+
+struct Aggregate {
+  AggregateKind kind = AggregateKind::count;
+  Term argument;  // For count(*), a constant.
+};
+
+// Computes one aggregate over one group. Null values are ignored.
+// Errors: invalid_argument: a varint or decimal exceeds kMaxNumberDigits.
+class Accumulator {
+ public:
+  // `aggregate` must outlive the accumulator.
+  explicit Accumulator(const Aggregate& aggregate) : aggregate_(&aggregate) {}
+
+  Result<> add_row(EvaluationContext& context);
+  // Must be the last call. The result is in `arena`.
+  Result<Value> compute_result(ValueArena& arena);
+
+ private:
+  Result<> add_to_sum(TypeKind kind, Bytes value);
+
+  const Aggregate* aggregate_;
+  uint64_t value_count_ = 0;
+  ByteBuffer extreme_value_;
+  __int128_t integer_sum_ = 0;
+  double floating_sum_ = 0;
+  double floating_compensation_ = 0;  // Of Kahan summation.
+  std::optional<Decimal> decimal_sum_;
+};
+
+}  // namespace widecore::cql

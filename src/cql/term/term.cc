@@ -1,0 +1,56 @@
+#include "cql/term/term.h"
+
+#include "cql/value/number.h"
+#include "model/cql_value.h"
+
+namespace widecore::cql {
+
+Result<Value> evaluate_call(const Term& call, EvaluationContext& context) {
+  ElementList arguments;
+  bool has_null_argument = false;
+  for (const Term& operand : call.operands) {
+    ASSIGN_OR_RETURN(const Value argument, evaluate_term(operand, context));
+    if (argument.is_unset()) {
+      return make_invalid_error("invalid unset value in an expression of type {}",
+                                format_type(call.type));
+    }
+    has_null_argument = has_null_argument || argument.is_null();
+    arguments.push_back(argument);
+  }
+  if (has_null_argument && call.propagates_null) return Value();
+  return call.body(call, arguments, context);
+}
+
+Result<Bytes> evaluate_required_term(const Term& term, EvaluationContext& context,
+                                     std::string_view receiver_name) {
+  ASSIGN_OR_RETURN(const Value value, evaluate_term(term, context));
+  if (value.has_bytes()) return value.get_bytes();
+  return make_invalid_error("invalid {} value for {}", value.is_null() ? "null" : "unset",
+                            receiver_name);
+}
+
+Result<std::optional<int64_t>> evaluate_integer_option(const std::optional<Term>& term,
+                                                       EvaluationContext& context,
+                                                       std::string_view option_name) {
+  if (!term) return std::nullopt;
+  ASSIGN_OR_RETURN(const Value value, evaluate_term(*term, context));
+  if (value.is_unset()) return std::nullopt;
+  if (value.get_bytes().empty()) {
+    return make_invalid_error("invalid null or empty value for {}", option_name);
+  }
+  return decode_integer(value.get_bytes());
+}
+
+ElementList split_elements(const CqlType& type, Bytes value) {
+  ByteReader reader(value);
+  if (type.is_collection()) reader.read_bytes(sizeof(int32_t));
+  ElementList elements;
+  while (!reader.is_at_end()) {
+    const std::optional<Bytes> element = read_element(reader);
+    elements.push_back(element ? Value(*element) : Value());
+  }
+  if (!type.is_collection()) elements.resize(type.parameters.size());
+  return elements;
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cql/parser/ast.h"
+#include "cql/term/aggregate.h"
+#include "cql/term/term.h"
+#include "model/schema.h"
+
+namespace widecore::cql {
+
+struct BindMarker {
+  std::string name;
+  CqlType type;
+  const TableSchema* table = nullptr;
+  bool needs_normalization = false;  // The type has a set or a map.
+};
+
+// Something that a SELECT extracts from each row.
+struct RowInput {
+  enum class Attribute : uint8_t { value, write_time, max_write_time, ttl };
+
+  const ColumnSchema* column = nullptr;
+  Attribute attribute = Attribute::value;
+
+  bool operator==(const RowInput&) const = default;
+};
+
+// Type-checks the expressions of one statement on one table, and collects what they refer to.
+// Errors of all functions: invalid_argument.
+class TermCompiler {
+ public:
+  // `markers` has an entry for each marker of the statement, which is set when it is compiled.
+  TermCompiler(const KeyspaceSchema& keyspace, const TableSchema& table,
+               std::vector<BindMarker>& markers)
+      : keyspace_(keyspace), table_(table), markers_(markers) {}
+
+  // Compiles a value for a receiver of `type`. `receiver_name` names an anonymous marker.
+  Result<Term> compile_term(const Expression& expression, const CqlType& type,
+                            std::string_view receiver_name);
+  Result<std::optional<Term>> compile_optional_term(const std::optional<Expression>& expression,
+                                                    TypeKind kind, std::string_view receiver_name);
+  // Compiles an expression whose type follows from itself.
+  Result<Term> compile_selector(const Expression& expression);
+
+  Result<const ColumnSchema*> find_column(std::string_view name) const;
+  Term compile_column(const ColumnSchema& column,
+                      RowInput::Attribute attribute = RowInput::Attribute::value);
+
+  const TableSchema& get_table() const { return table_; }
+  // Indexed by the `input` and `aggregate` terms that were compiled so far.
+  const std::vector<RowInput>& get_inputs() const { return inputs_; }
+  const std::vector<Aggregate>& get_aggregates() const { return aggregates_; }
+  size_t get_term_count() const { return term_count_; }
+
+ private:
+  Result<Term> compile_composite(const Expression& expression, const CqlType& type,
+                                 std::string_view receiver_name);
+  Result<Term> compile_user_type(const Expression& expression, const CqlType& type,
+                                 std::string_view receiver_name);
+  Result<Term> infer_composite(const Expression& expression);
+  Result<Term> compile_cast(const Expression& expression);
+  Result<Term> compile_member_selection(const Expression& expression);
+  Result<Term> compile_call(const Expression& expression);
+  Result<Term> compile_native_call(const Expression& expression, std::string_view name);
+  Result<Term> compile_token_call(const Expression& expression);
+  Result<Term> compile_aggregate(const Expression& expression, AggregateKind kind);
+  Result<Term> compile_cell_attribute(const Expression& expression, RowInput::Attribute attribute);
+
+  const KeyspaceSchema& keyspace_;
+  const TableSchema& table_;
+  std::vector<BindMarker>& markers_;
+  std::vector<RowInput> inputs_;
+  std::vector<Aggregate> aggregates_;
+  size_t term_count_ = 0;
+};
+
+// Returns the name of a result column for `expression`, such as "system.max(price)".
+std::string format_selector(const Expression& expression);
+
+}  // namespace widecore::cql

@@ -1,0 +1,262 @@
+#include "cql/value/number.h"
+
+#include <openssl/bn.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+#include "base/encoding.h"
+
+namespace widecore::cql {
+namespace {
+
+// The greatest power of ten that fits in a BN_ULONG is 10^19.
+constexpr int64_t kDigitsPerWord = 19;
+constexpr size_t kMaxNumberBytes = kMaxNumberDigits * 10 / 24;
+
+std::unexpected<Error> make_size_error() {
+  return make_error(ErrorCode::invalid_argument, "number exceeds the limit of {} digits",
+                    kMaxNumberDigits);
+}
+
+bool are_digits(std::string_view text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
+// Converts between two's complement and magnitude.
+void negate_bytes(char* bytes, size_t size) {
+  bool has_carry = true;
+  while (size-- > 0) {
+    bytes[size] = static_cast<char>(~bytes[size] + (has_carry ? 1 : 0));
+    has_carry = has_carry && bytes[size] == 0;
+  }
+}
+
+template <typename T>
+int64_t saturate_to(double value) {
+  if (std::isnan(value)) return 0;
+  if (value >= static_cast<double>(std::numeric_limits<T>::max())) {
+    return std::numeric_limits<T>::max();
+  }
+  return static_cast<T>(std::max(value, static_cast<double>(std::numeric_limits<T>::min())));
+}
+
+}  // namespace
+
+bool is_fixed_integer(TypeKind kind) {
+  return kind == TypeKind::tinyint || kind == TypeKind::smallint || kind == TypeKind::int32 ||
+         kind == TypeKind::bigint;
+}
+
+bool is_floating_point(TypeKind kind) {
+  return kind == TypeKind::float32 || kind == TypeKind::float64;
+}
+
+bool is_number(TypeKind kind) {
+  return is_fixed_integer(kind) || is_floating_point(kind) || kind == TypeKind::varint ||
+         kind == TypeKind::decimal;
+}
+
+int64_t decode_integer(Bytes value) {
+  uint64_t bits = !value.empty() && (value[0] & 0x80) != 0 ? ~uint64_t{0} : 0;
+  for (const char byte : value) bits = bits << 8 | static_cast<uint8_t>(byte);
+  return static_cast<int64_t>(bits);
+}
+
+void append_integer(ByteBuffer& output, int64_t value, size_t size) {
+  char bytes[sizeof(value)];
+  store_big_endian(bytes, value);
+  output.append({bytes + sizeof(value) - size, size});
+}
+
+double decode_floating_point(Bytes value) {
+  if (value.size() == sizeof(float)) {
+    return std::bit_cast<float>(load_big_endian<uint32_t>(value.data()));
+  }
+  return std::bit_cast<double>(load_big_endian<uint64_t>(value.data()));
+}
+
+void append_floating_point(ByteBuffer& output, double value, TypeKind kind) {
+  if (kind == TypeKind::float32) {
+    append_big_endian(output, std::bit_cast<uint32_t>(static_cast<float>(value)));
+  } else {
+    append_big_endian(output, std::bit_cast<uint64_t>(value));
+  }
+}
+
+std::string format_floating_point(Bytes value) {
+  const double number = decode_floating_point(value);
+  if (std::isnan(number)) return "NaN";
+  if (std::isinf(number)) return number < 0 ? "-Infinity" : "Infinity";
+  const bool is_plain = number == 0 || (std::abs(number) >= 1e-3 && std::abs(number) < 1e7);
+  const auto format = is_plain ? std::chars_format::fixed : std::chars_format::scientific;
+  char buffer[48];
+  char* end = value.size() == sizeof(float)
+                  ? std::to_chars(buffer, std::end(buffer), static_cast<float>(number), format).ptr
+                  : std::to_chars(buffer, std::end(buffer), number, format).ptr;
+  *end = '\0';
+  char* exponent = std::find(buffer, end, 'e');
+  std::string text(buffer, exponent);
+  if (!text.contains('.')) text += ".0";
+  return is_plain ? text : fmt::format("{}E{}", text, std::strtol(exponent + 1, nullptr, 10));
+}
+
+Decimal::BigInteger Decimal::make_big_integer(uint64_t value) {
+  BigInteger number(BN_new(), BN_free);
+  BN_set_word(number.get(), value);
+  return number;
+}
+
+Decimal::Decimal(int64_t value)
+    : unscaled_(make_big_integer(value < 0 ? -static_cast<uint64_t>(value) : value)) {
+  BN_set_negative(unscaled_.get(), value < 0);
+}
+
+Result<Decimal> Decimal::parse_text(std::string_view text) {
+  if (std::ssize(text) > kMaxNumberDigits) return make_size_error();
+  const auto make_syntax_error = [text] {
+    return make_error(ErrorCode::invalid_argument, "'{}' is not a decimal number", text);
+  };
+  std::string digits(text.substr(0, text.find_first_of("eE")));
+  int32_t exponent = 0;
+  if (digits.size() < text.size()) {
+    std::string_view suffix = text.substr(digits.size() + 1);
+    if (suffix.starts_with('+')) suffix.remove_prefix(1);
+    const auto [end, error] = std::from_chars(suffix.begin(), suffix.end(), exponent);
+    if (error != std::errc() || end != suffix.end()) return make_syntax_error();
+  }
+  const bool is_negative = digits.starts_with('-');
+  if (is_negative || digits.starts_with('+')) digits.erase(0, 1);
+  int64_t scale = -int64_t{exponent};
+  if (const size_t point = digits.find('.'); point != std::string::npos) {
+    digits.erase(point, 1);
+    scale += digits.size() - point;
+  }
+  if (!are_digits(digits) || !std::in_range<int32_t>(scale)) return make_syntax_error();
+  Decimal result;
+  BIGNUM* unscaled = result.unscaled_.get();
+  BN_dec2bn(&unscaled, digits.c_str());
+  BN_set_negative(unscaled, is_negative);
+  result.scale_ = scale;
+  return result;
+}
+
+Result<Decimal> Decimal::decode_value(TypeKind kind, Bytes value) {
+  if (is_floating_point(kind)) return parse_text(format_floating_point(value));
+  Decimal result;
+  if (kind == TypeKind::decimal) {
+    result.scale_ = load_big_endian<int32_t>(value.data());
+    value.remove_prefix(sizeof(int32_t));
+  }
+  if (value.size() > kMaxNumberBytes) return make_size_error();
+  std::string magnitude(value);
+  const bool is_negative = !value.empty() && (value[0] & 0x80) != 0;
+  if (is_negative) negate_bytes(magnitude.data(), magnitude.size());
+  BN_bin2bn(reinterpret_cast<const uint8_t*>(magnitude.data()), magnitude.size(),
+            result.unscaled_.get());
+  BN_set_negative(result.unscaled_.get(), is_negative);
+  return result;
+}
+
+Result<> Decimal::add_decimal(Decimal addend) {
+  const int32_t scale = std::max(scale_, addend.scale_);
+  RETURN_IF_ERROR(set_scale(scale));
+  RETURN_IF_ERROR(addend.set_scale(scale));
+  BN_add(unscaled_.get(), unscaled_.get(), addend.unscaled_.get());
+  return {};
+}
+
+void Decimal::divide_by(uint64_t divisor, bool is_rounding) {
+  BIGNUM* number = unscaled_.get();
+  const bool is_negative = BN_is_negative(number);
+  BN_set_negative(number, 0);
+  const uint64_t remainder = BN_div_word(number, divisor);
+  const uint64_t complement = divisor - remainder;
+  if (is_rounding && (remainder > complement || (remainder == complement && BN_is_odd(number)))) {
+    BN_add_word(number, 1);
+  }
+  BN_set_negative(number, is_negative);
+}
+
+Result<> Decimal::set_scale(int32_t scale) {
+  int64_t remaining_digits = std::abs(int64_t{scale} - scale_);
+  if (remaining_digits > kMaxNumberDigits) return make_size_error();
+  for (; remaining_digits > 0; remaining_digits -= kDigitsPerWord) {
+    uint64_t factor = 1;
+    for (int64_t digit = 0; digit < std::min(remaining_digits, kDigitsPerWord); ++digit) {
+      factor *= 10;
+    }
+    if (scale > scale_) {
+      BN_mul_word(unscaled_.get(), factor);
+    } else {
+      divide_by(factor, /*is_rounding=*/false);
+    }
+  }
+  scale_ = scale;
+  return {};
+}
+
+void Decimal::append_as_decimal(ByteBuffer& output) const {
+  append_big_endian(output, scale_);
+  append_unscaled_value(output);
+}
+
+void Decimal::append_unscaled_value(ByteBuffer& output) const {
+  std::string bytes(BN_num_bytes(unscaled_.get()) + 1, '\0');
+  BN_bn2bin(unscaled_.get(), reinterpret_cast<uint8_t*>(bytes.data()) + 1);
+  if (BN_is_negative(unscaled_.get())) negate_bytes(bytes.data(), bytes.size());
+  const bool is_sign_redundant = bytes.size() > 1 && ((bytes[0] ^ bytes[1]) & 0x80) == 0;
+  output.append(Bytes(bytes).substr(is_sign_redundant ? 1 : 0));
+}
+
+std::string Decimal::format_text() const {
+  char* formatted = BN_bn2dec(unscaled_.get());
+  const std::string_view sign = formatted[0] == '-' ? "-" : "";
+  std::string digits(formatted + sign.size());
+  OPENSSL_free(formatted);
+  const int64_t exponent = std::ssize(digits) - 1 - scale_;
+  if (scale_ < 0 || exponent < -6) {
+    if (digits.size() > 1) digits.insert(1, ".");
+    return fmt::format("{}{}E{:+}", sign, digits, exponent);
+  }
+  if (exponent < 0) digits.insert(0, -exponent, '0');
+  if (scale_ > 0) digits.insert(digits.size() - scale_, ".");
+  return fmt::format("{}{}", sign, digits);
+}
+
+Result<> convert_number(ByteBuffer& output, TypeKind source, Bytes value, TypeKind target) {
+  const size_t target_size = get_fixed_size(target);
+  if (is_fixed_integer(source) && is_fixed_integer(target)) {
+    append_integer(output, decode_integer(value), target_size);
+  } else if (is_floating_point(source) && is_floating_point(target)) {
+    append_floating_point(output, decode_floating_point(value), target);
+  } else if (is_floating_point(source) && is_fixed_integer(target)) {
+    const auto saturate = target == TypeKind::bigint ? saturate_to<int64_t> : saturate_to<int32_t>;
+    append_integer(output, saturate(decode_floating_point(value)), target_size);
+  } else {
+    ASSIGN_OR_RETURN(Decimal number, Decimal::decode_value(source, value));
+    if (target == TypeKind::decimal) {
+      number.append_as_decimal(output);
+    } else if (is_floating_point(target)) {
+      const std::string text = number.format_text();
+      append_floating_point(output,
+                            target == TypeKind::float32 ? std::strtof(text.c_str(), nullptr)
+                                                        : std::strtod(text.c_str(), nullptr),
+                            target);
+    } else {
+      RETURN_IF_ERROR(number.set_scale(0));
+      ByteBuffer integer;
+      number.append_unscaled_value(integer);
+      if (target == TypeKind::varint) {
+        output.append(integer);
+      } else {
+        append_integer(output, decode_integer(integer), target_size);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "model/cql_type.h"
+
+// Conversions of CQL numbers, and arbitrary-precision arithmetic for varint and decimal.
+namespace widecore::cql {
+
+// Text conversion and arithmetic take quadratic time, so larger numbers are refused.
+constexpr int64_t kMaxNumberDigits = 4096;
+
+bool is_fixed_integer(TypeKind kind);
+bool is_floating_point(TypeKind kind);
+bool is_number(TypeKind kind);
+
+// Decodes a big-endian two's complement integer, of which only the last 8 bytes count.
+int64_t decode_integer(Bytes value);
+// Appends the low `size` bytes of `value`.
+void append_integer(ByteBuffer& output, int64_t value, size_t size);
+
+// `value` has 4 or 8 bytes.
+double decode_floating_point(Bytes value);
+void append_floating_point(ByteBuffer& output, double value, TypeKind kind);
+// Formats as Java does: "1.0", "1.0E10", "NaN".
+std::string format_floating_point(Bytes value);
+
+// The number unscaled * 10^-scale.
+// Errors of all functions: invalid_argument: malformed text, or more than kMaxNumberDigits digits.
+class Decimal {
+ public:
+  explicit Decimal(int64_t value = 0);
+  static Result<Decimal> parse_text(std::string_view text);
+  // `value` is a valid, non-empty value of the number type `kind`.
+  static Result<Decimal> decode_value(TypeKind kind, Bytes value);
+
+  Result<> add_decimal(Decimal addend);
+  // Keeps the scale, and rounds half to even if `is_rounding`, else toward zero.
+  void divide_by(uint64_t divisor, bool is_rounding);
+  // Discards the fraction if `scale` is below the current scale.
+  Result<> set_scale(int32_t scale);
+
+  void append_as_decimal(ByteBuffer& output) const;
+  void append_unscaled_value(ByteBuffer& output) const;
+  // Formats as Java does: "1.50", "1E+3".
+  std::string format_text() const;
+
+ private:
+  using BigInteger = std::unique_ptr<BIGNUM, void (*)(BIGNUM*)>;
+  static BigInteger make_big_integer(uint64_t value);
+
+  BigInteger unscaled_;
+  int32_t scale_ = 0;
+};
+
+// Appends the valid, non-empty number `value` of type `source` as type `target`. A narrowing
+// conversion follows Java: integers wrap, and floating point saturates.
+Result<> convert_number(ByteBuffer& output, TypeKind source, Bytes value, TypeKind target);
+
+}  // namespace widecore::cql

@@ -1,0 +1,291 @@
+#include "cql/value/temporal.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cctype>
+#include <chrono>
+#include <limits>
+#include <span>
+
+#include "base/encoding.h"
+
+namespace widecore::cql {
+namespace {
+
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr int64_t kNanosecondsPerMinute = 60 * kNanosecondsPerSecond;
+constexpr int64_t kNanosecondsPerHour = 60 * kNanosecondsPerMinute;
+// The Gregorian calendar repeats every 400 years, which extends the range of <chrono>'s years.
+constexpr int64_t kYearsPerEra = 400;
+constexpr int64_t kDaysPerEra = 146'097;
+// The time of a timeuuid counts 100 ns from 1582-10-15.
+constexpr uint64_t kTimeuuidEpochTicks = 122'192'928'000'000'000;
+
+// Reads text from left to right. A mismatch is sticky, so one check at the end is enough.
+class TextScanner {
+ public:
+  explicit TextScanner(std::string_view text) : remaining_(text) {}
+
+  bool has_input() const { return !has_failed_ && !remaining_.empty(); }
+  bool is_complete() const { return !has_failed_ && remaining_.empty(); }
+  bool is_at_digit(size_t offset = 0) const {
+    return offset < remaining_.size() && remaining_[offset] >= '0' && remaining_[offset] <= '9';
+  }
+  void require_condition(bool condition) { has_failed_ = has_failed_ || !condition; }
+  void require_text(std::string_view text) { require_condition(skip_text(text)); }
+
+  // `text` must be in lower case; the comparison ignores case.
+  bool skip_text(std::string_view text) {
+    const bool is_match = std::ranges::equal(
+        remaining_.substr(0, text.size()), text, {},
+        [](unsigned char letter) { return static_cast<char>(std::tolower(letter)); });
+    if (is_match) remaining_.remove_prefix(text.size());
+    return is_match;
+  }
+  int64_t read_number(int max_digit_count, int64_t max_value) {
+    require_condition(is_at_digit());
+    uint64_t value = 0;
+    for (int count = 0; count < max_digit_count && is_at_digit(); ++count) {
+      value = value * 10 + (remaining_[0] - '0');
+      remaining_.remove_prefix(1);
+    }
+    require_condition(std::cmp_less_equal(value, max_value));
+    return has_failed_ ? 0 : value;
+  }
+
+ private:
+  std::string_view remaining_;
+  bool has_failed_ = false;
+};
+
+int64_t read_date(TextScanner& scanner) {
+  const bool is_negative = !scanner.skip_text("+") && scanner.skip_text("-");
+  const int64_t year = scanner.read_number(8, 99'999'999) * (is_negative ? -1 : 1);
+  scanner.require_text("-");
+  const std::chrono::month month(scanner.read_number(2, 12));
+  scanner.require_text("-");
+  const std::chrono::day day(scanner.read_number(2, 31));
+  const int64_t era = divide_floor(year, kYearsPerEra);
+  const auto date = std::chrono::year(year - era * kYearsPerEra) / month / day;
+  scanner.require_condition(date.ok());
+  if (!date.ok()) return 0;
+  return std::chrono::sys_days(date).time_since_epoch().count() + era * kDaysPerEra;
+}
+
+int64_t read_time(TextScanner& scanner, bool requires_seconds) {
+  int64_t nanoseconds = scanner.read_number(2, 23) * kNanosecondsPerHour;
+  scanner.require_text(":");
+  nanoseconds += scanner.read_number(2, 59) * kNanosecondsPerMinute;
+  if (!scanner.skip_text(":")) {
+    scanner.require_condition(!requires_seconds);
+    return nanoseconds;
+  }
+  nanoseconds += scanner.read_number(2, 59) * kNanosecondsPerSecond;
+  if (scanner.skip_text(".")) {
+    scanner.require_condition(scanner.is_at_digit());
+    for (int64_t unit = kNanosecondsPerSecond / 10; unit > 0 && scanner.is_at_digit(); unit /= 10) {
+      nanoseconds += scanner.read_number(1, 9) * unit;
+    }
+  }
+  return nanoseconds;
+}
+
+int64_t read_zone_offset_minutes(TextScanner& scanner) {
+  scanner.skip_text(" ");
+  if (scanner.skip_text("z")) return 0;
+  if (!scanner.skip_text("utc")) scanner.skip_text("gmt");
+  const bool is_negative = scanner.skip_text("-");
+  if (!is_negative && !scanner.skip_text("+")) return 0;
+  int64_t minutes = scanner.read_number(2, 18) * 60;
+  if (scanner.skip_text(":") || scanner.is_at_digit()) minutes += scanner.read_number(2, 59);
+  return is_negative ? -minutes : minutes;
+}
+
+struct DurationUnit {
+  std::string_view symbol;
+  int64_t DurationValue::* member;
+  int64_t factor;
+};
+
+constexpr DurationUnit kStandardUnits[] = {
+    {"y", &DurationValue::months, 12},
+    {"mo", &DurationValue::months, 1},
+    {"w", &DurationValue::days, 7},
+    {"d", &DurationValue::days, 1},
+    {"h", &DurationValue::nanoseconds, kNanosecondsPerHour},
+    {"m", &DurationValue::nanoseconds, kNanosecondsPerMinute},
+    {"s", &DurationValue::nanoseconds, kNanosecondsPerSecond},
+    {"ms", &DurationValue::nanoseconds, 1'000'000},
+    {"us", &DurationValue::nanoseconds, 1'000},
+    {"µs", &DurationValue::nanoseconds, 1'000},
+    {"ns", &DurationValue::nanoseconds, 1}};
+constexpr DurationUnit kIsoDateUnits[] = {{"y", &DurationValue::months, 12},
+                                          {"m", &DurationValue::months, 1},
+                                          {"w", &DurationValue::days, 7},
+                                          {"d", &DurationValue::days, 1}};
+constexpr auto kIsoTimeUnits = std::span(kStandardUnits).subspan<4, 3>();
+
+// Reads quantities whose units appear in the order of `units`.
+void read_quantities(TextScanner& scanner, std::span<const DurationUnit> units,
+                     DurationValue& duration) {
+  while (scanner.has_input() && scanner.is_at_digit()) {
+    const int64_t count = scanner.read_number(19, std::numeric_limits<int64_t>::max());
+    const auto unit = std::ranges::find_if(units, [&](const DurationUnit& candidate) {
+      // "m" is a prefix of other symbols, so a symbol must not be followed by one of their ends.
+      TextScanner lookahead = scanner;
+      return lookahead.skip_text(candidate.symbol) && !lookahead.skip_text("s") &&
+             !lookahead.skip_text("o");
+    });
+    if (unit == units.end()) return scanner.require_condition(false);
+    scanner.require_text(unit->symbol);
+    int64_t amount = 0;
+    int64_t& total = duration.*unit->member;
+    scanner.require_condition(!__builtin_mul_overflow(count, unit->factor, &amount) &&
+                              !__builtin_add_overflow(total, amount, &total));
+    units = {unit + 1, units.end()};
+  }
+}
+
+void read_iso_duration(TextScanner& scanner, DurationValue& duration) {
+  TextScanner lookahead = scanner;
+  const int64_t years = lookahead.read_number(4, 9999);
+  if (!lookahead.skip_text("-")) {
+    read_quantities(scanner, kIsoDateUnits, duration);
+    if (scanner.skip_text("t")) read_quantities(scanner, kIsoTimeUnits, duration);
+    return;
+  }
+  scanner = lookahead;
+  duration.months = years * 12 + scanner.read_number(2, 99);
+  scanner.require_text("-");
+  duration.days = scanner.read_number(2, 99);
+  for (const DurationUnit& unit : kIsoTimeUnits) {
+    scanner.require_text(unit.factor == kNanosecondsPerHour ? "t" : ":");
+    duration.nanoseconds += scanner.read_number(2, 99) * unit.factor;
+  }
+}
+
+// The protocol's signed [vint]: zigzag, with the count of further bytes as leading one bits.
+void append_vint(ByteBuffer& output, int64_t value) {
+  const uint64_t bits = (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63);
+  const int extra_bytes = std::min<int>((std::bit_width(bits | 1) - 1) / 7, 8);
+  const uint64_t first_bits = extra_bytes == 8 ? 0 : bits >> (8 * extra_bytes);
+  output.push_back(static_cast<char>(first_bits | (0xff00 >> extra_bytes)));
+  for (int index = extra_bytes; index-- > 0;) {
+    output.push_back(static_cast<char>(bits >> (8 * index)));
+  }
+}
+
+int64_t read_vint(ByteReader& reader) {
+  const uint8_t first_byte = reader.read_byte();
+  const int extra_bytes = std::countl_one(first_byte);
+  uint64_t bits = first_byte & (0xff >> extra_bytes);
+  for (int index = 0; index < extra_bytes; ++index) bits = bits << 8 | reader.read_byte();
+  return static_cast<int64_t>((bits >> 1) ^ -(bits & 1));
+}
+
+}  // namespace
+
+std::optional<int64_t> parse_timestamp(std::string_view text) {
+  TextScanner scanner(text);
+  int64_t milliseconds = read_date(scanner) * kMillisecondsPerDay;
+  if (scanner.skip_text("t") || (scanner.is_at_digit(1) && scanner.skip_text(" "))) {
+    milliseconds += read_time(scanner, /*requires_seconds=*/false) / 1'000'000;
+  }
+  milliseconds -= read_zone_offset_minutes(scanner) * 60'000;
+  return scanner.is_complete() ? std::optional(milliseconds) : std::nullopt;
+}
+
+std::optional<int64_t> parse_date(std::string_view text) {
+  TextScanner scanner(text);
+  const int64_t days = read_date(scanner);
+  return scanner.is_complete() && std::in_range<int32_t>(days) ? std::optional(days) : std::nullopt;
+}
+
+std::optional<int64_t> parse_time(std::string_view text) {
+  TextScanner scanner(text);
+  const int64_t nanoseconds = read_time(scanner, /*requires_seconds=*/true);
+  return scanner.is_complete() ? std::optional(nanoseconds) : std::nullopt;
+}
+
+std::string format_timestamp(int64_t milliseconds, char separator) {
+  const int64_t time_of_day =
+      (milliseconds % kMillisecondsPerDay + kMillisecondsPerDay) % kMillisecondsPerDay;
+  return fmt::format("{}{}{:.12}Z", format_date(divide_floor(milliseconds, kMillisecondsPerDay)),
+                     separator, format_time(time_of_day * 1'000'000));
+}
+
+std::string format_date(int64_t days) {
+  const int64_t era = divide_floor(days, kDaysPerEra);
+  const std::chrono::year_month_day date(
+      std::chrono::sys_days(std::chrono::days(days - era * kDaysPerEra)));
+  const int64_t year = static_cast<int>(date.year()) + era * kYearsPerEra;
+  const std::string_view sign = year < 0 ? "-" : year > 9999 ? "+" : "";
+  return fmt::format("{}{:04}-{:02}-{:02}", sign, std::abs(year),
+                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()));
+}
+
+std::string format_time(int64_t nanoseconds) {
+  return fmt::format("{:02}:{:02}:{:02}.{:09}", nanoseconds / kNanosecondsPerHour,
+                     nanoseconds / kNanosecondsPerMinute % 60,
+                     nanoseconds / kNanosecondsPerSecond % 60, nanoseconds % kNanosecondsPerSecond);
+}
+
+std::optional<DurationValue> parse_duration_value(std::string_view text) {
+  TextScanner scanner(text);
+  const bool is_negative = scanner.skip_text("-");
+  scanner.require_condition(scanner.has_input());
+  DurationValue duration;
+  if (scanner.skip_text("p")) {
+    read_iso_duration(scanner, duration);
+  } else {
+    read_quantities(scanner, kStandardUnits, duration);
+  }
+  if (!scanner.is_complete() || !std::in_range<int32_t>(duration.months) ||
+      !std::in_range<int32_t>(duration.days)) {
+    return std::nullopt;
+  }
+  if (is_negative) duration = {-duration.months, -duration.days, -duration.nanoseconds};
+  return duration;
+}
+
+std::string format_duration_value(const DurationValue& duration) {
+  const bool is_negative = duration.months < 0 || duration.days < 0 || duration.nanoseconds < 0;
+  std::string text = is_negative ? "-" : "";
+  DurationValue remaining = duration;
+  for (const DurationUnit& unit : kStandardUnits) {
+    const int64_t count = remaining.*unit.member / unit.factor;
+    if (count == 0 || unit.symbol == "w") continue;
+    text += fmt::format("{}{}", std::abs(count), unit.symbol);
+    remaining.*unit.member %= unit.factor;
+  }
+  return text.empty() ? "0s" : text;
+}
+
+void append_duration_value(ByteBuffer& output, const DurationValue& duration) {
+  append_vint(output, duration.months);
+  append_vint(output, duration.days);
+  append_vint(output, duration.nanoseconds);
+}
+
+DurationValue decode_duration_value(Bytes value) {
+  ByteReader reader(value);
+  return {read_vint(reader), read_vint(reader), read_vint(reader)};
+}
+
+void append_timeuuid(ByteBuffer& output, int64_t ticks, uint64_t low_bits) {
+  const uint64_t time = ticks + kTimeuuidEpochTicks;
+  append_big_endian<uint32_t>(output, time);
+  append_big_endian<uint16_t>(output, time >> 32);
+  append_big_endian<uint16_t>(output, ((time >> 48) & 0x0fff) | 0x1000);
+  append_big_endian(output, low_bits);
+}
+
+int64_t get_timeuuid_milliseconds(Bytes value) {
+  const uint64_t time = load_big_endian<uint32_t>(value.data()) |
+                        uint64_t{load_big_endian<uint16_t>(value.data() + 4)} << 32 |
+                        (load_big_endian<uint16_t>(value.data() + 6) & uint64_t{0x0fff}) << 48;
+  return divide_floor(static_cast<int64_t>(time - kTimeuuidEpochTicks), 10'000);
+}
+
+}  // namespace widecore::cql
