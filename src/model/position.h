@@ -31,6 +31,10 @@ struct PositionRange {
   bool operator==(const PositionRange&) const = default;
 };
 
+inline PositionRange intersect_range(PositionRange left, PositionRange right) {
+  return {std::max(left.start, right.start), std::min(left.end, right.end)};
+}
+
 // Equals left.compare(right) in sign, and is faster for short strings.
 inline int compare_positions(Bytes left, Bytes right) {
   const size_t size = std::min(left.size(), right.size());

@@ -11,6 +11,12 @@ class ListNode {
   ~ListNode() { unlink(); }
 
   bool is_linked() const { return next_ != this; }
+  // This node must not be linked, and `next` must be.
+  void link_before(ListNode& next) {
+    previous_ = next.previous_;
+    next_ = &next;
+    next.previous_ = previous_->next_ = this;
+  }
   void unlink() {
     previous_->next_ = next_;
     next_->previous_ = previous_;
@@ -36,12 +42,7 @@ class IntrusiveList {
   bool empty() const { return !head_.is_linked(); }
   T& front() const { return static_cast<T&>(*head_.next_); }
   // `element` must not be linked.
-  void push_back(T& element) {
-    ListNode& node = element;
-    node.previous_ = head_.previous_;
-    node.next_ = &head_;
-    head_.previous_ = head_.previous_->next_ = &node;
-  }
+  void push_back(T& element) { static_cast<ListNode&>(element).link_before(head_); }
   T& pop_front() {
     T& element = front();
     head_.next_->unlink();

@@ -38,7 +38,6 @@ class Store {
   // Replays the commit log, registers the metrics and starts the background tasks.
   // Errors: invalid_configuration, io_error, disk_full, corruption, unsupported_version.
   static Task<Result<std::unique_ptr<Store>>> open(StoreOptions options);
-  ~Store();
 
   bool owns_token(Token token) const;
 
@@ -81,13 +80,14 @@ class Store {
 
  private:
   struct Components;
-  explicit Store(std::unique_ptr<Components> components);
+  explicit Store(Components& components) : components_(components) {}
 
-  std::unique_ptr<Components> components_;
+  Components& components_;
 };
 
 // Returns the distinct tokens, ascending, in the log and the SSTables under `directory`, a
-// StoreOptions::directory that no Store has open. It needs a running core, but any will do.
+// StoreOptions::directory that no Store has open. It runs on any core of an offline tool, which
+// should exit afterwards, because it opens the LSM tree.
 Task<Result<std::vector<Token>>> list_stored_tokens(std::string directory);
 
 }  // namespace widecore::storage

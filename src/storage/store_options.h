@@ -7,20 +7,22 @@
 namespace widecore::storage {
 
 struct StoreOptions {
-  // Private to this core. It is created if absent; its parent must exist.
+  // Private to this core. It is created if it is missing.
   std::string directory;
   // Shared by the log buffers, memtables, resident runs, indexes and the row cache. At least 1 MiB.
   size_t memory_bytes = 256_MiB;
   // The shares of `memory_bytes` for memtables and for the newest runs. The row cache gets what
   // these and the indexes leave.
   double memtable_fraction = 0.125;
-  double resident_run_fraction = 0.125;
+  double resident_run_fraction = 0.2;
   // A multiple of `log_alignment`, and the limit of a mutation's size. 0 selects
   // memory_bytes / 64, within 64 KiB and 32 MiB.
   size_t log_segment_bytes = 0;
   // Log writes start at multiples of this power of two, which must be at least the disk's physical
   // sector size.
   size_t log_alignment = 4_KiB;
+  // The output rate of compaction while the core serves requests and has no large backlog.
+  uint64_t max_compaction_bytes_per_second = 256_MiB;
   // The parameter of get_owning_core(), with which each key's token is checked.
   uint32_t ignore_msb = 20;
 };

@@ -17,10 +17,6 @@ constexpr uint64_t kMaxPrefetchSize = 256_KiB;
 // Bounds the index entries that one grouped prefetch examines.
 constexpr size_t kMaxPrefetchBlockCount = 128;
 
-PositionRange intersect_range(PositionRange left, PositionRange right) {
-  return {std::max(left.start, right.start), std::min(left.end, right.end)};
-}
-
 // Returns the first block after `block` that may hold the start of a group.
 BlockIndex find_next_group_block(const SSTableIndex& index, const LargePartition& partition,
                                  BlockIndex block, size_t group_component_count) {

@@ -1,0 +1,132 @@
+#include "storage/flusher.h"
+
+#include "base/logging.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+constexpr double kMinShares = 50;
+constexpr double kMaxShares = 1000;
+
+Task<Result<>> write_large_partition(RunWriter& writer, const PartitionKey& key,
+                                     const PartitionVersions& versions) {
+  ByteBuffer encoded_header;
+  versions.merge_headers({}, encoded_header);
+  const PartitionHeader header = parse_partition(encoded_header).header;
+  writer.begin_partition(key, header);
+  ByteBuffer buffer;
+  // The boundaries point into the sealed memtable. Each block starts where the previous one ended,
+  // because one of the versions has a block boundary there.
+  for (Bytes boundary = kMinPosition; boundary != kMaxPosition;) {
+    const BlockView block = versions.merge_blocks({}, {boundary}, header.tombstone, buffer);
+    writer.add_block(block.entries, block.range);
+    boundary = block.range.end;
+    if (writer.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer.write_buffered());
+    co_await yield_if_needed();
+  }
+  writer.end_partition();
+  co_return {};
+}
+
+Task<Result<>> commit_checkpoint(RunWriter& writer, Checkpoint checkpoint) {
+  return writer.commit_runs(std::string(serialize(checkpoint).view()));
+}
+
+}  // namespace
+
+Flusher::Flusher(MemtableSet& memtables, LsmTree& tree, CommitLog& log,
+                 const LiveTables& live_tables, bool has_lost_data)
+    : memtables_(memtables),
+      tree_(tree),
+      log_(log),
+      live_tables_(live_tables),
+      has_lost_data_(has_lost_data),
+      flush_count_(register_counter("widecore_memtable_flushes_total", "Completed flushes.")),
+      error_count_(register_counter("widecore_memtable_flush_errors_total", "Failed flushes.")) {
+  spawn(SchedulingClass::flush, run_loop());
+}
+
+Task<Result<>> Flusher::flush_memtables() {
+  memtables_.seal_active();
+  const LogSequence sequence = memtables_.get_sealed_sequence();
+  const uint64_t initial_error_count = error_count_.get_value();
+  while (memtables_.get_flushed_sequence() < sequence) {
+    if (error_ && error_count_.get_value() != initial_error_count) {
+      co_return std::unexpected(*error_);
+    }
+    co_await memtables_.get_state_change().wait();
+  }
+  co_return {};
+}
+
+Task<Result<>> Flusher::clear_data_loss() {
+  // The checkpoint must pass the gap, or the next replay would report it again.
+  CO_RETURN_IF_ERROR(co_await flush_memtables());
+  const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
+  RunWriter writer(tree_, 0);
+  CO_RETURN_IF_ERROR(co_await commit_checkpoint(writer, {memtables_.get_flushed_sequence()}));
+  has_lost_data_ = false;
+  co_return {};
+}
+
+Task<> Flusher::run_loop() {
+  while (true) {
+    const MemtableSet::Generation* generation = memtables_.find_flush_candidate();
+    if (generation == nullptr) {
+      co_await memtables_.get_state_change().wait();
+      continue;
+    }
+    Result<> written = co_await write_memtable(*generation);
+    if (written) {
+      error_.reset();
+      flush_count_.increment();
+      log_.release_segments(memtables_.get_flushed_sequence());
+      continue;
+    }
+    if (!error_) log_error("flush failed and is being retried: {}", written.error().message);
+    error_ = std::move(written.error());
+    error_count_.increment();
+    memtables_.get_state_change().notify_all();
+    log_.get_queue_progress().notify_all();
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation) {
+  co_await tree_.wait_for_capacity();
+  update_shares();
+  RunWriter writer(tree_, generation.memtable.get_memory_bytes());
+  Memtable::Cursor cursor(generation.memtable);
+  PartitionKey key;
+  PartitionVersions versions;
+  while (cursor.read_next(key, versions)) {
+    co_await yield_if_needed();
+    if (live_tables_.is_dropped(key.table_id)) continue;
+    if (const std::optional<Bytes> partition = versions.find_encoded_partition()) {
+      writer.add_partition(key, *partition);
+    } else {
+      CO_RETURN_IF_ERROR(co_await write_large_partition(writer, key, versions));
+    }
+    if (writer.is_buffer_full()) {
+      CO_RETURN_IF_ERROR(co_await writer.write_buffered());
+      update_shares();
+    }
+  }
+  const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
+  CO_RETURN_IF_ERROR(
+      co_await commit_checkpoint(writer, {generation.last_sequence, has_lost_data_}));
+  memtables_.mark_flushed();
+  co_return {};
+}
+
+// A flush starts when the memtables are half full, and must end before they are full.
+void Flusher::update_shares() const {
+  const double fill_ratio = static_cast<double>(memtables_.get_memory_bytes()) /
+                            static_cast<double>(memtables_.get_capacity_bytes());
+  const double urgency = std::clamp(2 * fill_ratio - 1, 0.0, 1.0);
+  set_scheduling_shares(SchedulingClass::flush,
+                        static_cast<uint32_t>(kMinShares + urgency * (kMaxShares - kMinShares)));
+}
+
+}  // namespace widecore::storage

@@ -1,0 +1,216 @@
+#include "storage/log/commit_log.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "runtime/process.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr size_t kMaxBatchCapacity = 256_KiB;
+constexpr size_t kMaxUnusedBatchCount = 2;
+constexpr Duration kSegmentRetryDelay = 500ms;
+
+}  // namespace
+
+CommitLog::CommitLog(CommitLogOptions options)
+    : options_(std::move(options)),
+      batch_capacity_(align_up(
+          std::min({kMaxBatchCapacity, options_.segment_bytes / 4, options_.max_queued_bytes / 2}),
+          options_.alignment)),
+      sync_latency_(
+          register_histogram("widecore_log_sync_seconds", "Duration of synced commit log writes.")),
+      written_bytes_(register_counter("widecore_log_written_bytes_total",
+                                      "Bytes written to the commit log, including padding.")) {}
+
+Task<Result<>> CommitLog::recover_records(
+    LogSequence flushed_sequence, absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
+    absl::FunctionRef<void(LogSequence, LogSequence)> report_gap) {
+  CO_RETURN_IF_ERROR(co_await create_directories(options_.directory));
+  CO_RETURN_IF_ERROR(co_await remove_incomplete_log_segments(options_.directory));
+  // A killed process may have left a rename or a write unsynced. What is replayed becomes visible,
+  // and later records depend on it, so it must be durable first.
+  CO_RETURN_IF_ERROR(co_await sync_directory(options_.directory));
+  CO_ASSIGN_OR_RETURN(std::vector<LogSegment> segments,
+                      co_await open_log_segments(options_.directory, OpenMode::read_write));
+  next_sequence_ = flushed_sequence + 1;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    LogSegment& segment = segments[index];
+    const bool is_flushed =
+        index + 1 < segments.size() && segments[index + 1].first_sequence <= flushed_sequence + 1;
+    if (is_flushed) continue;
+    CO_RETURN_IF_ERROR(co_await segment.file.sync_data());
+    LogSegmentReader reader(segment);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch, co_await reader.read_next_batch());
+      if (!batch) break;
+      if (batch->get_end_sequence() <= next_sequence_) continue;
+      if (batch->first_sequence > next_sequence_) {
+        report_gap(next_sequence_, batch->first_sequence - 1);
+      }
+      co_await replay_batch(*batch);
+      next_sequence_ = batch->get_end_sequence();
+    }
+    append_offset_ = align_up(reader.get_batch_end_offset(), options_.alignment);
+  }
+
+  for (LogSegment& segment : segments) {
+    if (segment.first_sequence != 0) {
+      segments_.push_back(std::move(segment));
+    } else if (segment.file.get_size() == options_.segment_bytes) {
+      spare_segments_.push_back(std::move(segment));
+    } else {
+      obsolete_segments_.push_back(std::move(segment));
+    }
+  }
+  if (segments_.empty() && spare_segments_.empty()) co_await add_spare_segment();
+  spawn(SchedulingClass::flush, maintain_spare_segments());
+  co_return {};
+}
+
+Result<LogSequence> CommitLog::append_record(const Mutation& mutation, Bytes origin,
+                                             QueuedBatch::Completion completion) {
+  if (spare_error_) [[unlikely]] {
+    return std::unexpected(*spare_error_);
+  }
+  const size_t record_size = get_log_record_size(mutation, origin);
+  if (!is_last_batch_open_ || queue_.back().size + record_size > queue_.back().buffer.size()) {
+    RETURN_IF_ERROR(start_batch(record_size));
+  }
+  QueuedBatch& batch = queue_.back();
+  store_log_record(batch.buffer.data() + batch.size, mutation, origin);
+  batch.size += record_size;
+  batch.completions.push_back(completion);
+  return next_sequence_++;
+}
+
+Result<> CommitLog::start_batch(size_t record_size) {
+  const size_t capacity =
+      std::max(batch_capacity_, align_up(kLogBatchHeaderSize + record_size, options_.alignment));
+  if (capacity > options_.segment_bytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      "mutation of {} bytes does not fit log_segment_bytes={}", record_size,
+                      options_.segment_bytes);
+  }
+  if (!queue_.empty() && queued_bytes_ + capacity > options_.max_queued_bytes) {
+    return make_error(ErrorCode::overloaded, "commit log queue is full: {} bytes are waiting",
+                      queued_bytes_);
+  }
+  if (capacity == batch_capacity_ && !unused_batches_.empty()) {
+    queue_.push_back(std::move(unused_batches_.back()));
+    unused_batches_.pop_back();
+  } else {
+    queue_.push_back({.buffer = AlignedBuffer(capacity)});
+  }
+  QueuedBatch& batch = queue_.back();
+  batch.size = kLogBatchHeaderSize;
+  batch.first_sequence = next_sequence_;
+  batch.completions.clear();
+  queued_bytes_ += capacity;
+  is_last_batch_open_ = true;
+  has_records_.set();
+  return {};
+}
+
+Task<const QueuedBatch*> CommitLog::commit_batch() {
+  QueuedBatch& batch = queue_.front();
+  if (segments_.empty() || append_offset_ + align_up(batch.size, options_.alignment) >
+                               segments_.back().file.get_size()) {
+    co_await switch_segment(batch.first_sequence);
+  }
+  if (queue_.size() == 1) is_last_batch_open_ = false;
+  LogSegment& segment = segments_.back();
+  const size_t padded_size = align_up(batch.size, options_.alignment);
+  std::memset(batch.buffer.data() + batch.size, 0, padded_size - batch.size);
+  store_log_batch_header(batch.buffer.data(), segment.id, batch.get_records());
+
+  const MonotonicTime start_time = get_monotonic_time();
+  const Result<> written =
+      co_await segment.file.write_synced_at(append_offset_, {batch.buffer.data(), padded_size});
+  if (!written) {
+    log_error("stopping, because a commit log write failed: {}", written.error().message);
+    co_await exit_process(EXIT_FAILURE);
+  }
+  sync_latency_.record_value(to_microseconds(get_monotonic_time() - start_time));
+  written_bytes_.increment(padded_size);
+  append_offset_ += padded_size;
+  co_return &batch;
+}
+
+void CommitLog::release_batch() {
+  QueuedBatch& batch = queue_.front();
+  queued_bytes_ -= batch.buffer.size();
+  if (batch.buffer.size() == batch_capacity_ && unused_batches_.size() < kMaxUnusedBatchCount) {
+    unused_batches_.push_back(std::move(batch));
+  }
+  queue_.pop_front();
+  if (queue_.empty()) has_records_.reset();
+  queue_progress_.notify_all();
+}
+
+Task<> CommitLog::switch_segment(LogSequence first_sequence) {
+  while (spare_segments_.empty()) co_await spares_changed_.wait();
+  segments_.push_back(std::move(spare_segments_.front()));
+  spare_segments_.pop_front();
+  segments_.back().first_sequence = first_sequence;
+  append_offset_ = 0;
+  spares_changed_.notify_all();
+}
+
+void CommitLog::release_segments(LogSequence sequence) {
+  while (segments_.size() > 1 && segments_[1].first_sequence <= sequence + 1) {
+    const bool is_surplus = !spare_segments_.empty() && segments_.size() + spare_segments_.size() >
+                                                            options_.max_recycled_segment_count;
+    if (is_surplus || segments_.front().file.get_size() != options_.segment_bytes) {
+      obsolete_segments_.push_back(std::move(segments_.front()));
+    } else {
+      spare_segments_.push_back(std::move(segments_.front()));
+      spare_error_.reset();
+    }
+    segments_.pop_front();
+    spares_changed_.notify_all();
+  }
+}
+
+size_t CommitLog::count_segments_after(LogSequence sequence) const {
+  const auto first_later =
+      std::ranges::upper_bound(segments_, sequence + 1, {}, &LogSegment::first_sequence);
+  return (segments_.end() - first_later) + (first_later != segments_.begin());
+}
+
+uint64_t CommitLog::get_disk_bytes() const {
+  return (segments_.size() + spare_segments_.size()) * options_.segment_bytes;
+}
+
+Task<> CommitLog::add_spare_segment() {
+  Result<LogSegment> segment =
+      co_await create_log_segment(options_.directory, options_.segment_bytes);
+  if (segment) {
+    spare_segments_.push_back(std::move(*segment));
+    spare_error_.reset();
+    spares_changed_.notify_all();
+  } else if (spare_segments_.empty()) {
+    if (!spare_error_) log_error("refusing writes: {}", segment.error().message);
+    spare_error_ = std::move(segment.error());
+    queue_progress_.notify_all();
+  }
+}
+
+Task<> CommitLog::maintain_spare_segments() {
+  while (true) {
+    if (!obsolete_segments_.empty()) {
+      const LogSegment segment = std::move(obsolete_segments_.back());
+      obsolete_segments_.pop_back();
+      const Result<> removed = co_await remove_file(segment.file.get_path());
+      if (!removed) log_warning("cannot remove a log segment: {}", removed.error().message);
+    } else if (spare_segments_.empty()) {
+      co_await add_spare_segment();
+      if (spare_error_) co_await sleep_for(kSegmentRetryDelay);
+    } else {
+      co_await spares_changed_.wait();
+    }
+  }
+}
+
+}  // namespace widecore::storage

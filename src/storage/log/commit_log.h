@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <memory>
+
+#include "runtime/metrics.h"
+#include "runtime/synchronization.h"
+#include "storage/log/log_segment.h"
+
+namespace widecore::storage {
+
+struct CommitLogOptions {
+  std::string directory;
+  size_t segment_bytes = 0;
+  size_t alignment = 0;
+  // The buffers of records that are not committed yet.
+  size_t max_queued_bytes = 0;
+  // Released segments are deleted, instead of recycled, while the log has more than this.
+  size_t max_recycled_segment_count = 0;
+};
+
+// Records that go to disk in one write.
+struct QueuedBatch {
+  struct Completion {
+    WriteListener* listener;
+    uint64_t tag;
+  };
+
+  AlignedBuffer buffer;
+  size_t size = 0;  // Includes the header.
+  LogSequence first_sequence = 0;
+  std::vector<Completion> completions;  // One for each record.
+
+  LogBatch get_records() const {
+    return {first_sequence, static_cast<uint32_t>(completions.size()),
+            buffer.view().substr(kLogBatchHeaderSize, size - kLogBatchHeaderSize)};
+  }
+};
+
+// An append-only log of mutations in pre-written, recycled segments. One write is in flight at a
+// time, and the records that arrive meanwhile form the next one.
+// Ownership: the constructing core, until the process ends.
+class CommitLog {
+ public:
+  explicit CommitLog(CommitLogOptions options);
+
+  // Passes each batch with a record above `flushed_sequence` to `replay_batch`, in order, and
+  // prepares for appending. A torn tail is discarded. `report_gap` gets the first and the last
+  // sequence of records that are missing before a valid batch. Call it once, first.
+  // Errors: io_error, unsupported_version.
+  Task<Result<>> recover_records(LogSequence flushed_sequence,
+                                 absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
+                                 absl::FunctionRef<void(LogSequence, LogSequence)> report_gap);
+
+  // Queues a record. Errors: invalid_argument (larger than a segment), overloaded, and the error
+  // of segment creation while there is no spare segment.
+  Result<LogSequence> append_record(const Mutation& mutation, Bytes origin,
+                                    QueuedBatch::Completion completion);
+  // Notified when the queue becomes shorter, or the log starts to refuse records.
+  ConditionVariable& get_queue_progress() { return queue_progress_; }
+
+  // One task calls these three in a loop. commit_batch() returns the oldest batch when it is
+  // durable, and ends the process if the write fails.
+  ConditionVariable::Awaiter wait_for_records() { return has_records_.wait(); }
+  Task<const QueuedBatch*> commit_batch();
+  void release_batch();
+
+  // Allows the reuse of the segments that hold only records up to `sequence`.
+  void release_segments(LogSequence sequence);
+  // Counts the segments that hold records above `sequence`.
+  size_t count_segments_after(LogSequence sequence) const;
+  uint64_t get_disk_bytes() const;
+  uint64_t get_sync_count() const { return sync_latency_.get_count(); }
+
+ private:
+  Result<> start_batch(size_t record_size);
+  Task<> switch_segment(LogSequence first_sequence);
+  Task<> add_spare_segment();
+  Task<> maintain_spare_segments();
+
+  const CommitLogOptions options_;
+  const size_t batch_capacity_;
+  LogSequence next_sequence_ = 1;
+
+  std::deque<QueuedBatch> queue_;
+  size_t queued_bytes_ = 0;
+  bool is_last_batch_open_ = false;
+  std::vector<QueuedBatch> unused_batches_;
+  Event has_records_;
+  ConditionVariable queue_progress_;
+
+  // In order of sequence. The last one is appended to.
+  std::deque<LogSegment> segments_;
+  uint64_t append_offset_ = 0;
+  std::deque<LogSegment> spare_segments_;
+  std::vector<LogSegment> obsolete_segments_;
+  ConditionVariable spares_changed_;
+  std::optional<Error> spare_error_;
+
+  Histogram& sync_latency_;
+  Counter& written_bytes_;
+};
+
+}  // namespace widecore::storage

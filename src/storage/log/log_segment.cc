@@ -1,0 +1,173 @@
+#include "storage/log/log_segment.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/checksum.h"
+#include "runtime/clock.h"
+#include "runtime/scheduler.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kMinBatchAlignment = 512;
+constexpr size_t kTransferSize = 128_KiB;
+constexpr std::string_view kSegmentSuffix = ".log";
+constexpr std::string_view kIncompleteSuffix = ".tmp";
+
+struct BatchHeader {
+  uint32_t checksum;  // Of the rest of the header and the payload.
+  uint32_t version;
+  uint64_t segment_id;
+  LogSequence first_sequence;
+  uint32_t record_count;
+  uint32_t payload_size;
+};
+static_assert(sizeof(BatchHeader) == kLogBatchHeaderSize);
+
+uint32_t compute_batch_checksum(const char* header, size_t payload_size) {
+  return compute_crc32c({header + sizeof(uint32_t), header + kLogBatchHeaderSize + payload_size});
+}
+
+size_t get_sized_bytes_size(Bytes bytes) { return get_varint_size(bytes.size()) + bytes.size(); }
+
+char* store_sized_bytes(char* destination, Bytes bytes) {
+  return std::ranges::copy(bytes, store_varint(destination, bytes.size())).out;
+}
+
+std::optional<uint64_t> parse_segment_id(std::string_view name) {
+  uint64_t id = 0;
+  const char* end = name.data() + name.size();
+  const auto parsed = std::from_chars(name.data(), end, id, 16);
+  if (parsed.ec != std::errc() || std::string_view(parsed.ptr, end) != kSegmentSuffix) return {};
+  return id;
+}
+
+Task<Result<>> write_zero_filled_file(std::string path, size_t size) {
+  CO_ASSIGN_OR_RETURN(File file, co_await open_file(path, OpenMode::create));
+  CO_RETURN_IF_ERROR(co_await file.allocate_space(size));
+  AlignedBuffer zeros(std::min(size, kTransferSize));
+  std::ranges::fill(zeros.span(), 0);
+  for (size_t offset = 0; offset < size; offset += zeros.size()) {
+    CO_RETURN_IF_ERROR(co_await file.write_at(offset, zeros.view().substr(0, size - offset)));
+  }
+  co_return co_await file.sync_data();
+}
+
+}  // namespace
+
+size_t get_log_record_size(const Mutation& mutation, Bytes origin) {
+  return get_varint_size(mutation.key.table_id) + sizeof(Token) +
+         get_sized_bytes_size(mutation.key.bytes) + get_sized_bytes_size(mutation.partition) +
+         get_sized_bytes_size(origin);
+}
+
+void store_log_record(char* destination, const Mutation& mutation, Bytes origin) {
+  destination = store_varint(destination, mutation.key.table_id);
+  store_little_endian(destination, mutation.key.token);
+  destination = store_sized_bytes(destination + sizeof(Token), mutation.key.bytes);
+  destination = store_sized_bytes(destination, mutation.partition);
+  store_sized_bytes(destination, origin);
+}
+
+void store_log_batch_header(char* header, uint64_t segment_id, const LogBatch& batch) {
+  const BatchHeader fields{.version = kFormatVersion,
+                           .segment_id = segment_id,
+                           .first_sequence = batch.first_sequence,
+                           .record_count = batch.record_count,
+                           .payload_size = static_cast<uint32_t>(batch.payload.size())};
+  std::memcpy(header, &fields, sizeof(fields));
+  store_little_endian(header, compute_batch_checksum(header, batch.payload.size()));
+}
+
+Task<Result<LogSegment>> create_log_segment(std::string directory, size_t size) {
+  LogSegment segment;
+  std::string path;
+  for (bool exists = true; exists;) {
+    segment.id = get_random()() | 1;  // Never 0, which a zero-filled header would match.
+    path = fmt::format("{}/{:016x}{}", directory, segment.id, kSegmentSuffix);
+    CO_ASSIGN_OR_RETURN(exists, co_await check_path_exists(path));
+  }
+  const std::string incomplete_path = path + std::string(kIncompleteSuffix);
+  Result<> written = co_await write_zero_filled_file(incomplete_path, size);
+  if (written) written = co_await rename_file(incomplete_path, path);
+  if (!written) {
+    // If the removal fails too, the next start removes the file.
+    static_cast<void>(co_await remove_file(incomplete_path));
+    co_return std::unexpected(written.error());
+  }
+  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
+  CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(path, OpenMode::read_write));
+  co_return segment;
+}
+
+Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory));
+  std::vector<LogSegment> segments;
+  for (const DirectoryEntry& entry : entries) {
+    const std::optional<uint64_t> id = parse_segment_id(entry.name);
+    if (!id) continue;
+    LogSegment& segment = segments.emplace_back(LogSegment{.id = *id});
+    CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(directory + "/" + entry.name, mode));
+    LogSegmentReader reader(segment);
+    CO_ASSIGN_OR_RETURN(const auto batch, co_await reader.read_next_batch());
+    if (batch) segment.first_sequence = batch->first_sequence;
+  }
+  std::ranges::sort(segments, {}, [](const LogSegment& segment) {
+    return std::pair(segment.first_sequence, segment.id);
+  });
+  co_return segments;
+}
+
+Task<Result<>> remove_incomplete_log_segments(std::string directory) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory));
+  for (const DirectoryEntry& entry : entries) {
+    if (!entry.name.ends_with(kIncompleteSuffix)) continue;
+    CO_RETURN_IF_ERROR(co_await remove_file(directory + "/" + entry.name));
+  }
+  co_return {};
+}
+
+Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch() {
+  const uint64_t file_size = segment_.file.get_size();
+  for (; offset_ + kLogBatchHeaderSize <= file_size; offset_ += kMinBatchAlignment) {
+    if (!is_buffered(kLogBatchHeaderSize)) {
+      CO_RETURN_IF_ERROR(co_await fill_buffer(kLogBatchHeaderSize));
+    }
+    BatchHeader header;
+    std::memcpy(&header, get_buffered_data(), sizeof(header));
+    const size_t size = kLogBatchHeaderSize + header.payload_size;
+    if (header.segment_id != segment_.id || header.first_sequence < min_sequence_ ||
+        offset_ + size > file_size) {
+      continue;
+    }
+    if (!is_buffered(size)) {
+      CO_RETURN_IF_ERROR(co_await fill_buffer(size));
+    }
+    const char* data = get_buffered_data();
+    if (header.checksum != compute_batch_checksum(data, header.payload_size)) continue;
+    if (header.version != kFormatVersion) {
+      co_return make_error(ErrorCode::unsupported_version,
+                           "{}: commit log version {} at offset {}, expected {}",
+                           segment_.file.get_path(), header.version, offset_, kFormatVersion);
+    }
+    const LogBatch batch{header.first_sequence, header.record_count,
+                         Bytes(data + kLogBatchHeaderSize, header.payload_size)};
+    min_sequence_ = batch.get_end_sequence();
+    batch_end_offset_ = offset_ + size;
+    offset_ = align_up(batch_end_offset_, kMinBatchAlignment);
+    co_return batch;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<>> LogSegmentReader::fill_buffer(size_t min_size) {
+  const size_t size =
+      std::min<uint64_t>(std::max(min_size, kTransferSize), segment_.file.get_size() - offset_);
+  CO_ASSIGN_OR_RETURN(buffer_, co_await segment_.file.read_at(offset_, size));
+  buffer_offset_ = offset_;
+  co_return {};
+}
+
+}  // namespace widecore::storage

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/file.h"
+#include "storage/log_record.h"
+
+// The files of the commit log, which docs/storage.md specifies.
+namespace widecore::storage {
+
+inline constexpr size_t kLogBatchHeaderSize = 32;
+
+// The records of one log write.
+struct LogBatch {
+  LogSequence first_sequence = 0;
+  uint32_t record_count = 0;
+  Bytes payload;
+
+  LogSequence get_end_sequence() const { return first_sequence + record_count; }
+};
+
+size_t get_log_record_size(const Mutation& mutation, Bytes origin);
+// Writes get_log_record_size() bytes.
+void store_log_record(char* destination, const Mutation& mutation, Bytes origin);
+// Fills the kLogBatchHeaderSize bytes at `header`, which directly precede `batch.payload`.
+void store_log_batch_header(char* header, uint64_t segment_id, const LogBatch& batch);
+
+// Iterates a batch: `for (LogRecord record; cursor.read_next(record);)`.
+class LogRecordCursor {
+ public:
+  explicit LogRecordCursor(const LogBatch& batch)
+      : reader_(batch.payload), next_sequence_(batch.first_sequence) {}
+
+  bool read_next(LogRecord& record) {
+    if (reader_.is_at_end()) return false;
+    record = {next_sequence_++, read_mutation(reader_), reader_.read_sized_bytes()};
+    return !reader_.has_failed();
+  }
+
+ private:
+  ByteReader reader_;
+  LogSequence next_sequence_;
+};
+
+struct LogSegment {
+  // Random, so that a stored value cannot imitate a batch. It survives recycling.
+  uint64_t id = 0;
+  File file;
+  // Of the first valid batch, or 0 if there is none.
+  LogSequence first_sequence = 0;
+};
+
+// Creates a zero-filled segment of `size` bytes, durably.
+Task<Result<LogSegment>> create_log_segment(std::string directory, size_t size);
+// Opens the segments of `directory`, in ascending order of first_sequence.
+Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, OpenMode mode);
+// Removes the files that a crash during create_log_segment() left.
+Task<Result<>> remove_incomplete_log_segments(std::string directory);
+
+// Reads the valid batches of a segment in order. It skips damaged sectors, and the batches of the
+// segment's earlier uses, which have lower sequences than those before them.
+class LogSegmentReader {
+ public:
+  explicit LogSegmentReader(const LogSegment& segment) : segment_(segment) {}
+
+  // Returns nothing at the end of the file. The payload is valid until the next call.
+  // Errors: io_error, unsupported_version.
+  Task<Result<std::optional<LogBatch>>> read_next_batch();
+  // The file offset after the last returned batch.
+  uint64_t get_batch_end_offset() const { return batch_end_offset_; }
+
+ private:
+  bool is_buffered(size_t size) const { return offset_ + size <= buffer_offset_ + buffer_.size(); }
+  const char* get_buffered_data() const { return buffer_.data() + (offset_ - buffer_offset_); }
+  Task<Result<>> fill_buffer(size_t min_size);
+
+  const LogSegment& segment_;
+  AlignedBuffer buffer_;
+  uint64_t buffer_offset_ = 0;
+  uint64_t offset_ = 0;
+  uint64_t batch_end_offset_ = 0;
+  LogSequence min_sequence_ = 0;
+};
+
+}  // namespace widecore::storage

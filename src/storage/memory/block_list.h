@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "model/result_builder.h"
+
+namespace widecore::storage {
+
+// A block and the positions that it covers.
+struct BlockView {
+  Bytes entries;
+  PositionRange range;
+};
+
+// Where a read continues: at the positions after `boundary`, or before it if `is_reversed`.
+struct ReadPoint {
+  Bytes boundary = kMinPosition;
+  bool is_reversed = false;
+};
+
+inline ReadPoint get_read_point(const ResultBuilder& builder, bool is_reversed) {
+  const PositionRange needed = builder.get_needed_range();
+  return {is_reversed ? needed.end : needed.start, is_reversed};
+}
+
+// The entries of a large partition, as small blocks with ascending, disjoint ranges. There may be
+// gaps, about which nothing is known. Views are valid until the next modification.
+class BlockList {
+ public:
+  static constexpr size_t kTargetBlockSize = 1_KiB;
+
+  // If `point` lies in a gap, adds the part of `block` in that gap, split as needed. The range of
+  // `block` must include `point`.
+  void fill_gap(BlockView block, ReadPoint point = {});
+  // Merges `entries` into the blocks that they affect, and ignores what falls into gaps.
+  void merge_entries(Bytes entries, ByteBuffer& scratch);
+
+  // Passes blocks to `builder` until it is finished (true) or needs a gap (false).
+  bool feed_builder(ResultBuilder& builder, bool is_reversed);
+  // Returns nothing if `point` lies in a gap.
+  std::optional<BlockView> find_block(ReadPoint point) const;
+
+  // Removes the blocks that were neither inserted nor read since the previous call.
+  void remove_unused_blocks();
+  size_t get_block_count() const { return blocks_.size(); }
+  size_t get_memory_bytes() const;
+
+ private:
+  class Block;
+  struct BlockDeleter {
+    void operator()(Block* block) const { ::operator delete(block); }
+  };
+  using BlockPointer = std::unique_ptr<Block, BlockDeleter>;
+
+  BlockPointer create_block(BlockView contents, bool is_used);
+  // Returns the number of blocks that were inserted before `index`.
+  size_t insert_split_blocks(size_t index, BlockView contents, bool is_used);
+  // Returns the number of blocks that now cover the range of the block at `index`.
+  size_t replace_entries(size_t index, Bytes entries);
+  // Returns the index of the block at `point`, or else of the first block after it.
+  size_t find_index(ReadPoint point) const;
+  bool is_block_at(size_t index, ReadPoint point) const;
+
+  std::vector<BlockPointer> blocks_;
+  size_t block_bytes_ = 0;
+};
+
+}  // namespace widecore::storage

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <vector>
+
+#include "base/checksum.h"
+#include "model/mutation.h"
+#include "runtime/intrusive_list.h"
+#include "storage/memory/packed_partition.h"
+
+namespace widecore::storage {
+
+// A key with its hash, which is computed once for each request.
+struct HashedKey {
+  PartitionKey key;
+  uint64_t hash = 0;
+};
+
+// Merged partitions, whole or in part, with S3-FIFO eviction. The caller inserts only current data
+// and applies every write, so a cached header or block always equals the merge of all memtables
+// and SSTables. An absent partition is cached as an empty one.
+// Ownership: one core. A returned pointer is valid until the next call that adds or changes data.
+class RowCache {
+ public:
+  // The hash table is sized once, for `max_capacity_bytes`, which is also the first capacity.
+  RowCache(size_t max_capacity_bytes, uint64_t hash_seed);
+  RowCache(const RowCache&) = delete;
+  RowCache& operator=(const RowCache&) = delete;
+  ~RowCache();
+
+  HashedKey hash_key(const PartitionKey& key) const {
+    return {key, compute_hash(key.bytes, hash_seed_ + key.table_id)};
+  }
+  void prefetch_bucket(uint64_t hash) const { __builtin_prefetch(&buckets_[get_bucket(hash)]); }
+
+  // Returns null if the partition is not cached. Only access_partition() counts as a use.
+  const PackedPartition* find_partition(const HashedKey& key) { return find_link(key); }
+  const PackedPartition* access_partition(const HashedKey& key);
+
+  // Adds `block` of a partition with the encoded `header`, unless `point` is cached already. The
+  // block's range includes `point`, or is empty to add only the header.
+  void insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point);
+  // Merges the encoded partition `change` into what is cached of the partition.
+  void apply_change(const HashedKey& key, Bytes change);
+
+  // Lowering the capacity evicts nothing by itself.
+  void set_capacity(size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  bool is_over_capacity() const {
+    return entry_count_ != 0 && get_memory_bytes() > capacity_bytes_;
+  }
+  // Evicts one partition, with a bounded amount of work. The cache must not be empty.
+  void evict_partition();
+
+  size_t get_memory_bytes() const { return table_bytes_ + small_.bytes + main_.bytes; }
+  size_t get_partition_count() const { return entry_count_; }
+
+ private:
+  struct Entry : PackedPartition, ListNode {
+    Entry* next_in_bucket = nullptr;
+    uint32_t hash_suffix = 0;
+    uint8_t frequency = 0;
+    bool is_in_main_queue = false;
+  };
+  struct Queue {
+    IntrusiveList<Entry> entries;
+    size_t bytes = 0;
+  };
+  // Remembers a key that was evicted from the small queue.
+  struct Ghost {
+    uint32_t hash_suffix = 0;
+    uint32_t eviction_number = 0;
+  };
+
+  static size_t scale_hash(uint64_t hash, size_t bound) {
+    return (static_cast<__uint128_t>(hash) * bound) >> 64;
+  }
+  size_t get_bucket(uint64_t hash) const { return scale_hash(hash, buckets_.size()); }
+  Ghost& get_ghost(uint64_t hash) { return ghosts_[scale_hash(hash, ghosts_.size())]; }
+  Queue& get_queue(const Entry& entry) { return entry.is_in_main_queue ? main_ : small_; }
+  // Returns the pointer that refers to the entry, or the null that ends its bucket.
+  Entry*& find_link(const HashedKey& key);
+  Entry* create_entry(const PartitionKey& key, Bytes header, BlockView block);
+  void move_to_main_queue(Entry& entry);
+  void remove_entry(Entry& entry);
+  void enforce_capacity();
+
+  const uint64_t hash_seed_;
+  std::vector<Entry*> buckets_;
+  std::vector<Ghost> ghosts_;
+  const size_t table_bytes_;
+  size_t capacity_bytes_;
+  Queue small_;
+  Queue main_;
+  size_t entry_count_ = 0;
+  uint32_t ghost_count_ = 0;
+  ByteBuffer scratch_;
+};
+
+}  // namespace widecore::storage

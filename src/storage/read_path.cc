@@ -1,0 +1,178 @@
+#include "storage/read_path.h"
+
+namespace widecore::storage {
+namespace {
+
+// Counts toward a scan's byte limit, so that a page of empty results is bounded too.
+constexpr size_t kScannedPartitionOverhead = 16;
+
+bool has_live_static_cell(Bytes partition, WallSeconds now) {
+  return CellCursor(parse_partition(partition).header.static_cells).has_live_cell(now);
+}
+
+}  // namespace
+
+ReadPath::ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree)
+    : cache_(cache),
+      memtables_(memtables),
+      tree_(tree),
+      hit_count_(register_counter("widecore_cache_hits_total", "Reads served by the row cache.")),
+      miss_count_(register_counter("widecore_cache_misses_total",
+                                   "Reads that loaded from memtables and SSTables.")),
+      shared_miss_count_(register_counter("widecore_cache_shared_misses_total",
+                                          "Reads served by the load of another read.")) {}
+
+bool ReadPath::read_from_cache(const PackedPartition* partition, const ReadCommand& command,
+                               ReadResult& result, ByteBuffer* uncached_ranges) {
+  if (partition == nullptr) return false;
+  partition->prefetch_contents();
+  ResultBuilder builder(command, partition->get_header(), result);
+  if (partition->feed_builder(builder, command.slice.is_reversed)) return true;
+  if (uncached_ranges != nullptr) {
+    const ReadPoint point = get_read_point(builder, command.slice.is_reversed);
+    uncached_ranges->clear();
+    intersect_ranges(command.slice.ranges, get_unread_range(command.slice, point.boundary),
+                     *uncached_ranges);
+  }
+  return false;
+}
+
+bool ReadPath::try_read_cached(const ReadCommand& command, ReadResult& result) {
+  if (command.bypass_cache ||
+      !read_from_cache(cache_.access_partition(cache_.hash_key(command.key)), command, result)) {
+    return false;
+  }
+  hit_count_.increment();
+  return true;
+}
+
+Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& result) {
+  if (command.bypass_cache) co_return co_await load_partition(command, command.slice, result);
+  const HashedKey key = cache_.hash_key(command.key);
+  ByteBuffer uncached_ranges;
+  if (read_from_cache(cache_.access_partition(key), command, result, &uncached_ranges)) {
+    hit_count_.increment();
+    co_return {};
+  }
+  // The other load may be for another slice, so a read waits only once.
+  if (const auto load = loads_.find(key.hash); load != loads_.end()) {
+    co_await load->second->wait();
+    uncached_ranges.clear();
+    if (read_from_cache(cache_.access_partition(key), command, result, &uncached_ranges)) {
+      shared_miss_count_.increment();
+      co_return {};
+    }
+  }
+
+  miss_count_.increment();
+  Slice prefetch_slice = command.slice;
+  if (!uncached_ranges.empty()) prefetch_slice.ranges = uncached_ranges;
+  Event is_loaded;
+  const bool is_registered = loads_.emplace(key.hash, &is_loaded).second;
+  Result<> loaded = co_await load_partition(command, prefetch_slice, result);
+  if (is_registered) loads_.erase(key.hash);
+  is_loaded.set();
+  co_return loaded;
+}
+
+Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefetch_slice,
+                                        ReadResult& result) {
+  const MemtableSet::Pin pin(memtables_);
+  PartitionReader reader;
+  CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
+                                                    command.key, prefetch_slice));
+  co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
+                                     result);
+}
+
+Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
+                                         PartitionReader* reader, ReadResult& result) {
+  const HashedKey key = cache_.hash_key(command.key);
+  const bool is_reversed = command.slice.is_reversed;
+  const bool uses_cache = !command.bypass_cache;
+  // After the first repetition, blocks from disk are retained and the task suspends only to get
+  // another one, so that constant writes cannot starve the read.
+  std::optional<BlockList> retained_blocks;
+  ByteBuffer encoded_header;
+  ByteBuffer merged_entries;
+  while (true) {
+    const uint32_t write_count = get_write_count(key.hash);
+    const PartitionVersions versions = pin.collect_versions(command.key);
+    versions.merge_headers(reader ? reader->get_header() : PartitionHeader(), encoded_header);
+    const PartitionHeader header = parse_partition(encoded_header).header;
+    ResultBuilder builder(command, header, result);
+    if (uses_cache && builder.is_finished()) {
+      cache_.insert_block(key, encoded_header, {.range = {kMinPosition, kMinPosition}}, {});
+    }
+    for (bool is_first_block = true;; is_first_block = false) {
+      const PackedPartition* cached = uses_cache ? cache_.find_partition(key) : nullptr;
+      if (builder.is_finished() || (cached && cached->feed_builder(builder, is_reversed))) {
+        co_return {};
+      }
+      if (!is_first_block && !retained_blocks) co_await yield_if_needed();
+      const ReadPoint point = get_read_point(builder, is_reversed);
+      std::optional<BlockView> stored;
+      if (retained_blocks) stored = retained_blocks->find_block(point);
+      if (!stored && reader != nullptr) {
+        CO_ASSIGN_OR_RETURN(const MergedBlock block,
+                            co_await reader->read_block(builder.get_needed_range()));
+        stored = {block.entries, block.range};
+        if (retained_blocks) retained_blocks->fill_gap(*stored, point);
+      }
+      if (get_write_count(key.hash) != write_count) break;
+
+      const BlockView block = versions.merge_blocks(stored.value_or(BlockView()), point,
+                                                    header.tombstone, merged_entries);
+      if (uses_cache) cache_.insert_block(key, encoded_header, block, point);
+      builder.consume_block(block.entries, block.range);
+    }
+    if (!retained_blocks) retained_blocks.emplace();
+  }
+}
+
+Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command) {
+  const MemtableSet::Pin pin(memtables_);
+  TableScanner scanner(tree_.get_snapshot(command.table_id),
+                       {command.first_token, command.last_token}, command.slice);
+  CO_ASSIGN_OR_RETURN(bool has_stored_key, co_await scanner.advance_partition());
+  PartitionKey previous_key{command.table_id, command.first_token, command.after_key};
+  ScanResult page;
+  size_t row_count = 0;
+  size_t byte_count = 0;
+  while (true) {
+    while (has_stored_key && scanner.get_key() <= previous_key) {
+      CO_ASSIGN_OR_RETURN(has_stored_key, co_await scanner.advance_partition());
+    }
+    std::optional<PartitionKey> key = pin.find_next_key(previous_key);
+    const bool is_stored = has_stored_key && (!key || scanner.get_key() <= *key);
+    if (is_stored) key = scanner.get_key();
+    if (!key || key->table_id != command.table_id || key->token > command.last_token) {
+      co_return page;
+    }
+
+    ScannedPartition& partition =
+        page.partitions.emplace_back(ScannedPartition{key->token, std::string(key->bytes)});
+    previous_key = {command.table_id, partition.token, partition.key};
+    ReadCommand read{.key = previous_key,
+                     .slice = command.slice,
+                     .byte_limit = static_cast<uint32_t>(command.byte_limit - byte_count),
+                     .now = command.now,
+                     .bypass_cache = true};
+    read.slice.row_limit = std::min<size_t>(read.slice.row_limit, command.row_limit - row_count);
+    ReadResult& result = partition.result;
+    CO_RETURN_IF_ERROR(
+        co_await merge_partition(read, pin, is_stored ? &scanner.get_reader() : nullptr, result));
+
+    row_count += std::max<size_t>(result.live_row_count,
+                                  has_live_static_cell(result.partition, command.now));
+    byte_count += kScannedPartitionOverhead + partition.key.size() + result.partition.size();
+    const bool is_cut_short = result.has_more && result.live_row_count < command.slice.row_limit;
+    if (is_cut_short || row_count >= command.row_limit || byte_count >= command.byte_limit) {
+      page.has_more = true;
+      co_return page;
+    }
+    co_await yield_if_needed();
+  }
+}
+
+}  // namespace widecore::storage

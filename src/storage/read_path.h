@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "storage/lsm/lsm_tree.h"
+#include "storage/memory/memtable_set.h"
+#include "storage/memory/row_cache.h"
+
+namespace widecore::storage {
+
+// Reads and scans over the row cache, the memtables and the LSM tree; store.h specifies them.
+//
+// A miss takes an SSTable snapshot and pins the memtables at one moment. After each disk read it
+// merges the block with those memtables and all later ones without suspending. The result is thus
+// current whatever was written or flushed meanwhile, and goes into the cache unconditionally.
+// Ownership: one core.
+class ReadPath {
+ public:
+  ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree);
+
+  bool try_read_cached(const ReadCommand& command, ReadResult& result);
+  Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result);
+  Task<Result<ScanResult>> scan_partitions(const ScanCommand& command);
+
+  // Must be called whenever a mutation of the key with `key_hash` is applied to the memtables.
+  void record_write(uint64_t key_hash) { ++get_write_count(key_hash); }
+
+  uint64_t get_hit_count() const { return hit_count_.get_value(); }
+  uint64_t get_miss_count() const { return miss_count_.get_value(); }
+  uint64_t get_shared_miss_count() const { return shared_miss_count_.get_value(); }
+
+ private:
+  uint32_t& get_write_count(uint64_t key_hash) {
+    return write_counts_[key_hash % write_counts_.size()];
+  }
+  // On failure, sets `*uncached_ranges` to the Slice::ranges that remain after the cached part.
+  bool read_from_cache(const PackedPartition* partition, const ReadCommand& command,
+                       ReadResult& result, ByteBuffer* uncached_ranges = nullptr);
+  Task<Result<>> load_partition(const ReadCommand& command, Slice prefetch_slice,
+                                ReadResult& result);
+  // `reader` is open at the partition, or null if no SSTable has it.
+  Task<Result<>> merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
+                                 PartitionReader* reader, ReadResult& result);
+
+  RowCache& cache_;
+  MemtableSet& memtables_;
+  const LsmTree& tree_;
+  // By key hash. A read starts again if its key's count changed while it was suspended, so that it
+  // never returns part of a mutation. Keys that share a count cause a needless repetition.
+  std::array<uint32_t, 2048> write_counts_{};
+  // The cache misses in progress, by key hash. It is never iterated.
+  absl::flat_hash_map<uint64_t, Event*> loads_;
+  Counter& hit_count_;
+  Counter& miss_count_;
+  Counter& shared_miss_count_;
+};
+
+}  // namespace widecore::storage

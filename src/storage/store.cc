@@ -1,0 +1,396 @@
+#include "storage/store.h"
+
+#include <absl/container/btree_set.h>
+
+#include "base/assert.h"
+#include "base/logging.h"
+#include "runtime/cross_core.h"
+#include "storage/flusher.h"
+#include "storage/read_path.h"
+
+namespace widecore::storage {
+namespace {
+
+constexpr size_t kMinMemoryBytes = 1_MiB;
+constexpr double kMaxReservedFraction = 0.9;
+constexpr size_t kMinLogAlignment = 512;
+constexpr Duration kMaintenanceInterval = 1s;
+
+std::string get_log_directory(const std::string& directory) { return directory + "/log"; }
+std::string get_sstable_directory(const std::string& directory) { return directory + "/sstables"; }
+
+// The division of StoreOptions::memory_bytes, and the sizes that follow from it.
+struct Budget {
+  explicit Budget(const StoreOptions& options)
+      : memtable_bytes(scale_size(options.memory_bytes, options.memtable_fraction)),
+        resident_run_bytes(scale_size(options.memory_bytes, options.resident_run_fraction)),
+        log_queue_bytes(std::min(options.memory_bytes / 16, 4_MiB)),
+        cache_and_index_bytes(options.memory_bytes - memtable_bytes - resident_run_bytes -
+                              log_queue_bytes),
+        segment_bytes(
+            options.log_segment_bytes != 0
+                ? options.log_segment_bytes
+                : std::clamp(align_down(options.memory_bytes / 64, 64_KiB), 64_KiB, 32_MiB)),
+        max_unsealed_segment_count(std::max<size_t>(4, 2 * memtable_bytes / segment_bytes)) {}
+
+  static size_t scale_size(size_t size, double fraction) {
+    return static_cast<size_t>(static_cast<double>(size) * fraction);
+  }
+
+  size_t memtable_bytes;
+  size_t resident_run_bytes;
+  size_t log_queue_bytes;
+  size_t cache_and_index_bytes;
+  size_t segment_bytes;
+  // Overwrites and sync padding fill the log faster than the memtable. This bounds replay time.
+  size_t max_unsealed_segment_count;
+};
+
+Result<> validate_options(const StoreOptions& options) {
+  constexpr ErrorCode kCode = ErrorCode::invalid_configuration;
+  if (options.memory_bytes < kMinMemoryBytes) {
+    return make_error(kCode, "storage memory_bytes={} is below {}", options.memory_bytes,
+                      kMinMemoryBytes);
+  }
+  if (!(options.memtable_fraction >= 0.01 && options.resident_run_fraction >= 0 &&
+        options.memtable_fraction + options.resident_run_fraction <= kMaxReservedFraction)) {
+    return make_error(kCode,
+                      "memtable_fraction={} must be at least 0.01, resident_run_fraction={} at "
+                      "least 0, and their sum at most {}",
+                      options.memtable_fraction, options.resident_run_fraction,
+                      kMaxReservedFraction);
+  }
+  if (!std::has_single_bit(options.log_alignment) || options.log_alignment < kMinLogAlignment ||
+      options.log_alignment > 64_KiB) {
+    return make_error(kCode, "log_alignment={} must be a power of two from 512 to 65536",
+                      options.log_alignment);
+  }
+  const size_t segment_unit = std::max(options.log_alignment, kDiskAlignment);
+  if (options.log_segment_bytes % segment_unit != 0 || options.log_segment_bytes > 1_GiB) {
+    return make_error(kCode, "log_segment_bytes={} must be a multiple of {}, and at most 1 GiB",
+                      options.log_segment_bytes, segment_unit);
+  }
+  return {};
+}
+
+class WriteWaiter final : public WriteListener {
+ public:
+  void on_write_durable(uint64_t /*tag*/, const LogRecord& /*record*/) override {
+    is_durable.set();
+  }
+  Event is_durable;
+};
+
+}  // namespace
+
+struct Store::Components {
+  Components(StoreOptions store_options, std::unique_ptr<LsmTree> lsm_tree, Checkpoint checkpoint)
+      : options(std::move(store_options)),
+        tree(std::move(lsm_tree)),
+        log({.directory = get_log_directory(options.directory),
+             .segment_bytes = budget.segment_bytes,
+             .alignment = options.log_alignment,
+             .max_queued_bytes = budget.log_queue_bytes,
+             .max_recycled_segment_count = 2 * budget.max_unsealed_segment_count}),
+        memtables(budget.memtable_bytes, checkpoint.flushed_sequence),
+        cache(budget.cache_and_index_bytes, get_random()()),
+        read_path(cache, memtables, *tree),
+        flusher(memtables, *tree, log, live_tables, checkpoint.has_lost_data) {}
+
+  bool owns_token(Token token) const {
+    return get_owning_core(token, core_count, options.ignore_msb) == core_id;
+  }
+  void assert_ownership(Token token) const {
+    WIDECORE_ASSERT(owns_token(token), "token={} does not belong to core {}", token, core_id);
+  }
+
+  Result<LogSequence> append_to_log(const Mutation& mutation, Bytes origin,
+                                    QueuedBatch::Completion completion);
+  void apply_record(const LogRecord& record);
+  Task<Result<>> replay_log();
+  Task<> replay_batch(const LogBatch& batch);
+  Task<> run_write_loop();
+  Task<> run_maintenance_loop();
+  Task<> check_disk_space();
+  void register_metrics();
+
+  const StoreOptions options;
+  const Budget budget{options};
+  const CoreId core_id = get_core_id();
+  const uint32_t core_count = get_core_count();
+  LiveTables live_tables;
+  const std::unique_ptr<LsmTree> tree;
+  CommitLog log;
+  MemtableSet memtables;
+  RowCache cache;
+  ReadPath read_path;
+  Flusher flusher;
+  Event needs_maintenance;
+  std::optional<Error> disk_space_error;
+  Counter& write_count =
+      register_counter("widecore_storage_writes_total", "Mutations that became durable.");
+  Counter& rejected_write_count =
+      register_counter("widecore_storage_rejected_writes_total", "Mutations that were refused.");
+  Counter& write_stall_count = register_counter("widecore_storage_write_stalls_total",
+                                                "Log writes that waited for memtable capacity.");
+};
+
+Result<LogSequence> Store::Components::append_to_log(const Mutation& mutation, Bytes origin,
+                                                     QueuedBatch::Completion completion) {
+  assert_ownership(mutation.key.token);
+  if (disk_space_error) [[unlikely]] {
+    return std::unexpected(*disk_space_error);
+  }
+  if (flusher.get_error() && memtables.is_full()) [[unlikely]] {
+    return std::unexpected(*flusher.get_error());
+  }
+  return log.append_record(mutation, origin, completion);
+}
+
+void Store::Components::apply_record(const LogRecord& record) {
+  const Mutation& mutation = record.mutation;
+  if (live_tables.is_dropped(mutation.key.table_id)) [[unlikely]] {
+    return memtables.apply_record(record.sequence, nullptr);
+  }
+  const HashedKey key = cache.hash_key(mutation.key);
+  cache.prefetch_bucket(key.hash);
+  memtables.apply_record(record.sequence, &mutation);
+  cache.apply_change(key, mutation.partition);
+  read_path.record_write(key.hash);
+}
+
+Task<Result<>> Store::Components::replay_log() {
+  const auto replay = [this](const LogBatch& batch) { return replay_batch(batch); };
+  const auto report_gap = [this](LogSequence first, LogSequence last) {
+    log_error("{}: the commit log is damaged, and its records {} to {} are lost", options.directory,
+              first, last);
+    flusher.record_data_loss();
+  };
+  CO_RETURN_IF_ERROR(
+      co_await log.recover_records(memtables.get_flushed_sequence(), replay, report_gap));
+  log.release_segments(memtables.get_flushed_sequence());
+  co_return {};
+}
+
+Task<> Store::Components::replay_batch(const LogBatch& batch) {
+  // If flushes fail, replay exceeds the budget, so that the node still starts and serves reads.
+  while (memtables.is_full() && !flusher.get_error()) co_await memtables.get_state_change().wait();
+  LogRecordCursor cursor(batch);
+  for (LogRecord record; cursor.read_next(record);) {
+    if (record.sequence > memtables.get_applied_sequence()) apply_record(record);
+    co_await yield_if_needed();
+  }
+}
+
+Task<> Store::Components::run_write_loop() {
+  while (true) {
+    co_await log.wait_for_records();
+    write_stall_count.increment(memtables.is_full());
+    while (memtables.is_full()) co_await memtables.get_state_change().wait();
+    const QueuedBatch& batch = *co_await log.commit_batch();
+    LogRecordCursor cursor(batch.get_records());
+    LogRecord record;
+    for (const QueuedBatch::Completion& completion : batch.completions) {
+      cursor.read_next(record);
+      apply_record(record);
+      write_count.increment();
+      if (completion.listener) completion.listener->on_write_durable(completion.tag, record);
+      co_await yield_if_needed();
+    }
+    log.release_batch();
+    if (log.count_segments_after(memtables.get_sealed_sequence()) >
+        budget.max_unsealed_segment_count) {
+      memtables.seal_active();
+    }
+  }
+}
+
+Task<> Store::Components::run_maintenance_loop() {
+  while (true) {
+    needs_maintenance.reset();
+    cache.set_capacity(budget.cache_and_index_bytes -
+                       std::min(tree->get_index_bytes(), budget.cache_and_index_bytes));
+    while (cache.is_over_capacity()) {
+      cache.evict_partition();
+      co_await yield_if_needed();
+    }
+    std::vector<TableId> dropped_table_ids;
+    for (const auto& [table_id, version] : tree->get_tables()) {
+      if (live_tables.is_dropped(table_id)) dropped_table_ids.push_back(table_id);
+    }
+    for (const TableId table_id : dropped_table_ids) {
+      const Result<> dropped = co_await tree->drop_table(table_id);
+      if (!dropped) log_warning("cannot drop table_id={}: {}", table_id, dropped.error().message);
+    }
+    co_await check_disk_space();
+    co_await needs_maintenance.wait_for(kMaintenanceInterval);
+  }
+}
+
+// Writes stop while there is still space to flush the memtables of all cores, and to compact.
+Task<> Store::Components::check_disk_space() {
+  const Result<DiskSpace> space = co_await get_disk_space(options.directory);
+  if (!space) co_return;
+  const uint64_t reserved_bytes = 2 * budget.memtable_bytes * core_count;
+  if (space->available_bytes >= reserved_bytes) {
+    disk_space_error.reset();
+  } else if (!disk_space_error) {
+    disk_space_error =
+        make_error(ErrorCode::disk_full, "{}: less than the reserve of {} bytes is available",
+                   options.directory, reserved_bytes)
+            .error();
+    log_error("refusing writes: {}", disk_space_error->message);
+  }
+}
+
+void Store::Components::register_metrics() {
+  const auto register_size = [](std::string_view name, std::string_view help, auto get_size) {
+    register_metric_function(name, help, [get_size] { return static_cast<double>(get_size()); });
+  };
+  register_size("widecore_memtable_bytes", "Memory of the memtables.",
+                [this] { return memtables.get_memory_bytes(); });
+  register_size("widecore_cache_bytes", "Memory of the row cache.",
+                [this] { return cache.get_memory_bytes(); });
+  register_size("widecore_cache_partitions", "Partitions in the row cache.",
+                [this] { return cache.get_partition_count(); });
+  register_size("widecore_log_bytes", "Disk space of the commit log.",
+                [this] { return log.get_disk_bytes(); });
+}
+
+Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
+  CO_RETURN_IF_ERROR(validate_options(options));
+  LsmOptions lsm_options{
+      .directory = get_sstable_directory(options.directory),
+      .resident_budget_bytes = Budget(options).resident_run_bytes,
+      .max_compaction_bytes_per_second = options.max_compaction_bytes_per_second};
+  lsm_options.min_file_size = std::min(lsm_options.min_file_size, options.memory_bytes / 16);
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<LsmTree> tree, co_await LsmTree::open_tree(lsm_options));
+  Result<Checkpoint> checkpoint;
+  if (!tree->get_checkpoint().empty()) checkpoint = deserialize<Checkpoint>(tree->get_checkpoint());
+  // Background tasks refer to the tree and the components, so neither is ever destroyed.
+  if (!checkpoint) {
+    std::ignore = tree.release();
+    co_return std::unexpected(checkpoint.error());
+  }
+  Components& components = *new Components(std::move(options), std::move(tree), *checkpoint);
+  CO_RETURN_IF_ERROR(co_await components.replay_log());
+  co_await components.check_disk_space();
+  components.register_metrics();
+  spawn(SchedulingClass::write, components.run_write_loop());
+  spawn(SchedulingClass::flush, components.run_maintenance_loop());
+  co_return std::unique_ptr<Store>(new Store(components));
+}
+
+bool Store::owns_token(Token token) const { return components_.owns_token(token); }
+
+Result<LogSequence> Store::submit_write(const Mutation& mutation, Bytes origin,
+                                        WriteListener* listener, uint64_t tag) {
+  Result<LogSequence> sequence = components_.append_to_log(mutation, origin, {listener, tag});
+  components_.rejected_write_count.increment(!sequence);
+  return sequence;
+}
+
+Task<Result<>> Store::apply_mutation(Mutation mutation, Bytes origin) {
+  WriteWaiter waiter;
+  while (true) {
+    Result<LogSequence> sequence = components_.append_to_log(mutation, origin, {&waiter, 0});
+    if (sequence) break;
+    if (sequence.error().code != ErrorCode::overloaded) {
+      components_.rejected_write_count.increment();
+      co_return std::unexpected(std::move(sequence.error()));
+    }
+    co_await components_.log.get_queue_progress().wait();
+  }
+  co_await waiter.is_durable.wait();
+  co_return {};
+}
+
+bool Store::try_read_cached(const ReadCommand& command, ReadResult& result) {
+  components_.assert_ownership(command.key.token);
+  return !components_.live_tables.is_dropped(command.key.table_id) &&
+         components_.read_path.try_read_cached(command, result);
+}
+
+Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& result) {
+  components_.assert_ownership(command.key.token);
+  if (!components_.live_tables.is_dropped(command.key.table_id)) {
+    co_return co_await components_.read_path.read_partition(command, result);
+  }
+  select_from_partition(command, {}, result);
+  co_return {};
+}
+
+Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command) {
+  if (components_.live_tables.is_dropped(command.table_id) ||
+      command.first_token > command.last_token) {
+    co_return ScanResult();
+  }
+  co_return co_await components_.read_path.scan_partitions(command);
+}
+
+Task<Result<>> Store::flush_memtables() { return components_.flusher.flush_memtables(); }
+
+Task<Result<>> Store::compact_sstables() {
+  CO_RETURN_IF_ERROR(co_await flush_memtables());
+  co_return co_await components_.tree->compact_all();
+}
+
+void Store::retain_tables(std::vector<TableId> live_table_ids, TableId next_table_id) {
+  components_.live_tables = LiveTables(std::move(live_table_ids), next_table_id);
+  components_.needs_maintenance.set();
+}
+
+bool Store::has_lost_data() const { return components_.flusher.has_lost_data(); }
+
+Task<Result<>> Store::clear_data_loss() { return components_.flusher.clear_data_loss(); }
+
+LogSequence Store::get_durable_sequence() const {
+  return components_.memtables.get_applied_sequence();
+}
+
+StoreStatistics Store::get_statistics() const {
+  StoreStatistics statistics{.write_count = components_.write_count.get_value(),
+                             .rejected_write_count = components_.rejected_write_count.get_value(),
+                             .log_sync_count = components_.log.get_sync_count(),
+                             .cache_hit_count = components_.read_path.get_hit_count(),
+                             .cache_miss_count = components_.read_path.get_miss_count(),
+                             .shared_miss_count = components_.read_path.get_shared_miss_count(),
+                             .flush_count = components_.flusher.get_flush_count(),
+                             .log_bytes = components_.log.get_disk_bytes(),
+                             .memtable_bytes = components_.memtables.get_memory_bytes(),
+                             .cache_bytes = components_.cache.get_memory_bytes(),
+                             .cached_partition_count = components_.cache.get_partition_count()};
+  for (const auto& [table_id, version] : components_.tree->get_tables()) {
+    statistics.sstable_bytes += version->get_size();
+    for (const auto& run : version->runs) statistics.sstable_count += run->files.size();
+  }
+  return statistics;
+}
+
+Task<Result<std::vector<Token>>> list_stored_tokens(std::string directory) {
+  absl::btree_set<Token> tokens;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<LogSegment> segments,
+      co_await open_log_segments(get_log_directory(directory), OpenMode::read_only));
+  for (const LogSegment& segment : segments) {
+    for (LogSegmentReader reader(segment);;) {
+      CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch, co_await reader.read_next_batch());
+      if (!batch) break;
+      LogRecordCursor cursor(*batch);
+      for (LogRecord record; cursor.read_next(record);) tokens.insert(record.mutation.key.token);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<LsmTree> tree,
+                      co_await LsmTree::open_tree({.directory = get_sstable_directory(directory)}));
+  const TableMap tables = tree.release()->get_tables();
+  for (const auto& [table_id, snapshot] : tables) {
+    for (TableScanner scanner(snapshot, {}, {}, LostSpanPolicy::ignore);;) {
+      CO_ASSIGN_OR_RETURN(const bool has_partition, co_await scanner.advance_partition());
+      if (!has_partition) break;
+      tokens.insert(scanner.get_key().token);
+    }
+  }
+  co_return std::vector(tokens.begin(), tokens.end());
+}
+
+}  // namespace widecore::storage

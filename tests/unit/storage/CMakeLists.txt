@@ -1,0 +1,1 @@
+add_widecore_test(storage widecore_storage)

@@ -1,0 +1,198 @@
+#include <gmock/gmock.h>
+
+#include "base/checksum.h"
+#include "unit/storage/store_test_support.h"
+
+namespace widecore::storage {
+namespace {
+
+class CommitLogTest : public StoreFixture {
+ protected:
+  struct Location {
+    std::string path;
+    size_t offset = 0;
+  };
+
+  void SetUp() override { ASSERT_OK(reopen_store()); }
+
+  static std::string get_key_bytes(int index) { return fmt::format("key-{:05}", index); }
+  // Each record is a batch of its own.
+  void write_records(int first_index, int end_index) {
+    for (int index = first_index; index < end_index; ++index) {
+      ASSERT_OK(write_partition(make_key(get_key_bytes(index)), encode_row(0, 0)));
+    }
+  }
+  std::vector<int> find_missing_records(int end_index) {
+    std::vector<int> missing;
+    for (int index = 0; index < end_index; ++index) {
+      if (count_rows(make_key(get_key_bytes(index))) == 0) missing.push_back(index);
+    }
+    return missing;
+  }
+  Location locate_record(int index) {
+    for (const std::string& path : disk_.list_files("/data/log")) {
+      const size_t offset = disk_.read_file(path)->find(get_key_bytes(index));
+      if (offset != std::string::npos) return {path, offset};
+    }
+    ADD_FAILURE() << "record " << index << " is in no segment";
+    return {};
+  }
+  void corrupt_record(int index) {
+    const Location location = locate_record(index);
+    disk_.corrupt_byte(location.path, location.offset);
+  }
+
+  SimulatedDisk& disk_ = machine_.get_disk();
+};
+
+TEST_F(CommitLogTest, DiscardsTornTailWithoutReportingLoss) {
+  write_records(0, 10);
+  corrupt_record(9);
+  ASSERT_OK(reopen_store());
+  EXPECT_FALSE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(10), testing::ElementsAre(9));
+  write_records(9, 20);
+  ASSERT_OK(reopen_store());
+  EXPECT_FALSE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(20), testing::IsEmpty());
+}
+
+TEST_F(CommitLogTest, ReportsDamageBeforeTailUntilCleared) {
+  write_records(0, 10);
+  corrupt_record(4);
+  ASSERT_OK(reopen_store());
+  EXPECT_TRUE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(10), testing::ElementsAre(4));
+  ASSERT_OK(flush_memtables());
+  ASSERT_OK(reopen_store());
+  EXPECT_TRUE(store_->has_lost_data());
+  ASSERT_OK(run_task([&] { return store_->clear_data_loss(); }));
+  ASSERT_OK(reopen_store());
+  EXPECT_FALSE(store_->has_lost_data());
+}
+
+TEST_F(CommitLogTest, ReportsDamageToEachByteOfFirstBatchHeader) {
+  write_records(0, 3);
+  machine_.cut_power();
+  const SimulatedDisk::Snapshot snapshot = disk_.take_snapshot();
+  const std::string path = locate_record(0).path;
+  for (size_t offset = 0; offset < 32; ++offset) {
+    disk_.restore_snapshot(snapshot);
+    disk_.corrupt_byte(path, offset);
+    ASSERT_OK(reopen_store());
+    EXPECT_TRUE(store_->has_lost_data()) << "offset " << offset;
+    EXPECT_THAT(find_missing_records(3), testing::ElementsAre(0));
+    machine_.cut_power();
+  }
+}
+
+TEST_F(CommitLogTest, ReportsDamageAtEndOfEarlierSegment) {
+  write_records(0, 140);
+  ASSERT_NE(locate_record(127).path, locate_record(128).path);
+  corrupt_record(127);
+  ASSERT_OK(reopen_store());
+  EXPECT_TRUE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(140), testing::ElementsAre(127));
+}
+
+TEST_F(CommitLogTest, ReportsMissingAndTruncatedSegments) {
+  write_records(0, 300);
+  machine_.cut_power();
+  const std::string path = locate_record(130).path;
+  disk_.write_file(path, disk_.read_file(path)->substr(0, 1000));
+  ASSERT_OK(reopen_store());
+  EXPECT_TRUE(store_->has_lost_data());
+  EXPECT_EQ(find_missing_records(300).size(), 126);
+  machine_.cut_power();
+  disk_.remove_file(path);
+  ASSERT_OK(reopen_store());
+  EXPECT_TRUE(store_->has_lost_data());
+  EXPECT_EQ(find_missing_records(300).size(), 128);
+}
+
+TEST_F(CommitLogTest, IgnoresDamageToFlushedRecords) {
+  write_records(0, 10);
+  ASSERT_OK(flush_memtables());
+  write_records(10, 12);
+  corrupt_record(4);
+  ASSERT_OK(reopen_store());
+  EXPECT_FALSE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(12), testing::IsEmpty());
+}
+
+TEST_F(CommitLogTest, RefusesUnknownFormatVersion) {
+  write_records(0, 1);
+  machine_.cut_power();
+  const std::string path = locate_record(0).path;
+  std::string contents = *disk_.read_file(path);
+  store_little_endian<uint32_t>(contents.data() + 4, 2);
+  const auto payload_size = load_little_endian<uint32_t>(contents.data() + 28);
+  store_little_endian(contents.data(), compute_crc32c(contents.substr(4, 28 + payload_size)));
+  disk_.write_file(path, contents);
+  EXPECT_EQ(get_error_code(reopen_store()), ErrorCode::unsupported_version);
+}
+
+TEST_F(CommitLogTest, RecyclesSegmentsWithoutReplayingTheirOldRecords) {
+  const ByteBuffer row = encode_row(0, 0);
+  for (int count = 1; count <= 5000; ++count) {
+    ASSERT_OK(write_partition(make_key("overwritten"), row));
+    if (count % 1111 != 0) continue;
+    ASSERT_OK(reopen_store());
+    EXPECT_FALSE(store_->has_lost_data());
+    EXPECT_EQ(store_->get_durable_sequence(), count);
+  }
+  // The writes filled 40 segments.
+  EXPECT_LE(disk_.list_files("/data/log").size(), 16);
+}
+
+TEST_F(CommitLogTest, ReopensWithOtherSegmentSizeAndAlignment) {
+  write_records(0, 200);
+  options_.log_segment_bytes = 32_KiB;
+  options_.log_alignment = 4_KiB;
+  ASSERT_OK(reopen_store());
+  write_records(200, 300);
+  ASSERT_OK(reopen_store());
+  EXPECT_FALSE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(300), testing::IsEmpty());
+}
+
+TEST_F(CommitLogTest, ConcurrentWritesShareOneSyncAndAreInvisibleBeforeIt) {
+  const ByteBuffer row = encode_row(0, 0);
+  run_task([&]() -> Task<> {
+    for (int index = 0; index < 50; ++index) {
+      EXPECT_OK(store_->submit_write({make_key(get_key_bytes(index)), row}, {}, nullptr));
+    }
+    const std::string key_bytes = get_key_bytes(0);
+    ReadResult result;
+    EXPECT_OK(co_await store_->read_partition({.key = make_key(key_bytes)}, result));
+    EXPECT_EQ(result.live_row_count, 0);
+    co_await sleep_for(10ms);
+  });
+  EXPECT_EQ(get_statistics().log_sync_count, 1);
+  EXPECT_THAT(find_missing_records(50), testing::IsEmpty());
+}
+
+TEST_F(CommitLogTest, FailedSyncStopsProcessWithoutAcknowledgement) {
+  simulation_.run_for(100ms);
+  disk_.get_options().write_error_probability = 1;
+  const ByteBuffer row = encode_row(0, 0);
+  bool is_completed = false;
+  machine_.spawn_task([&]() -> Task<> {
+    static_cast<void>(co_await store_->apply_mutation({make_key("key"), row}));
+    is_completed = true;
+  });
+  simulation_.run_for(1s);
+  EXPECT_EQ(machine_.get_exit_status(), EXIT_FAILURE);
+  EXPECT_FALSE(is_completed);
+}
+
+TEST_F(CommitLogTest, RefusesMutationLargerThanSegment) {
+  EXPECT_EQ(get_error_code(write_partition(make_key("key"), encode_row(0, 0, 64_KiB))),
+            ErrorCode::invalid_argument);
+  ASSERT_OK(write_partition(make_key("key"), encode_row(0, 0, 63_KiB)));
+  ASSERT_OK(reopen_store());
+  EXPECT_EQ(count_rows(make_key("key")), 1);
+}
+
+}  // namespace
+}  // namespace widecore::storage

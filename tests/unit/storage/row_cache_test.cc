@@ -1,0 +1,91 @@
+#include "storage/memory/row_cache.h"
+
+#include "unit/storage/store_test_support.h"
+
+namespace widecore::storage {
+namespace {
+
+class RowCacheTest : public testing::Test {
+ protected:
+  static constexpr size_t kCapacity = 1_MiB;
+
+  // Returns whether the partition was cached, and caches it if not.
+  bool access_partition(const std::string& key_bytes) {
+    const HashedKey key = cache_.hash_key(make_key(key_bytes));
+    if (cache_.access_partition(key) != nullptr) return true;
+    cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});
+    EXPECT_LE(cache_.get_memory_bytes(), kCapacity);
+    return false;
+  }
+  bool read_cached(const HashedKey& key, Slice slice) {
+    const PackedPartition* partition = cache_.access_partition(key);
+    if (partition == nullptr) return false;
+    ReadResult result;
+    ResultBuilder builder({.slice = slice}, partition->get_header(), result);
+    return partition->feed_builder(builder, slice.is_reversed);
+  }
+
+  RowCache cache_{kCapacity, 1};
+  const ByteBuffer row_ = encode_row(0, 0, 900);
+};
+
+TEST_F(RowCacheTest, OneTimeReadsDoNotEvictFrequentOnes) {
+  int hit_count = 0;
+  for (int round = 0; round < 12; ++round) {
+    for (int repetition = 0; repetition < 2; ++repetition) {
+      for (int index = 0; index < 300; ++index) {
+        hit_count += access_partition(fmt::format("hot{}", index)) && repetition == 0;
+      }
+    }
+    // Three times the capacity, which would empty an LRU cache.
+    for (int index = 0; index < 3000; ++index) {
+      EXPECT_FALSE(access_partition(fmt::format("cold{}-{}", round, index)));
+    }
+  }
+  EXPECT_EQ(hit_count, 11 * 300);
+}
+
+TEST_F(RowCacheTest, GhostAdmitsKeysWithLongReuseDistance) {
+  for (int index = 0; index < 5000; ++index) access_partition(fmt::format("old{}", index));
+  int last_round_hit_count = 0;
+  for (int round = 0; round < 5; ++round) {
+    last_round_hit_count = 0;
+    for (int index = 0; index < 400; ++index) {
+      last_round_hit_count += access_partition(fmt::format("new{}", index));
+    }
+  }
+  EXPECT_GT(last_round_hit_count, 380);
+}
+
+TEST_F(RowCacheTest, AppendedPartitionKeepsOnlyBlocksThatAreRead) {
+  const HashedKey key = cache_.hash_key(make_key("large"));
+  cache_.insert_block(key, Bytes("\0", 1), {}, {});
+  Random random(1);
+  for (uint16_t index = 0; index < 2000; ++index) {
+    for (uint8_t group = 0; group < 16; ++group) cache_.apply_change(key, encode_row(group, index));
+    ASSERT_TRUE(read_cached(key, {.group_component_count = 1})) << "index " << index;
+    for (int count = 0; count < 50; ++count) {
+      access_partition(std::to_string(random.draw_below(2000)));
+    }
+  }
+  // The partition has 4 MB of rows.
+  EXPECT_LT(cache_.find_partition(key)->get_memory_bytes(), 400_KiB);
+  EXPECT_FALSE(read_cached(key, {}));
+}
+
+TEST_F(RowCacheTest, AccountingReturnsToEmptySize) {
+  const size_t empty_bytes = cache_.get_memory_bytes();
+  WorkloadGenerator generator(1);
+  for (int count = 0; count < 3000; ++count) {
+    const std::string key_bytes = std::to_string(count % 7);
+    access_partition(key_bytes);
+    cache_.apply_change(cache_.hash_key(make_key(key_bytes)),
+                        encode_changes(generator.draw_changes(4, 100)));
+  }
+  cache_.set_capacity(0);
+  while (cache_.is_over_capacity()) cache_.evict_partition();
+  EXPECT_EQ(cache_.get_memory_bytes(), empty_bytes);
+}
+
+}  // namespace
+}  // namespace widecore::storage
