@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "model/mutation.h"
 #include "model/placement.h"
 #include "model/read_command.h"
+#include "replication/replica_hooks.h"
 #include "replication/replication_options.h"
 #include "runtime/task.h"
 
@@ -56,6 +58,29 @@ class Coordinator {
   // have it for another reason, and the caller then continues that partition with read().
   Task<Result<ScanResult>> scan(const ReplicaMap& replica_map, const ScanCommand& command,
                                 RequestOptions options);
+
+  // The hooks must live as long as the core. Requests of other nodes are served from construction
+  // on, so set them without suspending in between.
+  void set_recovery_hooks(const RecoveryHooks& hooks);
+  void set_purge_hooks(const PurgeHooks& hooks);
+
+  // Stores rows from repair or streaming in this core's replica, after the admission check. It waits
+  // for room in the commit log's queue, and completes when they are synced. Catch-up does not
+  // forward them. Errors: those of PurgeHooks::admit_mutation() and Store::submit_write().
+  Task<Result<>> store_repaired_mutation(Mutation mutation, MutationStamp stamp);
+
+  // Call on every core of all other replicas after `node` lost data and before it copies any; on
+  // `node` too, if it was running. From then on, no request that started here before the call counts
+  // an acknowledgement of `node`, even one already received. Completes when all writes that this core
+  // had accepted are synced. Only replicas coordinate writes, so other nodes need no fence, and a
+  // fence need not survive a restart.
+  Task<> fence_replica(NodeId node);
+
+  // Catch-up calls `repair_with_peer` after it dropped writes that `peer` may lack, and again, also
+  // after a restart, until a call succeeds. Success means that `peer` has synced all that this core
+  // held for it when the call started.
+  using RepairFunction = std::function<Task<Result<>>(NodeId peer)>;
+  void set_repair_function(RepairFunction repair_with_peer);
 
  private:
   struct Components;

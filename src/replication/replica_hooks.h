@@ -1,0 +1,54 @@
+#pragma once
+
+#include "base/serialization.h"
+#include "model/cell.h"
+#include "model/token.h"
+
+// The decisions that recovery and tombstone purging make for a core's replica. The functions run on
+// that core, for every request, and must be cheap.
+namespace widecore::replication {
+
+enum class MutationSource : uint8_t { client, read_repair, repair };
+
+// When and why a mutation was created. It is stored in the commit log with the mutation.
+struct MutationStamp {
+  MutationSource source = MutationSource::client;
+  // Set if catch-up delivers the mutation late. The other members keep their original values. A
+  // refused replay is dropped, and costs a repair.
+  bool is_replayed = false;
+  // The clock of the core that created the mutation.
+  WallSeconds creation_time = 0;
+  // PurgeHooks::get_purge_epoch() on a replica, from before the mutation's data was read.
+  uint64_t purge_epoch = 0;
+  WIDECORE_FIELDS(source, is_replayed, creation_time, purge_epoch)
+};
+
+// The defaults describe a replica that has all of its data.
+class RecoveryHooks {
+ public:
+  virtual ~RecoveryHooks() = default;
+
+  // Tells whether this core may answer reads of the tokens that it owns in the inclusive range. It
+  // is asked before and after a read that suspends. Coordinators use other replicas instead.
+  virtual bool can_serve_reads(TableId /*table_id*/, Token /*first*/, Token /*last*/) const {
+    return true;
+  }
+};
+
+// The defaults describe a replica that never purges.
+class PurgeHooks {
+ public:
+  virtual ~PurgeHooks() = default;
+
+  virtual uint64_t get_purge_epoch(TableId /*table_id*/, Token /*token*/) const { return 0; }
+  // Called for every mutation, in the same task slice that appends it to the commit log.
+  virtual Result<> admit_mutation(const PartitionKey& /*key*/,
+                                  const MutationStamp& /*stamp*/) const {
+    return {};
+  }
+  // Replicas may differ in tombstones and expired cells from before this time, so read repair does
+  // not write them back.
+  virtual WallSeconds get_purge_horizon(TableId /*table_id*/, Token /*token*/) const { return 0; }
+};
+
+}  // namespace widecore::replication
