@@ -45,7 +45,7 @@ class Timer : private ListNode {
 
   MonotonicTime deadline_;
   void (*invoke_callback_)(void*) = nullptr;
-  std::array<void*, 2> captures_{};
+  alignas(void*) std::array<char, 2 * sizeof(void*)> captures_{};
 };
 
 namespace timer_detail {

@@ -1,6 +1,7 @@
 #include "runtime/simulation/simulated_disk.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/assert.h"
 #include "runtime/simulation/simulated_filesystem.h"
@@ -29,7 +30,8 @@ SimulatedInode& create_durably(SimulatedFilesystem& filesystem, std::string_view
                                bool is_directory) {
   if (const auto inode = filesystem.find_inode(path); inode && is_directory) return **inode;
   const SimulatedInode& parent = create_durably(filesystem, get_parent_directory(path), true);
-  static_cast<void>(filesystem.create_inode(path, is_directory));
+  const auto created = filesystem.create_inode(path, is_directory);
+  WIDECORE_ASSERT(created || created.error() == EEXIST, "cannot create {}", path);
   filesystem.sync_directory(parent);
   return get_inode(filesystem, path);
 }

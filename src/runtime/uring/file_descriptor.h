@@ -22,6 +22,7 @@ class FileDescriptor {
 
   bool is_valid() const { return descriptor_ >= 0; }
   int get() const { return descriptor_; }
+  int release() { return std::exchange(descriptor_, -1); }
 
  private:
   int descriptor_;

@@ -107,8 +107,9 @@ void UringBackend::register_metrics() {
                dropped_log_count_);
   register_metric_function("widecore_io_uring_calls_total", "Calls of io_uring_enter.",
                            [this] { return ring_.get_system_call_count(); });
-  register_metric_function("widecore_idle_seconds_total", "Time spent polling or sleeping.",
-                           [this] { return to_seconds(idle_time_); });
+  register_metric_function(
+      "widecore_core_busy_seconds_total", "Time not spent in idle polling or sleep.",
+      [this, start = read_clock()] { return to_seconds(read_clock() - start - idle_time_); });
   core_.set_slice_histogram(
       register_histogram("widecore_background_slice_seconds", "Duration of background slices."));
   for (size_t index = 0; index < kSchedulingClassCount; ++index) {

@@ -52,9 +52,10 @@ class UringFile final : public FileHandle {
     if (current_core == nullptr) return;
     // Closing the last reference to a removed file frees its extents, which takes milliseconds.
     const auto close_descriptor = [](void* descriptor, SchedulingClass) {
-      delete static_cast<FileDescriptor*>(descriptor);
+      close(static_cast<int>(reinterpret_cast<intptr_t>(descriptor)));
     };
-    worker_.send_message({close_descriptor, new FileDescriptor(std::move(descriptor_))});
+    worker_.send_message(
+        {close_descriptor, reinterpret_cast<void*>(intptr_t{descriptor_.release()})});
   }
 
   Task<SystemResult<size_t>> execute_request(DiskRequest request) override {

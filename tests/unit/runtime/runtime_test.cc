@@ -94,23 +94,29 @@ TEST(RuntimeTest, StallDetectorSeparatesCpuTimeFromBlockedTime) {
 }
 
 #ifndef WIDECORE_SANITIZE
-TEST(RuntimeTest, AllocationWithinTheBudgetCausesNoPageFaults) {
-  EXPECT_OK(run_runtime({.memory_bytes_per_core = 256_MiB}, []() -> Task<int> {
-    const auto count_page_faults = [] {
-      rusage usage{};
-      getrusage(RUSAGE_THREAD, &usage);
-      return usage.ru_minflt;
-    };
-    const size_t bytes_before = get_allocated_bytes();
-    const long faults_before = count_page_faults();
-    for (const size_t size : {64_KiB, 1_KiB, 4_MiB, 256_KiB}) {
-      std::vector<std::string> blocks(160_MiB / size, std::string(size - 1, 'x'));
-      EXPECT_NEAR(get_allocated_bytes() - bytes_before, 160_MiB, 10_MiB);
-    }
-    // 160,000 pages were written; the remaining faults are code and stack.
-    EXPECT_LT(count_page_faults() - faults_before, 100);
-    co_return 0;
-  }));
+long count_page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+// Writes 160,000 pages of heap. Returns 0 if only code and stack pages faulted.
+Task<int> fill_heap_repeatedly() {
+  const size_t bytes_before = get_allocated_bytes();
+  const long faults_before = count_page_faults();
+  for (const size_t size : {64_KiB, 1_KiB, 4_MiB, 256_KiB}) {
+    const std::vector<std::string> blocks(160_MiB / size, std::string(size - 1, 'x'));
+    const size_t used_bytes = get_allocated_bytes() - bytes_before;
+    if (used_bytes < 160_MiB || used_bytes > 170_MiB) co_return 1;
+  }
+  co_return count_page_faults() - faults_before < 100 ? 0 : 2;
+}
+
+TEST(RuntimeTest, AllocationWithinTheBudgetIsCountedAndCausesNoPageFaults) {
+  // In a new process, because the allocator would reuse the memory of earlier tests.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(_exit(run_runtime({.memory_bytes_per_core = 256_MiB}, fill_heap_repeatedly).value()),
+              testing::ExitedWithCode(0), "");
 }
 #endif
 

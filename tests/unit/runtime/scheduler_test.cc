@@ -76,9 +76,9 @@ TEST_P(SchedulerTest, BusyClassesDoNotStarveEachOtherOrTimers) {
 }
 
 TEST(SchedulingSharesTest, BackgroundClassesRunInProportionToTheirShares) {
-  run_in_simulation([]() -> Task<> {
+  std::array<double, 2> slice_counts{};
+  run_in_simulation([&]() -> Task<> {
     set_scheduling_shares(SchedulingClass::flush, 400);
-    std::array<double, 2> slice_counts{};
     const auto count_slices = [](double& count) -> Task<> {
       while (true) {
         while (!should_yield()) {
@@ -90,8 +90,8 @@ TEST(SchedulingSharesTest, BackgroundClassesRunInProportionToTheirShares) {
     spawn(SchedulingClass::flush, count_slices(slice_counts[0]));
     spawn(SchedulingClass::scan, count_slices(slice_counts[1]));
     co_await sleep_for(100ms);
-    EXPECT_NEAR(slice_counts[0] / slice_counts[1], 4, 0.1);
   });
+  EXPECT_NEAR(slice_counts[0] / slice_counts[1], 4, 0.1);
 }
 
 TEST_P(SchedulerTest, TimersFireOnceAndNeverEarlyUnlessCancelled) {
@@ -168,6 +168,7 @@ TEST_P(SchedulerTest, SemaphoreIsFifoAndSkipsExpiredWaiters) {
 TEST_P(SchedulerTest, WhenAllKeepsTheOrderOfResults) {
   run_test([]() -> Task<> {
     std::vector<Task<int>> tasks;
+    tasks.reserve(3);
     for (int index = 0; index < 3; ++index) tasks.push_back(return_after((3 - index) * 1ms, index));
     EXPECT_THAT(co_await when_all(std::move(tasks)), ElementsAre(0, 1, 2));
     std::vector<Task<Result<>>> steps;
