@@ -1,3 +1,4 @@
+#include "cli/bench/bench_command.h"
 #include "cli/commands.h"
 
 int main(int argc, char** argv) {
@@ -10,6 +11,7 @@ int main(int argc, char** argv) {
   widecore::cli::add_server_command(app, exit_code);
   widecore::cli::add_cluster_command(app, exit_code);
   widecore::cli::add_admin_command(app, exit_code);
+  widecore::cli::add_bench_command(app, exit_code);
   widecore::cli::add_list_tokens_command(app, exit_code);
   CLI11_PARSE(app, argc, argv);
   return exit_code;

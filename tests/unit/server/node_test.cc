@@ -1,0 +1,267 @@
+#include "server/node.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/error.h"
+#include "protocol/event.h"
+#include "protocol/frame.h"
+#include "protocol/handshake.h"
+#include "protocol/request.h"
+#include "runtime/metrics.h"
+#include "server/admin/admin_client.h"
+#include "server/http/http_message.h"
+#include "support/coroutine_test.h"
+
+namespace widecore::server {
+namespace {
+
+using protocol::Opcode;
+using testing::HasSubstr;
+
+constexpr std::string_view kLocalQuery = "SELECT * FROM system.local";
+
+struct Frame {
+  protocol::FrameHeader header;
+  std::string body;
+};
+
+// Returns nothing if the connection ends or stays silent for 10 s.
+Task<std::optional<Frame>> read_frame(Socket& socket) {
+  const MonotonicTime deadline = get_monotonic_time() + 10s;
+  if (!co_await socket.wait_for_input(protocol::kFrameHeaderSize, deadline)) co_return std::nullopt;
+  Frame frame{protocol::decode_frame_header(socket.get_input())};
+  const size_t frame_size = protocol::kFrameHeaderSize + frame.header.body_size;
+  if (!co_await socket.wait_for_input(frame_size, deadline)) co_return std::nullopt;
+  frame.body = socket.get_input().substr(protocol::kFrameHeaderSize, frame.header.body_size);
+  socket.consume_input(frame_size);
+  co_return frame;
+}
+
+void send_query(Socket& socket, std::string_view text, int16_t stream = 0) {
+  protocol::append_request_frame(
+      socket.get_output(), stream,
+      protocol::QueryRequest{text, {.consistency = ConsistencyLevel::all}});
+}
+
+Task<bool> read_result(Socket& socket) {
+  const std::optional<Frame> frame = co_await read_frame(socket);
+  co_return frame && frame->header.opcode == Opcode::result;
+}
+
+Task<bool> execute_query(Socket& socket, std::string_view text) {
+  send_query(socket, text);
+  return read_result(socket);
+}
+
+class NodeTest : public testing::Test {
+ protected:
+  // Starts nodes of one core each, and waits until all serve.
+  void start_nodes(size_t node_count, Configuration configuration = {}) {
+    for (size_t index = 0; index < node_count; ++index) {
+      machines_.push_back(&simulation_.add_machine());
+      configuration.seeds.push_back(machines_.back()->get_name());
+    }
+    nodes_.resize(node_count);
+    configuration.data_directory = "/data";
+    for (size_t index = 0; index < node_count; ++index) {
+      configuration.listen_address = machines_[index]->get_address();
+      machines_[index]->start_process([this, index, configuration] {
+        nodes_[index] = new Node(configuration);
+        return nodes_[index]->run_until_terminated();
+      });
+    }
+    const auto is_serving = [](Node* node) {
+      return node && node->get_state() == NodeState::serving;
+    };
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return std::ranges::all_of(nodes_, is_serving); }, 1min));
+    simulation_.run_for(5s);
+  }
+
+  void run_client(std::function<Task<>()> client) {
+    simulation_.run_task(client_, std::move(client));
+  }
+
+  SocketAddress get_address(uint16_t port) const { return {machines_[0]->get_address(), port}; }
+
+  // Connects to the first node and completes the handshake.
+  Task<Socket> open_connection() {
+    Socket socket = (co_await connect_to(get_address(Configuration().cql_port))).value();
+    protocol::append_startup_frame(socket.get_output(), 0, {});
+    EXPECT_EQ((co_await read_frame(socket)).value().header.opcode, Opcode::ready);
+    co_return socket;
+  }
+
+  // Creates the table ks.t with a replica on every node.
+  Task<> create_table(Socket& socket) {
+    EXPECT_TRUE(co_await execute_query(
+        socket, fmt::format("CREATE KEYSPACE ks WITH replication = "
+                            "{{'class': 'SimpleStrategy', 'replication_factor': {}}}",
+                            nodes_.size())));
+    EXPECT_TRUE(co_await execute_query(socket, "CREATE TABLE ks.t (k int PRIMARY KEY)"));
+  }
+
+  double read_metric(std::string_view name) {
+    return simulation_.run_task(*machines_[0], [&] { return get_metric_value(name); });
+  }
+
+  Simulation simulation_{1};
+  SimulatedMachine& client_ = simulation_.add_machine();
+  std::vector<SimulatedMachine*> machines_;
+  std::vector<Node*> nodes_;  // Each lives as long as its simulated process.
+};
+
+TEST_F(NodeTest, RequestsInFlightAreBoundedAndAllComplete) {
+  constexpr int kRequestCount = 5000;
+  start_nodes(2);
+  Socket socket;
+  run_client([&]() -> Task<> {
+    socket = co_await open_connection();
+    co_await create_table(socket);
+    machines_[1]->pause_process();
+    for (int key = 0; key < kRequestCount; ++key) {
+      send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
+    }
+    co_await sleep_for(100ms);
+  });
+  // 1/32 of 64 MiB, at a little over 8 KiB for each request.
+  EXPECT_THAT(read_metric("widecore_cql_requests_in_flight"),
+              testing::AllOf(testing::Gt(200), testing::Le(256)));
+  machines_[1]->resume_process();
+  run_client([&]() -> Task<> {
+    for (int count = 0; count < kRequestCount; ++count)
+      CO_ASSERT_TRUE(co_await read_result(socket));
+    socket = {};
+  });
+}
+
+TEST_F(NodeTest, ClientThatDoesNotReadIsPausedAndThenDisconnected) {
+  constexpr int kRequestCount = 30'000;
+  start_nodes(1);
+  Socket socket;
+  run_client([&]() -> Task<> {
+    socket = co_await open_connection();
+    for (int stream = 0; stream < kRequestCount; ++stream) send_query(socket, kLocalQuery, stream);
+    co_await sleep_for(10s);
+    Socket other_socket = co_await open_connection();
+    EXPECT_TRUE(co_await execute_query(other_socket, kLocalQuery));
+  });
+  EXPECT_LT(read_metric("widecore_cql_request_latency_seconds"), kRequestCount / 2);
+  simulation_.run_for(1min);
+  EXPECT_EQ(read_metric("widecore_cql_connections"), 0);
+  run_client([&]() -> Task<> { co_return socket.close(); });
+}
+
+TEST_F(NodeTest, StalledLargeFramesDoNotBlockSmallRequests) {
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    std::vector<Socket> stalled_sockets;
+    for (int count = 0; count < 4; ++count) {
+      stalled_sockets.push_back(co_await open_connection());
+      protocol::append_frame_header(stalled_sockets.back().get_output(),
+                                    {protocol::kRequestVersion, 0, 0, Opcode::query, 2_MiB});
+    }
+    Socket socket = co_await open_connection();
+    EXPECT_TRUE(co_await execute_query(socket, kLocalQuery));
+    EXPECT_TRUE(stalled_sockets[0].is_open());
+    co_await sleep_for(61s);
+    EXPECT_FALSE(stalled_sockets[0].is_open());
+    EXPECT_TRUE(co_await execute_query(socket, kLocalQuery));
+  });
+}
+
+TEST_F(NodeTest, ConnectionsBeyondTheLimitAreClosed) {
+  start_nodes(1, {.max_connections = 1});
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    CO_ASSERT_OK_AND_ASSIGN(Socket excess, co_await connect_to(socket.get_remote_address()));
+    co_await sleep_for(1s);
+    EXPECT_FALSE(excess.is_open());
+    socket.close();
+    co_await sleep_for(1s);
+    socket = co_await open_connection();
+  });
+}
+
+TEST_F(NodeTest, TerminationCompletesRequestsInFlightAndRefusesNewOnes) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    machines_[1]->pause_process();
+    send_query(socket, "INSERT INTO ks.t (k) VALUES (1)");
+    co_await sleep_for(10ms);
+    machines_[0]->send_termination_signal();
+    co_await sleep_for(400ms);
+    send_query(socket, kLocalQuery, 1);
+    EXPECT_EQ(protocol::decode_error((co_await read_frame(socket)).value().body).code,
+              ErrorCode::not_ready);
+    EXPECT_FALSE(co_await connect_to(socket.get_remote_address()));
+    machines_[1]->resume_process();
+    EXPECT_TRUE(co_await read_result(socket));
+    co_await sleep_for(5s);
+  });
+  EXPECT_EQ(machines_[0]->get_exit_status(), 0);
+}
+
+TEST_F(NodeTest, RegisteredClientLearnsOfAPeerStoppingAndStarting) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    protocol::append_register_frame(socket.get_output(), 0, {.status_changes = true});
+    EXPECT_EQ((co_await read_frame(socket)).value().header.opcode, Opcode::ready);
+    co_await create_table(socket);
+    for (const auto type : {protocol::NodeChangeType::down, protocol::NodeChangeType::up}) {
+      if (type == protocol::NodeChangeType::down) {
+        machines_[1]->kill_process();
+      } else {
+        machines_[1]->restart_process();
+      }
+      const protocol::NodeChange expected{type, std::string(machines_[1]->get_address().view()),
+                                          Configuration().cql_port};
+      EXPECT_EQ(protocol::decode_event((co_await read_frame(socket)).value().body).value(),
+                protocol::ServerEvent(expected));
+    }
+  });
+}
+
+TEST_F(NodeTest, RefusesToStartWithAnotherCoreCount) {
+  start_nodes(1);
+  machines_[0]->cut_power();
+  machines_[0]->set_core_count(2);
+  const Result<> result = simulation_.run_task(*machines_[0], [&]() -> Task<Result<>> {
+    co_return co_await Node(nodes_[0]->get_configuration()).start();
+  });
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("was written with cores=1"));
+}
+
+TEST_F(NodeTest, AdminApiReturnsResultsProgressAndErrors) {
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    const SocketAddress address = get_address(Configuration().http_port);
+    std::vector<std::string> progress;
+    const AdminClientOptions options{
+        .report_progress = [&](std::string_view text) { progress.emplace_back(text); }};
+    EXPECT_OK(co_await call_admin_command(address, "flush", {}, options));
+    EXPECT_THAT(progress, testing::ElementsAre("Core 0 is done"));
+    const Result<Json> unknown = co_await call_admin_command(address, "unknown");
+    EXPECT_THAT(unknown.error().message, HasSubstr("404"));
+
+    for (const std::string& request : {std::string("\x04\x01 not HTTP\r\n\r\n"),
+                                       "GET /metrics HTTP/1.1\r\nA: " + std::string(70_KiB, 'a')}) {
+      CO_ASSERT_OK_AND_ASSIGN(Socket socket, co_await connect_to(address));
+      socket.get_output().append(request);
+      CO_ASSERT_OK_AND_ASSIGN(const HttpMessage head,
+                              co_await read_http_response_head(socket, kNoDeadline));
+      EXPECT_EQ(head.status, 400);
+    }
+
+    EXPECT_OK(co_await call_admin_command(address, "drain"));
+    CO_ASSERT_OK_AND_ASSIGN(const Json status, co_await call_admin_command(address, "status"));
+    EXPECT_EQ(status.at("state"), "drained");
+  });
+}
+
+}  // namespace
+}  // namespace widecore::server
