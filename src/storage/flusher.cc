@@ -81,7 +81,7 @@ Task<> Flusher::run_loop() {
     if (written) {
       error_.reset();
       flush_count_.increment();
-      log_.release_segments(memtables_.get_flushed_sequence());
+      log_.set_flushed_sequence(memtables_.get_flushed_sequence());
       continue;
     }
     if (!error_) log_error("flush failed and is being retried: {}", written.error().message);

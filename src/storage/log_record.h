@@ -9,6 +9,7 @@ namespace widecore::storage {
 // Numbers the records of one core's commit log consecutively from 1. A number that a crash left
 // unsynced is assigned again after the restart.
 using LogSequence = uint64_t;
+inline constexpr LogSequence kRetainNothing = UINT64_MAX;
 
 // A view of one commit log record.
 struct LogRecord {

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "runtime/cross_core.h"
 #include "storage/flusher.h"
+#include "storage/log/log_cursor.h"
 #include "storage/read_path.h"
 
 namespace widecore::storage {
@@ -91,7 +92,8 @@ struct Store::Components {
              .segment_bytes = budget.segment_bytes,
              .alignment = options.log_alignment,
              .max_queued_bytes = budget.log_queue_bytes,
-             .max_recycled_segment_count = 2 * budget.max_unsealed_segment_count}),
+             .max_recycled_segment_count = 2 * budget.max_unsealed_segment_count,
+             .first_retained_sequence = options.retains_log_at_open ? 0 : kRetainNothing}),
         memtables(budget.memtable_bytes, checkpoint.flushed_sequence),
         cache(budget.cache_and_index_bytes, get_random()()),
         read_path(cache, memtables, *tree),
@@ -166,10 +168,7 @@ Task<Result<>> Store::Components::replay_log() {
               first, last);
     flusher.record_data_loss();
   };
-  CO_RETURN_IF_ERROR(
-      co_await log.recover_records(memtables.get_flushed_sequence(), replay, report_gap));
-  log.release_segments(memtables.get_flushed_sequence());
-  co_return {};
+  co_return co_await log.recover_records(memtables.get_flushed_sequence(), replay, report_gap);
 }
 
 Task<> Store::Components::replay_batch(const LogBatch& batch) {
@@ -346,6 +345,19 @@ Task<Result<>> Store::clear_data_loss() { return components_.flusher.clear_data_
 
 LogSequence Store::get_durable_sequence() const {
   return components_.memtables.get_applied_sequence();
+}
+
+std::unique_ptr<LogCursor> Store::open_log_cursor(LogSequence first_sequence) const {
+  return std::make_unique<LogCursor>(components_.log, first_sequence);
+}
+
+void Store::set_log_retention(LogSequence first_sequence) {
+  components_.log.set_retention(first_sequence);
+}
+
+uint64_t Store::get_log_bytes_from(LogSequence first_sequence) const {
+  return components_.log.count_segments_after(std::max<LogSequence>(first_sequence, 1) - 1) *
+         components_.budget.segment_bytes;
 }
 
 StoreStatistics Store::get_statistics() const {

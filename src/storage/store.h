@@ -11,6 +11,8 @@
 
 namespace widecore::storage {
 
+class LogCursor;
+
 struct StoreStatistics {
   uint64_t write_count = 0;
   uint64_t rejected_write_count = 0;
@@ -76,6 +78,14 @@ class Store {
   Task<Result<>> clear_data_loss();
 
   LogSequence get_durable_sequence() const;
+  // Reads the durable records from `first_sequence` on: see log/log_cursor.h.
+  std::unique_ptr<LogCursor> open_log_cursor(LogSequence first_sequence) const;
+  // Keeps the log segments of the records from `first_sequence` on, even after their flush. The
+  // setting is not durable: see StoreOptions::retains_log_at_open.
+  void set_log_retention(LogSequence first_sequence);
+  // The disk space of the segments that hold the records from `first_sequence` on.
+  uint64_t get_log_bytes_from(LogSequence first_sequence) const;
+
   StoreStatistics get_statistics() const;
 
  private:

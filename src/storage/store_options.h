@@ -21,6 +21,8 @@ struct StoreOptions {
   // Log writes start at multiples of this power of two, which must be at least the disk's physical
   // sector size.
   size_t log_alignment = 4_KiB;
+  // Keeps all log segments from opening until the first Store::set_log_retention().
+  bool retains_log_at_open = false;
   // The output rate of compaction while the core serves requests and has no large backlog.
   uint64_t max_compaction_bytes_per_second = 256_MiB;
   // The parameter of get_owning_core(), with which each key's token is checked.

@@ -64,6 +64,8 @@ Task<Result<>> CommitLog::recover_records(
       obsolete_segments_.push_back(std::move(segment));
     }
   }
+  durable_sequence_ = next_sequence_ - 1;
+  set_flushed_sequence(std::max(flushed_sequence_, flushed_sequence));
   if (segments_.empty() && spare_segments_.empty()) co_await add_spare_segment();
   spawn(SchedulingClass::flush, maintain_spare_segments());
   co_return {};
@@ -135,6 +137,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   sync_latency_.record_value(to_microseconds(get_monotonic_time() - start_time));
   written_bytes_.increment(padded_size);
   append_offset_ += padded_size;
+  durable_sequence_ = batch.get_records().get_end_sequence() - 1;
   co_return &batch;
 }
 
@@ -158,8 +161,34 @@ Task<> CommitLog::switch_segment(LogSequence first_sequence) {
   spares_changed_.notify_all();
 }
 
-void CommitLog::release_segments(LogSequence sequence) {
-  while (segments_.size() > 1 && segments_[1].first_sequence <= sequence + 1) {
+void CommitLog::set_flushed_sequence(LogSequence sequence) {
+  flushed_sequence_ = sequence;
+  release_segments();
+}
+
+void CommitLog::set_retention(LogSequence first_retained_sequence) {
+  first_retained_sequence_ = first_retained_sequence;
+  release_segments();
+}
+
+std::optional<SegmentLocation> CommitLog::locate_record(LogSequence sequence) const {
+  if (sequence > durable_sequence_) return std::nullopt;
+  // Flushed records may have no segment at all, if the log's files were removed.
+  if (segments_.empty()) return SegmentLocation{.end_sequence = durable_sequence_ + 1};
+  auto next = std::ranges::upper_bound(segments_, sequence, {}, &LogSegment::first_sequence);
+  if (next == segments_.begin()) ++next;
+  const LogSegment& segment = *std::prev(next);
+  const bool is_last = next == segments_.end();
+  return SegmentLocation{.id = segment.id,
+                         .path = segment.file.get_path(),
+                         .first_sequence = segment.first_sequence,
+                         .end_sequence = is_last ? durable_sequence_ + 1 : next->first_sequence,
+                         .end_offset = is_last ? append_offset_ : segment.file.get_size()};
+}
+
+void CommitLog::release_segments() {
+  const LogSequence first_needed = std::min(flushed_sequence_ + 1, first_retained_sequence_);
+  while (segments_.size() > 1 && segments_[1].first_sequence <= first_needed) {
     const bool is_surplus = !spare_segments_.empty() && segments_.size() + spare_segments_.size() >
                                                             options_.max_recycled_segment_count;
     if (is_surplus || segments_.front().file.get_size() != options_.segment_bytes) {

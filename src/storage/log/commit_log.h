@@ -19,6 +19,17 @@ struct CommitLogOptions {
   size_t max_queued_bytes = 0;
   // Released segments are deleted, instead of recycled, while the log has more than this.
   size_t max_recycled_segment_count = 0;
+  // The first value of set_retention().
+  LogSequence first_retained_sequence = 0;
+};
+
+// The durable part of a segment.
+struct SegmentLocation {
+  uint64_t id = 0;
+  std::string path;  // Empty if the log has no segment.
+  LogSequence first_sequence = 0;
+  LogSequence end_sequence = 0;
+  uint64_t end_offset = 0;
 };
 
 // Records that go to disk in one write.
@@ -67,8 +78,12 @@ class CommitLog {
   Task<const QueuedBatch*> commit_batch();
   void release_batch();
 
-  // Allows the reuse of the segments that hold only records up to `sequence`.
-  void release_segments(LogSequence sequence);
+  // A segment is reused once all its records are flushed and below `first_retained_sequence`.
+  void set_flushed_sequence(LogSequence sequence);
+  void set_retention(LogSequence first_retained_sequence);
+  // Returns the segment that holds `sequence`, or the oldest one if that was released. Returns
+  // nothing if `sequence` is not durable yet.
+  std::optional<SegmentLocation> locate_record(LogSequence sequence) const;
   // Counts the segments that hold records above `sequence`.
   size_t count_segments_after(LogSequence sequence) const;
   uint64_t get_disk_bytes() const;
@@ -76,6 +91,7 @@ class CommitLog {
 
  private:
   Result<> start_batch(size_t record_size);
+  void release_segments();
   Task<> switch_segment(LogSequence first_sequence);
   Task<> add_spare_segment();
   Task<> maintain_spare_segments();
@@ -83,6 +99,9 @@ class CommitLog {
   const CommitLogOptions options_;
   const size_t batch_capacity_;
   LogSequence next_sequence_ = 1;
+  LogSequence durable_sequence_ = 0;
+  LogSequence flushed_sequence_ = 0;
+  LogSequence first_retained_sequence_ = options_.first_retained_sequence;
 
   std::deque<QueuedBatch> queue_;
   size_t queued_bytes_ = 0;

@@ -129,21 +129,21 @@ Task<Result<>> remove_incomplete_log_segments(std::string directory) {
   co_return {};
 }
 
-Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch() {
-  const uint64_t file_size = segment_.file.get_size();
-  for (; offset_ + kLogBatchHeaderSize <= file_size; offset_ += kMinBatchAlignment) {
+Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch(uint64_t end_offset) {
+  end_offset = std::min(end_offset, segment_.file.get_size());
+  for (; offset_ + kLogBatchHeaderSize <= end_offset; offset_ += kMinBatchAlignment) {
     if (!is_buffered(kLogBatchHeaderSize)) {
-      CO_RETURN_IF_ERROR(co_await fill_buffer(kLogBatchHeaderSize));
+      CO_RETURN_IF_ERROR(co_await fill_buffer(kLogBatchHeaderSize, end_offset));
     }
     BatchHeader header;
     std::memcpy(&header, get_buffered_data(), sizeof(header));
     const size_t size = kLogBatchHeaderSize + header.payload_size;
     if (header.segment_id != segment_.id || header.first_sequence < min_sequence_ ||
-        offset_ + size > file_size) {
+        offset_ + size > end_offset) {
       continue;
     }
     if (!is_buffered(size)) {
-      CO_RETURN_IF_ERROR(co_await fill_buffer(size));
+      CO_RETURN_IF_ERROR(co_await fill_buffer(size, end_offset));
     }
     const char* data = get_buffered_data();
     if (header.checksum != compute_batch_checksum(data, header.payload_size)) continue;
@@ -162,9 +162,8 @@ Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch() {
   co_return std::nullopt;
 }
 
-Task<Result<>> LogSegmentReader::fill_buffer(size_t min_size) {
-  const size_t size =
-      std::min<uint64_t>(std::max(min_size, kTransferSize), segment_.file.get_size() - offset_);
+Task<Result<>> LogSegmentReader::fill_buffer(size_t min_size, uint64_t end_offset) {
+  const size_t size = std::min<uint64_t>(std::max(min_size, kTransferSize), end_offset - offset_);
   CO_ASSIGN_OR_RETURN(buffer_, co_await segment_.file.read_at(offset_, size));
   buffer_offset_ = offset_;
   co_return {};

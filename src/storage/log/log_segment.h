@@ -65,16 +65,17 @@ class LogSegmentReader {
  public:
   explicit LogSegmentReader(const LogSegment& segment) : segment_(segment) {}
 
-  // Returns nothing at the end of the file. The payload is valid until the next call.
+  // Returns nothing at `end_offset` or the end of the file, and reads nothing beyond it. The
+  // payload is valid until the next call.
   // Errors: io_error, unsupported_version.
-  Task<Result<std::optional<LogBatch>>> read_next_batch();
+  Task<Result<std::optional<LogBatch>>> read_next_batch(uint64_t end_offset = UINT64_MAX);
   // The file offset after the last returned batch.
   uint64_t get_batch_end_offset() const { return batch_end_offset_; }
 
  private:
   bool is_buffered(size_t size) const { return offset_ + size <= buffer_offset_ + buffer_.size(); }
   const char* get_buffered_data() const { return buffer_.data() + (offset_ - buffer_offset_); }
-  Task<Result<>> fill_buffer(size_t min_size);
+  Task<Result<>> fill_buffer(size_t min_size, uint64_t end_offset);
 
   const LogSegment& segment_;
   AlignedBuffer buffer_;

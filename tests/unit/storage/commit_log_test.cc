@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "storage/log/log_cursor.h"
 #include "unit/storage/store_test_support.h"
 
 namespace widecore::storage {
@@ -40,6 +41,17 @@ class CommitLogTest : public StoreFixture {
   void corrupt_record(int index) {
     const Location location = locate_record(index);
     disk_.corrupt_byte(location.path, location.offset);
+  }
+  // Reads to the end of the log, and returns the number of records.
+  size_t drain_cursor(LogCursor& cursor) {
+    size_t count = 0;
+    while (const auto batch = run_task([&] { return cursor.read_next_batch(); }).value()) {
+      LogRecordCursor records(*batch);
+      for (LogRecord record; records.read_next(record); ++count) {
+        EXPECT_EQ(record.mutation.key.bytes, get_key_bytes(record.sequence - 1));
+      }
+    }
+    return count;
   }
 
   SimulatedDisk& disk_ = machine_.get_disk();
@@ -184,6 +196,33 @@ TEST_F(CommitLogTest, FailedSyncStopsProcessWithoutAcknowledgement) {
   simulation_.run_for(1s);
   EXPECT_EQ(machine_.get_exit_status(), EXIT_FAILURE);
   EXPECT_FALSE(is_completed);
+}
+
+TEST_F(CommitLogTest, CursorFollowsRetainedLogOverFlushAndRestart) {
+  options_.retains_log_at_open = true;
+  ASSERT_OK(reopen_store());
+  write_records(0, 1500);
+  ASSERT_OK(flush_memtables());
+  ASSERT_OK(reopen_store());
+  LogCursor& cursor = *store_->open_log_cursor(101).release();
+  EXPECT_EQ(drain_cursor(cursor), 1400);
+  for (int index = 1500; index < 1800; index += 3) {
+    write_records(index, index + 3);
+    EXPECT_EQ(drain_cursor(cursor), 3);
+  }
+  EXPECT_EQ(cursor.get_missing_record_count(), 0);
+  EXPECT_EQ(store_->get_log_bytes_from(1), 15 * 64_KiB);
+}
+
+TEST_F(CommitLogTest, CursorCountsReleasedAndDamagedRecords) {
+  run_task([&] { store_->set_log_retention(300); });
+  write_records(0, 600);
+  ASSERT_OK(flush_memtables());
+  corrupt_record(400);
+  corrupt_record(599);
+  LogCursor& cursor = *store_->open_log_cursor(1).release();
+  EXPECT_EQ(drain_cursor(cursor), 600 - 256 - 2);
+  EXPECT_EQ(cursor.get_missing_record_count(), 256 + 2);
 }
 
 TEST_F(CommitLogTest, RefusesMutationLargerThanSegment) {
