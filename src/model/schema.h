@@ -49,7 +49,10 @@ struct TableOptions {
   bool has_blocking_read_repair = true;  // read_repair = 'BLOCKING' or 'NONE'.
   // Tuning options of Cassandra and ScyllaDB. They are reported back to clients and have no effect.
   NameMap<OptionValue> ignored_options;
-  WIDECORE_FIELDS(comment, default_ttl_seconds, has_blocking_read_repair, ignored_options)
+  // How long tombstones and expired cells are kept after it has become safe to purge them.
+  int32_t gc_grace_seconds = 10 * 24 * 3600;
+  WIDECORE_FIELDS(comment, default_ttl_seconds, has_blocking_read_repair, ignored_options,
+                  gc_grace_seconds)
 
   std::string_view get_read_repair_name() const {
     return has_blocking_read_repair ? "BLOCKING" : "NONE";

@@ -15,7 +15,6 @@ constexpr IgnoredOption kIgnoredOptions[] = {
     {"compression", TypeKind::map},
     {"crc_check_chance", TypeKind::float64},
     {"dclocal_read_repair_chance", TypeKind::float64},
-    {"gc_grace_seconds", TypeKind::int32},
     {"incremental_backups", TypeKind::boolean},
     {"max_index_interval", TypeKind::int32},
     {"memtable", TypeKind::text},
@@ -67,6 +66,14 @@ Result<std::string> get_constant(std::string_view name, TypeKind kind, const Opt
   return std::get<std::string>(std::move(constant));
 }
 
+Result<int32_t> get_seconds(std::string_view name, const OptionValue& value, int32_t max_seconds) {
+  ASSIGN_OR_RETURN(const std::string text, get_constant(name, TypeKind::int32, value));
+  const int32_t seconds = *parse_option_number<int32_t>(text);
+  if (seconds >= 0 && seconds <= max_seconds) return seconds;
+  return make_error(ErrorCode::invalid_configuration, "{}={} must be between 0 and {}", name,
+                    seconds, max_seconds);
+}
+
 // Cassandra writes cdc = true, and ScyllaDB cdc = {'enabled': true}.
 bool is_cdc_enabled(const OptionValue& value) {
   const auto* entries = std::get_if<NameMap<std::string>>(&value);
@@ -80,12 +87,9 @@ Result<void> apply_option(TableOptions& options, const std::string& name,
   if (name == "comment") {
     ASSIGN_OR_RETURN(options.comment, get_constant(name, TypeKind::text, value));
   } else if (name == "default_time_to_live") {
-    ASSIGN_OR_RETURN(const std::string text, get_constant(name, TypeKind::int32, value));
-    options.default_ttl_seconds = *parse_option_number<int32_t>(text);
-    if (options.default_ttl_seconds < 0 || options.default_ttl_seconds > kMaxTtlSeconds) {
-      return make_error(ErrorCode::invalid_configuration,
-                        "default_time_to_live={} must be between 0 and {}", text, kMaxTtlSeconds);
-    }
+    ASSIGN_OR_RETURN(options.default_ttl_seconds, get_seconds(name, value, kMaxTtlSeconds));
+  } else if (name == "gc_grace_seconds") {
+    ASSIGN_OR_RETURN(options.gc_grace_seconds, get_seconds(name, value, INT32_MAX));
   } else if (name == "read_repair") {
     ASSIGN_OR_RETURN(const std::string mode, get_constant(name, TypeKind::text, value));
     options.has_blocking_read_repair = convert_to_lower_case(mode) == "blocking";

@@ -90,6 +90,7 @@ std::string format_create_table(const TableSchema& table, bool includes_internal
   const TableOptions& options = table.options;
   clauses.push_back("comment = " + format_string_literal(options.comment));
   clauses.push_back(fmt::format("default_time_to_live = {}", options.default_ttl_seconds));
+  clauses.push_back(fmt::format("gc_grace_seconds = {}", options.gc_grace_seconds));
   clauses.push_back(fmt::format("read_repair = '{}'", options.get_read_repair_name()));
   for (const auto& [name, value] : options.ignored_options) {
     clauses.push_back(name + " = " + format_ignored_option(name, value));

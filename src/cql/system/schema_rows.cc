@@ -66,6 +66,7 @@ void write_table_row(SystemRowWriter& writer, const TableSchema& table) {
   writer.set_map("extensions", {});
   writer.set_value("comment", table.options.comment);
   writer.set_integer("default_time_to_live", table.options.default_ttl_seconds);
+  writer.set_integer("gc_grace_seconds", table.options.gc_grace_seconds);
   writer.set_value("read_repair", table.options.get_read_repair_name());
   for (const auto& [name, value] : table.options.ignored_options) {
     write_ignored_option(writer, name, value);

@@ -67,7 +67,7 @@ constexpr std::string_view kTableDefinitions[] = {
 
 std::string format_option_columns() {
   std::string text =
-      "id uuid, comment text, default_time_to_live int, read_repair text, "
+      "id uuid, comment text, default_time_to_live int, gc_grace_seconds int, read_repair text, "
       "extensions frozen<map<text, blob>>";
   for (const auto& [name, kind] : get_ignored_options()) {
     text += fmt::format(", {} {}", name,

@@ -19,7 +19,7 @@ class IntrospectionTest : public SchemaFixture {
                  R"(CREATE TABLE "Odd" ("a b" int, "1" text, c date, s set<inet> static,
                       v map<text, frozen<"int">>, PRIMARY KEY (("a b", "1"), c))
                     WITH CLUSTERING ORDER BY (c DESC) AND comment = 'x''; --' AND crc_check_chance = '.5'
-                    AND speculative_retry = '1' AND gc_grace_seconds = 7 AND allow_auto_snapshot = TRUE
+                    AND speculative_retry = '1' AND gc_grace_seconds = 5 AND min_index_interval = 7 AND allow_auto_snapshot = TRUE
                     AND compaction = {'cl''ass': 'a''b'})",
                  "CREATE TABLE plain (k int PRIMARY KEY, v text)"});
   }
@@ -76,7 +76,8 @@ TEST_F(IntrospectionTest, DescribedStatementsRebuildSchema) {
 TEST_F(IntrospectionTest, DescribesEachSubject) {
   EXPECT_EQ(run_describe("DESC plain").value().rows[0][3],
             "CREATE TABLE ks.plain (\n    k int PRIMARY KEY,\n    v text\n) WITH comment = ''\n"
-            "    AND default_time_to_live = 0\n    AND read_repair = 'BLOCKING';");
+            "    AND default_time_to_live = 0\n    AND gc_grace_seconds = 864000\n    AND "
+            "read_repair = 'BLOCKING';");
   EXPECT_EQ(run_describe("DESCRIBE CLUSTER").value().rows[0][0], "test");
   EXPECT_THAT(list_described_names("DESCRIBE KEYSPACES"),
               ElementsAre("ks", "system", "system_schema", "system_virtual_schema"));
@@ -97,7 +98,7 @@ TEST_F(IntrospectionTest, ListsSchemaRowsInKeyOrder) {
               ElementsAre("ks", "system", "system_schema", "system_virtual_schema"));
   EXPECT_THAT(*read_column("keyspaces", "replication", {"ks"})[0],
               testing::HasSubstr("org.apache.cassandra.locator.SimpleStrategy"));
-  EXPECT_THAT(read_column("tables", "gc_grace_seconds", {"ks"}),
+  EXPECT_THAT(read_column("tables", "min_index_interval", {"ks"}),
               ElementsAre("\0\0\0\7"s, std::nullopt));
   EXPECT_THAT(read_column("types", "type_name", {"ks", "int"}), ElementsAre("int"));
   EXPECT_THAT(read_column("views", "view_name", {}), IsEmpty());
