@@ -126,10 +126,11 @@ TEST_F(LsmTest, FilesOfAFailedCommitAreNotRecycled) {
     const Result<> flushed =
         run_task([&] { return flush_batch(*tree_, batch, std::to_string(round)); });
     disk_.get_options().write_error_probability = 0;
-    // Overwrites the free files, without a commit.
+    // Overwrites all free files, without a commit.
+    const size_t file_count = list_sstable_paths().size();
     run_task([&]() -> Task<> {
       RunWriter writer(*tree_, 0);
-      for (TableId table_id = 1; table_id < 8; ++table_id) {
+      for (TableId table_id = 1; table_id <= file_count + 1; ++table_id) {
         writer.add_partition({table_id, 0, "other"}, partition);
       }
       EXPECT_OK(co_await writer.write_buffered());

@@ -1,0 +1,2 @@
+add_executable(lsm_benchmark lsm_benchmark.cc)
+target_link_libraries(lsm_benchmark PRIVATE widecore_storage)
