@@ -4,16 +4,25 @@
 
 namespace widecore::replication {
 
+void RangePurgeState::raise_to(const RangePurgeState& other) {
+  epoch = std::max(epoch, other.epoch);
+  min_copy_epoch = std::max(min_copy_epoch, other.min_copy_epoch);
+  min_replay_time = std::max(min_replay_time, other.min_replay_time);
+  horizon = std::max(horizon, other.horizon);
+}
+
 const RangePurgeState& PurgeState::get_range_state(Token token) const {
   static constexpr RangePurgeState kInitialState;
   const auto next = ranges_.upper_bound(token);
   return next == ranges_.begin() ? kInitialState : std::prev(next)->second;
 }
 
-bool PurgeState::has_fenced_range(Token first, Token last) const {
-  return get_range_state(first).min_copy_epoch != 0 ||
-         std::any_of(ranges_.upper_bound(first), ranges_.upper_bound(last),
-                     [](const auto& entry) { return entry.second.min_copy_epoch != 0; });
+uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
+  uint64_t epoch = get_range_state(first).epoch;
+  for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last; ++entry) {
+    epoch = std::max(epoch, entry->second.epoch);
+  }
+  return epoch;
 }
 
 void PurgeState::raise_min_write_time(WallSeconds time) {
@@ -22,14 +31,10 @@ void PurgeState::raise_min_write_time(WallSeconds time) {
 
 void PurgeState::raise_range_state(Token first, Token last, const RangePurgeState& state) {
   if (first > last) return;
-  raise_min_write_time(state.repaired_before.time);
   if (last != kMaxToken) ranges_.emplace(last + 1, get_range_state(last + 1));
   ranges_.emplace(first, get_range_state(first));
   for (auto entry = ranges_.find(first); entry != ranges_.end() && entry->first <= last; ++entry) {
-    RangePurgeState& current = entry->second;
-    current.repaired_before = std::max(current.repaired_before, state.repaired_before);
-    current.min_copy_epoch = std::max(current.min_copy_epoch, state.min_copy_epoch);
-    current.purge_before = std::max(current.purge_before, state.purge_before);
+    entry->second.raise_to(state);
   }
   // Joins the changed ranges with equal neighbours.
   for (auto entry = ranges_.find(first); entry != ranges_.end();) {

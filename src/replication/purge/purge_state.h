@@ -10,25 +10,27 @@
 // field only grows, so states merge in any order and rounds may overlap.
 namespace widecore::replication {
 
-// A time that applies to the tables that existed when a round began.
-struct TableHorizon {
+struct PurgeHorizon {
   WallSeconds time = 0;
+  // Tables from this id on were created after the round began, so it did not repair them.
   TableId table_id_limit = 0;
   WIDECORE_FIELDS(time, table_id_limit)
 
-  WallSeconds get_time(TableId table_id) const { return table_id < table_id_limit ? time : 0; }
-  auto operator<=>(const TableHorizon&) const = default;
+  auto operator<=>(const PurgeHorizon&) const = default;
 };
 
+// The members are in the order in which a round raises them, after its repair.
 struct RangePurgeState {
-  // Every replica has the effect of each client write made before this time that any of them had.
-  TableHorizon repaired_before;
-  // Copies from before this metadata epoch are refused.
+  // Stamps the rows that read repair and repair copy between replicas.
+  uint64_t epoch = 0;
+  // Copies with an earlier stamp are refused.
   uint64_t min_copy_epoch = 0;
-  // Every replica has stored the two fields above, so older tombstones may be purged.
-  TableHorizon purge_before;
-  WIDECORE_FIELDS(repaired_before, min_copy_epoch, purge_before)
+  // Replays of client writes that were made before this time are refused.
+  WallSeconds min_replay_time = 0;
+  PurgeHorizon horizon;
+  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon)
 
+  void raise_to(const RangePurgeState& other);
   bool operator==(const RangePurgeState&) const = default;
 };
 
@@ -37,8 +39,10 @@ class PurgeState {
   // Client writes made before this time are refused, for all tokens.
   WallSeconds get_min_write_time() const { return min_write_time_; }
   const RangePurgeState& get_range_state(Token token) const;
-  // Whether any token from `first` through `last` has completed the repair of a round.
-  bool has_fenced_range(Token first, Token last) const;
+  // The greatest epoch of the tokens from `first` through `last`.
+  uint64_t get_max_epoch(Token first, Token last) const;
+  // False only if no replica, as far as this node took part, can have purged any of these tokens.
+  bool has_fenced_range(Token first, Token last) const { return get_max_epoch(first, last) != 0; }
 
   void raise_min_write_time(WallSeconds time);
   // Raises the state of the tokens from `first` through `last`.

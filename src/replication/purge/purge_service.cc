@@ -1,0 +1,250 @@
+#include "replication/purge/purge_service.h"
+
+#include "base/logging.h"
+#include "base/sealed_record.h"
+#include "runtime/cross_core.h"
+#include "runtime/file.h"
+#include "runtime/timer.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr RecordFormat kStateFormat{"WCPURGES", 1};
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kRecoveryRetryInterval = 500ms;
+
+WallSeconds subtract_saturating(WallSeconds time, Duration duration) {
+  return std::max<int64_t>(0, time - std::chrono::ceil<std::chrono::seconds>(duration).count());
+}
+
+WallSeconds get_wall_seconds() {
+  return std::chrono::floor<std::chrono::seconds>(get_wall_time()).time_since_epoch().count();
+}
+
+// Returns the replicas of `token` in any keyspace of `schema` that `metadata` has.
+std::set<NodeId> list_replicas(const cluster::ClusterMetadata& metadata, const Schema& schema,
+                               Token token) {
+  std::set<NodeId> nodes;
+  for (const auto& [name, keyspace] : schema.keyspaces) {
+    const auto replica_map = metadata.find_replica_map(name);
+    if (replica_map == nullptr || keyspace->tables.empty()) continue;
+    const std::span<const NodeId> replicas = replica_map->get_replicas(token);
+    nodes.insert(replicas.begin(), replicas.end());
+  }
+  return nodes;
+}
+
+// Calls `visit_range(token, replicas)` for each ring range of which the local node is a replica.
+template <typename Visitor>
+void visit_local_ranges(const cluster::ClusterMetadata& metadata, Visitor visit_range) {
+  std::set<const ReplicaMap*> replica_maps;
+  for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    if (!keyspace->tables.empty()) replica_maps.insert(metadata.find_replica_map(name).get());
+  }
+  const std::span<const Token> tokens = metadata.get_ring().get_tokens();
+  for (const ReplicaMap* replica_map : replica_maps) {
+    for (size_t index = 0; index < tokens.size(); ++index) {
+      const std::span<const NodeId> replicas = replica_map->get_range_replicas(index);
+      if (std::ranges::find(replicas, metadata.get_local_node_id()) != replicas.end()) {
+        visit_range(tokens[index], replicas);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, PurgeOptions options)
+    : rpc_(rpc), cores_(std::move(cores)), options_(std::move(options)) {}
+
+Task<Result<>> PurgeService::load_state() {
+  const Result<ByteBuffer> contents = co_await read_whole_file(options_.state_path);
+  Result<PurgeState> state = PurgeState();
+  if (contents) {
+    state = unseal_record<PurgeState>(kStateFormat, *contents, options_.state_path);
+  } else if (contents.error().code != ErrorCode::not_found) {
+    state = std::unexpected(contents.error());
+  }
+  if (!state) {
+    if (state.error().code != ErrorCode::corruption) co_return std::unexpected(state.error());
+    log_warning("{}; writes are refused until the peers have supplied the purge state",
+                state.error().message);
+  }
+  co_await run_on_all_cores([&] {
+    cores_[get_core_id()].gate->install_state(state ? std::optional(*state) : std::nullopt);
+  });
+  co_return Result<>();
+}
+
+Task<> PurgeService::start_service() {
+  co_await run_on_all_cores([this] {
+    const PurgeCore& core = cores_[get_core_id()];
+    core.gate->install_grace_periods(core.cluster->get_metadata()->get_schema());
+    core.cluster->add_metadata_listener([&core](const auto& /*old_metadata*/, const auto& metadata) {
+      core.gate->install_grace_periods(metadata.get_schema());
+    });
+  });
+  const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
+    return handle_request(request);
+  };
+  rpc_.register_call_handler<PurgeProbeRequest>(handle_call);
+  rpc_.register_call_handler<PurgeRaiseRequest>(handle_call);
+  rpc_.register_call_handler<PurgeStateRequest>(handle_call);
+  register_metric_function("widecore_purge_horizon_age_seconds",
+                           "The age of the oldest purge horizon among this node's ranges; the Unix "
+                           "time if a range has none yet.",
+                           [this] { return measure_horizon_age(); });
+  if (!cores_[0].gate->is_state_known()) spawn(recover_state());
+}
+
+Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last_token) {
+  PurgeRound round{first_token, last_token, get_metadata()};
+  if (first_token > last_token || round.metadata->get_ring().find_range_end(first_token) < last_token) {
+    co_return make_error(ErrorCode::invalid_argument, "tokens {} to {} are not in one ring range",
+                         first_token, last_token);
+  }
+  CO_ASSIGN_OR_RETURN(const auto probes, co_await probe_replicas(round));
+  // The slowest clock decides, so one that runs fast cannot make the replicas refuse writes.
+  WallSeconds slowest_time = get_wall_seconds();
+  for (const auto& [node, probe] : probes) {
+    slowest_time = std::min(slowest_time, probe.wall_time);
+    round.process_ids[node] = probe.process_id;
+  }
+  round.min_write_time = subtract_saturating(slowest_time, options_.margin);
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, {}));
+  co_return round;
+}
+
+Task<Result<>> PurgeService::complete_round(PurgeRound round) {
+  // An epoch above all present ones proves that a copy was read after the repair. The time keeps
+  // it above an epoch that only a lost disk had.
+  RangePurgeState state{.epoch = round.min_write_time};
+  CO_ASSIGN_OR_RETURN(const auto probes, co_await probe_replicas(round));
+  for (const auto& [node, probe] : probes) state.epoch = std::max(state.epoch, probe.max_epoch + 1);
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
+
+  co_await sleep_for(options_.fence_delay);
+  state.min_copy_epoch = state.epoch;
+  state.min_replay_time = round.min_write_time;
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
+
+  // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
+  state.horizon = {subtract_saturating(round.min_write_time, options_.margin),
+                   round.metadata->get_schema().next_table_id};
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
+  completed_rounds_.increment();
+  co_return Result<>();
+}
+
+Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
+  CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state, co_await call_node(node, PurgeStateRequest()));
+  if (!state || !cores_[0].gate->is_state_known()) {
+    co_return make_error(ErrorCode::not_ready, "node {} or this node is recovering its purge state", node);
+  }
+  co_return co_await merge_state(std::move(*state));
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> PurgeService::call_node(NodeId node, Request request) {
+  if (node == get_metadata()->get_local_node_id()) return handle_request(request);
+  return rpc_.call({get_metadata()->get_node(node).address, 0}, request,
+                   get_monotonic_time() + kCallTimeout);
+}
+
+Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest request) {
+  if (!cores_[0].gate->is_state_known()) {
+    co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
+  }
+  co_return PurgeProbeResponse{process_id_, get_wall_seconds(),
+                               get_state().get_max_epoch(request.first_token, request.last_token)};
+}
+
+Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
+  // A restart may have come with an older disk, which lacks what the round has repaired.
+  if (request.process_id != process_id_) {
+    co_return make_error(ErrorCode::conflict, "a replica restarted during the purge round");
+  }
+  PurgeState addition;
+  addition.raise_min_write_time(request.min_write_time);
+  addition.raise_range_state(request.first_token, request.last_token, request.range_state);
+  CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));
+  co_return std::monostate();
+}
+
+Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateRequest /*request*/) {
+  co_return cores_[0].gate->is_state_known() ? std::optional(get_state()) : std::nullopt;
+}
+
+Task<Result<std::map<NodeId, PurgeProbeResponse>>> PurgeService::probe_replicas(const PurgeRound& round) {
+  std::map<NodeId, PurgeProbeResponse> probes;
+  for (const NodeId node : list_replicas(*round.metadata, round.metadata->get_schema(), round.first_token)) {
+    CO_ASSIGN_OR_RETURN(probes[node],
+                        co_await call_node(node, PurgeProbeRequest{round.first_token, round.last_token}));
+  }
+  co_return probes;
+}
+
+Task<Result<>> PurgeService::raise_replicas(const PurgeRound& round, RangePurgeState range_state) {
+  const Schema& schema = round.metadata->get_schema();
+  const bool has_same_replicas =
+      get_metadata()->get_ring().find_range_end(round.first_token) >= round.last_token &&
+      std::ranges::all_of(list_replicas(*get_metadata(), schema, round.first_token),
+                          [&](NodeId node) { return round.process_ids.contains(node); });
+  if (!has_same_replicas) {
+    co_return make_error(ErrorCode::conflict, "the replicas changed during the purge round");
+  }
+  std::vector<Task<Result<std::monostate>>> calls;
+  calls.reserve(round.process_ids.size());
+  for (const auto& [node, process_id] : round.process_ids) {
+    calls.push_back(call_node(node, PurgeRaiseRequest{process_id, round.first_token, round.last_token,
+                                                      round.min_write_time, range_state}));
+  }
+  for (auto& outcome : co_await when_all(std::move(calls))) CO_RETURN_IF_ERROR(outcome);
+  co_return Result<>();
+}
+
+Task<Result<>> PurgeService::merge_state(PurgeState addition) {
+  const Semaphore::Permit lock = co_await state_mutex_.acquire();
+  PurgeState state = get_state();
+  state.merge_from(addition);
+  if (state == get_state() && cores_[0].gate->is_state_known()) co_return Result<>();
+  const ByteBuffer contents = seal_record(kStateFormat, state);
+  CO_RETURN_IF_ERROR(co_await replace_file(options_.state_path, contents));
+  co_await run_on_all_cores([&] {
+    const PurgeCore& core = cores_[get_core_id()];
+    core.gate->install_state(state);
+    return core.wait_for_accepted_writes();
+  });
+  co_return Result<>();
+}
+
+// Every round that let this node purge a range was also stored by the range's other replicas.
+Task<> PurgeService::recover_state() {
+  std::set<NodeId> unheard_nodes;
+  visit_local_ranges(*get_metadata(), [&](Token /*token*/, std::span<const NodeId> replicas) {
+    unheard_nodes.insert(replicas.begin(), replicas.end());
+  });
+  PurgeState learned_state;
+  while (true) {
+    for (const NodeId node : std::set(unheard_nodes)) {
+      const auto state = co_await call_node(node, PurgeStateRequest());
+      if (!state) continue;
+      if (*state) learned_state.merge_from(**state);
+      unheard_nodes.erase(node);
+    }
+    if (unheard_nodes.empty() && co_await merge_state(learned_state)) break;
+    co_await sleep_for(kRecoveryRetryInterval);
+  }
+  log_info("recovered the purge state from the peers");
+}
+
+double PurgeService::measure_horizon_age() const {
+  const WallSeconds now = get_wall_seconds();
+  WallSeconds oldest_time = now;
+  visit_local_ranges(*get_metadata(), [&](Token token, std::span<const NodeId> /*replicas*/) {
+    oldest_time = std::min(oldest_time, get_state().get_range_state(token).horizon.time);
+  });
+  return now - oldest_time;
+}
+
+}  // namespace widecore::replication
