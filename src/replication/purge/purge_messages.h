@@ -30,12 +30,14 @@ struct PurgeRaiseRequest {
   static constexpr rpc::Verb kVerb{97, rpc::Lane::control, SchedulingClass::system};
   using Response = std::monostate;
 
-  uint64_t process_id = 0;  // Another process refuses the request.
+  // The request is refused unless both are those of the receiver.
+  uint64_t process_id = 0;
+  uint64_t topology_epoch = 0;
   Token first_token = 0;
   Token last_token = 0;
   WallSeconds min_write_time = 0;
   RangePurgeState range_state;
-  WIDECORE_FIELDS(process_id, first_token, last_token, min_write_time, range_state)
+  WIDECORE_FIELDS(process_id, topology_epoch, first_token, last_token, min_write_time, range_state)
 };
 
 struct PurgeStateRequest {

@@ -1,5 +1,7 @@
 #include "replication/purge/purge_service.h"
 
+#include <set>
+
 #include "base/logging.h"
 #include "base/sealed_record.h"
 #include "runtime/cross_core.h"
@@ -80,9 +82,10 @@ Task<> PurgeService::start_service() {
   co_await run_on_all_cores([this] {
     const PurgeCore& core = cores_[get_core_id()];
     core.gate->install_grace_periods(core.cluster->get_metadata()->get_schema());
-    core.cluster->add_metadata_listener([&core](const auto& /*old_metadata*/, const auto& metadata) {
-      core.gate->install_grace_periods(metadata.get_schema());
-    });
+    core.cluster->add_metadata_listener(
+        [&core](const auto& /*old_metadata*/, const auto& metadata) {
+          core.gate->install_grace_periods(metadata.get_schema());
+        });
   });
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
     return handle_request(request);
@@ -99,7 +102,8 @@ Task<> PurgeService::start_service() {
 
 Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last_token) {
   PurgeRound round{first_token, last_token, get_metadata()};
-  if (first_token > last_token || round.metadata->get_ring().find_range_end(first_token) < last_token) {
+  if (first_token > last_token ||
+      round.metadata->get_ring().find_range_end(first_token) < last_token) {
     co_return make_error(ErrorCode::invalid_argument, "tokens {} to {} are not in one ring range",
                          first_token, last_token);
   }
@@ -137,9 +141,11 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
 }
 
 Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
-  CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state, co_await call_node(node, PurgeStateRequest()));
+  CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state,
+                      co_await call_node(node, PurgeStateRequest()));
   if (!state || !cores_[0].gate->is_state_known()) {
-    co_return make_error(ErrorCode::not_ready, "node {} or this node is recovering its purge state", node);
+    co_return make_error(ErrorCode::not_ready, "node {} or this node is recovering its purge state",
+                         node);
   }
   co_return co_await merge_state(std::move(*state));
 }
@@ -164,6 +170,9 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
   if (request.process_id != process_id_) {
     co_return make_error(ErrorCode::conflict, "a replica restarted during the purge round");
   }
+  if (request.topology_epoch != get_metadata()->get_topology().epoch) {
+    co_return make_error(ErrorCode::conflict, "the topology changed during the purge round");
+  }
   PurgeState addition;
   addition.raise_min_write_time(request.min_write_time);
   addition.raise_range_state(request.first_token, request.last_token, request.range_state);
@@ -171,15 +180,19 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
   co_return std::monostate();
 }
 
-Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateRequest /*request*/) {
+Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(
+    PurgeStateRequest /*request*/) {
   co_return cores_[0].gate->is_state_known() ? std::optional(get_state()) : std::nullopt;
 }
 
-Task<Result<std::map<NodeId, PurgeProbeResponse>>> PurgeService::probe_replicas(const PurgeRound& round) {
+Task<Result<std::map<NodeId, PurgeProbeResponse>>> PurgeService::probe_replicas(
+    const PurgeRound& round) {
   std::map<NodeId, PurgeProbeResponse> probes;
-  for (const NodeId node : list_replicas(*round.metadata, round.metadata->get_schema(), round.first_token)) {
-    CO_ASSIGN_OR_RETURN(probes[node],
-                        co_await call_node(node, PurgeProbeRequest{round.first_token, round.last_token}));
+  for (const NodeId node :
+       list_replicas(*round.metadata, round.metadata->get_schema(), round.first_token)) {
+    CO_ASSIGN_OR_RETURN(
+        probes[node],
+        co_await call_node(node, PurgeProbeRequest{round.first_token, round.last_token}));
   }
   co_return probes;
 }
@@ -187,7 +200,6 @@ Task<Result<std::map<NodeId, PurgeProbeResponse>>> PurgeService::probe_replicas(
 Task<Result<>> PurgeService::raise_replicas(const PurgeRound& round, RangePurgeState range_state) {
   const Schema& schema = round.metadata->get_schema();
   const bool has_same_replicas =
-      get_metadata()->get_ring().find_range_end(round.first_token) >= round.last_token &&
       std::ranges::all_of(list_replicas(*get_metadata(), schema, round.first_token),
                           [&](NodeId node) { return round.process_ids.contains(node); });
   if (!has_same_replicas) {
@@ -196,8 +208,9 @@ Task<Result<>> PurgeService::raise_replicas(const PurgeRound& round, RangePurgeS
   std::vector<Task<Result<std::monostate>>> calls;
   calls.reserve(round.process_ids.size());
   for (const auto& [node, process_id] : round.process_ids) {
-    calls.push_back(call_node(node, PurgeRaiseRequest{process_id, round.first_token, round.last_token,
-                                                      round.min_write_time, range_state}));
+    calls.push_back(call_node(
+        node, PurgeRaiseRequest{process_id, round.metadata->get_topology().epoch, round.first_token,
+                                round.last_token, round.min_write_time, range_state}));
   }
   for (auto& outcome : co_await when_all(std::move(calls))) CO_RETURN_IF_ERROR(outcome);
   co_return Result<>();
