@@ -1,5 +1,7 @@
 #include "storage/read_path.h"
 
+#include "base/assert.h"
+
 namespace widecore::storage {
 namespace {
 
@@ -46,8 +48,12 @@ bool ReadPath::try_read_cached(const ReadCommand& command, ReadResult& result) {
   return true;
 }
 
-Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& result) {
-  if (command.bypass_cache) co_return co_await load_partition(command, command.slice, result);
+Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& result,
+                                        LostSpanPolicy policy) {
+  if (command.bypass_cache) {
+    co_return co_await load_partition(command, command.slice, policy, result);
+  }
+  WIDECORE_ASSERT(policy == LostSpanPolicy::fail, "incomplete data must not be cached");
   const HashedKey key = cache_.hash_key(command.key);
   ByteBuffer uncached_ranges;
   if (read_from_cache(cache_.access_partition(key), command, result, &uncached_ranges)) {
@@ -69,18 +75,18 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   if (!uncached_ranges.empty()) prefetch_slice.ranges = uncached_ranges;
   Event is_loaded;
   const bool is_registered = loads_.emplace(key.hash, &is_loaded).second;
-  Result<> loaded = co_await load_partition(command, prefetch_slice, result);
+  Result<> loaded = co_await load_partition(command, prefetch_slice, policy, result);
   if (is_registered) loads_.erase(key.hash);
   is_loaded.set();
   co_return loaded;
 }
 
 Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefetch_slice,
-                                        ReadResult& result) {
+                                        LostSpanPolicy policy, ReadResult& result) {
   const MemtableSet::Pin pin(memtables_);
   PartitionReader reader;
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
-                                                    command.key, prefetch_slice));
+                                                    command.key, prefetch_slice, policy));
   co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
                                      result);
 }
@@ -130,10 +136,11 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
   }
 }
 
-Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command) {
+Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command,
+                                                   LostSpanPolicy policy) {
   const MemtableSet::Pin pin(memtables_);
   TableScanner scanner(tree_.get_snapshot(command.table_id),
-                       {command.first_token, command.last_token}, command.slice);
+                       {command.first_token, command.last_token}, command.slice, policy);
   CO_ASSIGN_OR_RETURN(bool has_stored_key, co_await scanner.advance_partition());
   PartitionKey previous_key{command.table_id, command.first_token, command.after_key};
   ScanResult page;

@@ -21,8 +21,9 @@ class ReadPath {
   ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree);
 
   bool try_read_cached(const ReadCommand& command, ReadResult& result);
-  Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result);
-  Task<Result<ScanResult>> scan_partitions(const ScanCommand& command);
+  Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result,
+                                LostSpanPolicy policy);
+  Task<Result<ScanResult>> scan_partitions(const ScanCommand& command, LostSpanPolicy policy);
 
   // Must be called whenever a mutation of the key with `key_hash` is applied to the memtables.
   void record_write(uint64_t key_hash) { ++get_write_count(key_hash); }
@@ -39,7 +40,7 @@ class ReadPath {
   bool read_from_cache(const PackedPartition* partition, const ReadCommand& command,
                        ReadResult& result, ByteBuffer* uncached_ranges = nullptr);
   Task<Result<>> load_partition(const ReadCommand& command, Slice prefetch_slice,
-                                ReadResult& result);
+                                LostSpanPolicy policy, ReadResult& result);
   // `reader` is open at the partition, or null if no SSTable has it.
   Task<Result<>> merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
                                  PartitionReader* reader, ReadResult& result);

@@ -304,27 +304,33 @@ Task<Result<>> Store::apply_mutation(Mutation mutation, Bytes origin) {
   co_return {};
 }
 
+Task<> Store::wait_for_accepted_writes() {
+  const LogSequence sequence = components_.log.get_accepted_sequence();
+  while (get_durable_sequence() < sequence) co_await components_.log.get_queue_progress().wait();
+}
+
 bool Store::try_read_cached(const ReadCommand& command, ReadResult& result) {
   components_.assert_ownership(command.key.token);
   return !components_.live_tables.is_dropped(command.key.table_id) &&
          components_.read_path.try_read_cached(command, result);
 }
 
-Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& result) {
+Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& result,
+                                     LostSpanPolicy policy) {
   components_.assert_ownership(command.key.token);
   if (!components_.live_tables.is_dropped(command.key.table_id)) {
-    co_return co_await components_.read_path.read_partition(command, result);
+    co_return co_await components_.read_path.read_partition(command, result, policy);
   }
   select_from_partition(command, {}, result);
   co_return {};
 }
 
-Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command) {
+Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, LostSpanPolicy policy) {
   if (components_.live_tables.is_dropped(command.table_id) ||
       command.first_token > command.last_token) {
     co_return ScanResult();
   }
-  co_return co_await components_.read_path.scan_partitions(command);
+  co_return co_await components_.read_path.scan_partitions(command, policy);
 }
 
 Task<Result<>> Store::flush_memtables() { return components_.flusher.flush_memtables(); }

@@ -7,6 +7,7 @@
 #include "model/read_command.h"
 #include "runtime/task.h"
 #include "storage/log_record.h"
+#include "storage/lsm/lsm_options.h"
 #include "storage/store_options.h"
 
 namespace widecore::storage {
@@ -53,16 +54,21 @@ class Store {
   // Like submit_write(), but waits for room in the queue, and completes when the write is durable
   // and visible. The bytes must stay valid until then.
   Task<Result<>> apply_mutation(Mutation mutation, Bytes origin = {});
+  // Completes when every write that is in the queue at the call is durable and visible.
+  Task<> wait_for_accepted_writes();
 
   // Serves `command` if the row cache holds all that it needs. Otherwise returns false, with
   // `result` unspecified, and the caller uses read_partition().
   bool try_read_cached(const ReadCommand& command, ReadResult& result);
   // The result is the partition's state at the moment of completion, so it includes every write
   // that is durable by then. The arguments must stay valid. Errors: io_error, corruption.
-  Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result);
+  // LostSpanPolicy::ignore requires command.bypass_cache.
+  Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result,
+                                LostSpanPolicy policy = LostSpanPolicy::fail);
   // Reads this core's partitions without the cache, and includes every write that was durable at
   // the start. `command` must stay valid. Errors: io_error, corruption.
-  Task<Result<ScanResult>> scan_partitions(const ScanCommand& command);
+  Task<Result<ScanResult>> scan_partitions(const ScanCommand& command,
+                                           LostSpanPolicy policy = LostSpanPolicy::fail);
 
   // Completes when every write that was durable at the call is in an SSTable.
   Task<Result<>> flush_memtables();

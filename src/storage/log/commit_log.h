@@ -69,6 +69,7 @@ class CommitLog {
   // of segment creation while there is no spare segment.
   Result<LogSequence> append_record(const Mutation& mutation, Bytes origin,
                                     QueuedBatch::Completion completion);
+  LogSequence get_accepted_sequence() const { return next_sequence_ - 1; }
   // Notified when the queue becomes shorter, or the log starts to refuse records.
   ConditionVariable& get_queue_progress() { return queue_progress_; }
 

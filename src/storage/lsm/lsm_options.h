@@ -7,6 +7,9 @@
 
 namespace widecore::storage {
 
+// Whether a read of tokens whose data was partly lost fails, or returns what remains.
+enum class LostSpanPolicy : uint8_t { fail, ignore };
+
 struct LsmOptions {
   // Private to one core. It is created if it is missing.
   std::string directory;

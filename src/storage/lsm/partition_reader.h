@@ -4,12 +4,10 @@
 
 #include "model/partition_format.h"
 #include "model/read_command.h"
+#include "storage/lsm/lsm_options.h"
 #include "storage/lsm/table_version.h"
 
 namespace widecore::storage {
-
-// Whether a read of tokens whose data was partly lost fails, or returns what remains.
-enum class LostSpanPolicy : uint8_t { fail, ignore };
 
 struct MergedBlock {
   PositionRange range;
