@@ -1,5 +1,8 @@
 #include "replication/coordinator.h"
 
+#include "base/logging.h"
+#include "replication/catch_up/catch_up_service.h"
+#include "replication/forwarding.h"
 #include "replication/partition_requests.h"
 #include "replication/range_scan.h"
 
@@ -17,31 +20,37 @@ struct Coordinator::Components {
   }
 
   Task<Result<ReadResult>> read_partition(const ReplicaMap& replica_map, const ReadCommand& command,
-                                          RequestOptions options) {
-    return run_on_owning_core(command.key.token,
-                              [&replica_map, &command, options](CoordinatorContext& owner) {
-                                return coordinate_read(owner, replica_map, command, options);
-                              });
+                                          bool is_replica, RequestOptions options) {
+    return run_on_owning_core(
+        command.key.token, [=, &replica_map, &command](CoordinatorContext& owner) {
+          return is_replica ? coordinate_read(owner, replica_map, command, options)
+                            : forward_read(owner, replica_map, command, options);
+        });
   }
 
-  void count_route(const ReplicaMap& replica_map, Token token) {
+  // Returns whether this node is a replica.
+  bool count_route(const ReplicaMap& replica_map, Token token) {
     if (!context.directory.is_local_node_replica(replica_map, token)) {
       context.metrics.non_replica_requests.increment();
-    } else if (context.directory.get_local_owning_core(token) != core_id) {
-      context.metrics.other_core_requests.increment();
-    } else {
-      context.metrics.owning_core_requests.increment();
+      return false;
     }
+    const bool is_owner = context.directory.get_local_owning_core(token) == core_id;
+    (is_owner ? context.metrics.owning_core_requests : context.metrics.other_core_requests)
+        .increment();
+    return true;
   }
 
   CoordinatorContext context;
+  CatchUpService catch_up{context};
   const CoreId core_id = get_core_id();
   std::vector<CoordinatorContext*> contexts_by_core;
 };
 
 Coordinator::Coordinator(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                          storage::Store& store, ReplicationOptions options)
-    : components_(new Components{.context = {rpc, cluster, store, options}}) {}
+    : components_(new Components{.context = {rpc, cluster, store, options}}) {
+  register_forwarding_handler(components_->context);
+}
 
 Coordinator::~Coordinator() = default;
 
@@ -56,26 +65,59 @@ void Coordinator::connect_cores(std::vector<Coordinator*> coordinators_by_core) 
 
 Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutation,
                                   RequestOptions options) {
-  components_->count_route(replica_map, mutation.key.token);
+  const bool is_replica = components_->count_route(replica_map, mutation.key.token);
   return components_->run_on_owning_core(
-      mutation.key.token, [&replica_map, mutation, options](CoordinatorContext& owner) {
-        return coordinate_write(owner, replica_map, mutation, options);
+      mutation.key.token, [=, &replica_map](CoordinatorContext& owner) {
+        return is_replica ? coordinate_write(owner, replica_map, mutation, options)
+                          : forward_write(owner, replica_map, mutation, options);
       });
 }
 
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
-  components_->count_route(replica_map, command.key.token);
-  return components_->read_partition(replica_map, command, options);
+  const bool is_replica = components_->count_route(replica_map, command.key.token);
+  return components_->read_partition(replica_map, command, is_replica, options);
 }
 
 Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,
                                            const ScanCommand& command, RequestOptions options) {
   const auto read_partition = [&](const ReadCommand& read_command) {
-    return components_->read_partition(replica_map, read_command, options);
+    const bool is_replica =
+        components_->context.directory.is_local_node_replica(replica_map, read_command.key.token);
+    return components_->read_partition(replica_map, read_command, is_replica, options);
   };
   co_return co_await coordinate_scan(components_->context, replica_map, command, options,
                                      read_partition);
+}
+
+void Coordinator::set_recovery_hooks(const RecoveryHooks& hooks) {
+  components_->context.local_replica.set_recovery_hooks(hooks);
+}
+
+void Coordinator::set_purge_hooks(const PurgeHooks& hooks) {
+  components_->context.local_replica.set_purge_hooks(hooks);
+}
+
+Task<Result<>> Coordinator::store_repaired_mutation(Mutation mutation, MutationStamp stamp) {
+  LocalReplica& replica = components_->context.local_replica;
+  const ReplicatedWrite write{mutation, {.stamp = stamp}};
+  CO_RETURN_IF_ERROR(co_await replica.submit_background_write(write));
+  co_await replica.wait_until_synced();
+  co_return {};
+}
+
+Task<> Coordinator::wait_for_accepted_writes() {
+  return components_->context.local_replica.wait_until_synced();
+}
+
+Task<> Coordinator::fence_replica(NodeId node) {
+  log_debug("fencing the acknowledgements of node {}", node);
+  ++components_->context.fence_count;
+  co_await wait_for_accepted_writes();
+}
+
+void Coordinator::set_repair_function(RepairFunction repair_with_peer) {
+  components_->catch_up.set_repair_function(std::move(repair_with_peer));
 }
 
 }  // namespace widecore::replication

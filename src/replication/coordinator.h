@@ -25,7 +25,8 @@ namespace widecore::replication {
 
 // Executes reads and writes at a consistency level, and serves this core's replica to the
 // coordinators of other nodes. One instance per core; any core accepts any key, and passes the
-// request to the core that owns its token.
+// request to the core that owns its token, on a replica. The store must be opened with
+// StoreOptions::retains_log_at_open, and the cluster service must have started.
 //
 // All arguments, and the bytes that they point to, must stay valid and unchanged until the task
 // ends. `replica_map` is the keyspace's. Every function has these errors:
@@ -64,16 +65,19 @@ class Coordinator {
   void set_recovery_hooks(const RecoveryHooks& hooks);
   void set_purge_hooks(const PurgeHooks& hooks);
 
-  // Stores rows from repair or streaming in this core's replica, after the admission check. It waits
-  // for room in the commit log's queue, and completes when they are synced. Catch-up does not
+  // Stores rows from repair or streaming in this core's replica, after the admission check. It
+  // waits for room in the commit log's queue, and completes when they are synced. Catch-up does not
   // forward them. Errors: those of PurgeHooks::admit_mutation() and Store::submit_write().
   Task<Result<>> store_repaired_mutation(Mutation mutation, MutationStamp stamp);
 
+  // Completes when every mutation that this core admitted before the call is synced and visible.
+  Task<> wait_for_accepted_writes();
+
   // Call on every core of all other replicas after `node` lost data and before it copies any; on
-  // `node` too, if it was running. From then on, no request that started here before the call counts
-  // an acknowledgement of `node`, even one already received. Completes when all writes that this core
-  // had accepted are synced. Only replicas coordinate writes, so other nodes need no fence, and a
-  // fence need not survive a restart.
+  // `node` too, if it was running. From then on, no request that started here before the call
+  // counts an acknowledgement of `node`, even one already received. Completes when all writes that
+  // this core had accepted are synced. Only replicas coordinate writes, so other nodes need no
+  // fence, and a fence need not survive a restart.
   Task<> fence_replica(NodeId node);
 
   // Catch-up calls `repair_with_peer` after it dropped writes that `peer` may lack, and again, also

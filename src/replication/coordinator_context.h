@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/catch_up/delivery_tracker.h"
 #include "replication/local_replica.h"
 #include "replication/replica_directory.h"
 
@@ -7,12 +8,12 @@ namespace widecore::replication {
 
 // The state that all coordinated requests of one core share.
 struct CoordinatorContext {
-  CoordinatorContext(rpc::RpcService& rpc_service, cluster::ClusterService& cluster,
-                     storage::Store& store, ReplicationOptions replication_options)
+  CoordinatorContext(rpc::RpcService& rpc_service, cluster::ClusterService& cluster_service,
+                     storage::Store& core_store, ReplicationOptions replication_options)
       : options(replication_options),
         rpc(rpc_service),
-        directory(rpc_service, cluster),
-        local_replica(rpc_service, store, metrics) {}
+        cluster(cluster_service),
+        store(core_store) {}
 
   // Counts a request that ends with `error`.
   std::unexpected<Error> report_failure(Error error) {
@@ -35,10 +36,16 @@ struct CoordinatorContext {
 
   const ReplicationOptions options;
   rpc::RpcService& rpc;
+  cluster::ClusterService& cluster;
+  storage::Store& store;
   ReplicationMetrics metrics;
-  ReplicaDirectory directory;
-  LocalReplica local_replica;
+  ReplicaDirectory directory{rpc, cluster};
+  DeliveryTracker deliveries{rpc, store};
+  LocalReplica local_replica{rpc, store, deliveries.get_pending_writes(), metrics};
   HedgePolicy hedge_policy{options};
+  HedgePolicy forwarding_hedge_policy{options};
+  // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
+  uint64_t fence_count = 0;
 };
 
 }  // namespace widecore::replication

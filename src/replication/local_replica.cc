@@ -6,6 +6,8 @@
 namespace widecore::replication {
 namespace {
 
+constexpr Duration kFullQueueRetryDelay = 2ms;
+
 void append_read_response(ByteBuffer& output, const ReadRequest& request,
                           const ReadResult& result) {
   if (!request.expected_digest || *request.expected_digest != compute_digest(result)) {
@@ -26,8 +28,9 @@ Task<Result<ByteBuffer>> refuse_request() {
 
 }  // namespace
 
-LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicationMetrics& metrics)
-    : store_(store), metrics_(metrics) {
+LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store,
+                           PendingWrites& pending_writes, ReplicationMetrics& metrics)
+    : store_(store), pending_writes_(pending_writes), metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
   rpc.register_raw_handler(kReadVerb, std::bind_front(&LocalReplica::handle_read, this));
   rpc.register_raw_handler(kScanVerb, [this](const rpc::Responder& responder, Bytes payload) {
@@ -36,11 +39,32 @@ LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, Replicat
   });
 }
 
+Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
+                                               storage::WriteListener* listener) {
+  RETURN_IF_ERROR(purge_hooks_->admit_mutation(write.mutation.key, write.metadata.stamp));
+  encoded_metadata_.clear();
+  append_write_metadata(encoded_metadata_, write.metadata);
+  ASSIGN_OR_RETURN(last_submitted_sequence_,
+                   store_.submit_write(write.mutation, encoded_metadata_, listener));
+  if (!write.metadata.is_own) pending_writes_.add_received_write(write, last_submitted_sequence_);
+  return last_submitted_sequence_;
+}
+
+Task<Result<>> LocalReplica::submit_background_write(const ReplicatedWrite& write) {
+  while (true) {
+    const Result<LogSequence> sequence = submit_write(write, nullptr);
+    if (sequence) co_return {};
+    if (sequence.error().code != ErrorCode::overloaded) co_return std::unexpected(sequence.error());
+    co_await sleep_for(kFullQueueRetryDelay);
+  }
+}
+
 void LocalReplica::handle_write(const rpc::Responder& responder, Bytes payload) {
   metrics_.replica_writes.increment();
-  const Result<Mutation> mutation = parse_write_request(payload);
-  if (!mutation) return responder.send_error(mutation.error());
-  const Result<storage::LogSequence> sequence = submit_write(*mutation, *this, 0);
+  ByteReader reader(payload);
+  const Result<ReplicatedWrite> write = parse_write(reader);
+  if (!write) return responder.send_error(write.error());
+  const Result<LogSequence> sequence = submit_write(*write, this);
   if (!sequence) return responder.send_error(sequence.error());
   write_responders_.push_back(responder);
 }
@@ -79,7 +103,10 @@ Task<Result<ByteBuffer>> LocalReplica::execute_read(ByteBuffer payload,
                                                     Semaphore::Permit /*permit*/) {
   CO_ASSIGN_OR_RETURN(const ReadRequest request, parse_read_request(payload));
   ReadResult result;
+  const PartitionKey& key = request.command.key;
+  CO_RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));
   CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));
+  CO_RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));
   ByteBuffer response;
   response.reserve(result.partition.size() + result.resume_position.size() + 32);
   append_read_response(response, request, result);
@@ -99,7 +126,7 @@ Task<Result<ByteBuffer>> LocalReplica::execute_scan(ByteBuffer payload,
   core_command.row_limit = get_core_limit(command.row_limit, 16);
   core_command.byte_limit = get_core_limit(command.byte_limit, 16_KiB);
   std::vector<Result<ScanResult>> outcomes = co_await run_on_all_cores(
-      [&] { return replicas_by_core_[get_core_id()]->store_.scan_partitions(core_command); });
+      [&] { return replicas_by_core_[get_core_id()]->scan_store(core_command); });
   std::vector<ScanResult> core_results;
   for (Result<ScanResult>& outcome : outcomes) {
     CO_ASSIGN_OR_RETURN(core_results.emplace_back(), std::move(outcome));
@@ -114,23 +141,44 @@ Task<Result<ByteBuffer>> LocalReplica::execute_scan(ByteBuffer payload,
   co_return serialize(page.finish(merger.has_more()));
 }
 
+Task<Result<ScanResult>> LocalReplica::scan_store(const ScanCommand& command) {
+  CO_RETURN_IF_ERROR(check_readable(command.table_id, command.first_token, command.last_token));
+  Result<ScanResult> result = co_await store_.scan_partitions(command);
+  CO_RETURN_IF_ERROR(check_readable(command.table_id, command.first_token, command.last_token));
+  co_return result;
+}
+
+Result<> LocalReplica::check_readable(TableId table_id, Token first, Token last) const {
+  if (recovery_hooks_->can_serve_reads(table_id, first, last)) return {};
+  return make_error(ErrorCode::not_ready, "the replica is recovering tokens {} to {}", first, last);
+}
+
 Result<ReadRequest> LocalReplica::parse_read_request(Bytes payload) const {
   ByteReader reader(payload);
   ReadRequest request = read_read_request(reader);
-  if (reader.has_failed() || request.command.slice.row_limit == 0) {
-    return make_error(ErrorCode::protocol_error, "malformed read request");
-  }
-  RETURN_IF_ERROR(validate_ownership(request.command.key.token));
+  RETURN_IF_ERROR(validate_command(reader, request.command));
   return request;
 }
 
-Result<Mutation> LocalReplica::parse_write_request(Bytes payload) const {
-  ByteReader reader(payload);
-  const Mutation mutation = read_mutation(reader);
+Result<ReplicatedWrite> LocalReplica::parse_write(ByteReader& reader) const {
+  ReplicatedWrite write = read_replicated_write(reader);
+  write.metadata.is_own = false;
+  RETURN_IF_ERROR(validate_mutation(reader, write.mutation));
+  return write;
+}
+
+Result<> LocalReplica::validate_command(const ByteReader& reader,
+                                        const ReadCommand& command) const {
+  if (reader.has_failed() || command.slice.row_limit == 0) {
+    return make_error(ErrorCode::protocol_error, "malformed read request");
+  }
+  return validate_ownership(command.key.token);
+}
+
+Result<> LocalReplica::validate_mutation(const ByteReader& reader, const Mutation& mutation) const {
   if (reader.has_failed()) return make_error(ErrorCode::protocol_error, "malformed write request");
   RETURN_IF_ERROR(validate_ownership(mutation.key.token));
-  RETURN_IF_ERROR(validate_partition(mutation.partition));
-  return mutation;
+  return validate_partition(mutation.partition);
 }
 
 Result<> LocalReplica::validate_ownership(Token token) const {

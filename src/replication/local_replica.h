@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "replication/catch_up/pending_writes.h"
 #include "replication/messages.h"
 #include "replication/replication_metrics.h"
 #include "rpc/rpc_service.h"
@@ -13,22 +14,39 @@ namespace widecore::replication {
 // This core's replica: it serves the requests of remote coordinators and of this core's own.
 class LocalReplica final : private storage::WriteListener {
  public:
-  // Registers the handlers of the verbs in messages.h.
-  LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicationMetrics& metrics);
+  // Registers the handlers of replica reads, writes and scans.
+  LocalReplica(rpc::RpcService& rpc, storage::Store& store, PendingWrites& pending_writes,
+               ReplicationMetrics& metrics);
 
   // A scan reads from the instances of all cores.
   void connect_cores(std::vector<LocalReplica*> replicas_by_core) {
     replicas_by_core_ = std::move(replicas_by_core);
   }
 
-  // See the functions of storage::Store.
+  void set_recovery_hooks(const RecoveryHooks& hooks) { recovery_hooks_ = &hooks; }
+  void set_purge_hooks(const PurgeHooks& hooks) { purge_hooks_ = &hooks; }
+  const PurgeHooks& get_purge_hooks() const { return *purge_hooks_; }
+
+  // Like Store::try_read_cached(), and also false while the token is being recovered.
   bool try_read_cached(const ReadCommand& command, ReadResult& result) {
-    return store_.try_read_cached(command, result);
+    const PartitionKey& key = command.key;
+    return recovery_hooks_->can_serve_reads(key.table_id, key.token, key.token) &&
+           store_.try_read_cached(command, result);
   }
-  Result<storage::LogSequence> submit_write(const Mutation& mutation,
-                                            storage::WriteListener& listener, uint64_t tag) {
-    return store_.submit_write(mutation, {}, &listener, tag);
-  }
+
+  // The only way into the commit log. Unless the write is this core's own, it becomes pending for
+  // its peers. Errors: those of PurgeHooks::admit_mutation() and Store::submit_write().
+  Result<LogSequence> submit_write(const ReplicatedWrite& write, storage::WriteListener* listener);
+  // Waits for room in the commit log's queue, but not for the sync.
+  Task<Result<>> submit_background_write(const ReplicatedWrite& write);
+  // Completes when all writes that were submitted before the call are synced.
+  Task<> wait_until_synced() { return store_.wait_until_durable(last_submitted_sequence_); }
+
+  // These check input from another node. `reader` is the one that decoded it.
+  // Errors: protocol_error, corruption, not_ready (another core owns the token).
+  Result<ReplicatedWrite> parse_write(ByteReader& reader) const;
+  Result<> validate_mutation(const ByteReader& reader, const Mutation& mutation) const;
+  Result<> validate_command(const ByteReader& reader, const ReadCommand& command) const;
 
   // Executes the payload of a read or scan request, and returns that of the response.
   Task<Result<ByteBuffer>> execute_request(rpc::Verb verb, ByteBuffer request);
@@ -44,11 +62,19 @@ class LocalReplica final : private storage::WriteListener {
   Task<Result<ByteBuffer>> execute_read(ByteBuffer payload, Semaphore::Permit permit);
   Task<Result<ByteBuffer>> execute_scan(ByteBuffer payload, Semaphore::Permit permit);
   Result<ReadRequest> parse_read_request(Bytes payload) const;
-  Result<Mutation> parse_write_request(Bytes payload) const;
+  Result<> check_readable(TableId table_id, Token first, Token last) const;
+  Task<Result<ScanResult>> scan_store(const ScanCommand& command);
   Result<> validate_ownership(Token token) const;
 
   storage::Store& store_;
+  PendingWrites& pending_writes_;
   ReplicationMetrics& metrics_;
+  const RecoveryHooks default_recovery_hooks_;
+  const PurgeHooks default_purge_hooks_;
+  const RecoveryHooks* recovery_hooks_ = &default_recovery_hooks_;
+  const PurgeHooks* purge_hooks_ = &default_purge_hooks_;
+  LogSequence last_submitted_sequence_ = 0;
+  ByteBuffer encoded_metadata_;  // Reused for each write.
   std::vector<LocalReplica*> replicas_by_core_;
   // The callers of the writes that await their sync, in log order. The store's queue bounds it.
   std::deque<rpc::Responder> write_responders_;

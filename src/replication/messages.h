@@ -12,6 +12,9 @@ namespace widecore::replication {
 inline constexpr rpc::Verb kWriteVerb{64, rpc::Lane::foreground, SchedulingClass::write};
 inline constexpr rpc::Verb kReadVerb{65, rpc::Lane::foreground, SchedulingClass::read};
 inline constexpr rpc::Verb kScanVerb{66, rpc::Lane::bulk, SchedulingClass::scan};
+inline constexpr rpc::Verb kForwardVerb{67, rpc::Lane::foreground, SchedulingClass::read};
+inline constexpr rpc::Verb kWatermarkVerb{68, rpc::Lane::foreground, SchedulingClass::write};
+inline constexpr rpc::Verb kReplayVerb{69, rpc::Lane::bulk, SchedulingClass::catch_up};
 
 inline uint64_t compute_digest(const ReadResult& result) {
   return compute_hash(result.partition,

@@ -2,7 +2,7 @@
 
 #include "replication/coordinator_context.h"
 
-// Coordination of single-partition requests on the core that owns the token. The contracts are
+// Coordination of single-partition requests on the owning core of a replica. The contracts are
 // those of Coordinator.
 namespace widecore::replication {
 

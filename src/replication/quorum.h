@@ -10,6 +10,14 @@
 
 namespace widecore::replication {
 
+// `unavailable` promises that a write was applied nowhere. Call this if an earlier attempt may
+// have.
+inline void mark_outcome_unknown(Error& error) {
+  if (error.code != ErrorCode::unavailable) return;
+  error.code = ErrorCode::timeout;
+  error.replicas.received = 0;
+}
+
 // Counts the answers of one round against a consistency level. Replicas form groups, each with its
 // own required count: one group per datacenter for EACH_QUORUM, and otherwise a single one.
 class Quorum {

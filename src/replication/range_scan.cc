@@ -8,6 +8,7 @@ namespace widecore::replication {
 namespace {
 
 constexpr size_t kMaxConcurrentPartitionReads = 32;
+constexpr Duration kScanHedgeDelay = 200ms;
 
 // Returns the last token, at most `last_token`, up to which the replicas are those of
 // `first_token`.
@@ -66,7 +67,8 @@ class RangeScan {
     CO_RETURN_IF_ERROR(context_.plan_request(replica_map_, span_command.first_token, options_,
                                              Operation::scan, plan));
     const auto append_request = [&](ByteBuffer& output) { serialize_into(output, span_command); };
-    ReadRound round(context_, plan, kScanVerb, append_request, options_.deadline);
+    ReadRound round(context_, plan, {kScanVerb, nullptr, kScanHedgeDelay}, append_request,
+                    options_.deadline);
     CO_RETURN_IF_ERROR(co_await round);
     std::vector<ScanResult> answers;
     for (size_t index = 0; index < plan.replicas.size(); ++index) {
@@ -90,7 +92,7 @@ class RangeScan {
         has_input = merger.read_next(versions);
         if (!has_input) break;
         batch.push_back(versions.front());
-        if (versions.size() != answer_count || !are_versions_equal(versions)) {
+        if (!are_versions_equivalent(versions, answer_count)) {
           reads.push_back(reread_partition(*versions.front()));
         }
         co_await yield_if_needed();
@@ -106,9 +108,22 @@ class RangeScan {
     co_return !merger.has_more();
   }
 
-  static bool are_versions_equal(const ScanMerger::Versions& versions) {
+  // Replicas purge at different times, so they may differ in what lies below the purge horizon.
+  bool are_versions_equivalent(const ScanMerger::Versions& versions, size_t answer_count) const {
+    const ScannedPartition& first = *versions.front();
+    const bool is_on_all_replicas = versions.size() == answer_count;
+    if (is_on_all_replicas && std::ranges::all_of(versions, [&](const ScannedPartition* version) {
+          return are_results_equal(version->result, first.result);
+        })) {
+      return true;
+    }
+    const WallSeconds horizon =
+        context_.local_replica.get_purge_hooks().get_purge_horizon(command_.table_id, first.token);
+    const ByteBuffer expected =
+        purge_partition(is_on_all_replicas ? first.result.partition : Bytes(), horizon);
     return std::ranges::all_of(versions, [&](const ScannedPartition* version) {
-      return are_results_equal(version->result, versions.front()->result);
+      return !version->result.has_more &&
+             purge_partition(version->result.partition, horizon).view() == expected.view();
     });
   }
 

@@ -3,7 +3,6 @@
 namespace widecore::replication {
 namespace {
 
-constexpr Duration kScanHedgeDelay = 200ms;
 // A replica that has answered nothing for this long is hedged regardless of the budget. A replica
 // that is merely overloaded keeps answering, so this exemption does not add to an overload.
 constexpr Duration kSilenceThreshold = 3ms;
@@ -16,10 +15,10 @@ constexpr Duration kSuspectPenalty = 1h;
 
 }  // namespace
 
-ReadRound::ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, rpc::Verb verb,
+ReadRound::ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, RoundSettings settings,
                      RequestSerializer append_request, MonotonicTime deadline)
     : context_(context),
-      verb_(verb),
+      settings_(settings),
       append_request_(append_request),
       deadline_(deadline),
       quorum_(plan.quorum),
@@ -39,7 +38,7 @@ void ReadRound::add_known_answer(size_t replica_index) {
 bool ReadRound::await_ready() {
   if (quorum_.is_reached()) return true;
   const MonotonicTime now = get_monotonic_time();
-  context_.hedge_policy.record_read();
+  if (is_adaptive()) settings_.hedge_policy->record_read();
   start_required_attempts(now);
   return is_finished_;
 }
@@ -92,25 +91,28 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
   Replica& replica = *attempt.target->replica;
   attempt.state = State::in_flight;
   attempt.start_time = now;
-  if (!is_scan()) replica.read_latency.record_request(now);
+  if (is_adaptive()) replica.read_latency.record_request(now);
   if (replica.is_local()) {
     ByteBuffer request;
     append_request_(request);
     // The task must start inline, in a foreground class, to link itself to the attempt.
-    spawn(SchedulingClass::read, run_local_attempt(&attempt, context_.local_replica.execute_request(
-                                                                 verb_, std::move(request))));
+    spawn(SchedulingClass::read,
+          run_local_attempt(&attempt, context_.local_replica.execute_request(settings_.verb,
+                                                                             std::move(request))));
     return;
   }
-  rpc::Peer& peer =
-      is_scan() ? context_.rpc.get_peer(replica.peer->get_endpoint(), verb_.lane) : *replica.peer;
-  const rpc::SendStatus status = peer.start_call(verb_, attempt, append_request_);
+  rpc::Peer& peer = settings_.verb.lane == replica.peer->get_lane()
+                        ? *replica.peer
+                        : context_.rpc.get_peer(replica.peer->get_endpoint(), settings_.verb.lane);
+  const rpc::SendStatus status = peer.start_call(settings_.verb, attempt, append_request_);
   if (status != rpc::SendStatus::queued)
     record_failure(attempt, peer.describe_send_failure(status));
 }
 
 Task<> ReadRound::run_local_attempt(Attempt* attempt, Task<Result<ByteBuffer>> request) {
   attempt->local_task_link = &attempt;
-  if (attempt->round->is_scan()) request = run_in_class(SchedulingClass::scan, std::move(request));
+  const SchedulingClass verb_class = attempt->round->settings_.verb.scheduling_class;
+  if (is_background(verb_class)) request = run_in_class(verb_class, std::move(request));
   Result<ByteBuffer> response = co_await request;
   if (attempt == nullptr) co_return;
   attempt->local_task_link = nullptr;
@@ -125,9 +127,9 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
   const MonotonicTime now = get_monotonic_time();
   attempt.state = State::answered;
   attempt.response = std::move(response);
-  if (!is_scan()) {
+  if (is_adaptive()) {
     attempt.target->replica->read_latency.record_answer(now - attempt.start_time);
-    context_.hedge_policy.record_latency(now - attempt.start_time);
+    settings_.hedge_policy->record_latency(now - attempt.start_time);
   }
   quorum_.record_answer(attempt.target->group);
   if (quorum_.is_reached()) finish_round(now);
@@ -140,7 +142,7 @@ void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
 
 void ReadRound::record_failure(Attempt& attempt, const Error& error) {
   attempt.state = State::failed;
-  if (!is_scan()) attempt.target->replica->read_latency.record_failure();
+  if (is_adaptive()) attempt.target->replica->read_latency.record_failure();
   quorum_.record_failure(attempt.target->group, error);
 }
 
@@ -150,8 +152,8 @@ void ReadRound::arm_hedge_timer(MonotonicTime now) {
     if (spare.state != State::unused || spare.target->group == Quorum::kNoGroup) continue;
     const Duration spare_latency = spare.target->replica->read_latency.get_average();
     wake_time = std::min(
-        wake_time,
-        now + (is_scan() ? kScanHedgeDelay : context_.hedge_policy.get_hedge_delay(spare_latency)));
+        wake_time, now + (is_adaptive() ? settings_.hedge_policy->get_hedge_delay(spare_latency)
+                                        : settings_.fixed_hedge_delay));
   }
   timer_.arm_at(wake_time);
 }
@@ -162,8 +164,8 @@ void ReadRound::handle_timer() {
   for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count() && !is_finished_; ++group) {
     Attempt* spare = quorum_.get_missing_count(group) > 0 ? find_best_spare(group, now) : nullptr;
     if (spare == nullptr) continue;
-    if (!is_scan() && !is_waiting_for_silent_replica(now) &&
-        !context_.hedge_policy.try_spend_budget()) {
+    if (is_adaptive() && !is_waiting_for_silent_replica(now) &&
+        !settings_.hedge_policy->try_spend_budget()) {
       context_.metrics.deferred_hedges.increment();
       return timer_.arm_at(std::min(deadline_, now + kBudgetRetryInterval));
     }
@@ -188,9 +190,9 @@ void ReadRound::finish_round(MonotonicTime now) {
     if (attempt.state != State::in_flight) continue;
     attempt.cancel_call();
     if (attempt.local_task_link != nullptr) *attempt.local_task_link = nullptr;
-    if (is_scan()) continue;
+    if (!is_adaptive()) continue;
     attempt.target->replica->read_latency.record_cancellation(now - attempt.start_time);
-    context_.hedge_policy.record_latency(now - attempt.start_time);
+    settings_.hedge_policy->record_latency(now - attempt.start_time);
   }
   waiter_.wake();
 }

@@ -7,14 +7,21 @@
 
 namespace widecore::replication {
 
-// Collects the answers of enough replicas to one read or scan request. It asks the fastest ones,
+struct RoundSettings {
+  rpc::Verb verb;
+  // If null, the round hedges after `fixed_hedge_delay`, and its latencies are not recorded.
+  HedgePolicy* hedge_policy = nullptr;
+  Duration fixed_hedge_delay{};
+};
+
+// Collects the answers of enough replicas to one idempotent request. It asks the fastest ones,
 // replaces a failed one at once, and hedges a slow one. `co_await round` runs it, and returns
 // nothing or the error for the client. The constructor's arguments must outlive the round.
 class ReadRound {
  public:
   using RequestSerializer = absl::FunctionRef<void(ByteBuffer&)>;
 
-  ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, rpc::Verb verb,
+  ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, RoundSettings settings,
             RequestSerializer append_request, MonotonicTime deadline);
 
   // Counts an empty answer of a replica, by its index in the plan, without asking it.
@@ -25,6 +32,11 @@ class ReadRound {
   const ByteBuffer* find_answer(size_t replica_index) const {
     const Attempt& attempt = attempts_[replica_index];
     return attempt.state == State::answered ? &attempt.response : nullptr;
+  }
+
+  // Requires a round that succeeded.
+  Bytes get_first_answer() const {
+    return std::ranges::find(attempts_, State::answered, &Attempt::state)->response;
   }
 
   bool await_ready();
@@ -53,7 +65,7 @@ class ReadRound {
   static Task<> run_local_attempt(Attempt* attempt, Task<Result<ByteBuffer>> request);
   static Duration estimate_cost(const PlannedReplica& target, MonotonicTime now);
 
-  bool is_scan() const { return verb_.id == kScanVerb.id; }
+  bool is_adaptive() const { return settings_.hedge_policy != nullptr; }
   Attempt* find_best_spare(Quorum::GroupIndex group, MonotonicTime now);
   void start_required_attempts(MonotonicTime now);
   void start_attempt(Attempt& attempt, MonotonicTime now);
@@ -66,7 +78,7 @@ class ReadRound {
   void finish_round(MonotonicTime now);
 
   CoordinatorContext& context_;
-  const rpc::Verb verb_;
+  const RoundSettings settings_;
   const RequestSerializer append_request_;
   const MonotonicTime deadline_;
   Quorum quorum_;

@@ -129,10 +129,16 @@ bool widen_slice(Slice& slice, std::span<const ReadResult* const> versions) {
   return true;
 }
 
-ByteBuffer compute_repair(const ReadResult& reconciled, const ReadResult& version) {
+ByteBuffer purge_partition(Bytes partition, WallSeconds purge_horizon) {
+  ByteBuffer purged;
+  merge_partitions({&partition, 1}, purged, purge_horizon);
+  return purged;
+}
+
+ByteBuffer compute_repair(Bytes reconciled, const ReadResult& version) {
   // `version` may extend beyond `reconciled`, which compute_difference() does not allow.
   ByteBuffer merged;
-  merge_partitions(std::array<Bytes, 2>{reconciled.partition, version.partition}, merged);
+  merge_partitions(std::array<Bytes, 2>{reconciled, version.partition}, merged);
   ByteBuffer repair;
   compute_difference(merged, version.partition, repair);
   return repair;

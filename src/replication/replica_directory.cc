@@ -69,10 +69,6 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
                                         ConsistencyLevel consistency, Operation operation,
                                         ReplicaPlan& plan) {
   const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
-  if (indexed_epoch_ != metadata.get_topology().epoch || replica_index_.empty()) [[unlikely]] {
-    indexed_epoch_ = metadata.get_topology().epoch;
-    replica_index_.assign(metadata.get_nodes().size(), {});
-  }
   const ReplicationSettings& settings = replica_map.get_settings();
   ASSIGN_OR_RETURN(const Scope scope, add_groups(settings, metadata.get_local_node().datacenter,
                                                  consistency, operation, plan.quorum));
@@ -83,17 +79,18 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
     if (index == nodes.size()) index = 0;
     const NodeId node_id = nodes[index];
     // `replica_map` may come from a core that has newer metadata.
-    if (node_id >= replica_index_.size()) continue;
+    if (node_id >= metadata.get_nodes().size()) continue;
     const cluster::NodeInfo& node = metadata.get_node(node_id);
 
     PlannedReplica& target = plan.replicas.emplace_back();
+    target.node = node_id;
     if (node_id == metadata.get_local_node_id()) {
       target.replica = &local_replica_;
     } else {
       // Any core serves a scan, so use the one to which this core is probably connected.
-      target.replica = &get_remote_replica(node, operation == Operation::scan
-                                                     ? get_core_id() % node.core_count
-                                                     : metadata.get_owning_core(node_id, token));
+      target.replica = &get_remote_replica(node_id, operation == Operation::scan
+                                                        ? get_core_id() % node.core_count
+                                                        : metadata.get_owning_core(node_id, token));
     }
     target.is_live = is_replica_live(node_id, *target.replica);
     target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
@@ -109,9 +106,33 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
   return {};
 }
 
-Replica& ReplicaDirectory::get_remote_replica(const cluster::NodeInfo& node, CoreId core) {
+std::shared_ptr<const ReplicaMap> ReplicaDirectory::find_replica_map(TableId table_id) {
+  const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
+  if (std::exchange(replica_maps_epoch_, metadata.get_epoch()) != metadata.get_epoch()) {
+    replica_maps_by_table_.clear();
+  }
+  if (const auto known = replica_maps_by_table_.find(table_id);
+      known != replica_maps_by_table_.end()) {
+    return known->second;
+  }
+  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
+    for (const auto& [table_name, table] : keyspace->tables) {
+      if (table->table_id != table_id) continue;
+      return replica_maps_by_table_[table_id] = metadata.find_replica_map(keyspace_name);
+    }
+  }
+  return nullptr;
+}
+
+Replica& ReplicaDirectory::get_remote_replica(NodeId node_id, CoreId core) {
+  const cluster::Topology& topology = cluster_.get_metadata()->get_topology();
+  if (indexed_epoch_ != topology.epoch || replica_index_.empty()) [[unlikely]] {
+    indexed_epoch_ = topology.epoch;
+    replica_index_.assign(topology.nodes.size(), {});
+  }
+  const cluster::NodeInfo& node = topology.nodes[node_id];
   std::vector<Replica*>& replicas_by_core = replica_index_[node.id];
-  if (replicas_by_core.empty()) replicas_by_core.resize(node.core_count);
+  if (core >= replicas_by_core.size()) replicas_by_core.resize(core + 1);
   Replica*& replica = replicas_by_core[core];
   if (replica == nullptr) [[unlikely]] {
     const rpc::Endpoint endpoint{node.address, core};

@@ -6,9 +6,18 @@
 #include "cluster/cluster_service.h"
 #include "replication/latency.h"
 #include "replication/quorum.h"
+#include "replication/replicated_write.h"
 #include "rpc/rpc_service.h"
 
 namespace widecore::replication {
+
+// A watermark that a replica waits for: see DeliveryTracker.
+struct PromisedWatermark {
+  StreamId stream_id = kNoStream;
+  NodeId peer = 0;
+  LogSequence sequence = 0;  // Of the last write that the replica was sent.
+  LogSequence reported_watermark = 0;
+};
 
 // What this core knows about one core that holds replicas. It lives as long as this core.
 struct Replica {
@@ -17,12 +26,14 @@ struct Replica {
   LatencyEstimator read_latency;
   size_t unacknowledged_write_bytes = 0;
   MonotonicTime last_acknowledgement_time;
+  std::vector<PromisedWatermark> promised_watermarks;
 
   bool is_local() const { return peer == nullptr; }
 };
 
 struct PlannedReplica {
   Replica* replica = nullptr;
+  NodeId node = 0;
   Quorum::GroupIndex group = 0;
   bool is_live = false;
   bool is_in_local_datacenter = false;
@@ -47,6 +58,10 @@ class ReplicaDirectory {
 
   bool is_local_node_replica(const ReplicaMap& replica_map, Token token) const;
   CoreId get_local_owning_core(Token token) const;
+  // Returns null if the table does not exist.
+  std::shared_ptr<const ReplicaMap> find_replica_map(TableId table_id);
+  // `node_id` must be in the current metadata.
+  Replica& get_remote_replica(NodeId node_id, CoreId core);
 
   // Fills an empty `plan`. Except for a scan, this core must own `token`.
   // Errors: unavailable. invalid_argument: `consistency` does not apply to `operation`.
@@ -54,7 +69,6 @@ class ReplicaDirectory {
                         Operation operation, ReplicaPlan& plan);
 
  private:
-  Replica& get_remote_replica(const cluster::NodeInfo& node, CoreId core);
   bool is_replica_live(NodeId node, const Replica& replica) const;
 
   rpc::RpcService& rpc_;
@@ -62,6 +76,9 @@ class ReplicaDirectory {
   // An index of `remote_replicas_` by node id and core, filled on demand for one topology epoch.
   std::vector<std::vector<Replica*>> replica_index_;
   cluster::Epoch indexed_epoch_ = 0;
+  // Filled on demand for one metadata epoch.
+  std::map<TableId, std::shared_ptr<const ReplicaMap>> replica_maps_by_table_;
+  cluster::Epoch replica_maps_epoch_ = 0;
   Replica local_replica_;
   std::map<rpc::Endpoint, Replica> remote_replicas_;
 };

@@ -51,6 +51,11 @@ struct ReplicationMetrics {
                        "Writes to a replica that ended without its acknowledgement.");
   Counter& throttled_writes = register_counter("widecore_coordinator_throttled_writes_total",
                                                "Writes delayed because a replica was lagging.");
+  Counter& replayed_writes = register_counter("widecore_catch_up_replayed_writes_total",
+                                              "Writes delivered to a replica from the commit log.");
+  Counter& dropped_log_records =
+      register_counter("widecore_catch_up_dropped_records_total",
+                       "Pending commit log records that were left to a repair.");
   Gauge& unfinished_write_bytes =
       register_gauge("widecore_coordinator_unfinished_write_bytes",
                      "Bytes of the writes that have not reached their consistency level yet.");

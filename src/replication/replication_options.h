@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "model/cell.h"
 #include "model/consistency_level.h"
 #include "runtime/clock.h"
 
@@ -16,6 +17,9 @@ struct ReplicationOptions {
   double max_hedge_ratio = 0.1;
   // Further writes fail with `overloaded` while this many bytes of mutations await their replicas.
   size_t max_unfinished_write_bytes = 16_MiB;
+  // The commit log that is retained for a replica that missed writes. Beyond it, or beyond this
+  // core's share of the free disk space, the backlog is dropped and the replica is repaired.
+  uint64_t max_backlog_bytes = 16_GiB;
 };
 
 struct RequestOptions {
@@ -25,6 +29,8 @@ struct RequestOptions {
   // If set, a read completes only when the required number of replicas have synced its result,
   // which makes quorum reads monotonic. Otherwise it repairs replicas in the background.
   bool has_blocking_read_repair = true;
+  // For a write: the time from which its deletion and expiry times were computed.
+  WallSeconds creation_time = 0;
 };
 
 }  // namespace widecore::replication

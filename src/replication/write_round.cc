@@ -1,5 +1,7 @@
 #include "replication/write_round.h"
 
+#include "base/assert.h"
+
 namespace widecore::replication {
 namespace {
 
@@ -18,9 +20,14 @@ constexpr Duration kMaxThrottledSilence = 100ms;
 
 }  // namespace
 
-Result<WriteRound::Handle> WriteRound::create(CoordinatorContext& context, const ReplicaPlan& plan,
-                                              size_t mutation_bytes, MonotonicTime deadline) {
-  const size_t charged_bytes = mutation_bytes + kWriteOverheadBytes;
+Result<WriteRound::Handle> WriteRound::start_round(CoordinatorContext& context,
+                                                   const ReplicaPlan& plan,
+                                                   const Mutation& mutation,
+                                                   const MutationStamp& stamp,
+                                                   MonotonicTime deadline) {
+  WIDECORE_ASSERT(plan.replicas.front().replica->is_local());
+  const size_t charged_bytes =
+      mutation.key.bytes.size() + mutation.partition.size() + kWriteOverheadBytes;
   const auto unfinished_bytes =
       static_cast<size_t>(context.metrics.unfinished_write_bytes.get_value());
   const size_t limit = context.options.max_unfinished_write_bytes;
@@ -30,7 +37,9 @@ Result<WriteRound::Handle> WriteRound::create(CoordinatorContext& context, const
          fmt::format("unfinished writes of {} bytes reach max_unfinished_write_bytes={}",
                      unfinished_bytes, limit)});
   }
-  return Handle(new WriteRound(context, plan, charged_bytes, deadline));
+  Handle round(new WriteRound(context, plan, charged_bytes, deadline));
+  round->send_to_replicas(mutation, stamp);
+  return round;
 }
 
 WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, size_t charged_bytes,
@@ -48,28 +57,51 @@ WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, siz
   deadline_timer_.arm_at(deadline);
 }
 
-void WriteRound::send_mutation(size_t replica_index, const Mutation& mutation) {
-  Attempt& attempt = attempts_[replica_index];
-  Replica& replica = *attempt.target.replica;
-  if (replica.is_local()) {
-    const auto sequence = context_.local_replica.submit_write(mutation, *this, replica_index);
-    if (!sequence) return record_failure(attempt, sequence.error());
-  } else {
-    const rpc::SendStatus status = replica.peer->start_call(
-        kWriteVerb, attempt, [&](ByteBuffer& output) { append_mutation(output, mutation); });
-    if (status != rpc::SendStatus::queued) {
-      return record_failure(attempt, replica.peer->describe_send_failure(status));
-    }
+void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp& stamp) {
+  ReplicatedWrite write{mutation, {.stamp = stamp, .is_own = true}};
+  NodeList& peers = write.metadata.peers;
+  for (size_t index = 1; index < attempts_.size(); ++index) {
+    peers.push_back(attempts_[index].target.node);
   }
-  attempt.is_in_flight = true;
-  ++in_flight_count_;
-  replica.unacknowledged_write_bytes += charged_bytes_;
-  if (!quorum_.is_reached() && !quorum_.is_unreachable()) has_outcome_.reset();
+  if (const auto sequence = context_.local_replica.submit_write(write, this)) {
+    write.stream_id = context_.deliveries.get_own_stream_id();
+    write.stream_sequence = *sequence;
+    mark_attempt_started(attempts_[0]);
+  } else {
+    record_failure(attempts_[0], sequence.error());
+  }
+  write.metadata.is_own = false;
+  for (size_t index = 1; index < attempts_.size(); ++index) {
+    // The receiver's peers include this node instead of itself.
+    peers[index - 1] = attempts_[0].target.node;
+    send_to_peer(attempts_[index], write);
+    peers[index - 1] = attempts_[index].target.node;
+  }
+  if (in_flight_count_ == 0 || quorum_.is_reached()) has_outcome_.set();
 }
 
-void WriteRound::add_known_acknowledgement(size_t replica_index) {
-  quorum_.record_answer(attempts_[replica_index].target.group);
-  if (quorum_.is_reached()) has_outcome_.set();
+void WriteRound::send_to_peer(Attempt& attempt, const ReplicatedWrite& write) {
+  Replica& replica = *attempt.target.replica;
+  if (write.stream_id != kNoStream) {
+    attempt.ticket = context_.deliveries.get_pending_writes().add_own_write(attempt.target.node,
+                                                                            write.stream_sequence);
+  }
+  mark_attempt_started(attempt);
+  const rpc::SendStatus status = replica.peer->start_call(
+      kWriteVerb, attempt, [&](ByteBuffer& output) { append_replicated_write(output, write); });
+  if (status != rpc::SendStatus::queued) {
+    mark_attempt_ended(attempt, /*is_acknowledged=*/false);
+    record_failure(attempt, replica.peer->describe_send_failure(status));
+  } else if (attempt.ticket) {
+    context_.deliveries.add_report_recipient(replica, write.stream_id, write.metadata.peers,
+                                             write.stream_sequence);
+  }
+}
+
+void WriteRound::mark_attempt_started(Attempt& attempt) {
+  attempt.is_in_flight = true;
+  ++in_flight_count_;
+  attempt.target.replica->unacknowledged_write_bytes += charged_bytes_;
 }
 
 std::unexpected<Error> WriteRound::report_failure() {
@@ -90,12 +122,12 @@ Duration WriteRound::get_throttle_delay() const {
   return kMaxThrottleDelay * excess_bytes / int64_t{kThrottleFullBytes - kThrottleStartBytes};
 }
 
-void WriteRound::on_write_durable(uint64_t tag, const storage::LogRecord& /*record*/) {
-  complete_attempt(attempts_[tag], nullptr);
+void WriteRound::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& /*record*/) {
+  complete_attempt(attempts_[0], nullptr);
 }
 
 void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
-  mark_attempt_ended(attempt);
+  mark_attempt_ended(attempt, error == nullptr);
   if (error != nullptr) {
     record_failure(attempt, *error);
   } else {
@@ -106,7 +138,12 @@ void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
   free_if_finished();
 }
 
-void WriteRound::mark_attempt_ended(Attempt& attempt) {
+void WriteRound::mark_attempt_ended(Attempt& attempt, bool is_acknowledged) {
+  if (attempt.ticket) {
+    context_.deliveries.get_pending_writes().complete_own_write(attempt.target.node,
+                                                                *attempt.ticket, is_acknowledged);
+  }
+  context_.deliveries.schedule_reports();
   attempt.is_in_flight = false;
   --in_flight_count_;
   attempt.target.replica->unacknowledged_write_bytes -= charged_bytes_;
@@ -123,7 +160,7 @@ void WriteRound::cancel_remote_attempts() {
   for (Attempt& attempt : attempts_) {
     if (!attempt.is_pending()) continue;
     attempt.cancel_call();
-    mark_attempt_ended(attempt);
+    mark_attempt_ended(attempt, /*is_acknowledged=*/false);
     context_.metrics.unacknowledged_writes.increment();
   }
 }

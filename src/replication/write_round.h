@@ -17,20 +17,16 @@ class WriteRound final : private storage::WriteListener {
   };
   using Handle = std::unique_ptr<WriteRound, Releaser>;
 
-  // Errors: overloaded: `mutation_bytes` would exceed max_unfinished_write_bytes.
-  static Result<Handle> create(CoordinatorContext& context, const ReplicaPlan& plan,
-                               size_t mutation_bytes, MonotonicTime deadline);
-
-  // Replicas are named by their index in the plan, and each is used at most once. `mutation` is
-  // copied.
-  void send_mutation(size_t replica_index, const Mutation& mutation);
-  // Counts a replica that is known to have synced the data.
-  void add_known_acknowledgement(size_t replica_index);
+  // Copies `mutation` to all replicas of `plan`, whose first must be this core. Replicas that are
+  // considered down are tried too, so that a returning node misses nothing.
+  // Errors, with nothing written: overloaded (max_unfinished_write_bytes).
+  static Result<Handle> start_round(CoordinatorContext& context, const ReplicaPlan& plan,
+                                    const Mutation& mutation, const MutationStamp& stamp,
+                                    MonotonicTime deadline);
 
   // `co_await` returns true once the consistency level is reached, no write is in flight, too many
   // have failed or the round's deadline has expired, or false at `wake_time`.
   [[nodiscard]] ConditionVariable::Awaiter wait_for_outcome(MonotonicTime wake_time = kNoDeadline) {
-    if (in_flight_count_ == 0) has_outcome_.set();
     return has_outcome_.wait_until(wake_time);
   }
   bool has_succeeded() const { return quorum_.is_reached(); }
@@ -48,16 +44,21 @@ class WriteRound final : private storage::WriteListener {
     WriteRound* round = nullptr;
     PlannedReplica target;
     bool is_in_flight = false;
+    // Set if the write is in this core's log, from which catch-up can repeat it.
+    std::optional<PendingWrites::Ticket> ticket;
   };
 
   WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, size_t charged_bytes,
              MonotonicTime deadline);
   ~WriteRound() = default;
 
+  void send_to_replicas(const Mutation& mutation, const MutationStamp& stamp);
+  void send_to_peer(Attempt& attempt, const ReplicatedWrite& write);
+  void mark_attempt_started(Attempt& attempt);
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
   // `error` is null for an acknowledgement. This may free the round.
   void complete_attempt(Attempt& attempt, const Error* error);
-  void mark_attempt_ended(Attempt& attempt);
+  void mark_attempt_ended(Attempt& attempt, bool is_acknowledged);
   void record_failure(const Attempt& attempt, const Error& error);
   void cancel_remote_attempts();
   void handle_deadline();

@@ -78,6 +78,9 @@ class RpcService {
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
   // Each verb has at most one handler, for both calls and one-way messages.
   void register_raw_handler(Verb verb, RawHandler handler);
+  // Bounds the memory of handlers that suspend. Returns an empty permit, after answering
+  // `overloaded`, if too many are running.
+  Semaphore::Permit admit_call(const Responder& responder, size_t payload_size);
   // Returns the response's payload. Errors: as call().
   Task<Result<ByteBuffer>> call_raw(Endpoint endpoint, Verb verb, ByteBuffer payload,
                                     MonotonicTime deadline);
@@ -101,8 +104,6 @@ class RpcService {
     responder.send_response([&](ByteBuffer& output) { serialize_into(output, *response); });
   }
 
-  // Returns an empty permit, after answering `overloaded`, if too many handlers are running.
-  Semaphore::Permit admit_call(const Responder& responder, size_t payload_size);
   Task<> accept_connections(Listener listener);
   Task<> route_connection(AcceptedConnection connection);
   Result<> validate_preamble(const Preamble& preamble) const;

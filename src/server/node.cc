@@ -78,6 +78,7 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
                       co_await storage::Store::open({
                           .directory = directory,
                           .memory_bytes = get_memory_share(kStoreMemoryFraction),
+                          .retains_log_at_open = true,
                           .ignore_msb = configuration.sharding_ignore_msb,
                       }));
   if (store->has_lost_data()) {

@@ -349,6 +349,12 @@ bool Store::has_lost_data() const { return components_.flusher.has_lost_data(); 
 
 Task<Result<>> Store::clear_data_loss() { return components_.flusher.clear_data_loss(); }
 
+const std::string& Store::get_directory() const { return components_.options.directory; }
+
+Task<> Store::wait_until_durable(LogSequence sequence) {
+  while (get_durable_sequence() < sequence) co_await components_.log.get_queue_progress().wait();
+}
+
 LogSequence Store::get_durable_sequence() const {
   return components_.memtables.get_applied_sequence();
 }

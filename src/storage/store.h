@@ -83,7 +83,10 @@ class Store {
   bool has_lost_data() const;
   Task<Result<>> clear_data_loss();
 
+  const std::string& get_directory() const;
   LogSequence get_durable_sequence() const;
+  // Completes when the write that submit_write() numbered `sequence` is durable and visible.
+  Task<> wait_until_durable(LogSequence sequence);
   // Reads the durable records from `first_sequence` on: see log/log_cursor.h.
   std::unique_ptr<LogCursor> open_log_cursor(LogSequence first_sequence) const;
   // Keeps the log segments of the records from `first_sequence` on, even after their flush. The

@@ -70,7 +70,9 @@ class WriteSet {
   Task<Result<>> apply_all_mutations(bool is_logged);
 
   replication::RequestOptions get_request_options() const {
-    return {.consistency = consistency_, .deadline = start_time_ + timeout_};
+    return {.consistency = consistency_,
+            .deadline = start_time_ + timeout_,
+            .creation_time = get_wall_seconds(context_)};
   }
   Task<Result<>> write_mutation(const PendingMutation& pending) {
     return services_.coordinator.write(*pending.replica_map, pending.mutation,

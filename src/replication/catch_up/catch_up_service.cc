@@ -1,0 +1,198 @@
+#include "replication/catch_up/catch_up_service.h"
+
+#include "base/logging.h"
+#include "replication/catch_up/log_replay.h"
+#include "runtime/file.h"
+#include "storage/log/log_cursor.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kTickInterval = 250ms;
+// A restart delivers the writes of up to this long again.
+constexpr Duration kCheckpointInterval = 2s;
+constexpr Duration kRecoveryRetryDelay = 1s;
+constexpr Duration kRepairRetryDelay = 5s;
+
+LogSequence get_min_cursor(const CursorState& state) {
+  LogSequence min_cursor = state.default_cursor;
+  for (const auto& [peer, cursor] : state.lagging_cursors)
+    min_cursor = std::min(min_cursor, cursor);
+  return min_cursor;
+}
+
+}  // namespace
+
+CatchUpService::CatchUpService(CoordinatorContext& context)
+    : context_(context),
+      deliveries_(context.deliveries),
+      path_(context.store.get_directory() + "/catch_up_cursors"),
+      start_sequence_(context.store.get_durable_sequence() + 1) {
+  register_replay_handler(context_);
+  register_metric_function(
+      "widecore_catch_up_pending_records",
+      "Commit log records from the oldest one that some replica may lack.", [this] {
+        return static_cast<double>(context_.store.get_durable_sequence() + 1 -
+                                   std::max<LogSequence>(get_min_cursor(capture_state()), 1));
+      });
+  register_metric_function("widecore_catch_up_retained_log_bytes",
+                           "Commit log bytes that hold pending records.", [this] {
+                             return static_cast<double>(context_.store.get_log_bytes_from(
+                                 get_min_cursor(capture_state())));
+                           });
+  register_metric_function(
+      "widecore_catch_up_peers_needing_repair", "Peers for which writes were dropped.",
+      [this] { return static_cast<double>(deliveries_.get_repair_marks().size()); });
+  spawn(SchedulingClass::catch_up, run_service());
+}
+
+Task<> CatchUpService::run_service() {
+  while (true) {
+    const Result<> recovered = co_await recover_pending_writes(start_sequence_);
+    if (recovered) break;
+    log_warning("cannot read the backlog of missed writes: {}", recovered.error().message);
+    co_await sleep_for(kRecoveryRetryDelay);
+  }
+  deliveries_.set_unrecovered_sequence(storage::kRetainNothing);
+  spawn(run_checkpoint_loop());
+  while (true) {
+    start_peer_tasks();
+    deliveries_.schedule_reports();
+    co_await sleep_for(kTickInterval);
+  }
+}
+
+// Adds nothing to the pending set unless it succeeds.
+Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) {
+  Result<CursorState> loaded = co_await load_cursor_state(path_);
+  if (!loaded && loaded.error().code == ErrorCode::io_error) {
+    co_return std::unexpected(loaded.error());
+  }
+  // Without the file, all that the log still holds is replayed.
+  if (!loaded && loaded.error().code != ErrorCode::not_found) {
+    mark_all_peers_for_repair(loaded.error().message);
+  }
+  CursorState state = loaded.value_or(CursorState());
+  for (const NodeId peer : state.peers_needing_repair) deliveries_.mark_for_repair(peer);
+
+  const auto cursor = context_.store.open_log_cursor(state.default_cursor);
+  while (cursor->get_next_sequence() < end_sequence) {
+    CO_ASSIGN_OR_RETURN(const auto batch, co_await cursor->read_next_batch());
+    if (!batch) break;
+    storage::LogRecordCursor records(*batch);
+    for (storage::LogRecord record; records.read_next(record);) {
+      if (record.sequence < state.default_cursor) continue;
+      ByteReader origin(record.origin);
+      for (const NodeId peer : read_write_metadata(origin).peers) {
+        state.lagging_cursors.try_emplace(peer, record.sequence);
+      }
+      co_await yield_if_needed();
+    }
+  }
+  if (cursor->get_missing_record_count() != 0) {
+    context_.metrics.dropped_log_records.increment(cursor->get_missing_record_count());
+    mark_all_peers_for_repair("records are missing from the commit log");
+  }
+  for (const auto& [peer, first] : state.lagging_cursors) {
+    if (first >= end_sequence) continue;
+    deliveries_.get_pending_writes().add_recovered_records(peer, first, end_sequence - 1);
+  }
+  co_return {};
+}
+
+void CatchUpService::mark_all_peers_for_repair(std::string_view reason) {
+  log_warning("all peers need a repair, because the writes that they missed are unknown: {}",
+              reason);
+  const cluster::ClusterMetadata& metadata = *context_.cluster.get_metadata();
+  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
+    if (node.id != metadata.get_local_node_id()) deliveries_.mark_for_repair(node.id);
+  }
+}
+
+void CatchUpService::start_peer_tasks() {
+  PendingWrites& pending = deliveries_.get_pending_writes();
+  for (const NodeId peer : pending.list_peers()) {
+    const bool is_up = context_.cluster.is_node_up(peer);
+    pending.count_tick(peer, is_up);
+    if (is_up && pending.find_replay_range(peer) && replaying_peers_.insert(peer).second) {
+      spawn(SchedulingClass::catch_up, run_replay(peer));
+    }
+  }
+  for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
+    if (repair_with_peer_ && context_.cluster.is_node_up(peer) &&
+        repairing_peers_.insert(peer).second) {
+      spawn(SchedulingClass::catch_up, run_repair(peer));
+    }
+  }
+}
+
+Task<> CatchUpService::run_replay(NodeId peer) {
+  const Result<> replayed = co_await replay_backlog(context_, peer);
+  if (!replayed) log_debug("replay to node {} will be retried: {}", peer, replayed.error().message);
+  replaying_peers_.erase(peer);
+}
+
+Task<> CatchUpService::run_repair(NodeId peer) {
+  std::map<NodeId, uint64_t>& marks = deliveries_.get_repair_marks();
+  const uint64_t mark = marks[peer];
+  const Result<> repaired = co_await repair_with_peer_(peer);
+  if (!repaired) {
+    log_debug("repair with node {} will be retried: {}", peer, repaired.error().message);
+    co_await sleep_for(kRepairRetryDelay);
+  } else if (marks[peer] == mark) {
+    marks.erase(peer);
+  }
+  repairing_peers_.erase(peer);
+}
+
+Task<> CatchUpService::run_checkpoint_loop() {
+  std::optional<CursorState> saved_state;
+  while (true) {
+    co_await enforce_quota();
+    const CursorState state = capture_state();
+    if (state != saved_state) {
+      const Result<> saved = co_await save_cursor_state(path_, state);
+      if (!saved && saved_state) log_warning("cannot save log cursors: {}", saved.error().message);
+      saved_state = saved ? std::optional(state) : std::nullopt;
+    }
+    // The log is released even if saving failed, since a full disk needs that to recover. A restart
+    // then finds records missing after its outdated cursors, and requests a repair.
+    context_.store.set_log_retention(get_min_cursor(state));
+    co_await sleep_for(kCheckpointInterval);
+  }
+}
+
+Task<> CatchUpService::enforce_quota() {
+  if (capture_state().lagging_cursors.empty()) co_return;
+  uint64_t quota_bytes = context_.options.max_backlog_bytes;
+  // A backlog never takes more than it leaves free, if all cores have one.
+  if (const Result<DiskSpace> space = co_await get_disk_space(context_.store.get_directory())) {
+    quota_bytes = std::min(quota_bytes, space->available_bytes / get_core_count());
+  }
+  // The newest segment cannot be released anyway.
+  const uint64_t unreleasable_bytes =
+      context_.store.get_log_bytes_from(context_.store.get_durable_sequence());
+  for (const auto& [peer, cursor] : capture_state().lagging_cursors) {
+    const uint64_t backlog_bytes = context_.store.get_log_bytes_from(cursor);
+    if (backlog_bytes <= quota_bytes + unreleasable_bytes) continue;
+    log_warning("node {} needs a repair: its backlog of {} bytes exceeds the quota of {} bytes",
+                peer, backlog_bytes, quota_bytes);
+    deliveries_.get_pending_writes().drop_backlogs(peer);
+    deliveries_.mark_for_repair(peer);
+    context_.metrics.dropped_log_records.increment(deliveries_.get_cursor(peer) - cursor);
+  }
+}
+
+CursorState CatchUpService::capture_state() {
+  CursorState state{.default_cursor = deliveries_.get_default_cursor()};
+  for (const NodeId peer : deliveries_.get_pending_writes().list_peers()) {
+    const LogSequence cursor = deliveries_.get_cursor(peer);
+    if (cursor < state.default_cursor) state.lagging_cursors[peer] = cursor;
+  }
+  for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
+    state.peers_needing_repair.push_back(peer);
+  }
+  return state;
+}
+
+}  // namespace widecore::replication

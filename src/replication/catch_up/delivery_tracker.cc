@@ -1,0 +1,89 @@
+#include "replication/catch_up/delivery_tracker.h"
+
+#include "replication/messages.h"
+
+namespace widecore::replication {
+namespace {
+
+// Even, and greater than the reserved ids.
+StreamId draw_stream_id() { return (get_random()() | uint64_t{1} << 63) & ~uint64_t{1}; }
+
+}  // namespace
+
+DeliveryTracker::DeliveryTracker(rpc::RpcService& rpc, const storage::Store& store)
+    : store_(store), own_stream_id_(draw_stream_id()), report_timer_([this] { send_reports(); }) {
+  rpc.register_raw_handler(kWatermarkVerb, [this](const rpc::Responder& /*responder*/,
+                                                  Bytes payload) { handle_report(payload); });
+}
+
+void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id,
+                                           const NodeList& peers, LogSequence sequence) {
+  auto& promises = receiver.promised_watermarks;
+  if (promises.empty() && !peers.empty()) recipients_.push_back(&receiver);
+  for (const NodeId peer : peers) {
+    const auto promise = std::ranges::find_if(promises, [&](const PromisedWatermark& existing) {
+      return existing.peer == peer && existing.stream_id == stream_id;
+    });
+    if (promise == promises.end()) {
+      promises.push_back({stream_id, peer, sequence});
+    } else {
+      *promise = {stream_id, peer, std::max(sequence, promise->sequence)};
+    }
+  }
+}
+
+void DeliveryTracker::mark_for_repair(NodeId peer) {
+  ++repair_marks_[peer];
+  // A later watermark would pass the dropped writes, and the other holders would forget them too.
+  own_stream_id_ = draw_stream_id();
+}
+
+LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) const {
+  if (stream_id == get_replay_stream_id()) return needs_repair(peer) ? 0 : get_cursor(peer);
+  // A peer that loses a write copies it from this core, so the write must be synced here.
+  return std::min(pending_writes_.get_own_cursor(peer), store_.get_durable_sequence() + 1);
+}
+
+void DeliveryTracker::send_reports() {
+  std::erase_if(recipients_, [this](Replica* receiver) {
+    send_report(*receiver);
+    return receiver->promised_watermarks.empty();
+  });
+}
+
+// A lost report is not repeated: its receiver then delivers the writes itself.
+void DeliveryTracker::send_report(Replica& receiver) {
+  auto& promises = receiver.promised_watermarks;
+  std::erase_if(promises, [this](const PromisedWatermark& promise) {
+    return (promise.stream_id | 1) != get_replay_stream_id();
+  });
+  const auto has_advanced = [this](const PromisedWatermark& promise) {
+    return get_watermark(promise.stream_id, promise.peer) > promise.reported_watermark;
+  };
+  if (std::ranges::none_of(promises, has_advanced)) return;
+  for (PromisedWatermark& promise : promises) {
+    promise.reported_watermark = get_watermark(promise.stream_id, promise.peer);
+  }
+  receiver.peer->send_message(kWatermarkVerb, [&](ByteBuffer& output) {
+    for (const PromisedWatermark& promise : promises) {
+      append_little_endian(output, promise.stream_id);
+      append_varint(output, promise.peer);
+      append_varint(output, promise.reported_watermark);
+    }
+  });
+  std::erase_if(promises, [](const PromisedWatermark& promise) {
+    return promise.reported_watermark > promise.sequence;
+  });
+}
+
+void DeliveryTracker::handle_report(Bytes payload) {
+  for (ByteReader reader(payload); !reader.is_at_end();) {
+    const auto stream_id = reader.read_little_endian<StreamId>();
+    const auto peer = static_cast<NodeId>(reader.read_varint());
+    const LogSequence watermark = reader.read_varint();
+    if (!reader.has_failed()) pending_writes_.apply_watermark(stream_id, peer, watermark);
+  }
+  schedule_reports();
+}
+
+}  // namespace widecore::replication

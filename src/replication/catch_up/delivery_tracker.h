@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "replication/catch_up/pending_writes.h"
+#include "replication/replica_directory.h"
+#include "storage/store.h"
+
+namespace widecore::replication {
+
+// Knows how far each peer has this core's commit log, and exchanges that knowledge, as watermarks,
+// with the cores to which this core sent writes. One instance per core.
+class DeliveryTracker {
+ public:
+  // Registers the handler of watermark reports.
+  DeliveryTracker(rpc::RpcService& rpc, const storage::Store& store);
+
+  PendingWrites& get_pending_writes() { return pending_writes_; }
+
+  // A watermark of the own stream covers the writes that this core coordinated. One of the replay
+  // stream covers all of its log.
+  StreamId get_own_stream_id() const { return own_stream_id_; }
+  StreamId get_replay_stream_id() const { return own_stream_id_ + 1; }
+
+  // Promises `receiver`, which was sent a write of a stream, the watermarks of `peers` until they
+  // pass `sequence`.
+  void add_report_recipient(Replica& receiver, StreamId stream_id, const NodeList& peers,
+                            LogSequence sequence);
+  // Call whenever a watermark may have advanced.
+  void schedule_reports() {
+    if (!recipients_.empty() && !report_timer_.is_armed()) report_timer_.arm_after(kReportDelay);
+  }
+
+  // `peer` has every record below the result that names it, unless needs_repair(peer).
+  LogSequence get_cursor(NodeId peer) const {
+    return std::min(pending_writes_.get_cursor(peer), get_default_cursor());
+  }
+  // The cursor of a peer for which nothing is pending.
+  LogSequence get_default_cursor() const {
+    return std::min(unrecovered_sequence_, store_.get_durable_sequence() + 1);
+  }
+  // Records from `sequence` on that an earlier process wrote are not in the pending set yet.
+  void set_unrecovered_sequence(LogSequence sequence) { unrecovered_sequence_ = sequence; }
+
+  // Records that `peer` may lack writes that will not be replayed.
+  void mark_for_repair(NodeId peer);
+  bool needs_repair(NodeId peer) const { return repair_marks_.contains(peer); }
+  // The value changes with each mark_for_repair(), so a repair can tell whether it is outdated.
+  std::map<NodeId, uint64_t>& get_repair_marks() { return repair_marks_; }
+
+ private:
+  // Reports leave with other traffic on a busy core; the delay bounds their rate.
+  static constexpr Duration kReportDelay = 2ms;
+
+  LogSequence get_watermark(StreamId stream_id, NodeId peer) const;
+  void send_reports();
+  void send_report(Replica& receiver);
+  void handle_report(Bytes payload);
+
+  const storage::Store& store_;
+  PendingWrites pending_writes_;
+  StreamId own_stream_id_;
+  LogSequence unrecovered_sequence_ = 0;
+  std::map<NodeId, uint64_t> repair_marks_;
+  std::vector<Replica*> recipients_;  // The replicas that have promised watermarks.
+  Timer report_timer_;
+};
+
+}  // namespace widecore::replication

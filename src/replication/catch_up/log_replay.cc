@@ -1,0 +1,211 @@
+#include "replication/catch_up/log_replay.h"
+
+#include "base/logging.h"
+#include "storage/log/log_cursor.h"
+
+namespace widecore::replication {
+namespace {
+
+// The receiver applies a batch in its foreground write loop, ahead of later live writes.
+constexpr size_t kBatchBytes = 32_KiB;
+// Progress is reported at least this often, also if few records are for the peer.
+constexpr LogSequence kMaxBatchSpan = 4096;
+// A cursor is reopened for a longer jump, which skips whole segments.
+constexpr LogSequence kMaxCursorSkip = 65536;
+constexpr Duration kBatchTimeout = 10s;
+
+struct ReplayRequest {
+  static constexpr rpc::Verb kVerb = kReplayVerb;
+  // The number of writes that were refused. All others are synced.
+  using Response = uint32_t;
+
+  Bytes writes;  // Concatenated ReplicatedWrite encodings.
+  WIDECORE_FIELDS(writes)
+};
+
+// Tells whether sending a write again could succeed.
+bool is_transient(ErrorCode code) {
+  return code == ErrorCode::disk_full || code == ErrorCode::io_error ||
+         code == ErrorCode::not_ready;
+}
+
+Task<Result<uint32_t>> store_replayed_writes(LocalReplica& replica, Bytes writes) {
+  uint32_t refused_count = 0;
+  for (ByteReader reader(writes); !reader.is_at_end();) {
+    CO_ASSIGN_OR_RETURN(const ReplicatedWrite write, replica.parse_write(reader));
+    const Result<> submitted = co_await replica.submit_background_write(write);
+    if (!submitted && is_transient(submitted.error().code)) {
+      co_return std::unexpected(submitted.error());
+    }
+    refused_count += !submitted;
+    co_await yield_if_needed();
+  }
+  co_await replica.wait_until_synced();
+  co_return refused_count;
+}
+
+// Iterates log records in a range that only moves forward cheaply.
+class RecordReader {
+ public:
+  explicit RecordReader(const storage::Store& store) : store_(store) {}
+
+  void seek_to(LogSequence sequence) {
+    if (cursor_ == nullptr || sequence < next_sequence_ ||
+        sequence > next_sequence_ + kMaxCursorSkip) {
+      cursor_ = store_.open_log_cursor(sequence);
+      records_.reset();
+      lookahead_.reset();
+    }
+    next_sequence_ = sequence;
+  }
+  LogSequence get_next_sequence() const { return next_sequence_; }
+
+  // Returns the record at get_next_sequence(), which must be durable, or null if it is lost. The
+  // record is valid until the next call.
+  Task<Result<const storage::LogRecord*>> read_next_record() {
+    const LogSequence sequence = next_sequence_++;
+    while (!lookahead_ || lookahead_->sequence < sequence) {
+      if (records_ && records_->read_next(lookahead_.emplace())) continue;
+      lookahead_.reset();
+      records_.reset();
+      CO_ASSIGN_OR_RETURN(const auto batch, co_await cursor_->read_next_batch());
+      if (!batch) co_return nullptr;
+      records_.emplace(*batch);
+      co_await yield_if_needed();
+    }
+    co_return lookahead_->sequence == sequence ? &*lookahead_ : nullptr;
+  }
+
+ private:
+  const storage::Store& store_;
+  std::unique_ptr<storage::LogCursor> cursor_;
+  std::optional<storage::LogRecordCursor> records_;
+  std::optional<storage::LogRecord> lookahead_;
+  LogSequence next_sequence_ = 0;
+};
+
+// The part of a batch for one core of the peer.
+struct CoreBatch {
+  ByteBuffer writes;
+  uint32_t write_count = 0;
+  NodeList other_peers;
+};
+
+class BacklogSender {
+ public:
+  BacklogSender(CoordinatorContext& context, NodeId peer)
+      : context_(context), peer_(peer), reader_(context.store) {}
+
+  Task<Result<>> send_backlog() {
+    PendingWrites& pending = context_.deliveries.get_pending_writes();
+    while (const std::optional<ReplayRange> range = pending.find_replay_range(peer_)) {
+      const LogSequence last = std::min(
+          {range->last, range->first + kMaxBatchSpan, context_.store.get_durable_sequence()});
+      if (last < range->first) break;
+      metadata_ = context_.cluster.get_metadata();
+      stream_id_ = context_.deliveries.get_replay_stream_id();
+      reader_.seek_to(range->first);
+      CO_RETURN_IF_ERROR(co_await fill_batches(last, range->is_own));
+      std::vector<Task<Result<>>> calls;
+      for (const auto& [core, batch] : batches_) calls.push_back(send_batch(core, batch));
+      CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(calls)));
+      pending.complete_replay(peer_, *range, reader_.get_next_sequence());
+      context_.deliveries.schedule_reports();
+    }
+    co_return {};
+  }
+
+ private:
+  Task<Result<>> fill_batches(LogSequence last, bool is_own) {
+    batches_.clear();
+
+    for (size_t bytes = 0; bytes < kBatchBytes && reader_.get_next_sequence() <= last;) {
+      CO_ASSIGN_OR_RETURN(const storage::LogRecord* record, co_await reader_.read_next_record());
+      if (record == nullptr) {
+        drop_writes(1, "they are missing from the commit log");
+      } else {
+        CO_ASSIGN_OR_RETURN(const size_t added_bytes, add_record(*record, is_own));
+        bytes += added_bytes;
+      }
+      co_await yield_if_needed();
+    }
+
+    co_return {};
+  }
+
+  // Returns the bytes added.
+  Result<size_t> add_record(const storage::LogRecord& record, bool is_own) {
+    ByteReader origin(record.origin);
+    ReplicatedWrite write{record.mutation, read_write_metadata(origin), stream_id_,
+                          record.sequence};
+    NodeList& peers = write.metadata.peers;
+    const auto receiver = std::ranges::find(peers, peer_);
+    if (receiver == peers.end() || (is_own && !write.metadata.is_own)) return 0;
+    peers.erase(receiver);
+    write.metadata.is_own = false;
+    write.metadata.stamp.is_replayed = true;
+    // A receiver that lost its disk may not know the purge fence yet.
+    const Result<> admitted = context_.local_replica.get_purge_hooks().admit_mutation(
+        write.mutation.key, write.metadata.stamp);
+    if (!admitted) {
+      if (is_transient(admitted.error().code)) return std::unexpected(admitted.error());
+      drop_writes(1, admitted.error().message);
+      return 0;
+    }
+
+    CoreBatch& batch = batches_[metadata_->get_owning_core(peer_, record.mutation.key.token)];
+    for (const NodeId other : peers) {
+      if (std::ranges::count(batch.other_peers, other) == 0) batch.other_peers.push_back(other);
+    }
+    const size_t previous_size = batch.writes.size();
+    append_replicated_write(batch.writes, write);
+    ++batch.write_count;
+    return batch.writes.size() - previous_size;
+  }
+
+  Task<Result<>> send_batch(CoreId core, const CoreBatch& batch) {
+    const cluster::NodeInfo& node = metadata_->get_node(peer_);
+    const Result<uint32_t> refused_count = co_await context_.rpc.call(
+        {node.address, core}, ReplayRequest{batch.writes}, get_monotonic_time() + kBatchTimeout);
+    // A call that failed may have been applied in part.
+    context_.deliveries.add_report_recipient(context_.directory.get_remote_replica(peer_, core),
+                                             stream_id_, batch.other_peers,
+                                             reader_.get_next_sequence() - 1);
+    if (!refused_count) co_return std::unexpected(refused_count.error());
+    context_.metrics.replayed_writes.increment(batch.write_count - *refused_count);
+    if (*refused_count != 0) drop_writes(*refused_count, "the node refused them");
+    co_return {};
+  }
+
+  void drop_writes(uint64_t count, std::string_view reason) {
+    if (!context_.deliveries.needs_repair(peer_)) {
+      log_warning("node {} needs a repair, because writes cannot be replayed: {}", peer_, reason);
+    }
+    context_.metrics.dropped_log_records.increment(count);
+    context_.deliveries.mark_for_repair(peer_);
+  }
+
+  CoordinatorContext& context_;
+  const NodeId peer_;
+  RecordReader reader_;
+  // The state of the current batch.
+  std::shared_ptr<const cluster::ClusterMetadata> metadata_;
+  StreamId stream_id_ = kNoStream;
+  std::map<CoreId, CoreBatch> batches_;
+};
+
+}  // namespace
+
+void register_replay_handler(CoordinatorContext& context) {
+  context.rpc.register_call_handler<ReplayRequest>(
+      [&context](const rpc::Endpoint& /*source*/, ReplayRequest request) {
+        return store_replayed_writes(context.local_replica, request.writes);
+      });
+}
+
+Task<Result<>> replay_backlog(CoordinatorContext& context, NodeId peer) {
+  BacklogSender sender(context, peer);
+  co_return co_await sender.send_backlog();
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,170 @@
+#include "replication/forwarding.h"
+
+#include "replication/partition_requests.h"
+#include "replication/read_round.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kWriteHedgeDelay = 20ms;
+constexpr Duration kMaxForwardedTimeout = 1h;
+
+struct ForwardedRequest {
+  ConsistencyLevel consistency = ConsistencyLevel::quorum;
+  Duration timeout{};
+  bool has_blocking_read_repair = true;
+  bool is_write = false;
+  WallSeconds creation_time = 0;
+  Bytes operation;  // An encoded Mutation or ReadCommand.
+  WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, is_write, creation_time,
+                  operation)
+};
+
+// The first byte of a response. A read result or an error follows. These errors are final, whereas
+// an RPC error makes the sender try another replica.
+enum class Outcome : char { success, failure };
+
+template <typename T>
+ByteBuffer encode_outcome(const Result<T>& result) {
+  ByteBuffer response;
+  serialize_into(response, result ? Outcome::success : Outcome::failure);
+  if (!result) {
+    rpc::append_error(response, result.error());
+  } else if constexpr (!std::is_void_v<T>) {
+    serialize_into(response, *result);
+  }
+  return response;
+}
+
+Task<Result<std::shared_ptr<const ReplicaMap>>> find_local_replica_map(CoordinatorContext& context,
+                                                                       const PartitionKey& key) {
+  if (key.table_id >= context.cluster.get_metadata()->get_schema().next_table_id) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.catch_up_with_log());
+  }
+  std::shared_ptr<const ReplicaMap> map = context.directory.find_replica_map(key.table_id);
+  if (map == nullptr || !context.directory.is_local_node_replica(*map, key.token)) {
+    co_return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
+                         key.token, key.table_id);
+  }
+  co_return map;
+}
+
+Task<Result<ByteBuffer>> execute_request(CoordinatorContext& context, Bytes payload) {
+  CO_ASSIGN_OR_RETURN(const auto request, deserialize<ForwardedRequest>(payload));
+  if (request.consistency > ConsistencyLevel::local_one) {
+    co_return make_error(ErrorCode::protocol_error, "unknown consistency level");
+  }
+  const RequestOptions options{
+      request.consistency,
+      get_monotonic_time() + std::clamp(request.timeout, Duration::zero(), kMaxForwardedTimeout),
+      request.has_blocking_read_repair, request.creation_time};
+  ByteReader reader(request.operation);
+  if (request.is_write) {
+    const Mutation mutation = read_mutation(reader);
+    CO_RETURN_IF_ERROR(context.local_replica.validate_mutation(reader, mutation));
+    CO_ASSIGN_OR_RETURN(const auto map, co_await find_local_replica_map(context, mutation.key));
+    co_return encode_outcome(co_await coordinate_write(context, *map, mutation, options));
+  }
+  const ReadCommand command = read_read_command(reader);
+  CO_RETURN_IF_ERROR(context.local_replica.validate_command(reader, command));
+  CO_ASSIGN_OR_RETURN(const auto map, co_await find_local_replica_map(context, command.key));
+  co_return encode_outcome(co_await coordinate_read(context, *map, command, options));
+}
+
+Task<> serve_request(CoordinatorContext& context, rpc::Responder responder, ByteBuffer payload,
+                     Semaphore::Permit /*permit*/) {
+  const Result<ByteBuffer> response = co_await execute_request(context, payload);
+  if (!response) co_return responder.send_error(response.error());
+  responder.send_response([&](ByteBuffer& output) { output.append(*response); });
+}
+
+// Returns a plan in which one answer suffices, from any replica that counts in `plan`. The key's
+// preferred replica is asked first, as a token-aware client would.
+ReplicaPlan make_forwarding_plan(const ReplicaPlan& plan, Token token) {
+  ReplicaPlan targets;
+  targets.quorum.add_group(1);
+  const size_t first = get_preferred_replica_index(token, plan.replicas.size());
+  for (size_t offset = 0; offset < plan.replicas.size(); ++offset) {
+    PlannedReplica target = plan.replicas[(first + offset) % plan.replicas.size()];
+    if (target.group == Quorum::kNoGroup) continue;
+    target.group = 0;
+    target.is_preferred = targets.quorum.add_member(0, target.is_live);
+    targets.replicas.push_back(target);
+  }
+  return targets;
+}
+
+// Returns the response after its Outcome.
+Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                         Token token, Operation operation, Bytes encoded_operation,
+                                         RequestOptions options) {
+  ReplicaPlan plan;
+  CO_RETURN_IF_ERROR(context.plan_request(replica_map, token, options, operation, plan));
+  const ReplicaPlan targets = make_forwarding_plan(plan, token);
+  const bool is_write = operation == Operation::write;
+
+  size_t send_count = 0;
+  const auto append_request = [&](ByteBuffer& output) {
+    ++send_count;
+    // The replica gives up first, so that its replica counts reach the client.
+    const Duration timeout = (options.deadline - get_monotonic_time()) / 16 * 15;
+    serialize_into(output,
+                   ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair,
+                                    is_write, options.creation_time, encoded_operation});
+  };
+  const RoundSettings settings =
+      is_write ? RoundSettings{kForwardVerb, nullptr, kWriteHedgeDelay}
+               : RoundSettings{kForwardVerb, &context.forwarding_hedge_policy};
+  ReadRound round(context, targets, settings, append_request, options.deadline);
+  Result<> status = co_await round;
+
+  Error error;
+  if (status) {
+    const Bytes response = round.get_first_answer();
+    if (response.starts_with(static_cast<char>(Outcome::success))) {
+      co_return ByteBuffer(response.substr(1));
+    }
+    error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
+    --send_count;
+  } else {
+    error = std::move(status.error());
+    error.message = "no replica coordinated the request: " + error.message;
+    error.replicas.required = plan.quorum.get_missing_count(0);
+  }
+  // A request whose answer is unknown may have applied the write.
+  if (is_write && send_count != 0) mark_outcome_unknown(error);
+  co_return std::unexpected(std::move(error));
+}
+
+}  // namespace
+
+void register_forwarding_handler(CoordinatorContext& context) {
+  context.rpc.register_raw_handler(
+      kForwardVerb, [&context](const rpc::Responder& responder, Bytes payload) {
+        if (Semaphore::Permit permit = context.rpc.admit_call(responder, payload.size())) {
+          spawn(kForwardVerb.scheduling_class,
+                serve_request(context, responder, ByteBuffer(payload), std::move(permit)));
+        }
+      });
+}
+
+Task<Result<>> forward_write(CoordinatorContext& context, const ReplicaMap& replica_map,
+                             Mutation mutation, RequestOptions options) {
+  ByteBuffer encoded;
+  append_mutation(encoded, mutation);
+  CO_RETURN_IF_ERROR(co_await forward_request(context, replica_map, mutation.key.token,
+                                              Operation::write, encoded, options));
+  co_return {};
+}
+
+Task<Result<ReadResult>> forward_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                      const ReadCommand& command, RequestOptions options) {
+  ByteBuffer encoded;
+  append_read_command(encoded, command);
+  CO_ASSIGN_OR_RETURN(const ByteBuffer result,
+                      co_await forward_request(context, replica_map, command.key.token,
+                                               Operation::read, encoded, options));
+  co_return deserialize<ReadResult>(result);
+}
+
+}  // namespace widecore::replication
