@@ -37,6 +37,8 @@ struct ClusterOptions {
   Duration metadata_timeout = 8s;
   // Bounds the wait for live peers to apply a committed schema change.
   Duration schema_agreement_timeout = 2s;
+  // A voter that is down for this long is replaced, if a node without a vote is up.
+  Duration voter_replacement_delay = 30s;
   FailureDetectorOptions failure_detector;
 };
 

@@ -1,0 +1,119 @@
+#include "cluster/cluster_controller.h"
+
+#include "base/logging.h"
+#include "cluster/voter_policy.h"
+#include "runtime/process.h"
+
+namespace widecore::cluster {
+namespace {
+
+constexpr Duration kVoterWaitTimeout = 3s;
+
+}  // namespace
+
+ClusterController::Member::Member(ClusterController& controller, StoredNodeState stored,
+                                  NodeId local_node_id)
+    : replica(std::move(*stored.metadata), controller.transport_, controller.storage_,
+              *controller.publisher_),
+      raft(stored.identity.incarnation, std::move(stored.raft_state),
+           controller.options_.raft_tick_period, controller.transport_, controller.storage_,
+           replica),
+      failure_detector(controller.options_.failure_detector, local_node_id, controller.transport_,
+                       replica, *controller.publisher_),
+      membership_manager(controller.options_.voter_replacement_delay, controller.transport_, raft,
+                         replica, failure_detector),
+      log_client(controller.options_, controller.transport_, raft, replica, failure_detector,
+                 *controller.publisher_) {}
+
+Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by_core) {
+  CO_ASSIGN_OR_RETURN(StoredNodeState stored, co_await storage_.load_state());
+  formation_.emplace(options_, stored.identity, rpc_, transport_, storage_, [this] {
+    return member_ ? member_->log_client.list_voter_addresses() : std::vector<SocketAddress>();
+  });
+  const NodeInfo local_node{.host_id = generate_uuid(get_random()),
+                            .incarnation = stored.identity.incarnation,
+                            .address = transport_.get_local_address(),
+                            .client_address = options_.client_address,
+                            .core_count = get_core_count(),
+                            .datacenter = options_.datacenter,
+                            .rack = options_.rack};
+  const bool is_new_member = !stored.metadata;
+  if (is_new_member) CO_RETURN_IF_ERROR(co_await acquire_membership(local_node, stored));
+  CO_ASSIGN_OR_RETURN(const NodeId local_node_id,
+                      find_local_node_id(*stored.metadata->topology, local_node));
+  log_info("this is node {} of {} in cluster {}, at metadata epoch {}", local_node_id + 1,
+           stored.metadata->topology->nodes.size(),
+           format_uuid(stored.metadata->topology->cluster_id), stored.metadata->epoch);
+
+  publisher_.emplace(std::move(services_by_core), local_node_id);
+  co_await publisher_->publish_metadata(*stored.metadata);
+  member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
+  member_->replica.start([this](const MetadataState& state) { handle_published_state(state); });
+  member_->raft.start();
+  member_->failure_detector.start();
+  member_->membership_manager.start();
+  member_->log_client.start();
+  co_await member_->failure_detector.announce_liveness(Liveness::up);
+  // A node that missed a DROP or a TRUNCATE should not serve before it has what its peers have.
+  co_await member_->replica.wait_for_requested_epoch();
+  if (is_new_member) co_await wait_for_voters();
+  co_return Result<>();
+}
+
+ConsensusStatus ClusterController::get_consensus_status() const {
+  ConsensusStatus status;
+  for (const raft::ServerId voter : member_->replica.get_state().voters) {
+    const NodeInfo* node = member_->replica.get_topology().find_node_by_incarnation(voter);
+    if (node == nullptr) continue;
+    status.voters.push_back(node->id);
+    if (voter == member_->raft.get_server().get_leader()) status.leader = node->id;
+  }
+  return status;
+}
+
+Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
+                                                     StoredNodeState& stored) {
+  CO_ASSIGN_OR_RETURN(stored.metadata, co_await formation_->become_member(local_node));
+  if (formation_->get_identity().is_founder) {
+    stored.raft_state = raft::make_bootstrap_state(local_node.incarnation,
+                                                   std::string(serialize(*stored.metadata).view()));
+    CO_RETURN_IF_ERROR(co_await storage_.save_raft_state(stored.raft_state));
+  }
+  co_return co_await storage_.save_metadata(*stored.metadata);
+}
+
+Result<NodeId> ClusterController::find_local_node_id(const Topology& topology,
+                                                     const NodeInfo& local_node) const {
+  if (topology.cluster_name != options_.cluster_name) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "{} belongs to the cluster named '{}', but cluster_name is '{}'",
+                      options_.directory, topology.cluster_name, options_.cluster_name);
+  }
+  const NodeInfo* member = topology.find_node_by_incarnation(local_node.incarnation);
+  if (member == nullptr) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "{} belongs to a node that has been replaced", options_.directory);
+  }
+  RETURN_IF_ERROR(check_settings_unchanged(*member, local_node));
+  return member->id;
+}
+
+void ClusterController::handle_published_state(const MetadataState& state) {
+  member_->failure_detector.announce_metadata(state.schema->version);
+  if (!state.topology->find_node_by_incarnation(formation_->get_identity().incarnation)) {
+    log_error("stopping: {} belongs to a node that has been replaced", options_.directory);
+    spawn(exit_process(1));
+  }
+}
+
+// A cluster whose nodes have all started should survive the loss of its founder.
+Task<> ClusterController::wait_for_voters() {
+  const MonotonicTime deadline = get_monotonic_time() + kVoterWaitTimeout;
+  MetadataReplica& replica = member_->replica;
+  while (get_consensus_status().voters.size() <
+         get_target_voter_count(replica.get_topology().nodes.size())) {
+    if (!co_await replica.wait_until_published(replica.get_epoch() + 1, deadline)) break;
+  }
+}
+
+}  // namespace widecore::cluster

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/cluster_formation.h"
+#include "cluster/log_client.h"
+#include "cluster/membership_manager.h"
+
+namespace widecore::cluster {
+
+// Owns and starts the parts of the cluster module that run on core 0.
+class ClusterController {
+ public:
+  ClusterController(rpc::RpcService& rpc, ClusterOptions options)
+      : options_(std::move(options)), rpc_(rpc) {}
+
+  // See ClusterService::start(). The other functions need it to have succeeded.
+  Task<Result<>> start(std::vector<ClusterService*> services_by_core);
+
+  LogClient& get_log_client() { return member_->log_client; }
+  FailureDetector& get_failure_detector() { return member_->failure_detector; }
+  ConsensusStatus get_consensus_status() const;
+
+ private:
+  // The parts that exist once the node is a member.
+  struct Member {
+    Member(ClusterController& controller, StoredNodeState stored, NodeId local_node_id);
+
+    MetadataReplica replica;
+    RaftDriver raft;
+    FailureDetector failure_detector;
+    MembershipManager membership_manager;
+    LogClient log_client;
+  };
+
+  Task<Result<>> acquire_membership(const NodeInfo& local_node, StoredNodeState& stored);
+  Result<NodeId> find_local_node_id(const Topology& topology, const NodeInfo& local_node) const;
+  void handle_published_state(const MetadataState& state);
+  Task<> wait_for_voters();
+
+  const ClusterOptions options_;
+  rpc::RpcService& rpc_;
+  Transport transport_{rpc_};
+  NodeStorage storage_{options_.directory};
+  std::optional<ClusterFormation> formation_;
+  std::optional<CorePublisher> publisher_;
+  std::unique_ptr<Member> member_;
+};
+
+}  // namespace widecore::cluster

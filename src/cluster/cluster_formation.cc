@@ -1,0 +1,171 @@
+#include "cluster/cluster_formation.h"
+
+#include "base/logging.h"
+#include "cluster/token_allocator.h"
+
+namespace widecore::cluster {
+namespace {
+
+constexpr Duration kDiscoveryTimeout = 1s;
+constexpr Duration kJoinTimeout = 10s;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kWaitReportPeriod = 5s;
+constexpr uint32_t kMaxTokensPerNode = 256;
+constexpr uint32_t kMaxIgnoreMsb = 32;
+
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::invalid_configuration ||
+         error.code == ErrorCode::unsupported_version;
+}
+
+Result<> check_cluster_settings(const ClusterOptions& options) {
+  if (options.tokens_per_node < 1 || options.tokens_per_node > kMaxTokensPerNode) {
+    return make_error(ErrorCode::invalid_configuration, "tokens_per_node={} is not in 1 to {}",
+                      options.tokens_per_node, kMaxTokensPerNode);
+  }
+  if (options.ignore_msb < 1 || options.ignore_msb > kMaxIgnoreMsb) {
+    return make_error(ErrorCode::invalid_configuration, "ignore_msb={} is not in 1 to {}",
+                      options.ignore_msb, kMaxIgnoreMsb);
+  }
+  return {};
+}
+
+}  // namespace
+
+ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity identity,
+                                   rpc::RpcService& rpc, Transport& transport, NodeStorage& storage,
+                                   std::function<std::vector<SocketAddress>()> list_voter_addresses)
+    : options_(options), identity_(identity), rpc_(rpc), transport_(transport), storage_(storage) {
+  if (identity_.cluster_id) transport_.set_cluster_id(*identity_.cluster_id);
+  rpc_.register_call_handler<DiscoveryRequest>(
+      [this, list_voter_addresses = std::move(list_voter_addresses)](
+          rpc::Endpoint, DiscoveryRequest request) -> Task<Result<DiscoveryResponse>> {
+        if (request.new_cluster_id) {
+          CO_RETURN_IF_ERROR(co_await record_cluster_id(*request.new_cluster_id, false));
+        }
+        const Semaphore::Permit permit = co_await identity_mutex_.acquire();
+        co_return DiscoveryResponse{identity_.cluster_id, list_voter_addresses()};
+      });
+}
+
+Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node) {
+  CO_RETURN_IF_ERROR(check_cluster_settings(options_));
+  MonotonicTime report_time = get_monotonic_time() + 1s;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 5 / 4, kMaxRetryDelay)) {
+    CO_ASSIGN_OR_RETURN(auto state, co_await attempt_membership(local_node));
+    if (state) co_return std::move(*state);
+    if (get_monotonic_time() >= report_time) {
+      log_info("waiting to become a member of the cluster: {}", wait_reason_);
+      report_time = get_monotonic_time() + kWaitReportPeriod;
+    }
+    co_await sleep_for(delay);
+  }
+}
+
+Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
+    const NodeInfo& local_node) {
+  CO_ASSIGN_OR_RETURN(Discovery discovery, co_await discover_cluster());
+  if (discovery.cluster_id) {
+    CO_RETURN_IF_ERROR(co_await record_cluster_id(*discovery.cluster_id, false));
+  }
+  if (!discovery.voter_addresses.empty()) {
+    co_return co_await attempt_join(local_node, std::move(discovery.voter_addresses));
+  }
+  if (discovery.unreachable_seed_error) {
+    wait_reason_ = discovery.unreachable_seed_error->message;
+  } else if (identity_.is_founder) {
+    co_return std::optional(make_initial_state(local_node));
+  } else if (!identity_.cluster_id && is_lowest_seed()) {
+    CO_RETURN_IF_ERROR(co_await record_cluster_id(generate_uuid(get_random()), true));
+  } else {
+    wait_reason_ = "no other seed is a member yet";
+  }
+  co_return std::optional<MetadataState>();
+}
+
+Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster() {
+  std::vector<SocketAddress> seeds = options_.seeds;
+  std::erase(seeds, transport_.get_local_address());
+  const DiscoveryRequest request{identity_.is_founder ? identity_.cluster_id : std::nullopt};
+  std::vector<Task<Result<DiscoveryResponse>>> calls;
+  calls.reserve(seeds.size());
+  for (const SocketAddress& seed : seeds) {
+    calls.push_back(rpc_.call({seed, 0}, request, get_monotonic_time() + kDiscoveryTimeout));
+  }
+  auto responses = co_await when_all(std::move(calls));
+  Discovery discovery{identity_.cluster_id};
+  for (size_t index = 0; index < seeds.size(); ++index) {
+    const std::string seed = format_socket_address(seeds[index]);
+    Result<DiscoveryResponse>& response = responses[index];
+    if (!response) {
+      auto error = make_error(response.error().code, "seed {}: {}", seed, response.error().message);
+      if (is_refusal(error.error())) co_return error;
+      discovery.unreachable_seed_error = error.error();
+    } else if (response->cluster_id) {
+      if (!discovery.cluster_id) discovery.cluster_id = response->cluster_id;
+      if (discovery.cluster_id != response->cluster_id) {
+        co_return make_error(ErrorCode::invalid_configuration,
+                             "seed {} belongs to cluster {}, but this node or another seed belongs "
+                             "to cluster {}",
+                             seed, format_uuid(*response->cluster_id),
+                             format_uuid(*discovery.cluster_id));
+      }
+      for (const SocketAddress& voter : response->voter_addresses) {
+        if (std::ranges::count(discovery.voter_addresses, voter) == 0) {
+          discovery.voter_addresses.push_back(voter);
+        }
+      }
+    }
+  }
+  co_return discovery;
+}
+
+Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
+    const NodeInfo& local_node, std::vector<SocketAddress> voters) {
+  for (const SocketAddress& voter : voters) {
+    Result<MetadataState> state =
+        co_await transport_.call(voter, JoinRequest{local_node}, kJoinTimeout);
+    if (state) co_return std::optional(std::move(*state));
+    if (is_refusal(state.error())) co_return std::unexpected(std::move(state.error()));
+    wait_reason_ = "no metadata leader has admitted the node: " + state.error().message;
+  }
+  co_return std::optional<MetadataState>();
+}
+
+MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
+  constexpr Epoch kFirstEpoch = 1;
+  log_info("founding cluster {}", format_uuid(*identity_.cluster_id));
+  std::vector<RingNode> ring_nodes = {{local_node.datacenter, local_node.rack}};
+  allocate_tokens(ring_nodes, options_.tokens_per_node);
+  local_node.tokens = std::move(ring_nodes[0].tokens);
+  return MetadataState{
+      .epoch = kFirstEpoch,
+      .topology = std::make_shared<const Topology>(Topology{kFirstEpoch,
+                                                            *identity_.cluster_id,
+                                                            options_.cluster_name,
+                                                            options_.ignore_msb,
+                                                            options_.tokens_per_node,
+                                                            {std::move(local_node)}}),
+      .schema = std::make_shared<const Schema>(Schema{.version = *identity_.cluster_id}),
+      .voters = {identity_.incarnation}};
+}
+
+Task<Result<>> ClusterFormation::record_cluster_id(Uuid cluster_id, bool is_founder) {
+  const Semaphore::Permit permit = co_await identity_mutex_.acquire();
+  if (identity_.cluster_id) co_return Result<>();
+  NodeIdentity identity = identity_;
+  identity.cluster_id = cluster_id;
+  identity.is_founder = is_founder;
+  CO_RETURN_IF_ERROR(co_await storage_.save_identity(identity));
+  identity_ = identity;
+  transport_.set_cluster_id(cluster_id);
+  co_return Result<>();
+}
+
+bool ClusterFormation::is_lowest_seed() const {
+  return options_.seeds.empty() ||
+         std::ranges::min(options_.seeds) == transport_.get_local_address();
+}
+
+}  // namespace widecore::cluster

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_options.h"
+#include "cluster/messages.h"
+#include "cluster/node_storage.h"
+#include "cluster/transport.h"
+
+namespace widecore::cluster {
+
+// Makes a new node a member, and tells other new nodes about the cluster. It runs on core 0.
+//
+// Only the lowest seed founds a cluster, and only after every other seed has first denied having
+// one and then durably recorded the new id. So while one seed keeps its disk, the seed list cannot
+// yield a second cluster.
+class ClusterFormation {
+ public:
+  // `list_voter_addresses` returns nothing until the node is a member.
+  ClusterFormation(const ClusterOptions& options, NodeIdentity identity, rpc::RpcService& rpc,
+                   Transport& transport, NodeStorage& storage,
+                   std::function<std::vector<SocketAddress>()> list_voter_addresses);
+
+  // Founds or joins a cluster, without a time limit, and returns a state that includes
+  // `local_node`. A founder's Raft state must then be bootstrapped from it. Errors:
+  // invalid_configuration, unsupported_version: the node is refused. Those of NodeStorage.
+  Task<Result<MetadataState>> become_member(NodeInfo local_node);
+
+  const NodeIdentity& get_identity() const { return identity_; }
+
+ private:
+  // What one round of discovery requests to the other seeds found.
+  struct Discovery {
+    std::optional<Uuid> cluster_id;
+    std::vector<SocketAddress> voter_addresses;
+    std::optional<Error> unreachable_seed_error;
+  };
+
+  Task<Result<std::optional<MetadataState>>> attempt_membership(const NodeInfo& local_node);
+  Task<Result<Discovery>> discover_cluster();
+  Task<Result<std::optional<MetadataState>>> attempt_join(const NodeInfo& local_node,
+                                                          std::vector<SocketAddress> voters);
+  MetadataState make_initial_state(NodeInfo local_node) const;
+  // Does nothing if the node already has a cluster id.
+  Task<Result<>> record_cluster_id(Uuid cluster_id, bool is_founder);
+  bool is_lowest_seed() const;
+
+  const ClusterOptions& options_;
+  NodeIdentity identity_;
+  rpc::RpcService& rpc_;
+  Transport& transport_;
+  NodeStorage& storage_;
+  Semaphore identity_mutex_{1};
+  std::string wait_reason_;
+};
+
+}  // namespace widecore::cluster

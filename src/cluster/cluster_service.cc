@@ -1,0 +1,88 @@
+#include "cluster/cluster_service.h"
+
+#include "base/assert.h"
+#include "cluster/cluster_controller.h"
+
+namespace widecore::cluster {
+namespace {
+
+// Runs `function` on core 0 in the class of the cluster module's own tasks.
+template <typename Function>
+auto run_on_controller_core(Function function) {
+  return run_in_class(SchedulingClass::system, run_on_core(0, std::move(function)));
+}
+
+}  // namespace
+
+ClusterService::ClusterService(rpc::RpcService& rpc, ClusterOptions options) {
+  if (get_core_id() == 0) {
+    owned_controller_ = std::make_unique<ClusterController>(rpc, std::move(options));
+  }
+}
+
+ClusterService::~ClusterService() = default;
+
+Task<Result<>> ClusterService::start(std::vector<ClusterService*> services_by_core) {
+  WIDECORE_ASSERT(owned_controller_ && services_by_core.size() == get_core_count());
+  co_await run_on_all_cores([&, controller = owned_controller_.get()] {
+    services_by_core[get_core_id()]->controller_ = controller;
+  });
+  co_return co_await controller_->start(std::move(services_by_core));
+}
+
+Uuid ClusterService::get_schema_version(NodeId id) const {
+  return statuses_[is_node_up(id) ? id : metadata_->get_local_node_id()].schema_version;
+}
+
+void ClusterService::add_metadata_listener(MetadataListener listener) {
+  metadata_listeners_.push_back(std::move(listener));
+}
+
+void ClusterService::add_liveness_listener(LivenessListener listener) {
+  liveness_listeners_.push_back(std::move(listener));
+}
+
+Task<Result<>> ClusterService::change_schema(SchemaChange change) {
+  co_return co_await run_on_controller_core(
+      [&] { return controller_->get_log_client().change_schema(change); });
+}
+
+Task<Result<>> ClusterService::catch_up_with_log() {
+  return run_on_controller_core(
+      [this] { return controller_->get_log_client().catch_up_with_log(); });
+}
+
+Task<> ClusterService::announce_liveness(Liveness liveness) {
+  return run_on_controller_core(
+      [this, liveness] { return controller_->get_failure_detector().announce_liveness(liveness); });
+}
+
+Task<ConsensusStatus> ClusterService::get_consensus_status() {
+  return run_on_controller_core([this] { return controller_->get_consensus_status(); });
+}
+
+void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
+  const auto previous = std::exchange(metadata_, std::move(metadata));
+  const size_t node_count = metadata_->get_nodes().size();
+  if (statuses_.size() < node_count) statuses_.resize(node_count);
+  if (!previous) {
+    statuses_[metadata_->get_local_node_id()] = {Liveness::up, metadata_->get_schema().version};
+    return;
+  }
+  for (const MetadataListener& listener : metadata_listeners_) listener(*previous, *metadata_);
+  // Gossip about a new node may have arrived before the node itself.
+  for (size_t id = previous->get_nodes().size(); id < node_count; ++id) {
+    install_status(id, std::exchange(statuses_[id], {}));
+  }
+}
+
+void ClusterService::install_status(NodeId id, const NodeStatus& status) {
+  if (id >= statuses_.size()) statuses_.resize(id + 1);
+  const Liveness old_liveness = std::exchange(statuses_[id], status).liveness;
+  if (old_liveness == status.liveness || id >= metadata_->get_nodes().size()) return;
+  for (const LivenessListener& listener : liveness_listeners_) {
+    listener(id, old_liveness, status.liveness);
+  }
+}
+
+}  // namespace widecore::cluster

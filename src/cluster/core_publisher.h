@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_service.h"
+#include "cluster/metadata_state.h"
+#include "runtime/synchronization.h"
+
+namespace widecore::cluster {
+
+// Copies the metadata and the node statuses from core 0 to the ClusterService of every core.
+class CorePublisher {
+ public:
+  CorePublisher(std::vector<ClusterService*> services_by_core, NodeId local_node_id)
+      : services_by_core_(std::move(services_by_core)), local_node_id_(local_node_id) {}
+
+  // Completes when all cores have `state`. Calls must not overlap.
+  Task<> publish_metadata(const MetadataState& state);
+
+  // Publishes `status` in the background.
+  void update_status(NodeId id, const NodeStatus& status);
+  // Completes when all cores have the earlier updates.
+  Task<> flush_statuses();
+
+ private:
+  std::vector<ClusterService*> services_by_core_;
+  NodeId local_node_id_;
+  std::map<NodeId, NodeStatus> pending_statuses_;
+  Semaphore status_mutex_{1};
+};
+
+}  // namespace widecore::cluster

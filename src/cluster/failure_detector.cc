@@ -1,0 +1,248 @@
+#include "cluster/failure_detector.h"
+
+#include <cmath>
+
+#include "base/checksum.h"
+#include "base/logging.h"
+#include "runtime/metrics.h"
+
+namespace widecore::cluster {
+namespace {
+
+// News that arrives within this time of a gossip round is batched into the next.
+constexpr Duration kGossipPeriod = 10ms;
+
+uint64_t hash_entry(const GossipEntry& entry) {
+  return entry.version == 0 ? 0 : compute_hash(serialize(entry));
+}
+
+}  // namespace
+
+FailureDetector::FailureDetector(const FailureDetectorOptions& options, NodeId local_node_id,
+                                 Transport& transport, MetadataReplica& replica,
+                                 CorePublisher& publisher)
+    : options_(options),
+      local_node_id_(local_node_id),
+      transport_(transport),
+      replica_(replica),
+      publisher_(publisher) {
+  // The wall time usually exceeds the versions of earlier processes. If not, a refutation does.
+  update_local_entry({.node = local_node_id_,
+                      .liveness = Liveness::up,
+                      .schema_version = replica_.get_state().schema->version},
+                     std::max<int64_t>(0, get_wall_time().time_since_epoch().count()));
+}
+
+void FailureDetector::start() {
+  register_metric_function("widecore_nodes_down", "Nodes that this node considers down.", [this] {
+    return static_cast<double>(std::ranges::count_if(
+        replica_.get_topology().nodes, [&](const NodeInfo& node) { return !is_node_up(node.id); }));
+  });
+  transport_.register_message_handler<GossipMessage>(
+      [this](const SocketAddress& source, GossipMessage gossip) { merge_gossip(source, gossip); });
+  transport_.register_call_handler<ProbeRequest>(
+      [this](SocketAddress source, ProbeRequest request) -> Task<Result<ProbeResponse>> {
+        co_return answer_probe(source, request);
+      });
+  transport_.register_call_handler<IndirectProbeRequest>(
+      [this](SocketAddress, IndirectProbeRequest request) -> Task<Result<std::monostate>> {
+        if (request.target >= replica_.get_topology().nodes.size()) {
+          co_return make_error(ErrorCode::not_found, "node {} is unknown", request.target);
+        }
+        CO_RETURN_IF_ERROR(co_await exchange_entries(request.target));
+        co_return std::monostate();
+      });
+  spawn(SchedulingClass::system, run_probe_loop());
+  spawn(SchedulingClass::system, run_gossip_loop());
+}
+
+Task<> FailureDetector::announce_liveness(Liveness liveness) {
+  GossipEntry entry = get_local_entry();
+  entry.liveness = liveness;
+  update_local_entry(entry, entry.version);
+  // The first announcement does not know yet which nodes are up.
+  const bool skips_down_nodes = !list_neighbors(true).empty();
+  WaitGroup exchanges;
+  for (const NodeId id : list_neighbors(skips_down_nodes)) exchanges.spawn(exchange_entries(id));
+  co_await exchanges.wait();
+  co_await publisher_.flush_statuses();
+}
+
+void FailureDetector::announce_metadata(const Uuid& schema_version) {
+  if (GossipEntry entry = get_local_entry(); entry.schema_version != schema_version) {
+    entry.schema_version = schema_version;
+    update_local_entry(entry, entry.version);
+  }
+  has_news_.set();
+}
+
+void FailureDetector::merge_entry(const GossipEntry& entry) {
+  if (entry.version == 0 || entry <= get_member(entry.node).entry) return;
+  if (entry.node == local_node_id_) {
+    update_local_entry(get_local_entry(), entry.version);
+  } else {
+    store_entry(entry);
+  }
+}
+
+bool FailureDetector::is_node_up(NodeId id) const {
+  return id < members_.size() && members_[id].status.liveness != Liveness::down;
+}
+
+Duration FailureDetector::get_downtime(NodeId id) const {
+  if (is_node_up(id)) return {};
+  return get_monotonic_time() -
+         (id < members_.size() ? members_[id].down_time.value_or(start_time_) : start_time_);
+}
+
+Task<> FailureDetector::run_probe_loop() {
+  for (uint64_t period = 0;; ++period) {
+    co_await sleep_for(options_.probe_period);
+    expire_suspicions();
+    if (const std::vector<NodeId> neighbors = list_neighbors(true); !neighbors.empty()) {
+      spawn(probe_neighbor(neighbors[period % neighbors.size()]));
+    }
+    // A probe of a random node, if it is down, finds the other side of a healed partition. A node
+    // that is down is probed about once per period by the cluster as a whole.
+    const NodeId candidate = get_random().draw_below(replica_.get_topology().nodes.size());
+    if (!is_node_up(candidate)) spawn(exchange_entries(candidate));
+  }
+}
+
+Task<> FailureDetector::run_gossip_loop() {
+  while (true) {
+    co_await has_news_.wait();
+    has_news_.reset();
+    GossipMessage gossip{replica_.get_epoch()};
+    for (const NodeId id : std::exchange(unsent_nodes_, {})) {
+      gossip.entries.push_back(members_[id].entry);
+    }
+    for (const NodeId id : list_neighbors(true)) transport_.send_message(get_address(id), gossip);
+    co_await sleep_for(kGossipPeriod);
+  }
+}
+
+void FailureDetector::expire_suspicions() {
+  for (Member& member : members_) {
+    if (member.remaining_suspicion_periods > 0 && --member.remaining_suspicion_periods == 0) {
+      set_status(member.entry.node, {Liveness::down, member.status.schema_version});
+    }
+  }
+}
+
+Task<> FailureDetector::probe_neighbor(NodeId target) {
+  GossipEntry probed_entry = get_member(target).entry;
+  if (co_await exchange_entries(target)) co_return;
+  std::vector<NodeId> relays = list_neighbors(true);
+  std::erase(relays, target);
+  std::vector<Task<Result<std::monostate>>> probes;
+  while (!relays.empty() && probes.size() < kIndirectProbeCount) {
+    std::swap(relays[get_random().draw_below(relays.size())], relays.back());
+    probes.push_back(transport_.call(get_address(relays.back()), IndirectProbeRequest{target},
+                                     2 * options_.probe_timeout));
+    relays.pop_back();
+  }
+  for (const auto& result : co_await when_all(std::move(probes))) {
+    if (result) co_return;
+  }
+  probed_entry.is_suspected = true;
+  merge_entry(probed_entry);
+}
+
+// The request includes the local entry for `target`, so that it can refute it in its response.
+Task<Result<>> FailureDetector::exchange_entries(NodeId target) {
+  const SocketAddress address = get_address(target);
+  const GossipEntry target_entry = get_member(target).entry;
+  ProbeRequest request{{replica_.get_epoch(), {get_local_entry(), target_entry}}, digest_};
+  CO_ASSIGN_OR_RETURN(
+      const ProbeResponse response,
+      co_await transport_.call(address, std::move(request), options_.probe_timeout));
+  merge_gossip(address, response.gossip);
+  if (!response.has_all_entries) co_return Result<>();
+  GossipMessage missing{replica_.get_epoch()};
+  std::ranges::set_difference(list_entries(), response.gossip.entries,
+                              std::back_inserter(missing.entries));
+  if (!missing.entries.empty()) transport_.send_message(address, std::move(missing));
+  co_return Result<>();
+}
+
+ProbeResponse FailureDetector::answer_probe(const SocketAddress& source,
+                                            const ProbeRequest& request) {
+  merge_gossip(source, request.gossip);
+  if (request.digest == digest_) return {{replica_.get_epoch()}, false};
+  return {{replica_.get_epoch(), list_entries()}, true};
+}
+
+void FailureDetector::merge_gossip(const SocketAddress& source, const GossipMessage& gossip) {
+  for (const GossipEntry& entry : gossip.entries) merge_entry(entry);
+  replica_.request_epoch(source, gossip.epoch);
+}
+
+// Only suspicions are gossiped, and each node expires them itself. So a node that was isolated
+// cannot mark others down with its stale view: they have the suspicion timeout to refute it.
+void FailureDetector::store_entry(const GossipEntry& entry) {
+  Member& member = get_member(entry.node);
+  digest_ ^= hash_entry(member.entry) ^ hash_entry(entry);
+  member.entry = entry;
+  member.remaining_suspicion_periods =
+      entry.is_suspected ? options_.suspicion_timeout / options_.probe_period + 1 : 0;
+  Liveness liveness = entry.liveness;
+  if (entry.is_suspected && !is_node_up(entry.node)) liveness = Liveness::down;
+  if (entry.node == local_node_id_) liveness = std::max(liveness, Liveness::up);
+  set_status(entry.node, {liveness, entry.schema_version});
+  unsent_nodes_.insert(entry.node);
+  has_news_.set();
+}
+
+void FailureDetector::update_local_entry(GossipEntry entry, uint64_t superseded_version) {
+  entry.version = superseded_version + 1;
+  store_entry(entry);
+}
+
+void FailureDetector::set_status(NodeId id, const NodeStatus& status) {
+  Member& member = members_[id];
+  if (status == member.status) return;
+  const bool was_up = is_node_up(id);
+  member.status = status;
+  publisher_.update_status(id, status);
+  if (was_up == is_node_up(id)) return;
+  const bool has_been_down = member.down_time.has_value();
+  if (was_up) member.down_time = get_monotonic_time();
+  if ((was_up || has_been_down) && id < replica_.get_topology().nodes.size()) {
+    log_info("node {} is {}", format_socket_address(get_address(id)), was_up ? "down" : "up");
+  }
+}
+
+FailureDetector::Member& FailureDetector::get_member(NodeId id) {
+  if (id >= members_.size()) members_.resize(id + 1);
+  return members_[id];
+}
+
+std::vector<GossipEntry> FailureDetector::list_entries() const {
+  std::vector<GossipEntry> entries;
+  for (const Member& member : members_) {
+    if (member.entry.version != 0) entries.push_back(member.entry);
+  }
+  return entries;
+}
+
+// The neighbors follow the local id at distances that grow geometrically. In a cluster of up to
+// kNeighborCount + 1 nodes they are all peers; at 1,000 nodes a path has about 7 hops.
+std::vector<NodeId> FailureDetector::list_neighbors(bool skips_down_nodes) const {
+  const size_t node_count = replica_.get_topology().nodes.size();
+  std::vector<NodeId> neighbors;
+  for (size_t distance = 1; distance < node_count && neighbors.size() < kNeighborCount;) {
+    const NodeId id = (local_node_id_ + distance++) % node_count;
+    if (skips_down_nodes && !is_node_up(id)) continue;
+    neighbors.push_back(id);
+    const double exponent = static_cast<double>(neighbors.size()) / kNeighborCount;
+    distance = std::max<size_t>(distance, std::pow(node_count, exponent));
+  }
+  return neighbors;
+}
+
+const SocketAddress& FailureDetector::get_address(NodeId id) const {
+  return replica_.get_topology().nodes[id].address;
+}
+
+}  // namespace widecore::cluster

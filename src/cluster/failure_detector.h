@@ -1,0 +1,76 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "cluster/cluster_options.h"
+#include "cluster/metadata_replica.h"
+
+namespace widecore::cluster {
+
+// SWIM-style failure detection and gossip, on core 0. A node probes and forwards news to a fixed
+// number of neighbors, so its traffic and its connections do not grow with the cluster. Gossip also
+// carries the metadata epoch, which is how nodes outside the Raft group follow the log.
+// See journal/failure-detection.md.
+class FailureDetector {
+ public:
+  FailureDetector(const FailureDetectorOptions& options, NodeId local_node_id, Transport& transport,
+                  MetadataReplica& replica, CorePublisher& publisher);
+
+  // All peers are down until they are heard of.
+  void start();
+
+  // Exchanges entries with the neighbors, and completes when the result is on all local cores.
+  Task<> announce_liveness(Liveness liveness);
+  // Gossips the local schema version and epoch.
+  void announce_metadata(const Uuid& schema_version);
+
+  const GossipEntry& get_local_entry() const { return members_[local_node_id_].entry; }
+  void merge_entry(const GossipEntry& entry);
+
+  bool is_node_up(NodeId id) const;
+  // Zero for a node that is up.
+  Duration get_downtime(NodeId id) const;
+
+ private:
+  static constexpr size_t kNeighborCount = 6;
+  static constexpr size_t kIndirectProbeCount = 2;
+
+  struct Member {
+    GossipEntry entry;  // Version 0 until the node is heard of.
+    NodeStatus status;
+    std::optional<MonotonicTime> down_time;
+    // Counted in probe periods, so that a pause of the local process expires no suspicion.
+    uint32_t remaining_suspicion_periods = 0;
+  };
+
+  Task<> run_probe_loop();
+  Task<> run_gossip_loop();
+  void expire_suspicions();
+  Task<> probe_neighbor(NodeId target);
+  Task<Result<>> exchange_entries(NodeId target);
+  ProbeResponse answer_probe(const SocketAddress& source, const ProbeRequest& request);
+  void merge_gossip(const SocketAddress& source, const GossipMessage& gossip);
+
+  void store_entry(const GossipEntry& entry);
+  void update_local_entry(GossipEntry entry, uint64_t superseded_version);
+  void set_status(NodeId id, const NodeStatus& status);
+  Member& get_member(NodeId id);
+  std::vector<GossipEntry> list_entries() const;
+  // With `skips_down_nodes`, the next node that is up stands in for a neighbor that is down.
+  std::vector<NodeId> list_neighbors(bool skips_down_nodes) const;
+  const SocketAddress& get_address(NodeId id) const;
+
+  const FailureDetectorOptions options_;
+  const NodeId local_node_id_;
+  Transport& transport_;
+  MetadataReplica& replica_;
+  CorePublisher& publisher_;
+  const MonotonicTime start_time_ = get_monotonic_time();
+  std::vector<Member> members_;  // By NodeId. It may be shorter or longer than the topology.
+  uint64_t digest_ = 0;          // The XOR of the hashes of all entries.
+  std::set<NodeId> unsent_nodes_;
+  Event has_news_;
+};
+
+}  // namespace widecore::cluster

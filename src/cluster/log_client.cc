@@ -1,0 +1,155 @@
+#include "cluster/log_client.h"
+
+namespace widecore::cluster {
+namespace {
+
+constexpr Duration kLeaderRetryDelay = 50ms;
+
+std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
+  return make_error(ErrorCode::timeout, "the schema change may or may not have been applied: {}",
+                    reason);
+}
+
+}  // namespace
+
+void LogClient::start() {
+  transport_.register_call_handler<AgreementRequest>(
+      [this](SocketAddress source, AgreementRequest request) -> Task<Result<GossipEntry>> {
+        const MonotonicTime deadline = get_monotonic_time() + options_.schema_agreement_timeout;
+        CO_RETURN_IF_ERROR(co_await replica_.fetch_epoch(source, request.epoch));
+        CO_RETURN_IF_ERROR(co_await replica_.wait_until_published(request.epoch, deadline));
+        co_return failure_detector_.get_local_entry();
+      });
+}
+
+Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
+  const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
+  CO_ASSIGN_OR_RETURN(const SchemaOutcome outcome, co_await decide_change(change, deadline));
+  const std::set<NodeId> confirming_nodes = co_await wait_for_agreement(outcome.epoch);
+  const Result<> publication = co_await replica_.wait_until_published(outcome.epoch, deadline);
+  if (!publication) co_return make_unknown_outcome_error(publication.error().message);
+  co_await publisher_.flush_statuses();
+  CO_RETURN_IF_ERROR(outcome.get_result());
+  for (const NodeId id : list_required_nodes(change)) {
+    if (confirming_nodes.contains(id)) continue;
+    co_return make_error(ErrorCode::timeout,
+                         "replica {} did not confirm the truncation; it applies it when it returns",
+                         format_socket_address(replica_.get_topology().nodes[id].address));
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> LogClient::catch_up_with_log() {
+  const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
+  CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  co_return co_await replica_.wait_until_published(replica_.get_epoch(), deadline);
+}
+
+std::vector<SocketAddress> LogClient::list_voter_addresses() const {
+  std::vector<std::pair<int, SocketAddress>> ranked_voters;
+  for (const raft::ServerId voter : replica_.get_state().voters) {
+    const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
+    if (node == nullptr) continue;
+    int rank = node->address == last_leader_address_ ? 1 : 2;
+    if (voter == raft_.get_server().get_leader()) rank = 0;
+    if (!failure_detector_.is_node_up(node->id)) rank = 3;
+    ranked_voters.emplace_back(rank, node->address);
+  }
+  std::ranges::sort(ranked_voters);
+  std::vector<SocketAddress> addresses;
+  addresses.reserve(ranked_voters.size());
+  for (const auto& [rank, address] : ranked_voters) addresses.push_back(address);
+  return addresses;
+}
+
+template <typename Request>
+Task<Result<>> LogClient::call_leader(Request request, MonotonicTime deadline) {
+  while (true) {
+    for (const SocketAddress& address : list_voter_addresses()) {
+      const Duration timeout =
+          std::min(deadline - get_monotonic_time(), RaftDriver::kRequestTimeout);
+      if (timeout <= Duration::zero()) break;
+      request.known_epoch = replica_.get_epoch();
+      if (Result<LogUpdate> update = co_await transport_.call(address, request, timeout)) {
+        last_leader_address_ = address;
+        replica_.apply_update(std::move(*update));
+        co_return Result<>();
+      }
+      last_leader_address_.reset();
+    }
+    if (get_monotonic_time() + kLeaderRetryDelay >= deadline) {
+      co_return make_error(ErrorCode::unavailable,
+                           "the metadata log has no leader with a quorum of its {} voters",
+                           replica_.get_state().voters.size());
+    }
+    co_await sleep_for(kLeaderRetryDelay);
+  }
+}
+
+Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
+  return call_leader(BarrierRequest{}, deadline);
+}
+
+Task<Result<SchemaOutcome>> LogClient::decide_change(const SchemaChange& change,
+                                                     MonotonicTime deadline) {
+  const Semaphore::Permit permit = co_await change_mutex_.acquire(1, deadline);
+  if (!permit) {
+    co_return make_error(ErrorCode::unavailable, "earlier schema changes are still waiting");
+  }
+  CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  const MetadataState& state = replica_.get_state();
+  // The barrier makes a rejection linearizable without an entry.
+  if (Result<Schema> schema = state.evaluate_change(change); !schema) {
+    co_return SchemaOutcome{{}, state.epoch, schema.error().code, schema.error().message};
+  }
+  for (const NodeId id : list_required_nodes(change)) {
+    if (failure_detector_.is_node_up(id)) continue;
+    co_return make_error(ErrorCode::unavailable, "cannot truncate the table: replica {} is down",
+                         format_socket_address(state.topology->nodes[id].address));
+  }
+  const SchemaCommand command{generate_uuid(get_random()), state.epoch, change};
+  const ProposalRequest request{.command = std::string(serialize(Command(command)).view())};
+  while (true) {
+    const Result<> proposal = co_await call_leader(request, deadline);
+    if (const SchemaOutcome* outcome = state.find_outcome(command.request_id)) co_return *outcome;
+    if (!proposal) co_return make_unknown_outcome_error(proposal.error().message);
+    if (command.base_epoch < state.evicted_epoch) {
+      co_return make_unknown_outcome_error("too many changes ran concurrently");
+    }
+  }
+}
+
+Task<std::set<NodeId>> LogClient::wait_for_agreement(Epoch epoch) {
+  std::set<NodeId> confirming_nodes;
+  const auto request_agreement = [&](NodeId id, SocketAddress address) -> Task<> {
+    const Result<GossipEntry> entry = co_await transport_.call(address, AgreementRequest{epoch},
+                                                               options_.schema_agreement_timeout);
+    if (!entry) co_return;
+    failure_detector_.merge_entry(*entry);
+    confirming_nodes.insert(id);
+  };
+  WaitGroup requests;
+  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+  for (const NodeInfo& node : topology->nodes) {
+    if (!failure_detector_.is_node_up(node.id)) continue;
+    requests.spawn(request_agreement(node.id, node.address));
+    co_await yield_if_needed();
+  }
+  co_await requests.wait();
+  co_return confirming_nodes;
+}
+
+std::vector<NodeId> LogClient::list_required_nodes(const SchemaChange& change) const {
+  const auto* truncation = std::get_if<TruncateTable>(&change);
+  const KeyspaceSchema* keyspace =
+      truncation ? replica_.get_state().schema->find_keyspace(truncation->target.keyspace)
+                 : nullptr;
+  if (keyspace == nullptr) return {};
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : replica_.get_topology().nodes) {
+    if (keyspace->replication.get_datacenter_factor(node.datacenter) > 0) nodes.push_back(node.id);
+  }
+  return nodes;
+}
+
+}  // namespace widecore::cluster

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_options.h"
+#include "cluster/failure_detector.h"
+#include "cluster/raft_driver.h"
+
+namespace widecore::cluster {
+
+// Reads and appends to the metadata log through its leader, from core 0 of any member.
+class LogClient {
+ public:
+  LogClient(const ClusterOptions& options, Transport& transport, RaftDriver& raft,
+            MetadataReplica& replica, FailureDetector& failure_detector, CorePublisher& publisher)
+      : options_(options),
+        transport_(transport),
+        raft_(raft),
+        replica_(replica),
+        failure_detector_(failure_detector),
+        publisher_(publisher) {}
+
+  void start();
+
+  // See ClusterService.
+  Task<Result<>> change_schema(const SchemaChange& change);
+  Task<Result<>> catch_up_with_log();
+
+  // The voters, with the probable leader first and those that are down last.
+  std::vector<SocketAddress> list_voter_addresses() const;
+
+ private:
+  // Tries the voters in turn until one, the leader, answers `request`, and applies its answer.
+  template <typename Request>
+  Task<Result<>> call_leader(Request request, MonotonicTime deadline);
+  Task<Result<>> apply_committed_entries(MonotonicTime deadline);
+  Task<Result<SchemaOutcome>> decide_change(const SchemaChange& change, MonotonicTime deadline);
+  // Returns the peers that confirmed `epoch`.
+  Task<std::set<NodeId>> wait_for_agreement(Epoch epoch);
+  // The nodes that must confirm `change`: the replicas of a table that it truncates.
+  std::vector<NodeId> list_required_nodes(const SchemaChange& change) const;
+
+  const ClusterOptions& options_;
+  Transport& transport_;
+  RaftDriver& raft_;
+  MetadataReplica& replica_;
+  FailureDetector& failure_detector_;
+  CorePublisher& publisher_;
+  std::optional<SocketAddress> last_leader_address_;
+  // With one change at a time from each node, an outcome is rarely evicted before it is read.
+  Semaphore change_mutex_{1};
+};
+
+}  // namespace widecore::cluster

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/failure_detector.h"
+#include "cluster/raft_driver.h"
+
+namespace widecore::cluster {
+
+// The leader's duties: admits nodes and keeps the set of voters healthy. It runs on core 0 of every
+// node, and is idle unless that node leads.
+class MembershipManager {
+ public:
+  MembershipManager(Duration voter_replacement_delay, Transport& transport, RaftDriver& raft,
+                    MetadataReplica& replica, FailureDetector& failure_detector)
+      : voter_replacement_delay_(voter_replacement_delay),
+        transport_(transport),
+        raft_(raft),
+        replica_(replica),
+        failure_detector_(failure_detector) {}
+
+  void start();
+
+ private:
+  Task<Result<MetadataState>> admit_node(NodeInfo node);
+  Task<Result<>> admit_waiting_nodes();
+  Task<> run_voter_loop();
+
+  Duration voter_replacement_delay_;
+  Transport& transport_;
+  RaftDriver& raft_;
+  MetadataReplica& replica_;
+  FailureDetector& failure_detector_;
+  // The nodes that asked to join while an admission was running. They share the next entry.
+  std::map<SocketAddress, NodeInfo> waiting_nodes_;
+  Semaphore admission_mutex_{1};
+};
+
+// Checks that `node` has the settings with which it became `member`.
+// Errors: invalid_configuration.
+Result<> check_settings_unchanged(const NodeInfo& member, const NodeInfo& node);
+
+}  // namespace widecore::cluster

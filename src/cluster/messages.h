@@ -1,0 +1,138 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/metadata_state.h"
+#include "cluster/node_status.h"
+#include "raft/types.h"
+#include "rpc/verb.h"
+
+// The internode messages of the cluster module. All travel between the cores 0 of two nodes.
+namespace widecore::cluster {
+
+constexpr rpc::Verb make_control_verb(uint8_t id) {
+  return {id, rpc::Lane::control, SchedulingClass::system};
+}
+
+struct DiscoveryResponse {
+  std::optional<Uuid> cluster_id;
+  std::vector<SocketAddress> voter_addresses;  // Empty unless the responder is a member.
+  WIDECORE_FIELDS(cluster_id, voter_addresses)
+};
+
+// Asks a seed for its cluster. A seed that has none first records `new_cluster_id`, if given.
+struct DiscoveryRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(1);
+  using Response = DiscoveryResponse;
+
+  std::optional<Uuid> new_cluster_id;
+  WIDECORE_FIELDS(new_cluster_id)
+};
+
+struct RaftMessage {
+  static constexpr rpc::Verb kVerb = make_control_verb(2);
+
+  raft::Message message;
+  WIDECORE_FIELDS(message)
+};
+
+// Brings the requester up to the responder's epoch, with the whole state or with committed entries.
+struct LogUpdate {
+  std::optional<MetadataState> state;
+  std::vector<raft::LogEntry> entries;
+  WIDECORE_FIELDS(state, entries)
+};
+
+// To any member.
+struct FetchRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(3);
+  using Response = LogUpdate;
+
+  Epoch known_epoch = 0;
+  WIDECORE_FIELDS(known_epoch)
+};
+
+// To the leader. The response includes everything that was committed before the request.
+struct BarrierRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(4);
+  using Response = LogUpdate;
+
+  Epoch known_epoch = 0;
+  WIDECORE_FIELDS(known_epoch)
+};
+
+// To the leader. The response includes the command, unless a change of leader has discarded it.
+struct ProposalRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(5);
+  using Response = LogUpdate;
+
+  Epoch known_epoch = 0;
+  std::string command;
+  WIDECORE_FIELDS(known_epoch, command)
+};
+
+// To the leader, which assigns the id and the tokens. The response includes the node.
+struct JoinRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(6);
+  using Response = MetadataState;
+
+  NodeInfo node;
+  WIDECORE_FIELDS(node)
+};
+
+// A claim about one node. Of two entries for a node, the greater wins. Only the node itself
+// increases `version`, so only it can refute a suspicion.
+struct GossipEntry {
+  NodeId node = 0;
+  uint64_t version = 0;
+  bool is_suspected = false;
+  Liveness liveness = Liveness::down;
+  Uuid schema_version;
+  WIDECORE_FIELDS(node, version, is_suspected, liveness, schema_version)
+
+  auto operator<=>(const GossipEntry&) const = default;
+};
+
+struct GossipMessage {
+  static constexpr rpc::Verb kVerb = make_control_verb(7);
+
+  Epoch epoch = 0;  // The sender can supply the log up to it.
+  std::vector<GossipEntry> entries;
+  WIDECORE_FIELDS(epoch, entries)
+};
+
+struct ProbeResponse {
+  GossipMessage gossip;
+  bool has_all_entries = false;  // The digests differed.
+  WIDECORE_FIELDS(gossip, has_all_entries)
+};
+
+struct ProbeRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(8);
+  using Response = ProbeResponse;
+
+  GossipMessage gossip;
+  uint64_t digest = 0;  // Of all of the sender's entries.
+  WIDECORE_FIELDS(gossip, digest)
+};
+
+// Succeeds if `target` answers a probe from the receiver.
+struct IndirectProbeRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(9);
+  using Response = std::monostate;
+
+  NodeId target = 0;
+  WIDECORE_FIELDS(target)
+};
+
+// Completes once all of the receiver's cores have `epoch`. The response is the receiver's entry.
+struct AgreementRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(10);
+  using Response = GossipEntry;
+
+  Epoch epoch = 0;
+  WIDECORE_FIELDS(epoch)
+};
+
+}  // namespace widecore::cluster

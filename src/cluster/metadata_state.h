@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <variant>
+
+#include "cluster/cluster_metadata.h"
+#include "model/schema_change.h"
+#include "raft/types.h"
+
+// The replicated state machine of the metadata log.
+namespace widecore::cluster {
+
+// The log may hold several copies of one command. Only the first has an effect.
+struct SchemaCommand {
+  Uuid request_id;
+  Epoch base_epoch = 0;  // Before every copy of this command.
+  SchemaChange change;
+  WIDECORE_FIELDS(request_id, base_epoch, change)
+};
+
+// Adds nodes, or replaces those with the same ids. It has no effect if the topology has changed
+// since `topology_epoch`, or if a table exists.
+struct AdmissionCommand {
+  Epoch topology_epoch = 0;
+  std::vector<NodeInfo> nodes;
+  WIDECORE_FIELDS(topology_epoch, nodes)
+};
+
+// The index is stored in the log: append new alternatives at the end.
+using Command = std::variant<SchemaCommand, AdmissionCommand>;
+
+struct SchemaOutcome {
+  Uuid request_id;
+  Epoch epoch = 0;
+  std::optional<ErrorCode> error_code;
+  std::string error_message;
+  WIDECORE_FIELDS(request_id, epoch, error_code, error_message)
+
+  Result<> get_result() const;
+};
+
+struct MetadataState {
+  static constexpr size_t kMaxOutcomeCount = 256;
+
+  Epoch epoch = 0;
+  std::shared_ptr<const Topology> topology;
+  std::shared_ptr<const Schema> schema;
+  std::vector<raft::ServerId> voters;
+  std::deque<SchemaOutcome> outcomes;
+  // The epoch of the newest evicted outcome. A command with an older base_epoch may have been
+  // applied already, so it is ignored.
+  Epoch evicted_epoch = 0;
+  WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch)
+
+  // `entry` must have the index epoch + 1.
+  // Errors: corruption: the command cannot be decoded. The state is unchanged.
+  Result<> apply_entry(const raft::LogEntry& entry);
+
+  const SchemaOutcome* find_outcome(const Uuid& request_id) const;
+  bool has_tables() const;
+  // The schema after `change`.
+  // Errors: those of apply_schema_change().
+  //         invalid_configuration: a keyspace that has tables would get other replicas.
+  Result<Schema> evaluate_change(const SchemaChange& change) const;
+};
+
+}  // namespace widecore::cluster

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/metadata_replica.h"
+#include "raft/raft_server.h"
+
+namespace widecore::cluster {
+
+// Performs the I/O of the local Raft server on core 0, and serves proposals and barriers while it
+// is the leader. Every node has one; it is idle unless the node is a voter or a learner.
+class RaftDriver {
+ public:
+  RaftDriver(raft::ServerId id, raft::PersistentState state, Duration tick_period,
+             Transport& transport, NodeStorage& storage, MetadataReplica& replica);
+
+  void start();
+
+  const raft::RaftServer& get_server() const { return server_; }
+  // Completes after the next tick, message, proposal or output.
+  ConditionVariable::Awaiter wait_for_activity() { return activity_.wait(); }
+
+  // Completes when the replica has applied the index that `command` was given. After a change of
+  // leader that index may hold another entry. Errors: not_ready: not the leader. timeout.
+  Task<Result<>> commit_command(std::string command);
+  // Completes when the replica has everything that was committed before the call.
+  // Errors: not_ready: not the leader. timeout.
+  Task<Result<>> confirm_read();
+  // Errors: those of RaftServer::propose_configuration().
+  Result<> propose_configuration(raft::Configuration configuration);
+
+  // Bounds commit_command() and confirm_read().
+  static constexpr Duration kRequestTimeout = 2s;
+
+ private:
+  static constexpr uint64_t kMaxLogEntryCount = 32;
+
+  Task<> run_tick_loop();
+  Task<> run_output_loop();
+  bool is_disk_stalled() const;
+  void signal_activity();
+  void apply_output(raft::Output output);
+  void send_message(raft::Message message);
+  void compact_log_if_long(raft::LogIndex committed_index);
+
+  raft::RaftServer server_;
+  Duration tick_period_;
+  Transport& transport_;
+  NodeStorage& storage_;
+  MetadataReplica& replica_;
+  Event has_output_;
+  std::optional<MonotonicTime> save_start_time_;
+  ConditionVariable activity_;
+  raft::ReadConfirmation last_confirmed_read_;
+  ConditionVariable read_confirmed_;
+  // Lets a server whose topology is behind answer a leader that it does not know yet.
+  std::map<raft::ServerId, SocketAddress> source_addresses_;
+};
+
+}  // namespace widecore::cluster

@@ -1,0 +1,77 @@
+#include "cluster/voter_policy.h"
+
+namespace widecore::cluster {
+namespace {
+
+constexpr size_t kMaxVoterCount = 5;
+
+// Returns the live non-voter that shares its datacenter, then its rack, with the fewest `voters`.
+const NodeInfo* choose_learner(const Topology& topology, const std::vector<const NodeInfo*>& voters,
+                               absl::FunctionRef<NodeHealth(NodeId)> get_health) {
+  const NodeInfo* best_node = nullptr;
+  std::pair<size_t, size_t> best_counts;
+  for (const NodeInfo& node : topology.nodes) {
+    if (get_health(node.id) != NodeHealth::up || std::ranges::count(voters, &node) != 0) continue;
+    std::pair<size_t, size_t> counts;
+    for (const NodeInfo* voter : voters) {
+      if (voter->datacenter != node.datacenter) continue;
+      ++counts.first;
+      if (voter->rack == node.rack) ++counts.second;
+    }
+    if (best_node == nullptr || counts < best_counts) {
+      best_node = &node;
+      best_counts = counts;
+    }
+  }
+  return best_node;
+}
+
+}  // namespace
+
+size_t get_target_voter_count(size_t node_count) {
+  return node_count >= kMaxVoterCount ? kMaxVoterCount : std::min<size_t>(node_count, 3);
+}
+
+std::optional<raft::Configuration> plan_configuration_change(
+    const Topology& topology, raft::Configuration configuration,
+    absl::FunctionRef<NodeHealth(NodeId)> get_health,
+    absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
+  std::vector<const NodeInfo*> healthy_voters;
+  raft::ServerId failed_voter = raft::kNoServer;
+  for (const raft::ServerId voter : std::vector(configuration.voters)) {
+    const NodeInfo* node = topology.find_node_by_incarnation(voter);
+    if (node == nullptr) {
+      std::erase(configuration.voters, voter);
+      return configuration;
+    }
+    if (get_health(node->id) == NodeHealth::failed) {
+      failed_voter = voter;
+    } else {
+      healthy_voters.push_back(node);
+    }
+  }
+  const size_t target_count = get_target_voter_count(topology.nodes.size());
+  const bool needs_voter = healthy_voters.size() < target_count;
+  if (configuration.learners.empty()) {
+    const NodeInfo* node =
+        needs_voter ? choose_learner(topology, healthy_voters, get_health) : nullptr;
+    if (node == nullptr) return std::nullopt;
+    configuration.learners.push_back(node->incarnation);
+    return configuration;
+  }
+  const raft::ServerId learner = configuration.learners.back();
+  const NodeInfo* node = topology.find_node_by_incarnation(learner);
+  if (!needs_voter || node == nullptr || get_health(node->id) != NodeHealth::up) {
+    configuration.learners.pop_back();
+  } else if (!is_caught_up(learner)) {
+    return std::nullopt;
+  } else if (configuration.voters.size() >= target_count) {
+    std::erase(configuration.voters, failed_voter);
+  } else {
+    configuration.learners.pop_back();
+    configuration.voters.push_back(learner);
+  }
+  return configuration;
+}
+
+}  // namespace widecore::cluster

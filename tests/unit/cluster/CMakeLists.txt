@@ -1,0 +1,1 @@
+add_widecore_test(cluster widecore_cluster)

@@ -1,0 +1,174 @@
+#include <gmock/gmock.h>
+
+#include "test_cluster.h"
+
+namespace widecore::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+Uuid get_cluster_id(const TestNode& node) { return node.get_metadata().get_topology().cluster_id; }
+
+void expect_refusal(TestCluster& cluster, TestNode& node, ErrorCode code, const char* reason) {
+  TestCluster::start_node(node);
+  const Result<> result = cluster.wait_for_start(node);
+  ASSERT_EQ(get_error_code(result), code);
+  EXPECT_THAT(result.error().message, HasSubstr(reason));
+}
+
+void wipe_node(TestNode& node) {
+  node.machine->cut_power();
+  node.machine->get_disk().wipe_contents();
+}
+
+TEST(FormationTest, SingleNodeFoundsClusterWithoutSeeds) {
+  TestCluster cluster(1, 1);
+  cluster.nodes[0].options.seeds.clear();
+  ASSERT_TRUE(cluster.start_all_nodes());
+  EXPECT_EQ(cluster.nodes[0].get_metadata().get_ring().get_tokens().size(), 12);
+  EXPECT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("first")));
+}
+
+TEST(FormationTest, ThreeNodesAreVotersWhenTheyHaveStarted) {
+  TestCluster cluster(1, 3);
+  for (TestNode& node : cluster.nodes) TestCluster::start_node(node);
+  for (TestNode& node : cluster.nodes) ASSERT_OK(cluster.wait_for_start(node));
+  EXPECT_LT(cluster.simulation.get_elapsed_time(), 1s);
+  cluster.nodes[0].machine->cut_power();
+  EXPECT_OK(cluster.change_schema(cluster.nodes[1], make_keyspace("first")));
+}
+
+TEST(FormationTest, FormsOneClusterInAnyOrderDespitePowerLoss) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster(seed, 2 + seed % 6, 1);
+    Random& random = cluster.simulation.get_random();
+    for (int step = 0; step < 30; ++step) {
+      TestCluster::start_node(cluster.nodes[random.draw_below(cluster.nodes.size())]);
+      cluster.simulation.run_for(1ms * random.draw_below(random.draw_bool(0.5) ? 10 : 100));
+    }
+    ASSERT_TRUE(cluster.start_all_nodes());
+    for (const TestNode& node : cluster.nodes) {
+      EXPECT_EQ(get_cluster_id(node), get_cluster_id(cluster.nodes[0]));
+      EXPECT_EQ(node.get_metadata().get_nodes().size(), cluster.nodes.size());
+    }
+  }
+}
+
+TEST(FormationTest, WaitsForEverySeedBeforeFounding) {
+  TestCluster cluster(1, 3);
+  TestCluster::start_node(cluster.nodes[0]);
+  TestCluster::start_node(cluster.nodes[1]);
+  cluster.simulation.run_for(30s);
+  EXPECT_FALSE(cluster.nodes[0].start_result);
+  EXPECT_TRUE(cluster.start_all_nodes());
+}
+
+TEST(FormationTest, FirstSeedWithEmptyDiskRejoinsAndNeverFounds) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& founder = cluster.nodes[0];
+  const NodeInfo original = founder.get_metadata().get_local_node();
+  const Uuid cluster_id = get_cluster_id(founder);
+  for (TestNode& node : cluster.nodes) node.machine->cut_power();
+  founder.machine->get_disk().wipe_contents();
+  TestCluster::start_node(founder);
+  cluster.simulation.run_for(30s);
+  EXPECT_FALSE(founder.start_result);
+
+  ASSERT_TRUE(cluster.start_all_nodes());
+  const NodeInfo& returned = founder.get_metadata().get_local_node();
+  EXPECT_EQ(get_cluster_id(founder), cluster_id);
+  EXPECT_EQ(returned.host_id, original.host_id);
+  EXPECT_EQ(returned.tokens, original.tokens);
+  EXPECT_NE(returned.incarnation, original.incarnation);
+  EXPECT_EQ(cluster.get_consensus_status(founder).voters.size(), 3);
+}
+
+TEST(FormationTest, RefusesNewNodeOnceTablesExist) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
+  cluster.add_node(3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  ASSERT_OK(cluster.change_schema(cluster.nodes[3], make_table("features", "users")));
+  expect_refusal(cluster, cluster.add_node(), ErrorCode::invalid_configuration,
+                 "already has tables");
+  EXPECT_EQ(cluster.nodes[0].get_metadata().get_nodes().size(), 4);
+}
+
+TEST(FormationTest, RefusesAnotherClusterName) {
+  TestCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& stranger = cluster.add_node();
+  stranger.options.cluster_name = "other";
+  expect_refusal(cluster, stranger, ErrorCode::invalid_configuration, "seed 10.0.0.1:7000");
+  cluster.nodes[0].options.cluster_name = "renamed";
+  expect_refusal(cluster, cluster.nodes[0], ErrorCode::invalid_configuration, "named 'test'");
+}
+
+TEST(FormationTest, IgnoresAnotherClusterAtAMembersAddress) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& stranger = cluster.nodes[2];
+  const NodeId old_id = stranger.get_id();
+  wipe_node(stranger);
+  stranger.options.seeds.clear();
+  TestCluster::start_node(stranger);
+  ASSERT_OK(cluster.wait_for_start(stranger));
+  cluster.simulation.run_for(10s);
+  ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
+  EXPECT_FALSE(cluster.nodes[0].services[0]->is_node_up(old_id));
+  EXPECT_TRUE(stranger.get_metadata().get_schema().keyspaces.empty());
+
+  expect_refusal(cluster, cluster.add_node(), ErrorCode::invalid_configuration,
+                 "belongs to cluster");
+}
+
+TEST(FormationTest, RefusesChangedOrInvalidSettings) {
+  TestCluster cluster(1, 1);
+  TestNode& node = cluster.nodes[0];
+  node.options.ignore_msb = 0;
+  expect_refusal(cluster, node, ErrorCode::invalid_configuration, "ignore_msb=0");
+  node.options.ignore_msb = 12;
+  TestCluster::start_node(node);
+  ASSERT_OK(cluster.wait_for_start(node));
+  node.options.rack = "rack2";
+  expect_refusal(cluster, node, ErrorCode::invalid_configuration, "rack=rack2");
+}
+
+TEST(FormationTest, ReportsDamagedAndMissingFiles) {
+  for (const char* file_name : {"identity", "raft", "metadata"}) {
+    TestCluster cluster(1, 1);
+    ASSERT_TRUE(cluster.start_all_nodes());
+    cluster.simulation.run_for(1s);
+    TestNode& node = cluster.nodes[0];
+    const std::string path = fmt::format("{}/{}", TestCluster::kDirectory, file_name);
+    node.machine->cut_power();
+    node.machine->get_disk().corrupt_byte(path, 14);
+    expect_refusal(cluster, node, ErrorCode::corruption, file_name);
+    node.machine->get_disk().remove_file(path);
+    expect_refusal(cluster, node, ErrorCode::corruption, file_name);
+  }
+}
+
+TEST(FormationTest, KeepsFiveVotersAndReplacesAFailedOne) {
+  TestCluster cluster(1, 8, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.simulation.run_for(2s);
+  for (int round = 0; round < 3; ++round) {
+    TestNode& observer = *std::ranges::find_if(cluster.nodes, &TestNode::is_serving);
+    const ConsensusStatus status = cluster.get_consensus_status(observer);
+    ASSERT_EQ(status.voters.size(), 5);
+    cluster.get_node_by_id(status.voters[0]).machine->cut_power();
+    cluster.simulation.run_for(40s);
+  }
+  TestNode& survivor = *std::ranges::find_if(cluster.nodes, &TestNode::is_serving);
+  EXPECT_OK(cluster.change_schema(survivor, make_keyspace("features")));
+  for (const NodeId voter : cluster.get_consensus_status(survivor).voters) {
+    EXPECT_TRUE(cluster.get_node_by_id(voter).is_serving());
+  }
+}
+
+}  // namespace
+}  // namespace widecore::cluster
