@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cli/bench/answer_checker.h"
+#include "cli/bench/report.h"
+#include "cli/bench/zipf.h"
+
+namespace widecore::cli::bench {
+namespace {
+
+using testing::HasSubstr;
+
+class AnswerCheckerTest : public testing::Test {
+ protected:
+  static constexpr UserId kUser = 3;
+  static constexpr EventTime kFirstTime = 1'800'000'000'000;
+
+  struct TestRow {
+    uint32_t feature;
+    EventTime time;
+    bool has_wrong_value = false;
+  };
+
+  std::vector<TestRow> list_loaded_rows(bool lists_newest_only) const {
+    std::vector<TestRow> rows;
+    for (uint32_t feature = 0; feature < dataset_.get_feature_count(kUser); ++feature) {
+      for (uint32_t version = Dataset::get_loaded_version_count(kUser, feature); version-- > 0;) {
+        rows.push_back({feature, Dataset::get_loaded_event_time(version)});
+        if (lists_newest_only) break;
+      }
+    }
+    return rows;
+  }
+
+  AnswerChecker create_checker(ReadKind kind, UserId user = kUser) const {
+    return {dataset_, tracker_, {kind, user}, {}};
+  }
+
+  // Returns the checker's message, which is empty for a right answer.
+  std::string check_answer(const AnswerChecker& checker, const std::vector<TestRow>& rows) const {
+    ByteBuffer message;
+    protocol::RowsMetadata(std::vector<protocol::ColumnSpec>(3)).append_rows_prefix(message, true);
+    protocol::append_int(message, rows.size());
+    for (const TestRow& row : rows) {
+      ByteBuffer value;
+      dataset_.generate_value(kUser, row.feature, row.time, value);
+      value.data()[0] ^= row.has_wrong_value;
+      protocol::append_value(message, dataset_.get_feature_name(row.feature));
+      protocol::append_value(message, client::IntegerValue(row.time));
+      protocol::append_value(message, value.view());
+    }
+    const Result<> result = checker.check_rows(*client::ResultSet::decode(std::move(message)));
+    return result ? "" : result.error().message;
+  }
+
+  EventTime write_version(bool is_acknowledged) {
+    const size_t index = dataset_.get_feature_index(kUser, 0);
+    const EventTime time = tracker_.begin_write(index);
+    if (is_acknowledged) tracker_.acknowledge_write(index, time);
+    return time;
+  }
+
+  const Dataset dataset_{{.user_count = 10, .median_feature_count = 64}};
+  WriteTracker tracker_{dataset_.get_total_feature_count(), kFirstTime};
+};
+
+TEST_F(AnswerCheckerTest, RejectsEveryDefectOfAGroupedRead) {
+  const AnswerChecker checker = create_checker(ReadKind::newest);
+  const std::vector<TestRow> rows = list_loaded_rows(true);
+  EXPECT_EQ(check_answer(checker, rows), "");
+  for (size_t index = 0; index < rows.size(); ++index) {
+    std::vector<TestRow> changed = rows;
+    changed[index].has_wrong_value = true;
+    EXPECT_THAT(check_answer(checker, changed), HasSubstr("wrong value"));
+    changed.erase(changed.begin() + index);
+    EXPECT_THAT(check_answer(checker, changed), HasSubstr("missing row"));
+  }
+  EXPECT_THAT(check_answer(checker, list_loaded_rows(false)), HasSubstr("unexpected"));
+  EXPECT_THAT(check_answer(create_checker(ReadKind::newest, 10), rows), HasSubstr("unexpected"));
+  EXPECT_EQ(check_answer(create_checker(ReadKind::newest, 10), {}), "");
+}
+
+TEST_F(AnswerCheckerTest, RequiresExactlyTheLimit) {
+  const AnswerChecker checker = create_checker(ReadKind::first_rows);
+  std::vector<TestRow> rows = list_loaded_rows(false);
+  ASSERT_GT(rows.size(), kFirstRowsLimit);
+  EXPECT_THAT(check_answer(checker, rows), HasSubstr("unexpected"));
+  rows.resize(kFirstRowsLimit);
+  EXPECT_EQ(check_answer(checker, rows), "");
+  rows.pop_back();
+  EXPECT_THAT(check_answer(checker, rows), HasSubstr("missing row"));
+}
+
+TEST_F(AnswerCheckerTest, RequiresOnlyWritesAcknowledgedBeforeTheRead) {
+  std::vector<TestRow> rows = list_loaded_rows(true);
+  write_version(false);
+  const AnswerChecker earlier = create_checker(ReadKind::newest);
+  const EventTime time = write_version(true);
+  const AnswerChecker later = create_checker(ReadKind::newest);
+  EXPECT_EQ(check_answer(earlier, rows), "");
+  EXPECT_THAT(check_answer(later, rows), HasSubstr("missing row"));
+  rows[0].time = time;
+  EXPECT_EQ(check_answer(earlier, rows), "");
+  EXPECT_EQ(check_answer(later, rows), "");
+}
+
+TEST_F(AnswerCheckerTest, FindsAGapInAHistory) {
+  std::vector<TestRow> rows;
+  for (int count = 0; count < 40; ++count) rows.insert(rows.begin(), {0, write_version(count != 37)});
+  const AnswerChecker checker = create_checker(ReadKind::history);
+  rows.erase(rows.begin() + 2);
+  EXPECT_EQ(check_answer(checker, {rows.begin(), rows.begin() + kHistoryLimit}), "");
+  rows.erase(rows.begin() + 5);
+  EXPECT_THAT(check_answer(checker, {rows.begin(), rows.begin() + kHistoryLimit}),
+              HasSubstr("missing row"));
+}
+
+TEST(Zipf, MatchesTheExactProbabilities) {
+  constexpr int kDrawCount = 400000;
+  for (const double skew : {0.0, 0.5, 0.8, 1.0, 2.0}) {
+    std::vector<int> counts(20);
+    double total_weight = 0;
+    for (size_t rank = 1; rank <= counts.size(); ++rank) total_weight += std::pow(rank, -skew);
+    const ZipfDistribution distribution(counts.size(), skew);
+    Random random(1);
+    for (int draw = 0; draw < kDrawCount; ++draw) ++counts[distribution.draw_index(random)];
+    for (size_t index = 0; index < counts.size(); ++index) {
+      EXPECT_NEAR(1.0 * counts[index] / kDrawCount, std::pow(index + 1, -skew) / total_weight, 0.003);
+    }
+  }
+}
+
+TEST(RunResult, FailsAboveOnePercentLateOrWithAWrongAnswer) {
+  RunResult run;
+  run.statistics.seconds = {{.read_count = 1000, .late_read_count = 10, .write_count = 100}};
+  EXPECT_TRUE(run.has_passed());
+  run.statistics.wrong_answer_count = 1;
+  EXPECT_FALSE(run.has_passed());
+  run.statistics.wrong_answer_count = 0;
+  run.statistics.seconds[0].late_read_count = 11;
+  EXPECT_FALSE(run.has_passed());
+}
+
+}  // namespace
+}  // namespace widecore::cli::bench
