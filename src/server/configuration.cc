@@ -77,6 +77,8 @@ std::vector<Setting> build_settings() {
                      "The timeout of a write without USING TIMEOUT."),
       define_setting("drain_timeout_ms", &C::drain_timeout_ms,
                      "How long a stopping node waits for requests in flight."),
+      define_setting("purge_margin_s", &C::purge_margin_s, 1s, 24h,
+                     "The clock skew plus delay that a write may have without being refused."),
       define_setting("max_connections", &C::max_connections, 1, 1'000'000,
                      "CQL connections beyond this number are closed."),
       define_setting("max_frame_size", &C::max_frame_size, {64_KiB}, {256_MiB},

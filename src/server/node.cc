@@ -5,6 +5,7 @@
 #include "cql/query_processor.h"
 #include "protocol/handshake.h"
 #include "replication/coordinator.h"
+#include "replication/purge/purge_service.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
 #include "server/cql_acceptor.h"
@@ -156,7 +157,9 @@ Task<Result<>> Node::start() {
   CO_ASSIGN_OR_RETURN(Listener http_listener, co_await open_listener(kHttpPort));
   spawn(serve_http(*this, std::move(http_listener)));
   CO_RETURN_IF_ERROR(co_await create_replica_services());
+  CO_RETURN_IF_ERROR(co_await create_purge_service());
   CO_RETURN_IF_ERROR(co_await join_cluster());
+  co_await get_services().purge->start_service();
   co_return co_await start_serving_clients();
 }
 
@@ -186,16 +189,32 @@ Task<Result<>> Node::create_replica_services() {
     CO_ASSIGN_OR_RETURN(services.store, co_await open_store(configuration_));
     services.rpc = std::make_unique<rpc::RpcService>(rpc_options);
     services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
+    services.purge_gate = std::make_unique<replication::PurgeGate>();
     services.coordinator = std::make_unique<replication::Coordinator>(
         *services.rpc, *services.cluster, *services.store,
         replication::ReplicationOptions{.max_unfinished_write_bytes =
                                             get_memory_share(kUnfinishedWriteMemoryFraction)});
+    services.coordinator->set_purge_hooks(*services.purge_gate);
     co_return Result<>();
   }));
   co_await run_on_all_cores([this] {
     get_services().coordinator->connect_cores(collect_services(&CoreServices::coordinator));
   });
   co_return Result<>();
+}
+
+Task<Result<>> Node::create_purge_service() {
+  std::vector<replication::PurgeCore> cores;
+  cores.reserve(services_by_core_.size());
+  for (const CoreServices& core : services_by_core_) {
+    cores.push_back({core.purge_gate.get(), core.cluster.get(), core.coordinator.get()});
+  }
+  CoreServices& services = get_services();
+  services.purge = std::make_unique<replication::PurgeService>(
+      *services.rpc, std::move(cores),
+      replication::PurgeOptions{.state_path = get_purge_state_path(configuration_.data_directory),
+                                .margin = configuration_.purge_margin_s});
+  return services.purge->load_state();
 }
 
 Task<Result<>> Node::join_cluster() {

@@ -18,7 +18,9 @@ class ClusterService;
 }
 namespace widecore::replication {
 class Coordinator;
-}
+class PurgeGate;
+class PurgeService;
+}  // namespace widecore::replication
 namespace widecore::cql {
 class QueryProcessor;
 }
@@ -33,7 +35,9 @@ struct CoreServices {
   std::unique_ptr<storage::Store> store;
   std::unique_ptr<rpc::RpcService> rpc;
   std::unique_ptr<cluster::ClusterService> cluster;
+  std::unique_ptr<replication::PurgeGate> purge_gate;
   std::unique_ptr<replication::Coordinator> coordinator;
+  std::unique_ptr<replication::PurgeService> purge;  // On core 0 only.
   std::unique_ptr<cql::QueryProcessor> query_processor;
   std::unique_ptr<CqlServer> cql_server;
 };
@@ -70,6 +74,7 @@ class Node {
   Task<Result<Listener>> open_listener(PortSetting port) const;
   Task<Result<>> check_ports_are_free() const;
   Task<Result<>> create_replica_services();
+  Task<Result<>> create_purge_service();
   Task<Result<>> join_cluster();
   Task<Result<>> start_serving_clients();
   // Returns one service of every core, indexed by core.

@@ -226,7 +226,7 @@ Task<Result<>> PurgeService::merge_state(PurgeState addition) {
   co_await run_on_all_cores([&] {
     const PurgeCore& core = cores_[get_core_id()];
     core.gate->install_state(state);
-    return core.wait_for_accepted_writes();
+    return core.coordinator->wait_for_accepted_writes();
   });
   co_return Result<>();
 }

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster_service.h"
+#include "replication/coordinator.h"
 #include "replication/purge/purge_gate.h"
 #include "replication/purge/purge_messages.h"
 #include "rpc/rpc_service.h"
@@ -25,8 +25,7 @@ struct PurgeOptions {
 struct PurgeCore {
   PurgeGate* gate = nullptr;
   cluster::ClusterService* cluster = nullptr;
-  // Completes when every mutation that the store has accepted so far is durable and visible.
-  std::function<Task<>()> wait_for_accepted_writes;
+  Coordinator* coordinator = nullptr;
 };
 
 // A purge round between its two halves.

@@ -1,0 +1,1 @@
+add_widecore_test(purge widecore_client widecore_server)
