@@ -3,6 +3,7 @@ project(widecore VERSION 0.1.0 LANGUAGES CXX)
 
 option(WIDECORE_BUILD_TESTS "Build the unit and simulation tests" ON)
 option(WIDECORE_SANITIZE "Use the system allocator, for AddressSanitizer" OFF)
+option(WIDECORE_FUZZ "Build the fuzzers, which need the flags of the fuzz preset" OFF)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

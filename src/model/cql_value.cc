@@ -22,15 +22,6 @@ size_t count_leading_ascii(Bytes text) {
   return size;
 }
 
-// Reads the protocol's [vint]: zigzag, with the number of extra bytes as leading one bits.
-int64_t read_signed_vint(ByteReader& reader) {
-  const uint8_t first_byte = reader.read_byte();
-  const int extra_size = std::countl_one(first_byte);
-  uint64_t value = first_byte & (0xff >> extra_size);
-  for (int index = 0; index < extra_size; ++index) value = value << 8 | reader.read_byte();
-  return static_cast<int64_t>((value >> 1) ^ -(value & 1));
-}
-
 Defect check_duration(Bytes value) {
   ByteReader reader(value);
   const int64_t months = read_signed_vint(reader);
@@ -130,6 +121,14 @@ void append_sorted_collection(ByteBuffer& output, const CqlType& type, Bytes val
 }
 
 }  // namespace
+
+int64_t read_signed_vint(ByteReader& reader) {
+  const uint8_t first_byte = reader.read_byte();
+  const int extra_size = std::countl_one(first_byte);
+  uint64_t value = first_byte & (0xff >> extra_size);
+  for (int index = 0; index < extra_size; ++index) value = value << 8 | reader.read_byte();
+  return static_cast<int64_t>((value >> 1) ^ -(value & 1));
+}
 
 Result<void> validate_value(const CqlType& type, Bytes value) {
   if (!type.is_native()) return validate_elements(type, value);

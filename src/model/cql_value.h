@@ -56,6 +56,9 @@ void append_element_with(ByteBuffer& output, AppendBytes append_bytes) {
   store_big_endian<int32_t>(output.data() + start, output.size() - start - sizeof(int32_t));
 }
 
+// Reads the protocol's [vint]: zigzag, with the number of extra bytes as leading one bits.
+int64_t read_signed_vint(ByteReader& reader);
+
 bool is_valid_utf8(Bytes text);
 
 }  // namespace widecore

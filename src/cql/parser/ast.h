@@ -34,12 +34,13 @@ enum class ExpressionKind : uint8_t {
   // text(operands), including token, writetime, ttl and aggregates; a `system.` prefix is removed.
   // count(*) and count(1) are "count" without operands.
   function_call,
-  cast,     // CAST(operands[0] AS type)
-  column,   // text
-  field,    // operands[0].text
-  element,  // operands[0][operands[1]]
-  add,      // operands[0] + operands[1]; only as the value of an Assignment
-  subtract  // operands[0] - operands[1]; only as the value of an Assignment
+  cast,       // CAST(operands[0] AS type)
+  column,     // text
+  field,      // operands[0].text
+  element,    // operands[0][operands[1]]
+  operation,  // operands[0] text operands[1], where text is one of + - * / %; or -operands[0]
+  add,        // operands[0] + operands[1]; only as the value of an Assignment
+  subtract    // operands[0] - operands[1]; only as the value of an Assignment
 };
 
 // A term, a selector, or the left side of a relation or assignment. A term contains no `column`.

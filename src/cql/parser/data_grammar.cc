@@ -211,11 +211,27 @@ Assignment parse_assignment(ParseCursor& cursor) {
   return assignment;
 }
 
+// A column that is assigned as a whole cannot be changed in any other way.
+void check_assignments_are_compatible(ParseCursor& cursor,
+                                      std::span<const Assignment> assignments) {
+  std::map<std::string_view, bool> is_whole_by_column;
+  for (const auto& [target, value] : assignments) {
+    const bool is_column = target.kind == ExpressionKind::column;
+    const bool is_whole = is_column && value.kind < ExpressionKind::add;
+    const auto [entry, is_new] =
+        is_whole_by_column.emplace((is_column ? target : target.operands[0]).text, is_whole);
+    if (!is_new && (is_whole || entry->second)) {
+      cursor.fail_syntax(fmt::format("column {} is set in incompatible ways", entry->first));
+    }
+  }
+}
+
 UpdateStatement parse_update(ParseCursor& cursor) {
   UpdateStatement update{.table = parse_table_name(cursor),
                          .using_clause = parse_using_clause(cursor, kWriteOptions)};
   cursor.expect_syntax("set");
   update.assignments = cursor.parse_list(parse_assignment);
+  check_assignments_are_compatible(cursor, update.assignments);
   update.where = parse_where_clause(cursor);
   refuse_conditions(cursor);
   return update;

@@ -11,6 +11,7 @@ struct ExpressionContext {
 };
 
 Expression parse_expression(ParseCursor& cursor, ExpressionContext context);
+Expression parse_factor(ParseCursor& cursor, ExpressionContext context);
 
 CqlType parse_nested_type(ParseCursor& cursor, int depth);
 
@@ -157,8 +158,10 @@ bool is_at_type_hint(const ParseCursor& cursor, ExpressionContext context) {
   const size_t name_size = cursor.is_at(".", 1) ? 3 : 1;
   if (!cursor.is_at_identifier() || !cursor.is_at(")", name_size)) return false;
   if (!context.allows_columns) return !is_iso_duration(cursor.peek_lexeme().text);
+  if (cursor.is_at("-", 2) && find_native_type(decode_lexeme(cursor.peek_lexeme()))) return true;
   return std::ranges::none_of(
-      std::initializer_list<std::string_view>{",", ")", "]", "}", ".", "as", "from"},
+      std::initializer_list<std::string_view>{",", ")", "]", "}", ".", "as", "from", "+", "-", "*",
+                                              "/", "%"},
       [&](std::string_view follower) { return cursor.is_at(follower, name_size + 1); });
 }
 
@@ -170,7 +173,7 @@ Expression parse_parenthesized_expression(ParseCursor& cursor, ExpressionContext
   Expression hint{.kind = ExpressionKind::type_hint,
                   .type = std::make_shared<CqlType>(parse_type(cursor))};
   cursor.expect_syntax(")");
-  hint.operands.push_back(parse_expression(cursor, context.make_nested()));
+  hint.operands.push_back(parse_factor(cursor, context.make_nested()));
   return hint;
 }
 
@@ -240,21 +243,60 @@ int measure_depth(const Expression& expression) {
   return operand_depth + 1;
 }
 
-void refuse_arithmetic(ParseCursor& cursor) {
-  const Lexeme& lexeme = cursor.peek_lexeme();
-  if (lexeme.kind == LexemeKind::symbol && std::string_view("+-*/%").contains(lexeme.text[0])) {
-    cursor.refuse_feature("arithmetic operators");
-  }
+Expression make_operation(char symbol, Expression left, Expression right) {
+  Expression operation =
+      make_binary_expression(ExpressionKind::operation, std::move(left), std::move(right));
+  operation.text = symbol;
+  return operation;
 }
 
-Expression parse_expression(ParseCursor& cursor, ExpressionContext context) {
+Expression parse_factor(ParseCursor& cursor, ExpressionContext context) {
   if (!cursor.check_depth(context.depth)) return {};
+  if (cursor.is_at("-") && !cursor.is_at("- nan") && !cursor.is_at("- infinity") &&
+      !is_iso_duration(cursor.peek_lexeme(1).text)) {
+    cursor.consume_lexeme();
+    Expression negation{.kind = ExpressionKind::operation, .text = "-"};
+    negation.operands.push_back(parse_factor(cursor, context.make_nested()));
+    return negation;
+  }
   Expression expression = parse_primary_expression(cursor, context);
   while (context.allows_columns && accept_subscript(cursor, expression, context.depth)) {
     cursor.check_depth(context.depth - 1 + measure_depth(expression));
   }
-  refuse_arithmetic(cursor);
   return expression;
+}
+
+// Whether the cursor is at the `+ column` of `column = term + column`.
+bool is_at_prepend_target(const ParseCursor& cursor) {
+  return cursor.is_at("+") && cursor.is_at_identifier(1) &&
+         (cursor.is_at(",", 2) || cursor.is_at("where", 2)) &&
+         !is_iso_duration(cursor.peek_lexeme(1).text);
+}
+
+// Parses a left-associative chain of the binary operators `symbols`.
+Expression parse_operations(ParseCursor& cursor, ExpressionContext context,
+                            std::string_view symbols,
+                            Expression (*parse_operand)(ParseCursor&, ExpressionContext)) {
+  Expression expression = parse_operand(cursor, context);
+  while (true) {
+    const Lexeme& lexeme = cursor.peek_lexeme();
+    if (lexeme.kind != LexemeKind::symbol || lexeme.text.size() != 1 ||
+        !symbols.contains(lexeme.text[0]) ||
+        (!context.allows_columns && is_at_prepend_target(cursor))) {
+      return expression;
+    }
+    const char symbol = cursor.consume_lexeme().text[0];
+    expression = make_operation(symbol, std::move(expression), parse_operand(cursor, context));
+    cursor.check_depth(context.depth - 1 + measure_depth(expression));
+  }
+}
+
+Expression parse_product(ParseCursor& cursor, ExpressionContext context) {
+  return parse_operations(cursor, context, "*/%", parse_factor);
+}
+
+Expression parse_expression(ParseCursor& cursor, ExpressionContext context) {
+  return parse_operations(cursor, context, "+-", parse_product);
 }
 
 }  // namespace
@@ -305,12 +347,11 @@ Expression parse_assigned_value(ParseCursor& cursor) {
       cursor.peek_lexeme(1).text[0] == '-') {
     cursor.refuse_feature("counters");
   }
-  Expression value = parse_primary_expression(cursor, {});
-  if (cursor.is_at("+") && cursor.is_at_identifier(1)) {
+  Expression value = parse_term(cursor);
+  if (is_at_prepend_target(cursor)) {
     cursor.consume_lexeme();
     return make_binary_expression(ExpressionKind::add, std::move(value), parse_column(cursor));
   }
-  refuse_arithmetic(cursor);
   return value;
 }
 

@@ -69,6 +69,7 @@ Result<Value> Accumulator::compute_result(ValueArena& arena) {
     const bool is_decimal = type == TypeKind::decimal;
     sum.divide_by(divisor, /*is_rounding=*/is_decimal);
     is_decimal ? sum.append_as_decimal(output) : sum.append_unscaled_value(output);
+    RETURN_IF_ERROR(validate_value(aggregate_->argument.type, output));
   }
   return arena.store_buffer(std::move(output));
 }

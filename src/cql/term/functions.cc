@@ -64,7 +64,7 @@ Result<Value> convert_time(const Term& call, Arguments arguments, EvaluationCont
   const auto milliseconds = [&]() -> int64_t {
     if (value.size() == get_fixed_size(TypeKind::timeuuid)) return get_timeuuid_milliseconds(value);
     if (value.size() != get_fixed_size(TypeKind::date)) return decode_integer(value);
-    return (load_big_endian<uint32_t>(value.data()) - kDateOffset) * kMillisecondsPerDay;
+    return decode_date(value) * kMillisecondsPerDay;
   }();
   return store_time(context, call.type.kind, milliseconds);
 }
@@ -79,6 +79,7 @@ Result<Value> cast_number(const Term& call, Arguments arguments, EvaluationConte
   ByteBuffer output;
   RETURN_IF_ERROR(
       convert_number(output, call.operands[0].type.kind, arguments[0].get_bytes(), call.type.kind));
+  RETURN_IF_ERROR(validate_value(call.type, output));
   return store_value(context, std::move(output));
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cql/term/arithmetic.h"
 #include "cql/term/functions.h"
 #include "cql/value/native_text.h"
 #include "model/cql_text.h"
@@ -69,6 +70,19 @@ bool is_json_decoding(const Expression& expression) {
 
 bool has_intrinsic_type(const Expression& expression) {
   return expression.kind >= ExpressionKind::type_hint && !is_json_decoding(expression);
+}
+
+// Returns the type that a literal has if nothing else determines one.
+std::optional<TypeKind> find_default_type(const Expression& literal) {
+  if (literal.kind == ExpressionKind::string) return TypeKind::text;
+  if (literal.kind == ExpressionKind::floating) return TypeKind::float64;
+  if (literal.kind == ExpressionKind::duration) return TypeKind::duration;
+  if (literal.kind != ExpressionKind::integer) return std::nullopt;
+  ByteBuffer value;
+  for (const TypeKind kind : {TypeKind::int32, TypeKind::bigint}) {
+    if (parse_native_value(value, {kind}, literal.text)) return kind;
+  }
+  return TypeKind::varint;
 }
 
 Term make_call(FunctionBody body, CqlType type, std::vector<Term> operands) {
@@ -164,7 +178,9 @@ Result<Term> TermCompiler::compile_term(const Expression& expression, const CqlT
     return make_call(decode_json_value, type, {std::move(text)});
   }
   if (has_intrinsic_type(expression)) {
-    ASSIGN_OR_RETURN(Term term, compile_selector(expression));
+    ASSIGN_OR_RETURN(Term term, expression.kind == ExpressionKind::operation
+                                    ? compile_operation(expression, type.kind)
+                                    : compile_selector(expression));
     if (!is_assignable(term.type, type)) {
       return make_mismatch_error(expression, type, receiver_name);
     }
@@ -261,6 +277,8 @@ Result<Term> TermCompiler::compile_selector(const Expression& expression) {
       term.type = type;
       return term;
     }
+    case operation:
+      return compile_operation(expression, std::nullopt);
     case cast:
       return compile_cast(expression);
     case field:
@@ -278,6 +296,50 @@ Result<Term> TermCompiler::compile_selector(const Expression& expression) {
       return make_invalid_error("cannot infer the type of {:.80}; add a type hint such as (int)",
                                 format_selector(expression));
   }
+}
+
+Result<Term> TermCompiler::compile_operand(const Expression& expression,
+                                           std::optional<TypeKind> preferred_kind) {
+  if (expression.kind == ExpressionKind::tuple && expression.operands.size() == 1) {
+    return compile_operand(expression.operands[0], preferred_kind);
+  }
+  if (expression.kind == ExpressionKind::operation) {
+    return compile_operation(expression, preferred_kind);
+  }
+  if (!preferred_kind || !is_literal_assignable(expression.kind, *preferred_kind)) {
+    preferred_kind = find_default_type(expression);
+  }
+  if (!preferred_kind || has_intrinsic_type(expression)) return compile_selector(expression);
+  return compile_term(expression, {*preferred_kind}, "[operand]");
+}
+
+Result<Term> TermCompiler::compile_operation(const Expression& expression,
+                                             std::optional<TypeKind> expected_kind) {
+  using enum TypeKind;
+  if (expected_kind && !CqlType{*expected_kind}.is_native()) expected_kind.reset();
+  const Expression& last = expression.operands.back();
+  if (!expected_kind && last.kind == ExpressionKind::duration) expected_kind = timestamp;
+  std::vector<Term> operands;
+  ASSIGN_OR_RETURN(operands.emplace_back(), compile_operand(expression.operands[0], expected_kind));
+  const TypeKind left_kind = operands[0].type.kind;
+  char symbol = expression.text[0];
+  if (expression.operands.size() == 1) {
+    symbol = '*';
+    operands.push_back({.kind = Term::Kind::constant, .constant = "\xff", .type = {tinyint}});
+  } else {
+    if (last.kind == ExpressionKind::bind_marker) expected_kind = left_kind;
+    if (left_kind == timestamp || left_kind == date) expected_kind = duration;
+    ASSIGN_OR_RETURN(operands.emplace_back(), compile_operand(last, expected_kind));
+  }
+  const std::optional<TypeKind> kind =
+      find_operation_type(symbol, left_kind, operands[1].type.kind);
+  if (!kind) {
+    return make_invalid_error("the operator {} is not supported for the types in {:.80}",
+                              expression.text, format_selector(expression));
+  }
+  Term call = make_call(compute_operation, {*kind}, std::move(operands));
+  call.index = static_cast<uint8_t>(symbol);
+  return call;
 }
 
 Result<Term> TermCompiler::compile_cast(const Expression& expression) {
@@ -429,6 +491,10 @@ std::string format_selector(const Expression& expression) {
       return fmt::format("({})", format_operands(expression));
     case type_hint:
       return fmt::format("({}){}", format_type(*expression.type), format_first_operand());
+    case operation:
+      if (expression.operands.size() == 1) return "-" + format_first_operand();
+      return fmt::format("{} {} {}", format_first_operand(), expression.text,
+                         format_selector(expression.operands[1]));
     case cast:
       return fmt::format("cast({} as {})", format_first_operand(), format_type(*expression.type));
     case field:

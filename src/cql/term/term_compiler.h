@@ -60,6 +60,11 @@ class TermCompiler {
   Result<Term> compile_user_type(const Expression& expression, const CqlType& type,
                                  std::string_view receiver_name);
   Result<Term> infer_composite(const Expression& expression);
+  // `expected_kind` is the receiver's type, if there is one.
+  Result<Term> compile_operation(const Expression& expression,
+                                 std::optional<TypeKind> expected_kind);
+  Result<Term> compile_operand(const Expression& expression,
+                               std::optional<TypeKind> preferred_kind);
   Result<Term> compile_cast(const Expression& expression);
   Result<Term> compile_member_selection(const Expression& expression);
   Result<Term> compile_call(const Expression& expression);

@@ -159,7 +159,7 @@ Result<std::string> format_native_value(TypeKind kind, Bytes value) {
     case TypeKind::timestamp:
       return format_timestamp(decode_integer(value), 'T');
     case TypeKind::date:
-      return format_date(load_big_endian<uint32_t>(value.data()) - kDateOffset);
+      return format_date(decode_date(value));
     case TypeKind::time:
       return format_time(decode_integer(value));
     case TypeKind::duration:

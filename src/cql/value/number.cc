@@ -14,7 +14,6 @@ namespace {
 
 // The greatest power of ten that fits in a BN_ULONG is 10^19.
 constexpr int64_t kDigitsPerWord = 19;
-constexpr size_t kMaxNumberBytes = kMaxNumberDigits * 10 / 24;
 
 std::unexpected<Error> make_size_error() {
   return make_error(ErrorCode::invalid_argument, "number exceeds the limit of {} digits",
@@ -150,7 +149,7 @@ Result<Decimal> Decimal::decode_value(TypeKind kind, Bytes value) {
     result.scale_ = load_big_endian<int32_t>(value.data());
     value.remove_prefix(sizeof(int32_t));
   }
-  if (value.size() > kMaxNumberBytes) return make_size_error();
+
   std::string magnitude(value);
   const bool is_negative = !value.empty() && (value[0] & 0x80) != 0;
   if (is_negative) negate_bytes(magnitude.data(), magnitude.size());
@@ -165,6 +164,13 @@ Result<> Decimal::add_decimal(Decimal addend) {
   RETURN_IF_ERROR(set_scale(scale));
   RETURN_IF_ERROR(addend.set_scale(scale));
   BN_add(unscaled_.get(), unscaled_.get(), addend.unscaled_.get());
+  return {};
+}
+
+Result<> Decimal::multiply_by(const Decimal& factor) {
+  if (__builtin_add_overflow(scale_, factor.scale_, &scale_)) return make_size_error();
+  const std::unique_ptr<BN_CTX, void (*)(BN_CTX*)> scratch(BN_CTX_new(), BN_CTX_free);
+  BN_mul(unscaled_.get(), unscaled_.get(), factor.unscaled_.get(), scratch.get());
   return {};
 }
 

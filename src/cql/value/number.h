@@ -13,7 +13,7 @@
 namespace widecore::cql {
 
 // Text conversion and arithmetic take quadratic time, so larger numbers are refused.
-constexpr int64_t kMaxNumberDigits = 4096;
+constexpr int64_t kMaxNumberDigits = 5000;
 
 bool is_fixed_integer(TypeKind kind);
 bool is_floating_point(TypeKind kind);
@@ -40,6 +40,7 @@ class Decimal {
   static Result<Decimal> decode_value(TypeKind kind, Bytes value);
 
   Result<> add_decimal(Decimal addend);
+  Result<> multiply_by(const Decimal& factor);
   // Keeps the scale, and rounds half to even if `is_rounding`, else toward zero.
   void divide_by(uint64_t divisor, bool is_rounding);
   // Discards the fraction if `scale` is below the current scale.

@@ -8,7 +8,7 @@
 #include <limits>
 #include <span>
 
-#include "base/encoding.h"
+#include "model/cql_value.h"
 
 namespace widecore::cql {
 namespace {
@@ -59,18 +59,44 @@ class TextScanner {
   bool has_failed_ = false;
 };
 
+struct CivilDate {
+  int64_t year = 0;
+  int64_t month = 0;
+  int64_t day = 0;
+
+  bool operator==(const CivilDate&) const = default;
+};
+
+CivilDate convert_to_civil_date(int64_t days) {
+  const int64_t era = divide_floor(days, kDaysPerEra);
+  const std::chrono::year_month_day date(
+      std::chrono::sys_days(std::chrono::days(days - era * kDaysPerEra)));
+  return {static_cast<int>(date.year()) + era * kYearsPerEra, static_cast<unsigned>(date.month()),
+          static_cast<unsigned>(date.day())};
+}
+
+// A month outside 1 to 12 continues into another year, and a day is limited to its month's last.
+int64_t convert_to_days(const CivilDate& date) {
+  constexpr int64_t kMonthsPerEra = kYearsPerEra * 12;
+  const int64_t months = date.year * 12 + date.month - 1;
+  const int64_t era = divide_floor(months, kMonthsPerEra);
+  const auto month = std::chrono::year(0) / 1 + std::chrono::months(months - era * kMonthsPerEra);
+  const std::chrono::sys_days day =
+      std::min(std::chrono::sys_days(month / 1) + std::chrono::days(date.day - 1),
+               std::chrono::sys_days(month / std::chrono::last));
+  return day.time_since_epoch().count() + era * kDaysPerEra;
+}
+
 int64_t read_date(TextScanner& scanner) {
   const bool is_negative = !scanner.skip_text("+") && scanner.skip_text("-");
-  const int64_t year = scanner.read_number(8, 99'999'999) * (is_negative ? -1 : 1);
+  CivilDate date{.year = scanner.read_number(8, 99'999'999) * (is_negative ? -1 : 1)};
   scanner.require_text("-");
-  const std::chrono::month month(scanner.read_number(2, 12));
+  date.month = scanner.read_number(2, 12);
   scanner.require_text("-");
-  const std::chrono::day day(scanner.read_number(2, 31));
-  const int64_t era = divide_floor(year, kYearsPerEra);
-  const auto date = std::chrono::year(year - era * kYearsPerEra) / month / day;
-  scanner.require_condition(date.ok());
-  if (!date.ok()) return 0;
-  return std::chrono::sys_days(date).time_since_epoch().count() + era * kDaysPerEra;
+  date.day = scanner.read_number(2, 31);
+  const int64_t days = convert_to_days(date);
+  scanner.require_condition(convert_to_civil_date(days) == date);
+  return days;
 }
 
 int64_t read_time(TextScanner& scanner, bool requires_seconds) {
@@ -176,15 +202,15 @@ void append_vint(ByteBuffer& output, int64_t value) {
   }
 }
 
-int64_t read_vint(ByteReader& reader) {
-  const uint8_t first_byte = reader.read_byte();
-  const int extra_bytes = std::countl_one(first_byte);
-  uint64_t bits = first_byte & (0xff >> extra_bytes);
-  for (int index = 0; index < extra_bytes; ++index) bits = bits << 8 | reader.read_byte();
-  return static_cast<int64_t>((bits >> 1) ^ -(bits & 1));
-}
-
 }  // namespace
+
+int64_t decode_date(Bytes value) { return load_big_endian<uint32_t>(value.data()) - kDateOffset; }
+
+int64_t add_months(int64_t days, int64_t month_count) {
+  CivilDate date = convert_to_civil_date(days);
+  date.month += month_count;
+  return convert_to_days(date);
+}
 
 std::optional<int64_t> parse_timestamp(std::string_view text) {
   TextScanner scanner(text);
@@ -216,13 +242,9 @@ std::string format_timestamp(int64_t milliseconds, char separator) {
 }
 
 std::string format_date(int64_t days) {
-  const int64_t era = divide_floor(days, kDaysPerEra);
-  const std::chrono::year_month_day date(
-      std::chrono::sys_days(std::chrono::days(days - era * kDaysPerEra)));
-  const int64_t year = static_cast<int>(date.year()) + era * kYearsPerEra;
-  const std::string_view sign = year < 0 ? "-" : year > 9999 ? "+" : "";
-  return fmt::format("{}{:04}-{:02}-{:02}", sign, std::abs(year),
-                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()));
+  const CivilDate date = convert_to_civil_date(days);
+  const std::string_view sign = date.year < 0 ? "-" : date.year > 9999 ? "+" : "";
+  return fmt::format("{}{:04}-{:02}-{:02}", sign, std::abs(date.year), date.month, date.day);
 }
 
 std::string format_time(int64_t nanoseconds) {
@@ -270,7 +292,7 @@ void append_duration_value(ByteBuffer& output, const DurationValue& duration) {
 
 DurationValue decode_duration_value(Bytes value) {
   ByteReader reader(value);
-  return {read_vint(reader), read_vint(reader), read_vint(reader)};
+  return {read_signed_vint(reader), read_signed_vint(reader), read_signed_vint(reader)};
 }
 
 void append_timeuuid(ByteBuffer& output, int64_t ticks, uint64_t low_bits) {

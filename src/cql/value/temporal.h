@@ -21,6 +21,11 @@ constexpr int64_t divide_floor(int64_t dividend, int64_t divisor) {
   return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
 }
 
+// Returns the day of a date in wire form.
+int64_t decode_date(Bytes value);
+// Keeps the day of the month, or else gives the month's last day.
+int64_t add_months(int64_t days, int64_t month_count);
+
 // Parses yyyy-mm-dd[(T| )hh:mm[:ss[.fff]]][zone] to milliseconds. The default zone is UTC.
 std::optional<int64_t> parse_timestamp(std::string_view text);
 // Parses yyyy-mm-dd to days.

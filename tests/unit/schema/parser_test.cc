@@ -17,9 +17,9 @@ using testing::HasSubstr;
 // Returns kind[:text][(operands)], with a marker's index or a type as the text.
 std::string format_expression(const Expression& expression) {
   constexpr std::string_view kKindNames[] = {
-      "null",   "string", "integer", "floating", "boolean", "uuid",      "blob", "duration",
-      "marker", "list",   "set",     "map",      "tuple",   "user_type", "hint", "call",
-      "cast",   "column", "field",   "element",  "add",     "subtract"};
+      "null",   "string", "integer", "floating", "boolean",   "uuid",      "blob",    "duration",
+      "marker", "list",   "set",     "map",      "tuple",     "user_type", "hint",    "call",
+      "cast",   "column", "field",   "element",  "operation", "add",       "subtract"};
   std::string text(kKindNames[std::to_underlying(expression.kind)]);
   if (expression.kind == ExpressionKind::bind_marker)
     text += std::to_string(expression.marker_index);
@@ -207,7 +207,7 @@ TEST(ParserTest, RefusesUnsupportedFeaturesByName) {
   expect_invalid("CREATE MATERIALIZED VIEW v AS SELECT * FROM t", "materialized views");
   expect_invalid("CREATE OR REPLACE FUNCTION f()", "user-defined functions");
   expect_invalid("SELECT ks.f(v) FROM t", "user-defined functions");
-  expect_invalid("SELECT v * 2 FROM t", "arithmetic operators");
+
   expect_invalid("CREATE TABLE t (k int PRIMARY KEY, v vector<float, 3>)", "vector types");
   expect_invalid("CREATE TABLE t (k int PRIMARY KEY) WITH COMPACT STORAGE", "COMPACT STORAGE");
 }

@@ -1,0 +1,117 @@
+#include "unit/cql/query_fixture.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cql/term/term.h"
+#include "cql/value/json.h"
+
+namespace widecore::cql {
+namespace {
+
+CqlType read_type_option(ByteReader& reader) {
+  CqlType type{static_cast<TypeKind>(protocol::read_short(reader))};
+  if (type.is_native()) return type;
+  if (type.kind == TypeKind::user_type) {
+    type.keyspace = protocol::read_string(reader);
+    type.name = protocol::read_string(reader);
+  }
+  size_t parameter_count = type.kind == TypeKind::map ? 2 : 1;
+  if (!type.is_collection()) parameter_count = protocol::read_short(reader);
+  while (type.parameters.size() < parameter_count) {
+    if (!type.name.empty()) type.field_names.emplace_back(protocol::read_string(reader));
+    type.parameters.push_back(read_type_option(reader));
+  }
+  return type;
+}
+
+}  // namespace
+
+Page decode_page(Bytes body) {
+  const Result<protocol::RowsResult> result = protocol::decode_rows_result(body);
+  EXPECT_OK(result);
+  if (!result) return {};
+  Page page{.paging_state = std::string(result->paging_state)};
+  ByteReader values(result->values);
+  while (page.rows.size() < result->row_count) {
+    ByteBuffer text;
+    for (const protocol::ColumnSpec& column : result->columns) {
+      ByteReader option(column.type);
+      if (!text.empty()) text.push_back(' ');
+      EXPECT_OK(convert_to_json(text, read_type_option(option),
+                                get_optional_bytes(protocol::read_value(values))));
+    }
+    std::ranges::replace(page.rows.emplace_back(text.view()), '"', '\'');
+  }
+  EXPECT_TRUE(values.is_at_end() && !values.has_failed());
+  return page;
+}
+
+void QueryTest::SetUp() {
+  ASSERT_OK(simulation_.run_task(machine_, [this] {
+    node_ = new server::Node({.listen_address = machine_.get_address()});
+    return node_->start();
+  }));
+  restart_processors();
+  execute_statements(
+      {"CREATE KEYSPACE test WITH replication = "
+       "{'class': 'SimpleStrategy', 'replication_factor': 1}",
+       "USE test"});
+}
+
+void QueryTest::restart_processors(const QueryOptions& options) {
+  processors_ = simulation_.run_task(machine_, [&] {
+    return run_on_all_cores([&] {
+      const server::CoreServices& services = node_->get_services();
+      return new QueryProcessor(*services.cluster, *services.coordinator, options);
+    });
+  });
+  for (QueryProcessor* processor : processors_) processor->connect_cores(processors_);
+}
+
+void QueryTest::execute_statements(std::initializer_list<std::string_view> statements) {
+  for (const std::string_view statement : statements) EXPECT_OK(send_query(statement)) << statement;
+}
+
+protocol::PreparedResult QueryTest::prepare_statement(std::string_view text) {
+  const Result<std::string> body = send_request(protocol::PrepareRequest{text});
+  EXPECT_OK(body) << text;
+  return body ? protocol::decode_prepared_result(*body).value() : protocol::PreparedResult();
+}
+
+Page QueryTest::fetch_page(std::string_view text, QueryParameters parameters) {
+  const Result<std::string> body = send_query(text, std::move(parameters));
+  EXPECT_OK(body) << text;
+  return body ? decode_page(*body) : Page();
+}
+
+std::string QueryTest::fetch_all_pages(std::string_view text, int32_t page_size,
+                                       const protocol::ValueList& values) {
+  std::vector<std::string> rows;
+  Page page;
+  do {
+    page = fetch_page(
+        text, {.page_size = page_size, .paging_state = page.paging_state, .values = values});
+    EXPECT_TRUE(page_size == 0 || std::ssize(page.rows) <= page_size) << text;
+    rows.insert(rows.end(), page.rows.begin(), page.rows.end());
+  } while (!page.paging_state.empty());
+  return fmt::format("{}", fmt::join(rows, "; "));
+}
+
+std::string QueryTest::select_rows(std::string_view text, const protocol::ValueList& values) {
+  std::string rows = fetch_all_pages(text, 0, values);
+  for (const int32_t page_size : {1, 2, 3, 5000}) {
+    EXPECT_EQ(fetch_all_pages(text, page_size, values), rows)
+        << text << "; page_size=" << page_size;
+  }
+  return rows;
+}
+
+void QueryTest::expect_invalid(std::initializer_list<std::string_view> statements) {
+  for (const std::string_view statement : statements) {
+    EXPECT_EQ(get_error_code(send_query(statement)), ErrorCode::invalid_argument) << statement;
+  }
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cql/query_processor.h"
+#include "protocol/result_message.h"
+#include "server/node.h"
+#include "support/coroutine_test.h"
+
+namespace widecore::cql {
+
+using protocol::QueryParameters;
+using protocol::Value;
+
+template <std::integral T>
+std::string encode_integer(T value) {
+  ByteBuffer output;
+  append_big_endian(output, value);
+  return std::string(output.view());
+}
+
+struct Page {
+  // Each row is the JSON forms of its values, separated by spaces, with ' in place of ".
+  std::vector<std::string> rows;
+  std::string paging_state;
+};
+
+Page decode_page(Bytes body);
+
+// Runs statements on a simulated node with two cores. The session uses the keyspace `test`.
+class QueryTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kCoreCount = 2;
+
+  void SetUp() override;
+  // Replaces the node's processors for the requests of this fixture.
+  void restart_processors(const QueryOptions& options = {});
+
+  // Returns the RESULT body. Consecutive requests go to different cores.
+  template <typename Request>
+  Result<std::string> send_request(const Request& request) {
+    core_ = (core_ + 1) % kCoreCount;
+    RETURN_IF_ERROR(simulation_.run_task(machine_, [&] {
+      return run_on_core(
+          core_, [&] { return processors_[core_]->execute_request(session_, request, response_); });
+    }));
+    return std::string(response_.body.view());
+  }
+  Result<std::string> send_query(std::string_view text, QueryParameters parameters = {}) {
+    return send_request(protocol::QueryRequest{text, std::move(parameters)});
+  }
+
+  // The following fail the test if a request fails.
+  void execute_statements(std::initializer_list<std::string_view> statements);
+  protocol::PreparedResult prepare_statement(std::string_view text);
+  Page fetch_page(std::string_view text, QueryParameters parameters);
+  // Returns the rows of all pages, separated by "; ".
+  std::string fetch_all_pages(std::string_view text, int32_t page_size,
+                              const protocol::ValueList& values = {});
+  // Returns the unpaged rows, and checks that several page sizes give the same.
+  std::string select_rows(std::string_view text, const protocol::ValueList& values = {});
+  // Checks that each statement fails with invalid_argument.
+  void expect_invalid(std::initializer_list<std::string_view> statements);
+
+  Simulation simulation_{1};
+  SimulatedMachine& machine_ = simulation_.add_machine({.core_count = kCoreCount});
+  Session session_;
+  Response response_;
+
+ private:
+  // Services live as long as their process, so the fixture does not destroy them.
+  server::Node* node_ = nullptr;
+  std::vector<QueryProcessor*> processors_;
+  CoreId core_ = 0;
+};
+
+}  // namespace widecore::cql
