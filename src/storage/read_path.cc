@@ -84,18 +84,20 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
 Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefetch_slice,
                                         LostSpanPolicy policy, ReadResult& result) {
   const MemtableSet::Pin pin(memtables_);
+  const uint64_t removal_count = removal_count_;
   PartitionReader reader;
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
                                                     command.key, prefetch_slice, policy));
   co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
-                                     result);
+                                     removal_count, result);
 }
 
 Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
-                                         PartitionReader* reader, ReadResult& result) {
+                                         PartitionReader* reader, uint64_t removal_count,
+                                         ReadResult& result) {
   const HashedKey key = cache_.hash_key(command.key);
   const bool is_reversed = command.slice.is_reversed;
-  const bool uses_cache = !command.bypass_cache;
+  const auto uses_cache = [&] { return !command.bypass_cache && removal_count == removal_count_; };
   // After the first repetition, blocks from disk are retained and the task suspends only to get
   // another one, so that constant writes cannot starve the read.
   std::optional<BlockList> retained_blocks;
@@ -107,11 +109,16 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
     versions.merge_headers(reader ? reader->get_header() : PartitionHeader(), encoded_header);
     const PartitionHeader header = parse_partition(encoded_header).header;
     ResultBuilder builder(command, header, result);
-    if (uses_cache && builder.is_finished()) {
+    if (uses_cache() && builder.is_finished()) {
       cache_.insert_block(key, encoded_header, {.range = {kMinPosition, kMinPosition}}, {});
     }
     for (bool is_first_block = true;; is_first_block = false) {
-      const PackedPartition* cached = uses_cache ? cache_.find_partition(key) : nullptr;
+      const PackedPartition* cached = uses_cache() ? cache_.find_partition(key) : nullptr;
+      if (cached && cached->get_header().tombstone != header.tombstone) [[unlikely]] {
+        // The tombstone was just purged, but cached blocks may hold what it covered.
+        cache_.remove_partition(key);
+        cached = nullptr;
+      }
       if (builder.is_finished() || (cached && cached->feed_builder(builder, is_reversed))) {
         co_return {};
       }
@@ -129,7 +136,7 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
 
       const BlockView block = versions.merge_blocks(stored.value_or(BlockView()), point,
                                                     header.tombstone, merged_entries);
-      if (uses_cache) cache_.insert_block(key, encoded_header, block, point);
+      if (uses_cache()) cache_.insert_block(key, encoded_header, block, point);
       builder.consume_block(block.entries, block.range);
     }
     if (!retained_blocks) retained_blocks.emplace();
@@ -167,8 +174,8 @@ Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command,
                      .bypass_cache = true};
     read.slice.row_limit = std::min<size_t>(read.slice.row_limit, command.row_limit - row_count);
     ReadResult& result = partition.result;
-    CO_RETURN_IF_ERROR(
-        co_await merge_partition(read, pin, is_stored ? &scanner.get_reader() : nullptr, result));
+    CO_RETURN_IF_ERROR(co_await merge_partition(
+        read, pin, is_stored ? &scanner.get_reader() : nullptr, removal_count_, result));
 
     row_count += std::max<size_t>(result.live_row_count,
                                   has_live_static_cell(result.partition, command.now));

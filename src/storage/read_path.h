@@ -14,7 +14,8 @@ namespace widecore::storage {
 //
 // A miss takes an SSTable snapshot and pins the memtables at one moment. After each disk read it
 // merges the block with those memtables and all later ones without suspending. The result is thus
-// current whatever was written or flushed meanwhile, and goes into the cache unconditionally.
+// current whatever was written or flushed meanwhile, and goes into the cache, unless data was
+// purged or discarded meanwhile.
 // Ownership: one core.
 class ReadPath {
  public:
@@ -27,6 +28,10 @@ class ReadPath {
 
   // Must be called whenever a mutation of the key with `key_hash` is applied to the memtables.
   void record_write(uint64_t key_hash) { ++get_write_count(key_hash); }
+
+  // Must be called as soon as the SSTables lose data, and before the affected partitions are
+  // removed from the cache. Reads that are in progress then stop using the cache.
+  void record_removal() { ++removal_count_; }
 
   uint64_t get_hit_count() const { return hit_count_.get_value(); }
   uint64_t get_miss_count() const { return miss_count_.get_value(); }
@@ -41,9 +46,11 @@ class ReadPath {
                        ReadResult& result, ByteBuffer* uncached_ranges = nullptr);
   Task<Result<>> load_partition(const ReadCommand& command, Slice prefetch_slice,
                                 LostSpanPolicy policy, ReadResult& result);
-  // `reader` is open at the partition, or null if no SSTable has it.
+  // `reader` is open at the partition, or null if no SSTable has it. `removal_count` is from the
+  // time of its snapshot.
   Task<Result<>> merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
-                                 PartitionReader* reader, ReadResult& result);
+                                 PartitionReader* reader, uint64_t removal_count,
+                                 ReadResult& result);
 
   RowCache& cache_;
   MemtableSet& memtables_;
@@ -51,6 +58,7 @@ class ReadPath {
   // By key hash. A read starts again if its key's count changed while it was suspended, so that it
   // never returns part of a mutation. Keys that share a count cause a needless repetition.
   std::array<uint32_t, 2048> write_counts_{};
+  uint64_t removal_count_ = 0;
   // The cache misses in progress, by key hash. It is never iterated.
   absl::flat_hash_map<uint64_t, Event*> loads_;
   Counter& hit_count_;

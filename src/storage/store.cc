@@ -106,6 +106,13 @@ struct Store::Components {
     WIDECORE_ASSERT(owns_token(token), "token={} does not belong to core {}", token, core_id);
   }
 
+  // Cache hits need no check, since only a read that passed it fills the cache.
+  Result<> check_data_is_complete(LostSpanPolicy policy) const {
+    if (!flusher.has_lost_data() || policy == LostSpanPolicy::ignore) return {};
+    return make_error(ErrorCode::corruption, "{} has lost writes that are not restored yet",
+                      options.directory);
+  }
+
   Result<LogSequence> append_to_log(const Mutation& mutation, Bytes origin,
                                     QueuedBatch::Completion completion);
   void apply_record(const LogRecord& record);
@@ -114,6 +121,10 @@ struct Store::Components {
   Task<> run_write_loop();
   Task<> run_maintenance_loop();
   Task<> check_disk_space();
+  Task<> remove_cached_span(TokenSpan span) {
+    read_path.record_removal();
+    return run_in_class(SchedulingClass::flush, cache.remove_span(span));
+  }
   void register_metrics();
 
   const StoreOptions options;
@@ -233,13 +244,16 @@ Task<> Store::Components::check_disk_space() {
   const uint64_t reserved_bytes = 2 * budget.memtable_bytes * core_count;
   if (space->available_bytes >= reserved_bytes) {
     disk_space_error.reset();
-  } else if (!disk_space_error) {
+    co_return;
+  }
+  if (!disk_space_error) {
     disk_space_error =
         make_error(ErrorCode::disk_full, "{}: less than the reserve of {} bytes is available",
                    options.directory, reserved_bytes)
             .error();
     log_error("refusing writes: {}", disk_space_error->message);
   }
+  co_await tree->remove_free_files();
 }
 
 void Store::Components::register_metrics() {
@@ -262,6 +276,7 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
       .directory = get_sstable_directory(options.directory),
       .resident_budget_bytes = Budget(options).resident_run_bytes,
       .max_compaction_bytes_per_second = options.max_compaction_bytes_per_second};
+  lsm_options.checkpoint_after_loss = serialize(Checkpoint{.has_lost_data = true}).view();
   lsm_options.min_file_size = std::min(lsm_options.min_file_size, options.memory_bytes / 16);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<LsmTree> tree, co_await LsmTree::open_tree(lsm_options));
   Result<Checkpoint> checkpoint;
@@ -318,6 +333,7 @@ bool Store::try_read_cached(const ReadCommand& command, ReadResult& result) {
 Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& result,
                                      LostSpanPolicy policy) {
   components_.assert_ownership(command.key.token);
+  CO_RETURN_IF_ERROR(components_.check_data_is_complete(policy));
   if (!components_.live_tables.is_dropped(command.key.table_id)) {
     co_return co_await components_.read_path.read_partition(command, result, policy);
   }
@@ -326,6 +342,7 @@ Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& res
 }
 
 Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, LostSpanPolicy policy) {
+  CO_RETURN_IF_ERROR(components_.check_data_is_complete(policy));
   if (components_.live_tables.is_dropped(command.table_id) ||
       command.first_token > command.last_token) {
     co_return ScanResult();
@@ -343,6 +360,44 @@ Task<Result<>> Store::compact_sstables() {
 void Store::retain_tables(std::vector<TableId> live_table_ids, TableId next_table_id) {
   components_.live_tables = LiveTables(std::move(live_table_ids), next_table_id);
   components_.needs_maintenance.set();
+}
+
+void Store::set_purge_horizon(std::function<WallSeconds(TableId, Token)> get_horizon) {
+  Components* components = &components_;
+  components->tree->enable_purging(
+      {.get_horizon = std::move(get_horizon),
+       .get_unflushed_min_timestamp =
+           [components](const PartitionKey& key) {
+             return components->memtables.find_min_timestamp(key);
+           },
+       .notify_purge = [components] { components->read_path.record_removal(); },
+       .invalidate_partition =
+           [components](const PartitionKey& key) {
+             components->cache.remove_partition(components->cache.hash_key(key));
+           }});
+}
+
+std::vector<LostSpan> Store::list_lost_spans() const { return components_.tree->list_lost_spans(); }
+
+void Store::set_loss_listener(std::function<void(LostSpan)> listener) {
+  components_.tree->set_loss_listener(std::move(listener));
+}
+
+Task<Result<>> Store::clear_lost_span(LostSpan lost) {
+  // The cache may still have data that was not restored.
+  co_await components_.remove_cached_span(lost.span);
+  co_return co_await components_.tree->clear_lost_span(lost);
+}
+
+Task<Result<>> Store::scrub_sstables() {
+  return run_in_class(SchedulingClass::scan, components_.tree->scrub_sstables());
+}
+
+Task<Result<>> Store::discard_span(TokenSpan span) {
+  CO_RETURN_IF_ERROR(co_await flush_memtables());
+  CO_RETURN_IF_ERROR(co_await components_.tree->discard_span(span));
+  co_await components_.remove_cached_span(span);
+  co_return {};
 }
 
 bool Store::has_lost_data() const { return components_.flusher.has_lost_data(); }
@@ -386,6 +441,7 @@ StoreStatistics Store::get_statistics() const {
                              .cached_partition_count = components_.cache.get_partition_count()};
   for (const auto& [table_id, version] : components_.tree->get_tables()) {
     statistics.sstable_bytes += version->get_size();
+    statistics.lost_span_count += version->lost_spans.size();
     for (const auto& run : version->runs) statistics.sstable_count += run->files.size();
   }
   return statistics;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "runtime/task.h"
 #include "storage/log_record.h"
 #include "storage/lsm/lsm_options.h"
+#include "storage/sstable/token_span.h"
 #include "storage/store_options.h"
 
 namespace widecore::storage {
@@ -28,9 +30,11 @@ struct StoreStatistics {
   uint64_t memtable_bytes = 0;
   uint64_t cache_bytes = 0;
   uint64_t cached_partition_count = 0;
+  uint64_t lost_span_count = 0;
   WIDECORE_FIELDS(write_count, rejected_write_count, log_sync_count, cache_hit_count,
                   cache_miss_count, shared_miss_count, flush_count, log_bytes, sstable_bytes,
-                  sstable_count, memtable_bytes, cache_bytes, cached_partition_count)
+                  sstable_count, memtable_bytes, cache_bytes, cached_partition_count,
+                  lost_span_count)
 };
 
 // The data of one core: commit log, memtables, row cache and SSTables, for all tables.
@@ -72,16 +76,36 @@ class Store {
 
   // Completes when every write that was durable at the call is in an SSTable.
   Task<Result<>> flush_memtables();
-  // Flushes, then merges all SSTables into one run.
+  // Flushes, then merges all SSTables into one run, and purges.
   Task<Result<>> compact_sstables();
   // Discards the present and future data of each table below `next_table_id` that is not in
   // `live_table_ids`. Call it after opening and after each schema change.
   void retain_tables(std::vector<TableId> live_table_ids, TableId next_table_id);
 
-  // Tells whether replay found damage before the tail of the log, so that acknowledged writes are
-  // missing. It stays true over restarts until clear_data_loss().
+  // Lets compaction purge the tombstones and expired cells that are older than `get_horizon` of
+  // their partition, unless they may cover data that is stored elsewhere on this core. Call it
+  // once. `get_horizon` is called often, and returns 0 to purge nothing.
+  void set_purge_horizon(std::function<WallSeconds(TableId, Token)> get_horizon);
+
+  // Tells whether acknowledged writes of unknown tokens are missing, because the log is damaged
+  // before its tail or the manifest is lost. It is known at opening, and stays true over restarts
+  // until clear_data_loss(). Reads fail with corruption meanwhile, except with
+  // LostSpanPolicy::ignore.
   bool has_lost_data() const;
   Task<Result<>> clear_data_loss();
+  // The same for known tokens, whose SSTable data was corrupt. Only the row cache, which still has
+  // that data, may answer their reads.
+  std::vector<LostSpan> list_lost_spans() const;
+  // `listener` is called for each span that is lost from now on, once that is durable.
+  void set_loss_listener(std::function<void(LostSpan)> listener);
+  // Durably removes one entry of list_lost_spans(). Others remain, even if they overlap it.
+  Task<Result<>> clear_lost_span(LostSpan lost);
+  // Verifies all SSTables on disk; what is corrupt becomes a lost span. Errors: io_error.
+  Task<Result<>> scrub_sstables();
+  // Durably and atomically discards the data of `span` in all tables: all that was durable at the
+  // call, and possibly writes that complete during it. Records of losses remain.
+  // Errors: disk_full, io_error; the data may or may not be discarded.
+  Task<Result<>> discard_span(TokenSpan span = {});
 
   const std::string& get_directory() const;
   LogSequence get_durable_sequence() const;

@@ -64,5 +64,6 @@ AdminCommand make_status_command();
 AdminCommand make_drain_command();
 AdminCommand make_flush_command();
 AdminCommand make_compact_command();
+AdminCommand make_scrub_command();
 
 }  // namespace widecore::server

@@ -29,20 +29,24 @@ Task<Result<Json>> run_on_all_stores(AdminCall& call, StoreOperation operation) 
   }
   uint64_t sstable_count = 0;
   uint64_t sstable_bytes = 0;
+  uint64_t lost_span_count = 0;
   for (const auto& statistics : co_await when_all(std::move(tasks))) {
     CO_RETURN_IF_ERROR(statistics);
     sstable_count += statistics->sstable_count;
     sstable_bytes += statistics->sstable_bytes;
+    lost_span_count += statistics->lost_span_count;
   }
   co_return Json{{"duration_s", to_seconds(get_monotonic_time() - start_time)},
                  {"sstable_count", sstable_count},
-                 {"sstable_bytes", sstable_bytes}};
+                 {"sstable_bytes", sstable_bytes},
+                 {"lost_span_count", lost_span_count}};
 }
 
 std::string format_storage_result(const Json& result) {
   return fmt::format(
-      "Completed in {:.1f} s. SSTables: {}, holding {}.\n", result.at("duration_s").get<double>(),
-      result.at("sstable_count").get<uint64_t>(), format_byte_count(result.at("sstable_bytes")));
+      "Completed in {:.1f} s. SSTables: {}, holding {}. Corrupt token spans: {}.\n",
+      result.at("duration_s").get<double>(), result.at("sstable_count").get<uint64_t>(),
+      format_byte_count(result.at("sstable_bytes")), result.at("lost_span_count").get<uint64_t>());
 }
 
 }  // namespace
@@ -60,6 +64,14 @@ AdminCommand make_compact_command() {
       .name = "compact",
       .description = "Flush, then merge the SSTables of each core into one run",
       .execute = [](AdminCall& call) { return run_on_all_stores(call, &Store::compact_sstables); },
+      .format_result = format_storage_result};
+}
+
+AdminCommand make_scrub_command() {
+  return {
+      .name = "scrub",
+      .description = "Verify the checksums of all SSTables, and quarantine corrupt token spans",
+      .execute = [](AdminCall& call) { return run_on_all_stores(call, &Store::scrub_sstables); },
       .format_result = format_storage_result};
 }
 

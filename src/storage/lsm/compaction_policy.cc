@@ -25,6 +25,20 @@ constexpr uint64_t kMinTierRunSize = 256_KiB;  // All smaller runs count as this
 // A step ends when its output file is full, so it never passes more files of its target run.
 constexpr size_t kMaxStepFileCount = 64;
 
+// A file or table is rewritten once this fraction of it is purgeable.
+constexpr double kSubstantialGarbageRatio = 0.1;
+
+double get_garbage_ratio(const RunFile& file) {
+  return static_cast<double>(file.sstable->get_garbage().bytes) /
+         file.sstable->get_index().data_size;
+}
+
+bool has_garbage(const RunFile& file, GarbageRule rule) {
+  if (rule == GarbageRule::none) return false;
+  const double ratio = get_garbage_ratio(file);
+  return rule == GarbageRule::any ? ratio > 0 : ratio >= kSubstantialGarbageRatio;
+}
+
 }  // namespace
 
 CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_bytes,
@@ -75,6 +89,18 @@ std::optional<TableId> select_rolling_table(const TableMap& tables,
   return best_table;
 }
 
+std::optional<TableId> select_garbage_table(const TableMap& tables) {
+  for (const auto& [table_id, version] : tables) {
+    double garbage_bytes = 0;
+    for (const auto& run : version->runs) {
+      for (const RunFile& file : run->files)
+        garbage_bytes += get_garbage_ratio(file) * file.size_bytes;
+    }
+    if (garbage_bytes > kSubstantialGarbageRatio * version->get_size()) return table_id;
+  }
+  return std::nullopt;
+}
+
 std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options) {
   const auto collect_ids = [&](size_t first, size_t end) {
     std::set<RunId> ids;
@@ -96,7 +122,7 @@ std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options)
 }
 
 std::optional<TokenSpan> select_step_span(const RunList& runs, Token cursor,
-                                          uint64_t target_file_size) {
+                                          uint64_t target_file_size, GarbageRule garbage_rule) {
   if (runs.empty()) return std::nullopt;
   const auto find_upper_token = [&](Token token) {
     std::optional<Token> lowest;
@@ -112,6 +138,10 @@ std::optional<TokenSpan> select_step_span(const RunList& runs, Token cursor,
   if (const auto files = target.get_files_from(cursor); !files.empty() && files[0].is_partial()) {
     first = std::min(first.value_or(kMaxToken), files[0].span.first);
   }
+  for (const RunFile& file : target.get_files_from(cursor)) {
+    if (first && file.span.first >= *first) break;
+    if (has_garbage(file, garbage_rule)) first = file.span.first;
+  }
   if (!first) return std::nullopt;
 
   TokenSpan span{.first = *first};
@@ -120,7 +150,8 @@ std::optional<TokenSpan> select_step_span(const RunList& runs, Token cursor,
   for (const RunFile& file : files.first(std::min(files.size(), kMaxStepFileCount))) {
     if (file.span.first <= span.first) {
       span.first = file.span.first;
-    } else if (!file.is_partial() && file.size_bytes >= target_file_size / 2 &&
+    } else if (!file.is_partial() && !has_garbage(file, garbage_rule) &&
+               file.size_bytes >= target_file_size / 2 &&
                find_upper_token(file.span.first).value_or(kMaxToken) > file.span.last) {
       span.last = file.span.first - 1;
       break;

@@ -30,13 +30,19 @@ double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& opti
 std::optional<TableId> select_rolling_table(const TableMap& tables,
                                             const CompactionBacklog& backlog);
 
+// Returns a table with so much purgeable data that the rolling compaction should remove it.
+std::optional<TableId> select_garbage_table(const TableMap& tables);
+
 // Returns runs of similar size that should be merged into one, or none. `runs` is in descending
 // order of size.
 std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options);
 
+// Which files a step rewrites for their purgeable data alone.
+enum class GarbageRule : uint8_t { none, substantial, any };
+
 // Returns the tokens, at or after `cursor`, over which the next step merges `runs` into the first
-// of them, or nothing if that is complete. It skips files that no other run has data for.
+// of them, or nothing if that is complete. It skips the files that need no change.
 std::optional<TokenSpan> select_step_span(const RunList& runs, Token cursor,
-                                          uint64_t target_file_size);
+                                          uint64_t target_file_size, GarbageRule garbage_rule);
 
 }  // namespace widecore::storage

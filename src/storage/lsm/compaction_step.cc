@@ -5,12 +5,19 @@
 #include "runtime/timer.h"
 
 namespace widecore::storage {
+namespace {
+
+constexpr uint64_t kPacingUnit = 512_KiB;
+
+}  // namespace
 
 CompactionStep::CompactionStep(SSTableContext& context, RunList inputs, TokenSpan span,
-                               SSTableWriterOptions options, absl::FunctionRef<double()> get_rate)
+                               SSTableWriterOptions options, Purger& purger,
+                               absl::FunctionRef<double()> get_rate)
     : span_(span),
       target_file_size_(options.expected_size),
       get_rate_(get_rate),
+      purger_(purger),
       scanner_(std::make_shared<TableVersion>(TableVersion{.runs = std::move(inputs)}), span),
       writer_(context, options),
       paced_time_(get_monotonic_time()) {}
@@ -19,16 +26,20 @@ Task<Result<CompactionOutput>> CompactionStep::merge_inputs() {
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool has_partition, co_await scanner_.advance_partition());
     if (!has_partition) break;
-    if (writer_.is_full_before(scanner_.get_key(), target_file_size_)) {
-      span_.last = scanner_.get_key().token - 1;
+    const PartitionKey& key = scanner_.get_key();
+    if (writer_.is_full_before(key, target_file_size_) ||
+        (purger_.is_full() && key.token != previous_token_)) {
+      span_.last = key.token - 1;
       break;
     }
+    previous_token_ = key.token;
+    purger_.begin_partition(key);
     if (const auto versions = scanner_.get_reader().get_whole_versions()) {
       add_whole_partition(*versions);
     } else {
       CO_RETURN_IF_ERROR(co_await stream_partition());
     }
-    if (writer_.is_buffer_full()) CO_RETURN_IF_ERROR(co_await write_and_pace());
+    if (needs_pause()) CO_RETURN_IF_ERROR(co_await write_and_pace());
     co_await yield_if_needed();
   }
   CompactionOutput output{.span = span_};
@@ -39,31 +50,55 @@ Task<Result<CompactionOutput>> CompactionStep::merge_inputs() {
 }
 
 void CompactionStep::add_whole_partition(std::span<const Bytes> versions) {
-  if (versions.size() == 1) return writer_.add_partition(scanner_.get_key(), versions.front());
+  input_size_ += scanner_.get_reader().get_stored_size();
+  WallSeconds purge_before = 0;
+  if (purger_.may_purge_partition()) {
+    absl::InlinedVector<PartitionView, 8> parts;
+    for (const Bytes version : versions) parts.push_back(parse_partition(version));
+    purge_before = purger_.find_purge_bound(parts);
+  }
+  if (versions.size() == 1 && purge_before == 0) {
+    return writer_.add_partition(scanner_.get_key(), versions.front());
+  }
   merged_.clear();
-  merge_partitions(versions, merged_);
-  writer_.add_partition(scanner_.get_key(), merged_);
+  merge_partitions(versions, merged_, purge_before);
+  if (!parse_partition(merged_).is_empty()) writer_.add_partition(scanner_.get_key(), merged_);
 }
 
+// Each block is purged by itself, which is valid because a block is self-contained.
 Task<Result<>> CompactionStep::stream_partition() {
   PartitionReader& reader = scanner_.get_reader();
-  writer_.begin_partition(scanner_.get_key(), reader.get_header());
+  const PartitionView header{.header = reader.get_header()};
+  merged_.clear();
+  merge_headers({&header.header, 1}, merged_, purger_.find_purge_bound({&header, 1}));
+  writer_.begin_partition(scanner_.get_key(), parse_partition(merged_).header);
   for (PositionRange unread; !unread.is_empty();) {
-    CO_ASSIGN_OR_RETURN(const MergedBlock block, co_await reader.read_block(unread));
+    CO_ASSIGN_OR_RETURN(MergedBlock block, co_await reader.read_block(unread));
     co_await yield_if_needed();
+    input_size_ += block.entries.size();
+    const PartitionView part{.entries = block.entries};
+    if (const WallSeconds purge_before = purger_.find_purge_bound({&part, 1})) {
+      merged_.clear();
+      merge_entries({&part.entries, 1}, {.range = block.range, .purge_before = purge_before},
+                    merged_);
+      block.entries = merged_;
+    }
     writer_.add_block(block.entries, block.range);
     unread.start = block.range.end;
-    if (writer_.is_buffer_full()) CO_RETURN_IF_ERROR(co_await write_and_pace());
+    if (needs_pause()) CO_RETURN_IF_ERROR(co_await write_and_pace());
     co_await yield_if_needed();
   }
   writer_.end_partition();
   co_return {};
 }
 
+bool CompactionStep::needs_pause() const {
+  return writer_.is_buffer_full() || input_size_ - paced_size_ >= kPacingUnit;
+}
+
 Task<Result<>> CompactionStep::write_and_pace() {
-  CO_RETURN_IF_ERROR(co_await writer_.write_buffered());
-  const uint64_t size = writer_.get_size() - paced_size_;
-  paced_size_ += size;
+  if (writer_.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer_.write_buffered());
+  const uint64_t size = input_size_ - std::exchange(paced_size_, input_size_);
   paced_time_ += Duration(static_cast<int64_t>(size * 1e9 / get_rate_()));
   const MonotonicTime now = get_monotonic_time();
   if (paced_time_ > now) {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "storage/lsm/purger.h"
 #include "storage/lsm/table_scanner.h"
 #include "storage/sstable/sstable_writer.h"
 
@@ -20,7 +21,8 @@ class CompactionStep {
   // `get_rate` returns the current limit in bytes per second, or infinity. It must outlive the
   // step.
   CompactionStep(SSTableContext& context, RunList inputs, TokenSpan span,
-                 SSTableWriterOptions options, absl::FunctionRef<double()> get_rate);
+                 SSTableWriterOptions options, Purger& purger,
+                 absl::FunctionRef<double()> get_rate);
 
   // Errors: corruption, disk_full, io_error.
   Task<Result<CompactionOutput>> merge_inputs();
@@ -28,14 +30,19 @@ class CompactionStep {
  private:
   void add_whole_partition(std::span<const Bytes> versions);
   Task<Result<>> stream_partition();
+  bool needs_pause() const;
   Task<Result<>> write_and_pace();
 
   TokenSpan span_;
   const uint64_t target_file_size_;
   const absl::FunctionRef<double()> get_rate_;
+  Purger& purger_;
   TableScanner scanner_;
   SSTableWriter writer_;
   ByteBuffer merged_;
+  std::optional<Token> previous_token_;
+  // The rate applies to the input, so that a step which purges everything is paced too.
+  uint64_t input_size_ = 0;
   uint64_t paced_size_ = 0;
   MonotonicTime paced_time_;
 };

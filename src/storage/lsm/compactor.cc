@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 // The core counts as serving requests for this long after a read or a flush.
 constexpr Duration kActivityWindow = 2s;
+constexpr Duration kGarbageEstimatePeriod = 5s;
+// Data that a step could not purge, because of older data elsewhere, is retried after this long.
+constexpr Duration kResidualRetryDelay = 10min;
 
 Counter& register_output_counter(std::string kind) {
   return register_counter("widecore_compaction_written_bytes_total", "Bytes written by compaction",
@@ -44,10 +47,46 @@ void Compactor::handle_version_change() {
   resident_set_.select_runs(versions_.get_tables());
   backlog_ = measure_backlog(versions_.get_tables(), context_.resident_budget.used_bytes, options_);
   set_scheduling_shares(SchedulingClass::compaction, get_compaction_shares(backlog_, options_));
-  is_idle_ = false;
-  has_work_.set();
+  wake_loop();
   has_progressed_.notify_all();
 }
+
+void Compactor::wake_loop() {
+  is_idle_ = false;
+  has_work_.set();
+}
+
+void Compactor::enable_purging(PurgeEnvironment environment) {
+  purge_environment_ = std::move(environment);
+  spawn(SchedulingClass::compaction, run_garbage_loop());
+}
+
+Task<> Compactor::run_garbage_loop() {
+  while (true) {
+    co_await sleep_for(kGarbageEstimatePeriod);
+    co_await update_garbage_estimates(false);
+    if (select_garbage_table(versions_.get_tables())) wake_loop();
+  }
+}
+
+Task<> Compactor::update_garbage_estimates(bool includes_residual) {
+  for (const auto& [table_id, version] : TableMap(versions_.get_tables())) {
+    for (const auto& run : version->runs) {
+      for (const RunFile& file : run->files) {
+        // A full compaction relies on its own estimates.
+        if (!includes_residual && requested_job_count_ != 0) co_return;
+        GarbageEstimate& garbage = file.sstable->get_garbage();
+        garbage.bytes = estimate_garbage(*file.sstable, *purge_environment_);
+        if (!includes_residual && get_cached_time() < garbage.retry_time) {
+          garbage.bytes -= std::min(garbage.bytes, garbage.residual_bytes);
+        }
+        co_await yield_if_needed();
+      }
+    }
+  }
+}
+
+Task<Semaphore::Permit> Compactor::pause_steps() { co_return co_await step_mutex_.acquire(); }
 
 Task<> Compactor::wait_for_capacity() {
   if (backlog_.max_run_count >= options_.max_run_count) flush_wait_count_.increment();
@@ -59,13 +98,16 @@ Task<> Compactor::wait_until_idle() {
 }
 
 Task<Result<>> Compactor::compact_table(TableId table_id) {
+  ++requested_job_count_;
+  // A running step would write a file that has no estimate.
+  Semaphore::Permit permit = co_await pause_steps();
+  if (purge_environment_) co_await update_garbage_estimates(true);
   std::optional<Result<>> outcome;
-  MergeJob job{.table_id = table_id, .outcome = &outcome};
+  MergeJob job{.table_id = table_id, .garbage_rule = GarbageRule::any, .outcome = &outcome};
   for (const auto& run : versions_.get_snapshot(table_id)->runs) job.run_ids.insert(run->id);
   jobs_.push_back(std::move(job));
-  ++requested_job_count_;
-  is_idle_ = false;
-  has_work_.set();
+  permit.release();
+  wake_loop();
   while (!outcome) co_await has_progressed_.wait();
   --requested_job_count_;
   co_return *outcome;
@@ -73,8 +115,10 @@ Task<Result<>> Compactor::compact_table(TableId table_id) {
 
 Task<> Compactor::run_loop() {
   while (true) {
+    Semaphore::Permit permit = co_await step_mutex_.acquire();
     has_work_.reset();
     const Result<bool> has_worked = co_await run_next_step();
+    permit.release();
     if (!has_worked) {
       error_count_.increment();
       log_error("compaction failed and will be retried: {}", has_worked.error().message);
@@ -96,10 +140,10 @@ Task<Result<bool>> Compactor::run_next_step() {
   }
   CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await resident_set_.load_missing_chunk());
   if (has_loaded) co_return true;
-  const auto table_id = select_rolling_table(versions_.get_tables(), backlog_);
+  auto table_id = select_rolling_table(versions_.get_tables(), backlog_);
+  if (!table_id) table_id = select_garbage_table(versions_.get_tables());
   if (!table_id) co_return false;
-  CO_RETURN_IF_ERROR(co_await advance_rolling_merge(*table_id));
-  co_return true;
+  co_return co_await advance_rolling_merge(*table_id);
 }
 
 void Compactor::plan_tier_jobs() {
@@ -116,7 +160,8 @@ void Compactor::plan_tier_jobs() {
 Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job) {
   RunList inputs = filter_runs(*versions_.get_snapshot(job->table_id),
                                [&](RunId run_id) { return job->run_ids.contains(run_id); });
-  const auto span = select_step_span(inputs, job->cursor, get_target_file_size(backlog_, options_));
+  const auto span = select_step_span(inputs, job->cursor, get_target_file_size(backlog_, options_),
+                                     job->garbage_rule);
   Result<> result;
   if (span) {
     const Result<Token> next_cursor =
@@ -137,13 +182,17 @@ Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job) {
   co_return result;
 }
 
-Task<Result<>> Compactor::advance_rolling_merge(TableId table_id) {
+Task<Result<bool>> Compactor::advance_rolling_merge(TableId table_id) {
   const TableVersion& version = *versions_.get_snapshot(table_id);
   const uint64_t file_size = get_target_file_size(backlog_, options_);
-  auto span = select_step_span(version.runs, version.compaction_cursor, file_size);
-  if (!span) span = select_step_span(version.runs, kMinToken, file_size);
-  CO_RETURN_IF_ERROR(co_await merge_span(table_id, version.runs, *span, StepKind::rolling));
-  co_return {};
+  for (const Token cursor : {version.compaction_cursor, kMinToken}) {
+    if (const auto span =
+            select_step_span(version.runs, cursor, file_size, GarbageRule::substantial)) {
+      CO_RETURN_IF_ERROR(co_await merge_span(table_id, version.runs, *span, StepKind::rolling));
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, TokenSpan span,
@@ -154,10 +203,17 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
       .expected_size = get_target_file_size(backlog_, options_),
       .is_resident = !is_base && backlog_.fill_ratio <= 1};
   const auto get_step_rate = [&] { return get_rate(kind); };
-  CO_ASSIGN_OR_RETURN(const CompactionOutput output,
-                      co_await CompactionStep(context_, inputs, span, writer_options, get_step_rate)
-                          .merge_inputs());
+  Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, inputs, span);
+  CO_ASSIGN_OR_RETURN(
+      const CompactionOutput output,
+      co_await CompactionStep(context_, inputs, span, writer_options, purger, get_step_rate)
+          .merge_inputs());
 
+  if (output.sstable && is_base && purge_environment_) {
+    output.sstable->get_garbage() = {
+        .residual_bytes = estimate_garbage(*output.sstable, *purge_environment_),
+        .retry_time = get_monotonic_time() + kResidualRetryDelay};
+  }
   const Token next_cursor = output.span.last == kMaxToken ? kMinToken : output.span.last + 1;
   CO_RETURN_IF_ERROR(co_await versions_.commit_edit([&](VersionEdit& edit) {
     TableVersion& version = edit.edit_table(table_id);
@@ -170,6 +226,7 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
     if (output.sstable) resident_set_.track_sstable(output.sstable);
     if (kind == StepKind::rolling) version.compaction_cursor = next_cursor;
   }));
+  co_await purger.invalidate_purged_partitions();
   if (output.sstable) {
     (kind == StepKind::tier ? tier_bytes_ : rolling_bytes_)
         .increment(output.sstable->get_index().data_size);
@@ -179,7 +236,8 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
 
 double Compactor::get_rate(StepKind kind) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-  if (backlog_.max_run_count >= options_.max_run_count * 2 / 3) return kUnlimited;
+  if (backlog_.max_run_count >= options_.max_run_count * 2 / 3 || step_mutex_.has_waiters())
+    return kUnlimited;
   const MonotonicTime window_start = get_monotonic_time() - kActivityWindow;
   const bool has_reads = context_.last_foreground_read_time > window_start;
   if (kind == StepKind::tier || requested_job_count_ != 0) {

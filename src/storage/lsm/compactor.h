@@ -3,6 +3,7 @@
 #include <list>
 
 #include "storage/lsm/compaction_policy.h"
+#include "storage/lsm/purger.h"
 #include "storage/lsm/resident_set.h"
 #include "storage/lsm/version_set.h"
 
@@ -25,7 +26,11 @@ class Compactor {
   const CompactionBacklog& get_backlog() const { return backlog_; }
   Task<> wait_for_capacity();
   Task<> wait_until_idle();
-  // Merges all present runs of the table into one. Calls must not overlap.
+  // Call once. Until then nothing is purged.
+  void enable_purging(PurgeEnvironment environment);
+  // Waits for the current step to end. No other starts while the permit is held.
+  Task<Semaphore::Permit> pause_steps();
+  // Merges all present runs of the table into one, and purges what it can. Calls must not overlap.
   Task<Result<>> compact_table(TableId table_id);
 
  private:
@@ -34,6 +39,7 @@ class Compactor {
     TableId table_id = 0;
     std::set<RunId> run_ids;
     Token cursor = kMinToken;
+    GarbageRule garbage_rule = GarbageRule::none;
     // Receives the outcome of a job of compact_table().
     std::optional<Result<>>* outcome = nullptr;
   };
@@ -43,17 +49,23 @@ class Compactor {
   Task<Result<bool>> run_next_step();
   void plan_tier_jobs();
   Task<Result<>> advance_job(std::list<MergeJob>::iterator job);
-  Task<Result<>> advance_rolling_merge(TableId table_id);
+  // Returns false if the table needs no change.
+  Task<Result<bool>> advance_rolling_merge(TableId table_id);
   // Merges the start of `span` of `inputs` into the first of them. Returns the token after the
   // merged ones, which wraps.
   Task<Result<Token>> merge_span(TableId table_id, RunList inputs, TokenSpan span, StepKind kind);
   double get_rate(StepKind kind) const;
+  void wake_loop();
+  Task<> run_garbage_loop();
+  Task<> update_garbage_estimates(bool includes_residual);
 
   const LsmOptions& options_;
   SSTableContext& context_;
   VersionSet& versions_;
   ResidentSet& resident_set_;
   CompactionBacklog backlog_;
+  std::optional<PurgeEnvironment> purge_environment_;
+  Semaphore step_mutex_{1};
   // The newest job runs first, so that a long merge does not let small runs accumulate.
   std::list<MergeJob> jobs_;
   size_t requested_job_count_ = 0;

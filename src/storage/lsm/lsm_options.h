@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -22,6 +23,8 @@ struct LsmOptions {
   uint64_t max_compaction_bytes_per_second = 256_MiB;
   // Flushes wait while a table has this many runs. It must be at least 8.
   size_t max_run_count = 48;
+  // If set, a tree whose manifest is lost opens empty, with this checkpoint, instead of failing.
+  std::optional<std::string> checkpoint_after_loss;
 };
 
 }  // namespace widecore::storage

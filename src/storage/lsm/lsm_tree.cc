@@ -10,7 +10,7 @@ constexpr Duration kFileRemovalPeriod = 1s;
 constexpr uint64_t kDataBytesPerFreeByte = 32;
 
 // Removes `span` of the SSTable with `salt` from `version`, and returns the spans that it lost.
-std::vector<TokenSpan> discard_span(TableVersion& version, uint64_t salt, TokenSpan span) {
+std::vector<TokenSpan> remove_corrupt_span(TableVersion& version, uint64_t salt, TokenSpan span) {
   std::vector<TokenSpan> lost_spans;
   for (const auto& run : RunList(version.runs)) {
     for (const RunFile& file : run->get_files_from(span.first)) {
@@ -42,11 +42,12 @@ Task<Result<std::unique_ptr<LsmTree>>> LsmTree::open_tree(LsmOptions options) {
   CO_RETURN_IF_ERROR(co_await create_directories(options.directory));
   std::unique_ptr<LsmTree> owner(new LsmTree(std::move(options)));
   LsmTree& tree = *owner;
-  CO_RETURN_IF_ERROR(co_await tree.versions_.recover_tables());
+  CO_RETURN_IF_ERROR(co_await tree.versions_.recover_tables(tree.options_.checkpoint_after_loss));
   tree.versions_.set_commit_listener([&tree] { tree.compactor_.handle_version_change(); });
   tree.context_.report_corruption = [&tree](const SSTable& sstable, TokenSpan span) {
-    spawn(SchedulingClass::flush, tree.discard_corrupt_span(sstable.get_index().table_id,
-                                                            sstable.get_descriptor().salt, span));
+    tree.discard_tasks_.spawn(run_in_class(
+        SchedulingClass::flush, tree.discard_corrupt_span(sstable.get_index().table_id,
+                                                          sstable.get_descriptor().salt, span)));
   };
   tree.register_metrics();
   tree.compactor_.handle_version_change();
@@ -115,11 +116,12 @@ Task<Result<>> LsmTree::compact_all() {
 
 // If the commit fails, the next read of the block reports it again.
 Task<> LsmTree::discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan span) {
-  if (!pending_discards_.emplace(salt, span.first).second) co_return;
+  if (!pending_discards_.emplace(salt, span.first, span.last).second) co_return;
   std::vector<TokenSpan> lost_spans;
-  const Result<> committed = co_await versions_.commit_edit(
-      [&](VersionEdit& edit) { lost_spans = discard_span(edit.edit_table(table_id), salt, span); });
-  pending_discards_.erase({salt, span.first});
+  const Result<> committed = co_await versions_.commit_edit([&](VersionEdit& edit) {
+    lost_spans = remove_corrupt_span(edit.edit_table(table_id), salt, span);
+  });
+  pending_discards_.erase({salt, span.first, span.last});
   if (!committed) {
     log_error("cannot record corruption in table {}: {}", table_id, committed.error().message);
     co_return;
@@ -128,16 +130,55 @@ Task<> LsmTree::discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan 
     corruption_count_.increment();
     log_error("tokens {} to {} of table {} lost data: an SSTable block in {} is corrupt",
               lost.first, lost.last, table_id, options_.directory);
-    if (loss_listener_) loss_listener_(table_id, lost);
+    if (loss_listener_) loss_listener_({table_id, lost});
   }
 }
 
-Task<Result<>> LsmTree::clear_lost_span(TableId table_id, TokenSpan span) {
+Task<Result<>> LsmTree::discard_span(TokenSpan span) {
+  // A running step would add its inputs' data again.
+  const Semaphore::Permit permit = co_await compactor_.pause_steps();
   co_return co_await versions_.commit_edit([&](VersionEdit& edit) {
-    std::vector<TokenSpan>& lost_spans = edit.edit_table(table_id).lost_spans;
-    for (const TokenSpan lost : std::exchange(lost_spans, {})) {
-      lost.subtract_span(span, [&](TokenSpan part) { lost_spans.push_back(part); });
+    for (const auto& [table_id, current] : get_tables()) {
+      TableVersion& version = edit.edit_table(table_id);
+      for (const auto& run : current->runs) {
+        Run remainder = *run;
+        remainder.remove_span(span);
+        version.store_run(std::move(remainder));
+      }
     }
+  });
+}
+
+Task<Result<>> LsmTree::scrub_sstables() {
+  // The files are not pinned, which would keep compaction from freeing space. It verifies its
+  // input.
+  std::vector<std::pair<std::weak_ptr<SSTable>, BlockSpan>> files;
+  for (const auto& [table_id, version] : get_tables()) {
+    for (const auto& run : version->runs) {
+      for (const RunFile& file : run->files) files.emplace_back(file.sstable, file.blocks);
+    }
+  }
+  for (const auto& [file, blocks] : files) {
+    if (const auto sstable = file.lock())
+      CO_RETURN_IF_ERROR(co_await sstable->verify_stored_data(blocks));
+  }
+  co_await discard_tasks_.wait();
+  co_return {};
+}
+
+std::vector<LostSpan> LsmTree::list_lost_spans() const {
+  std::vector<LostSpan> lost_spans;
+  for (const auto& [table_id, version] : get_tables()) {
+    for (const TokenSpan span : version->lost_spans) lost_spans.push_back({table_id, span});
+  }
+  return lost_spans;
+}
+
+Task<Result<>> LsmTree::clear_lost_span(LostSpan lost) {
+  co_return co_await versions_.commit_edit([&](VersionEdit& edit) {
+    std::vector<TokenSpan>& spans = edit.edit_table(lost.table_id).lost_spans;
+    if (const auto entry = std::ranges::find(spans, lost.span); entry != spans.end())
+      spans.erase(entry);
   });
 }
 

@@ -21,7 +21,7 @@ namespace widecore::storage {
 // process.
 class LsmTree {
  public:
-  using LossListener = std::function<void(TableId table_id, TokenSpan span)>;
+  using LossListener = std::function<void(LostSpan)>;
 
   // Recovers the last committed state and starts compaction.
   // Errors: corruption: the manifest is lost; unsupported_version; disk_full; io_error.
@@ -46,10 +46,23 @@ class LsmTree {
   // Durably discards the table's data, and any that is committed for it until the next restart.
   Task<Result<>> drop_table(TableId table_id) { return versions_.drop_table(table_id); }
 
-  // `listener` is called for each span that is lost from now on. Earlier ones are in get_tables().
+  // Atomically removes `span` from all runs of all tables. Lost spans remain.
+  Task<Result<>> discard_span(TokenSpan span);
+  // Call once. Until then compaction purges nothing.
+  void enable_purging(PurgeEnvironment environment) {
+    compactor_.enable_purging(std::move(environment));
+  }
+  // Removes the files that are kept for recycling.
+  Task<> remove_free_files() { return context_.file_pool.remove_surplus_files(0); }
+
+  // Verifies all SSTables on disk, and returns when what is corrupt is recorded as lost.
+  // Errors: io_error.
+  Task<Result<>> scrub_sstables();
+  std::vector<LostSpan> list_lost_spans() const;
+  // `listener` is called for each span that is lost from now on, once that is durable.
   void set_loss_listener(LossListener listener) { loss_listener_ = std::move(listener); }
-  // Durably removes `span` from the table's lost spans, after its data was restored.
-  Task<Result<>> clear_lost_span(TableId table_id, TokenSpan span);
+  // Durably removes one entry of list_lost_spans(). Others remain, even if they overlap it.
+  Task<Result<>> clear_lost_span(LostSpan lost);
 
  private:
   friend class RunWriter;
@@ -67,8 +80,9 @@ class LsmTree {
   ResidentSet resident_set_;
   Compactor compactor_;
   Semaphore full_compaction_mutex_{1};
-  // The (SSTable salt, first token) of the corrupt spans that are being discarded.
-  std::set<std::pair<uint64_t, Token>> pending_discards_;
+  // The (SSTable salt, first token, last token) of the corrupt spans that are being discarded.
+  std::set<std::tuple<uint64_t, Token, Token>> pending_discards_;
+  WaitGroup discard_tasks_;
   LossListener loss_listener_;
   Counter& flushed_bytes_;
   Counter& corruption_count_;

@@ -56,7 +56,8 @@ std::string Manifest::get_path(size_t copy_index) const {
   return fmt::format("{}/manifest-{}", directory_, copy_index);
 }
 
-Task<Result<ManifestContents>> Manifest::recover_contents(bool may_create) {
+Task<Result<ManifestContents>> Manifest::recover_contents(
+    bool may_create, std::optional<std::string> checkpoint_after_loss) {
   std::optional<DecodedCopy> newest;
   std::vector<size_t> missing_indexes;
   std::string problems;
@@ -76,12 +77,17 @@ Task<Result<ManifestContents>> Manifest::recover_contents(bool may_create) {
     }
     problems += (problems.empty() ? "" : "; ") + error.message;
   }
-  if (!newest && !(may_create && missing_indexes.size() == copies_.size())) {
-    co_return make_error(ErrorCode::corruption, "no copy of the manifest is valid: {}", problems);
+  DecodedCopy recovered;
+  if (newest) {
+    if (!problems.empty()) log_warning("restoring a copy of the manifest: {}", problems);
+    recovered = std::move(*newest);
+  } else if (!may_create || missing_indexes.size() != copies_.size()) {
+    if (!checkpoint_after_loss) {
+      co_return make_error(ErrorCode::corruption, "no copy of the manifest is valid: {}", problems);
+    }
+    log_error("all SSTables are lost, because no copy of the manifest is valid: {}", problems);
+    recovered.contents.checkpoint = std::move(*checkpoint_after_loss);
   }
-  if (newest && !problems.empty()) log_warning("restoring a copy of the manifest: {}", problems);
-
-  DecodedCopy recovered = std::move(newest).value_or(DecodedCopy());
   sequence_number_ = recovered.sequence_number;
   for (const size_t index : missing_indexes) {
     const AlignedBuffer encoded = encode_copy(sequence_number_, recovered.contents);

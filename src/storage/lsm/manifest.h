@@ -42,9 +42,12 @@ class Manifest {
   explicit Manifest(std::string directory) : directory_(std::move(directory)) {}
 
   // Returns the newest valid contents, after writing them to both copies. If there is no copy and
-  // `may_create` is true, the contents are empty.
-  // Errors: corruption: no copy is valid; unsupported_version; those of the file functions.
-  Task<Result<ManifestContents>> recover_contents(bool may_create);
+  // `may_create` is true, the contents are empty. Otherwise, if no copy is valid, they hold only
+  // `checkpoint_after_loss`.
+  // Errors: corruption: no copy is valid and there is no such checkpoint; unsupported_version;
+  // those of the file functions.
+  Task<Result<ManifestContents>> recover_contents(bool may_create,
+                                                  std::optional<std::string> checkpoint_after_loss);
 
   // Durability: on success `contents` survive power loss. After an error, recovery returns them or
   // any contents given since the last success.

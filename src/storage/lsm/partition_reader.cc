@@ -45,8 +45,7 @@ Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, Partition
     CO_RETURN_IF_ERROR(snapshot_->check_span_is_intact({key.token, key.token}));
   }
   for (const auto& run : snapshot_->runs) {
-    const auto files = run->get_files_from(key.token);
-    if (!files.empty() && files[0].span.first <= key.token) plan_lookup(*files[0].sstable, key);
+    if (const RunFile* file = run->find_file(key.token)) plan_lookup(*file->sstable, key);
   }
   if (extents_.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await load_extents({extents_.data(), extents_.size()}));
@@ -282,7 +281,7 @@ void PartitionReader::limit_merge_size(PositionRange& range) {
 
 Task<Result<MergedBlock>> PartitionReader::read_block(PositionRange needed) {
   CO_ASSIGN_OR_RETURN(const BlockVersions versions, co_await read_block_versions(needed));
-  if (is_version_exact_ && (!header_.tombstone || sources_.size() == 1)) {
+  if (is_version_exact_ && !header_.tombstone) {
     co_return MergedBlock{versions.range, versions.blocks.front()};
   }
   merged_entries_.clear();

@@ -11,7 +11,8 @@ namespace widecore::storage {
 
 struct MergedBlock {
   PositionRange range;
-  Bytes entries;  // The self-contained block of `range`.
+  // The self-contained block of `range`, without what the partition tombstone covers.
+  Bytes entries;
 };
 
 struct BlockVersions {

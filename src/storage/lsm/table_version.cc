@@ -21,6 +21,11 @@ std::span<const RunFile> Run::get_files_from(Token token) const {
   return {std::ranges::lower_bound(files, token, {}, get_last_token), files.end()};
 }
 
+const RunFile* Run::find_file(Token token) const {
+  const auto later_files = get_files_from(token);
+  return !later_files.empty() && later_files[0].span.first <= token ? later_files.data() : nullptr;
+}
+
 std::optional<Token> Run::find_next_token(Token token) const {
   for (const RunFile& file : get_files_from(token)) {
     const auto next = file.sstable->get_index().find_next_token(std::max(token, file.span.first));

@@ -34,6 +34,8 @@ struct Run {
 
   // Returns the files that end at or after `token`.
   std::span<const RunFile> get_files_from(Token token) const;
+  // Returns the file whose span contains `token`, or null.
+  const RunFile* find_file(Token token) const;
   // Returns a lower bound, not below `token`, of the next stored token.
   std::optional<Token> find_next_token(Token token) const;
 

@@ -32,7 +32,7 @@ class VersionSet {
 
   // Opens the SSTables of the manifest. One that is missing or has a corrupt index becomes a lost
   // span. Errors: those of Manifest::recover_contents().
-  Task<Result<>> recover_tables();
+  Task<Result<>> recover_tables(std::optional<std::string> checkpoint_after_loss);
 
   const TableMap& get_tables() const { return tables_; }
   const TableSnapshot& get_snapshot(TableId table_id) const;

@@ -14,6 +14,8 @@ Memtable::~Memtable() {
 }
 
 void Memtable::apply_mutation(const Mutation& mutation) {
+  visit_items(parse_partition(mutation.partition),
+              [this](DataItem item) { min_timestamp_ = std::min(min_timestamp_, item.timestamp); });
   const PartitionKey& key = mutation.key;
   const auto slot = slots_.lower_bound(key);
   if (!has_key(slot, key) || slot->partition->get_block_count() >= kMaxBlocksPerVersion) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "model/mutation.h"
+#include "storage/data_item.h"
 #include "storage/memory/partition_versions.h"
 
 namespace widecore::storage {
@@ -22,6 +23,10 @@ class Memtable {
   void apply_mutation(const Mutation& mutation);
 
   void collect_versions(const PartitionKey& key, PartitionVersions& versions) const;
+  // Returns the least timestamp of the whole memtable if it has `key`, or else kMaxTimestamp.
+  Timestamp find_min_timestamp(const PartitionKey& key) const {
+    return has_key(slots_.lower_bound(key), key) ? min_timestamp_ : kMaxTimestamp;
+  }
   // Returns the least key that is greater than `key`.
   std::optional<PartitionKey> find_next_key(const PartitionKey& key) const;
 
@@ -58,6 +63,7 @@ class Memtable {
 
   SlotSet slots_;
   size_t memory_bytes_ = 0;
+  Timestamp min_timestamp_ = kMaxTimestamp;
   ByteBuffer scratch_;
 };
 

@@ -57,6 +57,14 @@ void MemtableSet::seal_active() {
   state_change_.notify_all();
 }
 
+Timestamp MemtableSet::find_min_timestamp(const PartitionKey& key) const {
+  Timestamp timestamp = kMaxTimestamp;
+  for (size_t index = flushed_count_; index < generations_.size(); ++index) {
+    timestamp = std::min(timestamp, generations_[index].memtable.find_min_timestamp(key));
+  }
+  return timestamp;
+}
+
 const MemtableSet::Generation* MemtableSet::find_flush_candidate() const {
   const Generation* generation = &generations_[flushed_count_];
   return generation == active_ ? nullptr : generation;

@@ -45,6 +45,9 @@ class MemtableSet {
   // Does nothing if there was no record since the last call.
   void seal_active();
 
+  // Returns a lower bound of the timestamps in the unflushed data of `key`, or kMaxTimestamp.
+  Timestamp find_min_timestamp(const PartitionKey& key) const;
+
   // Returns the oldest sealed memtable, or null.
   const Generation* find_flush_candidate() const;
   // Call once the SSTable snapshot includes find_flush_candidate(). It is then freed in slices.

@@ -1,5 +1,7 @@
 #include "storage/memory/row_cache.h"
 
+#include "runtime/scheduler.h"
+
 namespace widecore::storage {
 namespace {
 
@@ -101,6 +103,20 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
   limit_block_count(*entry);
   queue.bytes += entry->get_memory_bytes();
   enforce_capacity();
+}
+
+void RowCache::remove_partition(const HashedKey& key) {
+  if (Entry* entry = find_link(key)) remove_entry(*entry);
+}
+
+Task<> RowCache::remove_span(TokenSpan span) {
+  for (Entry* const& first_entry : buckets_) {
+    for (Entry* entry = first_entry; entry != nullptr;) {
+      Entry& current = *std::exchange(entry, entry->next_in_bucket);
+      if (span.contains_token(current.get_key().token)) remove_entry(current);
+    }
+    co_await yield_if_needed();
+  }
 }
 
 void RowCache::enforce_capacity() {

@@ -5,7 +5,9 @@
 #include "base/checksum.h"
 #include "model/mutation.h"
 #include "runtime/intrusive_list.h"
+#include "runtime/task.h"
 #include "storage/memory/packed_partition.h"
+#include "storage/sstable/token_span.h"
 
 namespace widecore::storage {
 
@@ -41,6 +43,10 @@ class RowCache {
   void insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point);
   // Merges the encoded partition `change` into what is cached of the partition.
   void apply_change(const HashedKey& key, Bytes change);
+
+  void remove_partition(const HashedKey& key);
+  // Removes the partitions of `span`, in all tables, that were cached at the call.
+  Task<> remove_span(TokenSpan span);
 
   // Lowering the capacity evicts nothing by itself.
   void set_capacity(size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }

@@ -78,6 +78,24 @@ Task<Result<>> SSTable::load_chunk(size_t chunk_index) {
   co_return {};
 }
 
+Task<Result<>> SSTable::verify_stored_data(BlockSpan blocks) const {
+  while (blocks.first < blocks.end) {
+    Extent extent(*this, index_.limit_size(blocks, kChunkSize));
+    const Result<> loaded = co_await extent.load_from_disk();
+    if (!loaded && loaded.error().code != ErrorCode::corruption) co_return loaded;
+    for (; blocks.first < extent.get_blocks().end; ++blocks.first) {
+      if (loaded) std::ignore = extent.get_payload(blocks.first);
+    }
+  }
+  const auto stored = co_await file_.read_at(descriptor_.index_offset, descriptor_.index_size);
+  if (!stored && stored.error().code != ErrorCode::corruption)
+    co_return std::unexpected(stored.error());
+  if (!stored || !verify_checksum(stored->view(), descriptor_.salt, descriptor_.index_offset)) {
+    context_.report_corruption(*this, index_.get_token_span());
+  }
+  co_return {};
+}
+
 bool Extent::try_load_from_memory() {
   if (data_.size() != 0) return true;
   const SSTableIndex& index = sstable_->index_;
@@ -122,7 +140,7 @@ Result<Bytes> Extent::get_payload(BlockIndex block) const {
 std::unexpected<Error> Extent::report_corruption(BlockSpan blocks, std::string_view reason) const {
   const SSTableIndex& index = sstable_->index_;
   const TokenSpan span{index.first_tokens[blocks.first], index.get_token_span(blocks.end - 1).last};
-  if (const auto& report = sstable_->context_.report_corruption) report(*sstable_, span);
+  sstable_->context_.report_corruption(*sstable_, span);
   return make_error(ErrorCode::corruption,
                     "{}: {} in the {} bytes at offset {}, which hold tokens {} to {} of table {}",
                     sstable_->file_.get_path(), reason, index.get_size(blocks),

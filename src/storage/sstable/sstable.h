@@ -68,6 +68,14 @@ inline Record consume_record(Bytes& records) {
   return record;
 }
 
+// Compaction's estimate of an SSTable's purgeable bytes. It is not stored.
+struct GarbageEstimate {
+  uint64_t bytes = 0;
+  // What the step that wrote the SSTable could not purge. It does not count until `retry_time`.
+  uint64_t residual_bytes = 0;
+  MonotonicTime retry_time;
+};
+
 // An immutable file of the partitions of one table, in (token, key) order.
 // Ownership: one core. Destruction frees the file for reuse.
 class SSTable {
@@ -84,10 +92,13 @@ class SSTable {
 
   const SSTableDescriptor& get_descriptor() const { return descriptor_; }
   const SSTableIndex& get_index() const { return index_; }
-  uint64_t get_file_size() const { return file_.get_size(); }
+  GarbageEstimate& get_garbage() { return garbage_; }
   ResidentCopy& get_resident_copy() { return resident_copy_; }
   // Reads a selected chunk into the resident copy.
   Task<Result<>> load_chunk(size_t chunk_index);
+  // Reads `blocks` and the index from disk, and reports each corrupt part to the context.
+  // Errors: io_error.
+  Task<Result<>> verify_stored_data(BlockSpan blocks) const;
 
  private:
   friend class Extent;
@@ -97,6 +108,7 @@ class SSTable {
   File file_;
   const SSTableIndex index_;
   ResidentCopy resident_copy_;
+  GarbageEstimate garbage_;
 };
 
 // Consecutive blocks of an SSTable, which must outlive it, that are read with one request.

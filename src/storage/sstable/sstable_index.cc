@@ -20,6 +20,7 @@ void visit_arrays(Index& index, Visitor visit_array) {
   visit_array(index.string_ends);
   visit_array(index.string_bytes);
   visit_array(index.filter.words);
+  visit_array(index.purge_statistics.buckets);
 }
 
 template <typename T>
@@ -125,6 +126,8 @@ absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) con
   append_little_endian(header, table_id);
   append_little_endian(header, last_token);
   append_little_endian(header, data_size);
+  append_little_endian(header, purge_statistics.min_timestamp);
+  append_little_endian(header, purge_statistics.min_purge_time);
   absl::InlinedVector<Bytes, 8> parts(1);
   visit_arrays(*this, [&](const auto& array) {
     append_little_endian<uint32_t>(header, array.size());
@@ -149,6 +152,8 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
   index.table_id = reader.read_little_endian<TableId>();
   index.last_token = reader.read_little_endian<Token>();
   index.data_size = reader.read_little_endian<uint64_t>();
+  index.purge_statistics.min_timestamp = reader.read_little_endian<Timestamp>();
+  index.purge_statistics.min_purge_time = reader.read_little_endian<WallSeconds>();
   ByteReader counts = reader;
   visit_arrays(index, [&](auto&) { reader.read_little_endian<uint32_t>(); });
   visit_arrays(index, [&](auto& array) {

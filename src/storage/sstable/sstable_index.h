@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "model/position.h"
 #include "storage/sstable/bloom_filter.h"
+#include "storage/sstable/purge_statistics.h"
 #include "storage/sstable/token_span.h"
 
 // The metadata of an SSTable, which stays in memory. docs/sstable-format.md specifies it.
@@ -51,6 +52,7 @@ struct SSTableIndex {
   std::vector<uint32_t> string_ends;
   std::vector<char> string_bytes;
   BloomFilter filter;
+  PurgeStatistics purge_statistics;
 
   BlockIndex get_block_count() const { return first_tokens.size(); }
   // `block` may equal get_block_count().

@@ -30,6 +30,7 @@ SSTableWriter::SSTableWriter(SSTableContext& context, SSTableWriterOptions optio
       options_(options),
       salt_(get_random()()),
       resident_copy_(context.resident_budget),
+      purge_statistics_(get_wall_time().time_since_epoch() / 1s),
       row_block_size_(kMinRowBlockSize) {}
 
 SSTableWriter::~SSTableWriter() {
@@ -119,6 +120,7 @@ void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
                                        .key_string = index_.append_string(partition_.key.bytes),
                                        .has_header = partition_.has_header});
   }
+  purge_statistics_.add_data({.entries = entries});
   open_block(partition_.key.token, kIsRowBlock);
   append_payload(entries);
   close_block();
@@ -144,6 +146,8 @@ void SSTableWriter::add_record(const PartitionKey& key, Bytes header, Bytes entr
   } else if (key.token != index_.last_token) {
     index_.offsets_and_flags.back() |= kHasSeveralTokens;
   }
+  purge_statistics_.add_data(parse_partition(header));
+  if (!entries.empty()) purge_statistics_.add_data({.entries = entries});
   append_payload(record_prefix_);
   append_payload(header);
   append_payload(entries);
@@ -228,6 +232,7 @@ Task<> SSTableWriter::build_filter() {
 
 Task<Result<>> SSTableWriter::append_index() {
   index_.data_size = size_;
+  index_.purge_statistics = purge_statistics_.build_statistics();
   co_await build_filter();
   index_.first_tokens.shrink_to_fit();
   index_.offsets_and_flags.shrink_to_fit();

@@ -78,6 +78,7 @@ class SSTableWriter {
   SSTableIndex index_;
   ResidentCopy resident_copy_;
   std::deque<Token> tokens_;
+  PurgeStatisticsBuilder purge_statistics_;
   OpenPartition partition_;
   size_t row_block_size_;
   ByteBuffer record_prefix_;

@@ -28,4 +28,13 @@ struct TokenSpan {
   bool operator==(const TokenSpan&) const = default;
 };
 
+// Tokens of a table for which stored data was corrupt.
+struct LostSpan {
+  TableId table_id = 0;
+  TokenSpan span;
+  WIDECORE_FIELDS(table_id, span)
+
+  bool operator==(const LostSpan&) const = default;
+};
+
 }  // namespace widecore::storage

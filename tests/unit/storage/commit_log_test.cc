@@ -26,7 +26,14 @@ class CommitLogTest : public StoreFixture {
   std::vector<int> find_missing_records(int end_index) {
     std::vector<int> missing;
     for (int index = 0; index < end_index; ++index) {
-      if (count_rows(make_key(get_key_bytes(index))) == 0) missing.push_back(index);
+      const std::string key_bytes = get_key_bytes(index);
+      const ReadCommand command{.key = make_key(key_bytes), .bypass_cache = true};
+      ReadResult result;
+      EXPECT_NE(run_task([&] { return store_->read_partition(command, result); }).has_value(),
+                store_->has_lost_data());
+      EXPECT_OK(run_task(
+          [&] { return store_->read_partition(command, result, LostSpanPolicy::ignore); }));
+      if (result.live_row_count == 0) missing.push_back(index);
     }
     return missing;
   }

@@ -62,7 +62,7 @@ class LsmCorruptionTest : public LsmTest {
 
 TEST_F(LsmCorruptionTest, RecordBlockLosesOnlyItsSpanUntilCleared) {
   std::vector<TokenSpan> reported;
-  tree_->set_loss_listener([&](TableId, TokenSpan span) { reported.push_back(span); });
+  tree_->set_loss_listener([&](LostSpan lost) { reported.push_back(lost.span); });
   disk_.corrupt_byte(path_, 20'000);
   const size_t failed_count = count_failed_lookups();
   EXPECT_GE(failed_count, 1);
@@ -81,7 +81,7 @@ TEST_F(LsmCorruptionTest, RecordBlockLosesOnlyItsSpanUntilCleared) {
   EXPECT_EQ(remaining->size(), kUserCount - failed_count);
 
   ASSERT_OK(flush(make_user_batch(kUserCount, 12)));
-  ASSERT_OK(run_task([&] { return tree_->clear_lost_span(kTable, reported[0]); }));
+  ASSERT_OK(run_task([&] { return tree_->clear_lost_span({kTable, reported[0]}); }));
   EXPECT_OK(check_model());
 }
 

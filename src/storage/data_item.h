@@ -1,0 +1,57 @@
+#pragma once
+
+#include <limits>
+
+#include "model/partition_format.h"
+
+// Visits every timestamped item of encoded data: cells, row markers and tombstones.
+namespace widecore::storage {
+
+inline constexpr Timestamp kMaxTimestamp = std::numeric_limits<Timestamp>::max();
+
+struct DataItem {
+  // The estimated bytes that a partition or range tombstone deletes.
+  static constexpr uint32_t kDeletedRangeSize = 4_KiB;
+  static constexpr uint32_t kRowOverhead = 32;
+
+  Timestamp timestamp = 0;
+  // When the item expires or was deleted, or 0 if it is live for ever.
+  WallSeconds purge_time = 0;
+  // The estimated bytes that purging the item frees.
+  uint32_t size = 0;
+};
+
+template <typename Visitor>
+void visit_tombstone_item(Tombstone tombstone, uint32_t size, Visitor& visit_item) {
+  if (!tombstone) return;
+  visit_item(
+      DataItem{tombstone.timestamp, std::max<WallSeconds>(tombstone.deletion_time, 1), size});
+}
+
+template <typename Visitor>
+void visit_cell_items(CellCursor cursor, Visitor& visit_item) {
+  for (Cell cell; cursor.read_next(cell);) {
+    const uint32_t size = DataItem::kRowOverhead + cell.path.size() + cell.value.size();
+    visit_item(DataItem{cell.liveness.timestamp, cell.liveness.expiry, size});
+  }
+}
+
+template <typename Visitor>
+void visit_items(const PartitionView& data, Visitor visit_item) {
+  visit_tombstone_item(data.header.tombstone, DataItem::kDeletedRangeSize, visit_item);
+  visit_cell_items(CellCursor(data.header.static_cells), visit_item);
+  for (EntryCursor entry(data.entries); entry.is_valid(); entry.advance()) {
+    // A marker ends each interval, so the rows inside it need not report its tombstone.
+    if (!entry.is_row()) {
+      visit_tombstone_item(entry.get_range_tombstone(), DataItem::kDeletedRangeSize, visit_item);
+      continue;
+    }
+    const Row row = entry.get_row();
+    visit_tombstone_item(row.tombstone, entry.get_bytes().size() + DataItem::kRowOverhead,
+                         visit_item);
+    if (row.marker) visit_item(DataItem{row.marker.timestamp, row.marker.expiry, 8});
+    visit_cell_items(row.get_cells(), visit_item);
+  }
+}
+
+}  // namespace widecore::storage

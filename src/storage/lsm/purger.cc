@@ -1,0 +1,87 @@
+#include "storage/lsm/purger.h"
+
+#include <algorithm>
+
+namespace widecore::storage {
+
+Purger::Purger(const PurgeEnvironment* environment, const VersionSet& versions,
+               const RunList& inputs, TokenSpan span)
+    : environment_(environment), versions_(versions), inputs_(inputs) {
+  for (const auto& run : inputs) {
+    for (const RunFile& file : run->get_files_from(span.first)) {
+      if (file.span.first > span.last) break;
+      min_purge_time_ =
+          std::min(min_purge_time_, file.sstable->get_index().purge_statistics.min_purge_time);
+    }
+  }
+}
+
+void Purger::begin_partition(const PartitionKey& key) {
+  if (environment_ == nullptr || min_purge_time_ == PurgeStatistics::kNever) return;
+  key_ = key;
+  is_key_recorded_ = false;
+  const WallSeconds horizon = environment_->get_horizon(key.table_id, key.token);
+  horizon_ = horizon > min_purge_time_ ? horizon : 0;
+}
+
+// The current version is used, so that data which was flushed during the step is seen.
+Timestamp Purger::find_outside_min_timestamp() const {
+  Timestamp timestamp = environment_->get_unflushed_min_timestamp(key_);
+  for (const auto& run : versions_.get_snapshot(key_.table_id)->runs) {
+    if (std::ranges::find(inputs_, run->id, &Run::id) != inputs_.end()) continue;
+    const RunFile* file = run->find_file(key_.token);
+    if (file == nullptr) continue;
+    const SSTableIndex& index = file->sstable->get_index();
+    if (index.filter.may_contain(key_.token)) {
+      timestamp = std::min(timestamp, index.purge_statistics.min_timestamp);
+    }
+  }
+  return timestamp;
+}
+
+WallSeconds Purger::find_purge_bound(std::span<const PartitionView> parts) {
+  if (!may_purge_partition()) return 0;
+  WallSeconds bound = horizon_;
+  WallSeconds min_time = PurgeStatistics::kNever;
+  std::optional<Timestamp> outside_timestamp;
+  for (const PartitionView& part : parts) {
+    visit_items(part, [&](DataItem item) {
+      if (item.purge_time == 0 || item.purge_time >= bound) return;
+      if (!outside_timestamp) outside_timestamp = find_outside_min_timestamp();
+      min_time = std::min(min_time, item.purge_time);
+      if (item.timestamp >= *outside_timestamp) bound = item.purge_time;
+    });
+  }
+  if (min_time >= bound) return 0;
+  if (!std::exchange(is_key_recorded_, true)) {
+    append_little_endian(purged_keys_, key_.token);
+    append_sized_bytes(purged_keys_, key_.bytes);
+  }
+  return bound;
+}
+
+Task<> Purger::invalidate_purged_partitions() const {
+  if (purged_keys_.empty()) co_return;
+  environment_->notify_purge();
+  for (ByteReader reader(purged_keys_); !reader.is_at_end();) {
+    environment_->invalidate_partition(
+        {key_.table_id, reader.read_little_endian<Token>(), reader.read_sized_bytes()});
+    co_await yield_if_needed();
+  }
+}
+
+uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& environment) {
+  // The horizon differs between token ranges, and is known only for tokens that the node stores.
+  constexpr size_t kSampleCount = 8;
+  const SSTableIndex& index = sstable.get_index();
+  if (index.purge_statistics.buckets.empty()) return 0;
+  uint64_t sum = 0;
+  for (size_t sample = 0; sample < kSampleCount; ++sample) {
+    const Token token =
+        index.first_tokens[(2 * sample + 1) * index.get_block_count() / (2 * kSampleCount)];
+    sum += index.purge_statistics.estimate_garbage(environment.get_horizon(index.table_id, token));
+  }
+  return (sum + kSampleCount - 1) / kSampleCount;
+}
+
+}  // namespace widecore::storage

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+
+#include "storage/lsm/version_set.h"
+
+namespace widecore::storage {
+
+// What the owner of an LSM tree provides so that compaction may purge.
+struct PurgeEnvironment {
+  // Returns the time before which tombstones and expired cells may be purged, or 0.
+  std::function<WallSeconds(TableId, Token)> get_horizon;
+  // Returns a lower bound of the timestamps in the key's unflushed data, or kMaxTimestamp.
+  std::function<Timestamp(const PartitionKey&)> get_unflushed_min_timestamp;
+  // Called when a version that lacks purged data is published, before any task can see it.
+  std::function<void()> notify_purge;
+  // Called afterwards for each partition from which something was purged.
+  std::function<void(const PartitionKey&)> invalidate_partition;
+};
+
+// The purge rule, for one compaction step: an item may be purged if it is older than the horizon,
+// and if its timestamp is below all data of the key that is not an input of the step. That data is
+// in memtables, which hold every log record that a restart would replay, and in other runs.
+class Purger {
+ public:
+  // `environment` is null if nothing may be purged. The arguments must outlive the purger.
+  Purger(const PurgeEnvironment* environment, const VersionSet& versions, const RunList& inputs,
+         TokenSpan span);
+
+  // `key` must stay valid until the next call.
+  void begin_partition(const PartitionKey& key);
+  // Returns the MergeOptions::purge_before for parts of the partition that are merged together. It
+  // is 0 if they have nothing to purge.
+  WallSeconds find_purge_bound(std::span<const PartitionView> parts);
+  bool may_purge_partition() const { return horizon_ != 0; }
+
+  // Tells whether the step should end, to bound the memory of the purged keys.
+  bool is_full() const { return purged_keys_.size() >= kMaxPurgedKeysSize; }
+  // Call directly after the step's commit.
+  Task<> invalidate_purged_partitions() const;
+
+ private:
+  static constexpr size_t kMaxPurgedKeysSize = 1_MiB;
+
+  Timestamp find_outside_min_timestamp() const;
+
+  const PurgeEnvironment* environment_;
+  const VersionSet& versions_;
+  const RunList& inputs_;
+  WallSeconds min_purge_time_ = PurgeStatistics::kNever;
+  PartitionKey key_;
+  WallSeconds horizon_ = 0;
+  bool is_key_recorded_ = false;
+  ByteBuffer purged_keys_;
+};
+
+// Estimates the bytes of `sstable` that are below the horizon.
+uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& environment);
+
+}  // namespace widecore::storage

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "storage/data_item.h"
+
+namespace widecore::storage {
+
+// Items of about `size` bytes whose purge times are at most `max_time`.
+struct PurgeBucket {
+  uint64_t max_time = 0;
+  uint64_t size = 0;
+};
+
+// What purging needs to know about an SSTable without reading it.
+struct PurgeStatistics {
+  static constexpr WallSeconds kNever = std::numeric_limits<WallSeconds>::max();
+
+  Timestamp min_timestamp = kMaxTimestamp;
+  WallSeconds min_purge_time = kNever;
+  std::vector<PurgeBucket> buckets;
+
+  // Estimates the bytes that purging below `horizon` frees. It is 0 only if there are none.
+  uint64_t estimate_garbage(WallSeconds horizon) const;
+};
+
+// Collects PurgeStatistics. A bucket covers an eighth of its distance from `now`.
+class PurgeStatisticsBuilder {
+ public:
+  explicit PurgeStatisticsBuilder(WallSeconds now) : now_(now) {}
+
+  void add_data(const PartitionView& data);
+  PurgeStatistics build_statistics() const;
+
+ private:
+  static constexpr int kMantissaBits = 3;
+  static constexpr size_t kBucketsPerDirection = 32 << kMantissaBits;
+
+  size_t get_bucket_index(WallSeconds time) const;
+
+  const WallSeconds now_;
+  PurgeStatistics statistics_;
+  std::array<PurgeBucket, 2 * kBucketsPerDirection> buckets_{};
+};
+
+}  // namespace widecore::storage
