@@ -11,7 +11,7 @@ BUILD_PACKAGES=(
 )
 TEST_PACKAGES=(
   clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 libgmock-dev libgtest-dev
-  git python3 python3-venv strace
+  e2fsprogs iproute2 mount nftables python3 python3-venv strace
 )
 PYTHON_ENVIRONMENT=build/python
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Installs what the tests need, builds, and runs them.
-# usage: scripts/test.sh [dev] [sanitize] [integration]     (default: all three)
+# usage: scripts/test.sh [dev] [sanitize] [integration] [faults]     (default: all)
 #   dev, sanitize: the unit and simulation tests in that build
 #   integration:   the tests against real node processes of the dev build
+#   faults:        the same under load, with process, network and disk faults
 source "$(dirname "$0")/common.sh"
 
 run_unit_tests() {
@@ -11,23 +12,25 @@ run_unit_tests() {
   ctest --test-dir "build/$1" --parallel "$(nproc)" --output-on-failure --no-tests=error --progress
 }
 
-run_integration_tests() {
+run_process_tests() {
   configure_preset dev
   cmake --build build/dev --target widecore --parallel "$(nproc)"
   # Each worker runs one cluster of six cores at a time.
   local worker_count=$(($(nproc) / 6))
-  $PYTHON_ENVIRONMENT/bin/pytest --numprocesses $((worker_count > 8 ? 8 : worker_count)) \
-    --dist loadfile
+  local pytest=("$PYTHON_ENVIRONMENT/bin/pytest")
+  # Fault tests create their own network and mount namespaces.
+  [[ $1 != faults || $EUID == 0 ]] || pytest=(unshare --map-root-user "${pytest[@]}")
+  "${pytest[@]}" --numprocesses $((worker_count > 8 ? 8 : worker_count)) --dist loadfile "tests/$1"
 }
 
-(($# > 0)) || set -- dev sanitize integration
+(($# > 0)) || set -- dev sanitize integration faults
 install_test_packages
 for suite in "$@"; do
   case $suite in
     dev | sanitize) run_unit_tests "$suite" ;;
-    integration) run_integration_tests ;;
+    integration | faults) run_process_tests "$suite" ;;
     *)
-      echo "error: unknown suite '$suite'; expected dev, sanitize or integration" >&2
+      echo "error: unknown suite '$suite'; expected dev, sanitize, integration or faults" >&2
       exit 2
       ;;
   esac

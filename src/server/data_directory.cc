@@ -1,18 +1,15 @@
 #include "server/data_directory.h"
 
-#include "base/checksum.h"
+#include "base/sealed_record.h"
 #include "runtime/file.h"
 
 namespace widecore::server {
 namespace {
 
+constexpr RecordFormat kLayoutFormat{"WCSHARDS", 1};
+
 std::string get_layout_path(const std::string& data_directory) {
   return data_directory + "/sharding";
-}
-
-Task<Result<>> write_sharding_layout(std::string data_directory, ShardingLayout layout) {
-  const ByteBuffer contents = serialize(std::pair(layout, compute_crc32c(serialize(layout))));
-  co_return co_await replace_file(get_layout_path(data_directory), contents);
 }
 
 }  // namespace
@@ -32,11 +29,7 @@ std::string get_metadata_directory(const std::string& data_directory) {
 Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory) {
   const std::string path = get_layout_path(data_directory);
   CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
-  const auto decoded = deserialize<std::pair<ShardingLayout, uint32_t>>(contents);
-  if (decoded && decoded->second == compute_crc32c(serialize(decoded->first))) {
-    co_return decoded->first;
-  }
-  co_return make_error(ErrorCode::corruption, "{} is damaged", path);
+  co_return unseal_record<ShardingLayout>(kLayoutFormat, contents, path);
 }
 
 Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout) {
@@ -56,7 +49,8 @@ Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout la
   if (has_stores || stored.error().code != ErrorCode::not_found) {
     co_return std::unexpected(stored.error());
   }
-  co_return co_await write_sharding_layout(data_directory, layout);
+  co_return co_await replace_file(get_layout_path(data_directory),
+                                  seal_record(kLayoutFormat, layout));
 }
 
 }  // namespace widecore::server

@@ -86,6 +86,10 @@ std::string format_value(const std::vector<std::string>& value) {
   return fmt::format("{}", fmt::join(value, ","));
 }
 
+std::string format_value(LogLevel value) {
+  return absl::AsciiStrToLower(std::string(get_log_level_name(value)));
+}
+
 std::string format_value(ByteSize value) {
   std::string suffix;
   for (const char next_suffix : kSizeSuffixes) {

@@ -63,6 +63,6 @@ std::string format_value(const std::vector<std::string>& value);
 std::string format_value(ByteSize value);
 std::string format_value(const CpuList& value);
 inline std::string format_value(const IpAddress& value) { return format_ip_address(value); }
-inline std::string format_value(LogLevel value) { return std::string(get_log_level_name(value)); }
+std::string format_value(LogLevel value);
 
 }  // namespace widecore::server

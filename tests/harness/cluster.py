@@ -31,7 +31,6 @@ BINARY = Path(os.environ.get("WIDECORE_BINARY", REPOSITORY_ROOT / "build/dev/bin
 ADDRESS_PREFIX = os.environ.get("WIDECORE_TEST_ADDRESS_PREFIX", "127.0.18.")
 SLOT_COUNT = 24
 SLOT_LOCK_PORT = 9041
-CQL_PORT = 9042
 SHARD_AWARE_PORT = 19042
 HTTP_PORT = 9180
 # Requests to a node must not go through a proxy named in the environment.
@@ -58,6 +57,10 @@ class Node:
     address: str
     directory: Path
 
+    @property
+    def data_directory(self) -> Path:
+        return self.directory / "data"
+
     def get_pid(self) -> int:
         return int((self.directory / "pid").read_text())
 
@@ -73,6 +76,11 @@ class Node:
     def kill_process(self) -> None:
         self.send_signal(signal.SIGKILL)
         wait_until(lambda: not self.is_running(), f"node {self.number} has exited")
+
+    def list_stored_tokens(self) -> set[tuple[int, int]]:
+        """Returns each (core, token) in the files of this node, which must be stopped."""
+        listing = run_widecore("list-tokens", "--data-directory", self.data_directory).stdout
+        return {(int(core), int(token)) for core, token in map(str.split, listing.splitlines())}
 
     def read_log(self) -> str:
         return (self.directory / "widecore.log").read_text()
@@ -204,7 +212,7 @@ def run_cluster(directory: Path, options: ClusterOptions) -> Iterator[LocalClust
                     node.kill_process()
                 with suppress(FileNotFoundError):
                     print(f"Log of node {node.number}:\n{node.read_log()[-4000:]}")
-                shutil.rmtree(node.directory / "data", ignore_errors=True)
+                shutil.rmtree(node.data_directory, ignore_errors=True)
 
 
 def create_keyspace(session: Session, name: str, replication_factor: int = 3) -> None:

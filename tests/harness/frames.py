@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Self
 
-from harness.cluster import CQL_PORT
-
+CQL_PORT = 9042
+CONSISTENCY_CODES = {"ONE": 1, "QUORUM": 4, "ALL": 5}
 HEADER = struct.Struct(">BBhBI")
 
 
@@ -47,27 +47,30 @@ def encode_string(text: str) -> bytes:
     return struct.pack(">H", len(text.encode())) + text.encode()
 
 
-def make_query_frame(text: str, stream: int = 0) -> Frame:
-    """Returns a QUERY at consistency level ONE."""
-    body = struct.pack(">i", len(text.encode())) + text.encode() + b"\x00\x01\x00"
+def make_query_frame(text: str, stream: int = 0, level: str = "ONE") -> Frame:
+    body = struct.pack(">i", len(text.encode())) + text.encode()
+    body += struct.pack(">HB", CONSISTENCY_CODES[level], 0)
     return Frame(Opcode.QUERY, body, stream)
 
 
 class RawConnection:
-    def __init__(self, address: str, port: int = CQL_PORT) -> None:
-        self.socket = socket.create_connection((address, port), timeout=60)
+    def __init__(self, address: str, port: int = CQL_PORT, timeout_s: float = 60) -> None:
+        self.socket = socket.create_connection((address, port), timeout=timeout_s)
         self._input = self.socket.makefile("rb")
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
         self._input.close()
         self.socket.close()
 
     def read_frame(self) -> Frame:
-        version, flags, stream, opcode, size = HEADER.unpack(self._input.read(HEADER.size))
-        return Frame(opcode, self._input.read(size), stream, flags, version)
+        version, flags, stream, opcode, size = HEADER.unpack(self._read_bytes(HEADER.size))
+        return Frame(opcode, self._read_bytes(size), stream, flags, version)
 
     def exchange_frame(self, frame: Frame) -> Frame:
         self.socket.sendall(frame.encode())
@@ -81,3 +84,9 @@ class RawConnection:
 
     def is_closed_by_server(self) -> bool:
         return self._input.read(1) == b""
+
+    def _read_bytes(self, size: int) -> bytes:
+        data = self._input.read(size)
+        if len(data) < size:
+            raise ConnectionError(f"the connection ended after {len(data)} of {size} bytes")
+        return data

@@ -12,13 +12,13 @@ from cassandra.cluster import Session
 
 from harness.cluster import (
     ADDRESS_PREFIX,
-    CQL_PORT,
     HTTP_OPENER,
     HTTP_PORT,
     ClusterOptions,
     LocalCluster,
     run_widecore,
 )
+from harness.frames import CQL_PORT
 from harness.load import CREATE_TABLE, create_records_table, find_wrong_keys, write_records
 
 
@@ -66,7 +66,7 @@ def test_start_up_errors_name_their_cause(
     node = cluster.nodes[0]
     server = ["server", "--config", node.directory / "widecore.yaml"]
     other_address = f"--listen-address={cluster.address_prefix}2"
-    assert str(node.directory / "data") in get_widecore_error(*server, other_address)
+    assert str(node.data_directory) in get_widecore_error(*server, other_address)
     assert "'cores' has invalid value 'many'" in get_widecore_error(*server, "--cores=many")
     assert "missing.yaml" in get_widecore_error("server", "--config", tmp_path / "missing.yaml")
 
@@ -126,3 +126,9 @@ def test_admin_api_refuses_browser_and_malformed_requests(
     assert error.value.code == expected_status
     assert "Access-Control-Allow-Origin" not in error.value.headers
     assert node.run_admin_command("status")["state"] == "serving"
+
+
+def test_bench_checks_every_answer(shared_cluster: LocalCluster) -> None:
+    arguments = ["--hosts", shared_cluster.get_host_list(), "--users=2000", "--rate=1000"]
+    output = run_widecore("bench", "bid-lookup-cached", *arguments, "--duration=2").stdout
+    assert " 0 wrong answers" in output

@@ -8,7 +8,7 @@ from pathlib import Path
 from cassandra import ConsistencyLevel
 from cassandra.metadata import Murmur3Token
 
-from harness.cluster import LocalCluster, run_widecore, wait_until
+from harness.cluster import LocalCluster, wait_until
 from harness.load import WriteLoad, create_records_table, find_wrong_keys, write_records
 
 IGNORE_MSB = 20
@@ -51,18 +51,19 @@ def test_files_of_each_core_hold_exactly_its_tokens(cluster: LocalCluster) -> No
         node.run_admin_command("flush")
     write_records(session, range(1000, 2000))
 
-    expected_lines: dict[str, set[str]] = {node.address: set() for node in cluster.nodes}
+    expected_tokens: dict[str, set[tuple[int, int]]] = {
+        node.address: set() for node in cluster.nodes
+    }
     for key in range(2000):
         token = Murmur3Token.hash_fn(key.to_bytes(4))
         core = (((token + 2**63) << IGNORE_MSB) % 2**64 * 2) >> 64
         for host in session.cluster.metadata.get_replicas("ks", key.to_bytes(4)):
-            expected_lines[host.address].add(f"{core} {token}")
+            expected_tokens[host.address].add((core, token))
     cluster.close_sessions()
     cluster.run_cluster_command("stop")
     for node in cluster.nodes:
-        listing = run_widecore("list-tokens", "--data-directory", node.directory / "data").stdout
-        assert len(expected_lines[node.address]) > 1000
-        assert set(listing.splitlines()) == expected_lines[node.address]
+        assert len(expected_tokens[node.address]) > 1000
+        assert node.list_stored_tokens() == expected_tokens[node.address]
 
 
 def test_cores_make_no_futex_wait_under_load(cluster: LocalCluster, tmp_path: Path) -> None:

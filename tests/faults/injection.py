@@ -1,0 +1,118 @@
+"""Faults of processes, links and disks. Links and mounts need the `private_namespaces` fixture."""
+
+import errno
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness.cluster import Node, wait_until
+
+TOOL_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
+
+
+def run_tool(*command: object, input_text: str | None = None) -> None:
+    environment = {**os.environ, "PATH": TOOL_PATH}
+    subprocess.run(
+        list(map(str, command)), input=input_text, text=True, env=environment, check=True
+    )
+
+
+def kill_nodes(nodes: Sequence[Node]) -> None:
+    for node in nodes:
+        node.send_signal(signal.SIGKILL)
+    wait_until(lambda: not any(node.is_running() for node in nodes), "the nodes have exited")
+
+
+@contextmanager
+def pause_node(node: Node) -> Iterator[None]:
+    node.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        node.send_signal(signal.SIGCONT)
+
+
+@contextmanager
+def block_links(links: Iterable[tuple[Node, Node]]) -> Iterator[None]:
+    """Drops the packets of each (source, destination). Clients have another source address."""
+    rules = "".join(
+        f"ip saddr {source.address} ip daddr {destination.address} drop\n"
+        for source, destination in links
+    )
+    chain = f"chain input {{ type filter hook input priority 0;\n{rules}}}"
+    run_tool("nft", "-f", "-", input_text=f"table ip widecore_faults {{\n{chain}\n}}\n")
+    try:
+        yield
+    finally:
+        run_tool("nft", "delete", "table", "ip", "widecore_faults")
+
+
+def list_links_between(first: Sequence[Node], second: Sequence[Node]) -> list[tuple[Node, Node]]:
+    """Returns both directions."""
+    links = [(one, other) for one in first for other in second if one != other]
+    return links + [(other, one) for one, other in links]
+
+
+def copy_data_directory(node: Node) -> Path:
+    """Takes the equivalent of a disk snapshot of a running node."""
+    copy = node.directory / "data.copy"
+    with pause_node(node):
+        run_tool("cp", "--archive", "--sparse=always", node.data_directory, copy)
+    return copy
+
+
+def replace_data_directory(node: Node, replacement: Path | None) -> None:
+    shutil.rmtree(node.data_directory)
+    if replacement is not None:
+        replacement.rename(node.data_directory)
+
+
+def corrupt_stored_text(directory: Path, pattern: str, text: str) -> int:
+    """Inverts a byte of each copy of `text` in the files that match. Returns the file count."""
+    original = text.encode()
+    corrupted = bytes([original[0] ^ 0xFF]) + original[1:]
+    file_count = 0
+    for path in directory.rglob(pattern):
+        contents = path.read_bytes()
+        if original in contents:
+            path.write_bytes(contents.replace(original, corrupted))
+            file_count += 1
+    return file_count
+
+
+@contextmanager
+def mount_small_filesystem(mount_point: Path, size_bytes: int) -> Iterator[None]:
+    """Moves the content of `mount_point` to a new filesystem there. It needs real root."""
+    image, content = mount_point.with_suffix(".image"), mount_point.with_suffix(".content")
+    mount_point.rename(content)
+    mount_point.mkdir()
+    run_tool("mkfs.ext4", "-q", "-m", "0", "-d", content, image, f"{size_bytes >> 20}M")
+    shutil.rmtree(content)
+    run_tool("mount", "-o", "loop", image, mount_point)
+    image.unlink()
+    try:
+        yield
+    finally:
+        run_tool("umount", "--lazy", mount_point)
+
+
+@contextmanager
+def fill_filesystem(directory: Path) -> Iterator[None]:
+    filler = directory / "filler"
+    with filler.open("wb") as file:
+        size, step = 0, 1 << 30
+        while step >= 4096:
+            try:
+                os.posix_fallocate(file.fileno(), size, step)
+                size += step
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+                step //= 2
+    try:
+        yield
+    finally:
+        filler.unlink()
