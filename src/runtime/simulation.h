@@ -28,6 +28,10 @@ class SimulatedNetwork;
 class SimulatedProcess;
 class Simulation;
 
+// The monotonic time of all machines at the start. It is far from zero, so that a
+// default-constructed MonotonicTime lies in the past, as in production.
+inline constexpr MonotonicTime kSimulationStartTime{1h};
+
 struct MachineOptions {
   // The default is "machine<N>". resolve_address() resolves it.
   std::string name;

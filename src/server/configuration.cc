@@ -67,6 +67,8 @@ std::vector<Setting> build_settings() {
                      "The CPUs of the auxiliary thread and kernel I/O workers. Empty selects all."),
       define_setting("memory_per_core", &C::memory_per_core, {64_MiB}, {1024_GiB},
                      "The memory budget of each core, allocated at start."),
+      define_setting("storage_memory_percent", &C::storage_memory_percent, 2, 85,
+                     "The share of memory_per_core for memtables, indexes and the row cache."),
       define_setting("idle_poll_us", &C::idle_poll_us, 0us, 1s,
                      "How long an idle core polls before it sleeps. Use 0 on shared CPUs."),
       define_setting("stall_threshold_us", &C::stall_threshold_us,

@@ -33,6 +33,7 @@ struct Configuration {
   CpuList cpus;
   CpuList auxiliary_cpus;
   ByteSize memory_per_core{1_GiB};
+  uint32_t storage_memory_percent = 75;
   std::chrono::microseconds idle_poll_us{200};
   std::chrono::microseconds stall_threshold_us{500};
 

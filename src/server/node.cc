@@ -25,9 +25,8 @@ constexpr Duration kReleasePollInterval = 20ms;
 // instead of a lost connection, and peers complete what they have sent.
 constexpr Duration kDrainGracePeriod = 200ms;
 
-// The division of a core's memory budget. The remainder is for socket buffers, internode queues
-// and allocator fragmentation.
-constexpr double kStoreMemoryFraction = 0.75;
+// The division of a core's memory budget, besides storage_memory_percent. The remainder is for
+// socket buffers, internode queues and allocator fragmentation.
 constexpr double kRequestMemoryFraction = 1.0 / 32;
 constexpr double kUnfinishedWriteMemoryFraction = 1.0 / 32;
 constexpr double kStatementCacheMemoryFraction = 1.0 / 64;
@@ -75,13 +74,14 @@ Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& 
 
 Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& configuration) {
   const std::string directory = get_store_directory(configuration.data_directory, get_core_id());
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Store> store,
-                      co_await storage::Store::open({
-                          .directory = directory,
-                          .memory_bytes = get_memory_share(kStoreMemoryFraction),
-                          .retains_log_at_open = true,
-                          .ignore_msb = configuration.sharding_ignore_msb,
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      std::unique_ptr<storage::Store> store,
+      co_await storage::Store::open({
+          .directory = directory,
+          .memory_bytes = get_memory_share(configuration.storage_memory_percent / 100.0),
+          .retains_log_at_open = true,
+          .ignore_msb = configuration.sharding_ignore_msb,
+      }));
   if (store->has_lost_data()) {
     co_return make_error(ErrorCode::corruption,
                          "the commit log in {} is damaged, and acknowledged writes are missing",

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "runtime/clock.h"
+#include "runtime/simulation.h"
 
 namespace widecore {
 
@@ -14,8 +14,6 @@ namespace widecore {
 class EventQueue {
  public:
   using Action = std::move_only_function<void()>;
-  // Far from zero, so that a default-constructed MonotonicTime lies in the past, as in production.
-  static constexpr MonotonicTime kStartTime{1h};
 
   explicit EventQueue(uint64_t seed) : random_(seed) {}
 
@@ -45,7 +43,7 @@ class EventQueue {
     auto operator<=>(const Entry&) const = default;
   };
 
-  MonotonicTime now_ = kStartTime;
+  MonotonicTime now_ = kSimulationStartTime;
   Random random_;
   uint64_t next_sequence_ = 0;
   uint64_t trace_hash_ = 0;

@@ -23,7 +23,7 @@ SimulatedBackend::SimulatedBackend(SimulatedMachine& machine, SimulatedProcess& 
 
 WallTime SimulatedBackend::read_wall_clock() {
   return kWallStartTime + std::chrono::floor<std::chrono::microseconds>(
-                              events_.get_time() - EventQueue::kStartTime + machine_.clock_skew_);
+                              events_.get_time() - kSimulationStartTime + machine_.clock_skew_);
 }
 
 bool SimulatedBackend::is_slice_expired(MonotonicTime /*deadline*/, bool /*is_preemptible*/) {

@@ -12,9 +12,8 @@ void print_log_message(LogLevel level, std::string message) {
   std::string origin;
   if (auto* backend =
           current_core ? dynamic_cast<SimulatedBackend*>(&current_core->get_backend()) : nullptr) {
-    origin =
-        fmt::format("{:.6f} {}/{} ", to_seconds(backend->read_clock() - EventQueue::kStartTime),
-                    backend->get_machine().get_name(), get_core_id());
+    origin = fmt::format("{:.6f} {}/{} ", to_seconds(backend->read_clock() - kSimulationStartTime),
+                         backend->get_machine().get_name(), get_core_id());
   }
   fmt::print(stderr, "{}{} {}\n", origin, get_log_level_name(level), message);
 }
@@ -193,9 +192,7 @@ void Simulation::reset_connections(const SimulatedMachine& first, const Simulate
                               network_->get_host(second.get_address()));
 }
 
-Duration Simulation::get_elapsed_time() const {
-  return events_->get_time() - EventQueue::kStartTime;
-}
+Duration Simulation::get_elapsed_time() const { return events_->get_time() - kSimulationStartTime; }
 Random& Simulation::get_random() { return events_->get_random(); }
 uint64_t Simulation::get_trace_hash() const { return events_->get_trace_hash(); }
 

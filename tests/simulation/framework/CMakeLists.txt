@@ -1,0 +1,5 @@
+add_widecore_module(simulation_framework widecore_server widecore_client)
+target_include_directories(widecore_simulation_framework PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_executable(widecore_simulation main.cc)
+target_link_libraries(widecore_simulation PRIVATE widecore_simulation_framework)

@@ -1,0 +1,208 @@
+#include "simulation/framework/fault_injector.h"
+
+#include "base/logging.h"
+#include "storage/store.h"
+
+namespace widecore::simulation {
+namespace {
+
+constexpr double kFaultProbability = 0.6;
+constexpr Duration kStartTimeout = 60s;
+
+}  // namespace
+
+FaultInjector::FaultInjector(TestCluster& cluster, Workload& workload, const Settings& settings)
+    : cluster_(cluster),
+      workload_(workload),
+      settings_(settings),
+      simulation_(cluster.get_simulation()),
+      random_(simulation_.get_random()),
+      has_had_disk_errors_(cluster.get_node_count()),
+      disk_loss_node_(random_.draw_below(cluster.get_node_count())) {}
+
+Result<> FaultInjector::advance_round() {
+  ++round_;
+  while (!recoveries_.empty() && recoveries_.begin()->first <= round_) {
+    recoveries_.extract(recoveries_.begin()).mapped()();
+  }
+  RETURN_IF_ERROR(restart_exited_nodes());
+  if (settings_.may_lose_disk() && (!old_disk_ || random_.draw_bool(0.15))) {
+    old_disk_ = cluster_.get_machine(disk_loss_node_).get_disk().take_snapshot();
+  }
+  if (settings_.fault_kinds.empty() || !random_.draw_bool(kFaultProbability)) return {};
+  const FaultKind kind = settings_.fault_kinds[random_.draw_below(settings_.fault_kinds.size())];
+  const size_t node =
+      is_disk_loss(kind) ? disk_loss_node_ : random_.draw_below(cluster_.get_node_count());
+  log_info("round {}: {} of node{}", round_, get_fault_name(kind), node);
+  ++fault_count_;
+  if (is_disk_loss(kind)) return lose_disk(kind);
+  inject_fault(kind, node);
+  return {};
+}
+
+Result<> FaultInjector::end_all_faults() {
+  log_info("ending all faults");
+  for (auto& [round, action] : std::exchange(recoveries_, {})) action();
+  return restart_exited_nodes();
+}
+
+Result<> FaultInjector::restart_exited_nodes() {
+  for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+    const std::optional<int> exit_status = cluster_.get_machine(node).get_exit_status();
+    if (!exit_status) continue;
+    if (exit_status != 0 && !has_had_disk_errors_[node]) {
+      return make_error(ErrorCode::internal, "node{} exited with status {}", node, *exit_status);
+    }
+    cluster_.start_node(node);
+  }
+  return {};
+}
+
+void FaultInjector::schedule_recovery(std::function<void()> action) {
+  recoveries_.emplace(round_ + draw_element(random_, {1, 1, 2, 3, 5, 9}), std::move(action));
+}
+
+void FaultInjector::keep_node_down(size_t node) {
+  if (random_.draw_bool(0.25)) return cluster_.start_node(node);
+  schedule_recovery([this, node] {
+    log_info("starting node{}", node);
+    cluster_.start_node(node);
+  });
+}
+
+void FaultInjector::inject_fault(FaultKind kind, size_t node) {
+  SimulatedMachine& machine = cluster_.get_machine(node);
+  switch (kind) {
+    case FaultKind::kill:
+      machine.kill_process();
+      return keep_node_down(node);
+    case FaultKind::power_loss:
+      machine.cut_power();
+      return keep_node_down(node);
+    case FaultKind::cluster_power_loss:
+      if (random_.draw_bool(0.5)) return;
+      for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+        cluster_.get_machine(index).cut_power();
+      }
+      cluster_.start_all_nodes();
+      return;
+    case FaultKind::drain:
+      return machine.send_termination_signal();
+    case FaultKind::pause:
+      machine.pause_process();
+      return schedule_recovery([&machine] { machine.resume_process(); });
+    case FaultKind::clock_skew: {
+      const int64_t max_skew_ns = settings_.max_clock_skew.count();
+      machine.set_clock_skew(Duration(random_.draw_between(-max_skew_ns, max_skew_ns)));
+      return;
+    }
+    case FaultKind::flush:
+    case FaultKind::compaction:
+      return cluster_.spawn_on_cores(node, [kind](server::CoreServices& services) -> Task<> {
+        storage::Store& store = *services.store;
+        const Result<> result = co_await (kind == FaultKind::flush ? store.flush_memtables()
+                                                                   : store.compact_sstables());
+        if (!result) log_info("{} failed: {}", get_fault_name(kind), result.error().message);
+      });
+    case FaultKind::schema_change:
+      return cluster_.get_client_machine().spawn_task([this] { return workload_.change_schema(); });
+    case FaultKind::slow_disk:
+    case FaultKind::disk_full:
+    case FaultKind::io_error:
+      return inject_disk_fault(kind, node);
+    default:
+      return inject_network_fault(kind, node);
+  }
+}
+
+void FaultInjector::inject_network_fault(FaultKind kind, size_t node) {
+  const size_t node_count = cluster_.get_node_count();
+  SimulatedMachine& machine = cluster_.get_machine(node);
+  SimulatedMachine& peer =
+      cluster_.get_machine((node + random_.draw_between(1, node_count - 1)) % node_count);
+  SimulatedMachine& client = cluster_.get_client_machine();
+  if (kind == FaultKind::connection_reset) {
+    return simulation_.reset_connections(machine, random_.draw_bool(0.8) ? peer : client);
+  }
+  if (kind == FaultKind::link_delay) {
+    simulation_.set_link_delay(machine, peer, draw_duration(random_, 1ms, 1s));
+    return schedule_recovery([&, this] { simulation_.set_link_delay(machine, peer, {}); });
+  }
+  std::vector<std::pair<SimulatedMachine*, SimulatedMachine*>> links;
+  if (kind == FaultKind::one_way_partition) links = {{&machine, &peer}};
+  if (kind == FaultKind::partition) links = {{&machine, &peer}, {&peer, &machine}};
+  if (kind == FaultKind::client_partition) links = {{&machine, &client}, {&client, &machine}};
+  for (size_t index = 0; kind == FaultKind::isolation && index < node_count; ++index) {
+    if (index == node) continue;
+    links.emplace_back(&machine, &cluster_.get_machine(index));
+    links.emplace_back(&cluster_.get_machine(index), &machine);
+  }
+  for (const auto& [source, destination] : links) simulation_.block_link(*source, *destination);
+  schedule_recovery([this, links] {
+    log_info("healing {} links of {}", links.size(), links.front().first->get_name());
+    for (const auto& [source, destination] : links) simulation_.unblock_link(*source, *destination);
+  });
+}
+
+void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
+  SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
+  DiskOptions& options = disk.get_options();
+  if (kind == FaultKind::slow_disk) options.max_latency = draw_duration(random_, 5ms, 200ms);
+  if (kind == FaultKind::disk_full) {
+    options.capacity_bytes = disk.get_used_bytes() + random_.draw_below(64_KiB);
+  }
+  if (kind == FaultKind::io_error) {
+    *draw_element(random_, {&options.read_error_probability, &options.write_error_probability,
+                            &options.sync_error_probability}) = draw_element(random_, {0.05, 0.5});
+  }
+  if (kind != FaultKind::slow_disk) has_had_disk_errors_[node] = true;
+  schedule_recovery([this, &options, node] {
+    log_info("the disk of node{} is healthy", node);
+    options = {.sector_bytes = options.sector_bytes, .max_latency = settings_.max_disk_latency};
+  });
+}
+
+Result<> FaultInjector::lose_disk(FaultKind kind) {
+  SimulatedMachine& machine = cluster_.get_machine(disk_loss_node_);
+  has_lost_disk_ = true;
+  if (kind == FaultKind::disk_corruption) {
+    has_had_disk_errors_[disk_loss_node_] = true;
+    corrupt_random_byte(machine.get_disk());
+    if (random_.draw_bool(0.5)) return {};
+  }
+  machine.cut_power();
+  if (kind == FaultKind::disk_wipe) machine.get_disk().wipe_contents();
+  if (kind != FaultKind::disk_rollback) {
+    keep_node_down(disk_loss_node_);
+    return {};
+  }
+  // A rollback cannot be detected while every witness of the lost writes is unreachable, so the
+  // node restarts into a healthy cluster.
+  machine.get_disk().restore_snapshot(old_disk_);
+  const auto are_others_serving = [this] {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (node != disk_loss_node_ && !cluster_.is_serving(node)) return false;
+    }
+    return true;
+  };
+  RETURN_IF_ERROR(end_all_faults());
+  machine.cut_power();
+  simulation_.run_until(are_others_serving, kStartTimeout);
+  cluster_.start_node(disk_loss_node_);
+  simulation_.run_until([this] { return cluster_.is_serving(disk_loss_node_); }, kStartTimeout);
+  return {};
+}
+
+void FaultInjector::corrupt_random_byte(SimulatedDisk& disk) {
+  const std::vector<std::string> paths = disk.list_files();
+  if (paths.empty()) return;
+  const std::string& path = paths[random_.draw_below(paths.size())];
+  // Most of a log segment is zeros that were never used.
+  const size_t used_size = disk.read_file(path)->find_last_not_of('\0') + 1;
+  if (used_size == 0) return;
+  const size_t offset = random_.draw_below(used_size);
+  log_info("corrupting byte {} of {}", offset, path);
+  disk.corrupt_byte(path, offset);
+}
+
+}  // namespace widecore::simulation

@@ -1,0 +1,126 @@
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <cstring>
+#include <map>
+
+#include "simulation/framework/scenario.h"
+
+// Runs seeds of the whole-cluster simulation in parallel. Each seed has a process of its own, which
+// isolates failed assertions and frees the memory of crashed nodes.
+namespace widecore::simulation {
+namespace {
+
+constexpr unsigned kSeedTimeoutSeconds = 300;
+constexpr int kViolationStatus = 3;
+
+struct RunOptions {
+  std::pair<uint64_t, uint64_t> seeds{1, 100};
+  unsigned job_count = 1;
+  uint64_t max_failure_count = 20;
+  bool verifies_replay = false;
+  std::vector<FaultKind> faults = list_fault_kinds();
+};
+
+// In memory that the child processes share.
+struct Totals {
+  std::atomic<uint64_t> virtual_ms;
+  std::atomic<uint64_t> fault_count;
+  std::atomic<uint64_t> acknowledged_write_count;
+  std::atomic<uint64_t> checked_read_count;
+  std::atomic<uint64_t> failed_request_count;
+};
+
+int run_seed(uint64_t seed, const RunOptions& options, Totals& totals) {
+  ScenarioOutcome outcome = run_scenario(seed, options.faults);
+  if (options.verifies_replay &&
+      run_scenario(seed, options.faults).trace_hash != outcome.trace_hash) {
+    outcome.verdict = make_error(ErrorCode::internal, "a second execution has another trace hash");
+  }
+  totals.virtual_ms += outcome.virtual_time / 1ms;
+  totals.fault_count += outcome.fault_count;
+  totals.acknowledged_write_count += outcome.statistics.acknowledged_write_count;
+  totals.checked_read_count += outcome.statistics.checked_read_count;
+  totals.failed_request_count += outcome.statistics.failed_request_count;
+  if (outcome.verdict) return 0;
+  fmt::print("seed {} failed: {}\n  {}\n", seed, outcome.verdict.error().message, outcome.settings);
+  return kViolationStatus;
+}
+
+pid_t start_seed_process(uint64_t seed, const RunOptions& options, Totals& totals) {
+  std::fflush(stdout);
+  const pid_t process = fork();
+  WIDECORE_ASSERT(process >= 0, "fork: errno={}", errno);
+  if (process > 0) return process;
+  alarm(kSeedTimeoutSeconds);
+  const int status = run_seed(seed, options, totals);
+  std::fflush(stdout);
+  _exit(status);
+}
+
+int run_seeds(const RunOptions& options) {
+  auto& totals = *new (mmap(nullptr, sizeof(Totals), PROT_READ | PROT_WRITE,
+                            MAP_SHARED | MAP_ANONYMOUS, -1, 0)) Totals();
+  std::map<pid_t, uint64_t> running_seeds;
+  uint64_t next_seed = options.seeds.first;
+  uint64_t failure_count = 0;
+  while (true) {
+    while (running_seeds.size() < options.job_count && next_seed <= options.seeds.second &&
+           failure_count < options.max_failure_count) {
+      running_seeds[start_seed_process(next_seed, options, totals)] = next_seed;
+      ++next_seed;
+    }
+    if (running_seeds.empty()) break;
+    int status = 0;
+    const uint64_t seed = running_seeds.extract(wait(&status)).mapped();
+    if (status == 0) continue;
+    ++failure_count;
+    if (WIFSIGNALED(status)) {
+      fmt::print("seed {} failed: {}\n", seed, strsignal(WTERMSIG(status)));
+    } else if (WEXITSTATUS(status) != kViolationStatus) {
+      fmt::print("seed {} failed: exit status {}\n", seed, WEXITSTATUS(status));
+    }
+  }
+  fmt::print(
+      "{} seeds, {} failed: {} virtual seconds, {} faults, {} acknowledged writes, {} checked "
+      "reads, {} failed requests\n",
+      next_seed - options.seeds.first, failure_count, totals.virtual_ms / 1000,
+      totals.fault_count.load(), totals.acknowledged_write_count.load(),
+      totals.checked_read_count.load(), totals.failed_request_count.load());
+  return failure_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace widecore::simulation
+
+int main(int argument_count, char** arguments) {
+  using namespace widecore::simulation;
+  RunOptions options;
+  std::map<std::string, FaultKind> faults_by_name;
+  for (const FaultKind kind : options.faults) faults_by_name.emplace(get_fault_name(kind), kind);
+  std::vector<uint64_t> seeds;
+  std::vector<std::string> excluded_faults;
+
+  CLI::App application("Runs the deterministic simulation of whole clusters.");
+  application.add_option("--seeds", seeds, "One seed, or the range FIRST-LAST")
+      ->delimiter('-')
+      ->expected(1, 2);
+  application.add_option("--jobs", options.job_count, "Parallel processes")
+      ->check(CLI::PositiveNumber);
+  application.add_option("--max-failures", options.max_failure_count,
+                         "Stop after this many failures");
+  application.add_flag("--verify-replay", options.verifies_replay,
+                       "Run each seed twice and compare");
+  application.add_option("--without", excluded_faults, "Fault kinds to leave out")
+      ->delimiter(',')
+      ->check(CLI::IsMember(faults_by_name));
+  CLI11_PARSE(application, argument_count, arguments);
+
+  if (!seeds.empty()) options.seeds = {seeds.front(), seeds.back()};
+  for (const std::string& name : excluded_faults)
+    std::erase(options.faults, faults_by_name.at(name));
+  return run_seeds(options);
+}

@@ -1,0 +1,207 @@
+#include "simulation/framework/scenario.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "cluster/cluster_service.h"
+#include "simulation/framework/fault_injector.h"
+#include "simulation/framework/replica_inspector.h"
+
+namespace widecore::simulation {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 120s;
+constexpr Duration kRetryInterval = 500ms;
+constexpr size_t kMaxSnapshotCount = 2;
+constexpr double kSnapshotProbability = 0.01;
+
+class Scenario {
+ public:
+  Scenario(uint64_t seed, const std::vector<FaultKind>& allowed_faults)
+      : simulation_(seed), settings_(draw_settings(simulation_.get_random(), allowed_faults)) {}
+
+  ScenarioOutcome run_all_phases() {
+    log_info("{}", format_settings(settings_));
+    Result<> verdict = run_until_violation();
+    // A wrong answer is usually the cause of whatever else was noticed.
+    if (!workload_.get_verdict()) verdict = workload_.get_verdict();
+    return {std::move(verdict),           format_settings(settings_),
+            simulation_.get_trace_hash(), simulation_.get_elapsed_time(),
+            faults_.get_fault_count(),    workload_.get_statistics()};
+  }
+
+ private:
+  Result<> run_until_violation() {
+    RETURN_IF_ERROR(form_cluster());
+    RETURN_IF_ERROR(run_fault_rounds());
+    RETURN_IF_ERROR(wait_for_recovery());
+    RETURN_IF_ERROR(check_convergence());
+    RETURN_IF_ERROR(retry_until_success("schema agreement", [this] { return check_schema(); }));
+    RETURN_IF_ERROR(check_liveness());
+    return check_snapshots();
+  }
+
+  Result<> retry_until_success(std::string_view goal, const std::function<Result<>()>& attempt) {
+    const Duration deadline = simulation_.get_elapsed_time() + kRecoveryTimeout;
+    for (Duration interval = 20ms;; interval = std::min(2 * interval, 8 * kRetryInterval)) {
+      const Result<> result = attempt();
+      RETURN_IF_ERROR(workload_.get_verdict());
+      if (result) return {};
+      if (simulation_.get_elapsed_time() >= deadline) {
+        return make_error(ErrorCode::internal, "no {} after {} s: {}", goal, kRecoveryTimeout / 1s,
+                          result.error().message);
+      }
+      simulation_.run_for(interval);
+    }
+  }
+
+  Result<> check_nodes_serve() {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!cluster_.is_serving(node))
+        return make_error(ErrorCode::internal, "node{} does not serve", node);
+    }
+    return {};
+  }
+
+  Result<> form_cluster() {
+    cluster_.start_all_nodes();
+    RETURN_IF_ERROR(retry_until_success("cluster", [this] { return check_nodes_serve(); }));
+    RETURN_IF_ERROR(simulation_.run_task(
+        cluster_.get_client_machine(), [this] { return workload_.set_up(cluster_.list_hosts()); }));
+    inspector_.emplace(cluster_, settings_);
+    workload_.on_write_acknowledged = [this] {
+      if (snapshots_.size() < kMaxSnapshotCount && !faults_.has_lost_disk() &&
+          get_random().draw_bool(kSnapshotProbability)) {
+        snapshots_.push_back(inspector_->take_snapshot());
+      }
+    };
+    return {};
+  }
+
+  // Each round injects its fault in the middle of a burst of requests.
+  Result<> run_fault_rounds() {
+    Random& random = simulation_.get_random();
+    for (int round = 0; round < settings_.round_count; ++round) {
+      const Duration window = draw_duration(random, 200us, 20ms);
+      simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(window); });
+      simulation_.run_for(Duration(random.draw_below(window.count())));
+      RETURN_IF_ERROR(faults_.advance_round());
+      simulation_.run_for(draw_duration(random, 2ms, settings_.max_round_gap));
+      RETURN_IF_ERROR(workload_.get_verdict());
+    }
+    return {};
+  }
+
+  Result<> wait_for_recovery() {
+    RETURN_IF_ERROR(retry_until_success("recovery", [this]() -> Result<> {
+      RETURN_IF_ERROR(faults_.end_all_faults());
+      // A node that was told to drain while it was paused still serves for a moment.
+      simulation_.run_for(10ms);
+      return check_nodes_serve();
+    }));
+    if (simulation_.run_until([this] { return workload_.get_pending_count() == 0; },
+                              kRecoveryTimeout)) {
+      return {};
+    }
+    return make_error(ErrorCode::internal, "a request did not end");
+  }
+
+  // No client reads during this check, so read repair cannot help.
+  Result<> check_convergence() {
+    ClusterContents contents;
+    Read read{.replica_count = settings_.replication_factor};
+    RETURN_IF_ERROR(retry_until_success("convergence", [&]() -> Result<> {
+      RETURN_IF_ERROR(faults_.end_all_faults());
+      RETURN_IF_ERROR(check_nodes_serve());
+      read.start_time = get_time();
+      ASSIGN_OR_RETURN(contents, inspector_->read_running_nodes());
+      return compare_replicas(contents);
+    }));
+    read.end_time = get_time();
+    for (read.partition = 0; read.partition < settings_.partition_count; ++read.partition) {
+      read.observations = contents[read.partition].front();
+      RETURN_IF_ERROR(history_.record_read(read));
+    }
+    return {};
+  }
+
+  static Result<> compare_replicas(const ClusterContents& contents) {
+    for (size_t partition = 0; partition < contents.size(); ++partition) {
+      const ReplicaCells& first = contents[partition].front();
+      for (const ReplicaCells& other : contents[partition]) {
+        const auto [left, right] = std::ranges::mismatch(first, other);
+        if (left == first.end()) continue;
+        const auto describe = [](const Observation& cell) {
+          return cell.writer    ? fmt::format("write {}", *cell.writer)
+                 : cell.is_live ? "live"
+                                : "absent";
+        };
+        return make_error(ErrorCode::internal, "cell {} of partition {} is {} and {}", left->cell,
+                          partition, describe(*left), describe(*right));
+      }
+    }
+    return {};
+  }
+
+  Result<> check_schema() {
+    RETURN_IF_ERROR(check_nodes_serve());
+    std::optional<Uuid> version;
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      const Schema schema = simulation_.run_task(cluster_.get_machine(node), [&] {
+        return cluster_.get_node(node).get_services().cluster->get_metadata()->get_schema();
+      });
+      if (version.value_or(schema.version) != schema.version) {
+        return make_error(ErrorCode::internal, "node{} has another schema than node0", node);
+      }
+      version = schema.version;
+      const auto keyspace = schema.keyspaces.find(kKeyspace);
+      for (const auto& [name, exists] : workload_.get_expected_tables()) {
+        if (keyspace != schema.keyspaces.end() && keyspace->second->tables.contains(name) == exists)
+          continue;
+        return make_error(ErrorCode::internal, "table {} {} on node{}", name,
+                          exists ? "is missing" : "exists", node);
+      }
+    }
+    return {};
+  }
+
+  Result<> check_liveness() {
+    return retry_until_success("successful requests at ALL", [this]() -> Result<> {
+      const bool has_succeeded = simulation_.run_task(cluster_.get_client_machine(), [this] {
+        return workload_.access_all_partitions(ConsistencyLevel::all);
+      });
+      return has_succeeded ? Result<>() : make_error(ErrorCode::internal, "a request failed");
+    });
+  }
+
+  Result<> check_snapshots() {
+    for (const ClusterSnapshot& snapshot : snapshots_) {
+      ASSIGN_OR_RETURN(const ClusterContents contents, inspector_->read_snapshot(snapshot));
+      for (int partition = 0; partition < settings_.partition_count; ++partition) {
+        RETURN_IF_ERROR(history_.check_durability(partition, snapshot.time, contents[partition]));
+      }
+    }
+    return {};
+  }
+
+  MonotonicTime get_time() const { return kSimulationStartTime + simulation_.get_elapsed_time(); }
+
+  Simulation simulation_;
+  const Settings settings_;
+  History history_{{settings_.partition_count, settings_.replication_factor,
+                    settings_.max_clock_skew, settings_.may_lose_disk()}};
+  TestCluster cluster_{simulation_, settings_};
+  // Abandoned with the client process, because its sessions are never closed.
+  Workload& workload_ = *new Workload(settings_, history_);
+  FaultInjector faults_{cluster_, workload_, settings_};
+  std::optional<ReplicaInspector> inspector_;
+  std::vector<ClusterSnapshot> snapshots_;
+};
+
+}  // namespace
+
+ScenarioOutcome run_scenario(uint64_t seed, const std::vector<FaultKind>& allowed_faults) {
+  return Scenario(seed, allowed_faults).run_all_phases();
+}
+
+}  // namespace widecore::simulation

@@ -1,0 +1,102 @@
+#include "simulation/framework/settings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+namespace widecore::simulation {
+
+std::string_view get_fault_name(FaultKind kind) {
+  constexpr std::array<std::string_view, kFaultKindCount> kNames = {"kill",
+                                                                    "power_loss",
+                                                                    "cluster_power_loss",
+                                                                    "drain",
+                                                                    "pause",
+                                                                    "isolation",
+                                                                    "partition",
+                                                                    "one_way_partition",
+                                                                    "client_partition",
+                                                                    "link_delay",
+                                                                    "connection_reset",
+                                                                    "clock_skew",
+                                                                    "slow_disk",
+                                                                    "flush",
+                                                                    "compaction",
+                                                                    "schema_change",
+                                                                    "disk_full",
+                                                                    "io_error",
+                                                                    "disk_wipe",
+                                                                    "disk_rollback",
+                                                                    "disk_corruption"};
+  return kNames[std::to_underlying(kind)];
+}
+
+std::vector<FaultKind> list_fault_kinds() {
+  std::vector<FaultKind> kinds(kFaultKindCount);
+  for (size_t index = 0; index < kinds.size(); ++index)
+    kinds[index] = static_cast<FaultKind>(index);
+  return kinds;
+}
+
+bool Settings::may_lose_disk() const { return std::ranges::any_of(fault_kinds, is_disk_loss); }
+
+Duration draw_duration(Random& random, Duration low, Duration high) {
+  // Integer arithmetic gives the same result with every math library.
+  const int64_t doubling_count = std::bit_width(static_cast<uint64_t>(high / low));
+  const Duration base = low * (int64_t{1} << random.draw_below(doubling_count));
+  return std::min(high, base + Duration(random.draw_below(base.count())));
+}
+
+Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_faults) {
+  Settings settings;
+  const int node_count = draw_element(random, {3, 3, 3, 3, 4, 4, 5, 5, 6, 7});
+  const bool has_equal_core_counts = random.draw_bool(0.3);
+  settings.core_counts.assign(node_count, random.draw_between(1, 2));
+  for (uint32_t& core_count : settings.core_counts) {
+    if (!has_equal_core_counts) core_count = draw_element(random, {1, 1, 2, 2, 3});
+  }
+  settings.replication_factor = node_count >= 5 && random.draw_bool(0.5) ? 5 : 3;
+  settings.sharding_ignore_msb = draw_element(random, {12, 20});
+  settings.network = {.max_latency = draw_element<Duration>(random, {40us, 200us, 1ms}),
+                      .spike_probability = draw_element(random, {0.0, 0.002, 0.03}),
+                      .max_spike = draw_element<Duration>(random, {2ms, 50ms})};
+  settings.max_disk_latency = draw_element<Duration>(random, {100us, 500us, 3ms});
+  settings.request_timeout = draw_element<Duration>(random, {100ms, 500ms, 2s});
+  settings.max_clock_skew = draw_element<Duration>(random, {5ms, 300ms, 2s});
+
+  settings.partition_count = draw_element(random, {1, 2, 4, 8, 16});
+  settings.has_descending_items = random.draw_bool(0.5);
+  settings.max_value_bytes = draw_element<size_t>(random, {16, 200, 200, 3000, 14'000});
+  // Little memory makes flushes frequent, but a log segment, 1/64 of it, must hold a partition.
+  settings.storage_memory_percent = settings.max_value_bytes > 3000 ? 36 : 2;
+  settings.quorum_fraction = draw_element(random, {1.0, 0.8, 0.5});
+  settings.delete_fraction = draw_element(random, {0.05, 0.2, 0.45});
+  settings.ttl_fraction = draw_element(random, {0.0, 0.1, 0.4});
+
+  settings.round_count = random.draw_between(15, 45);
+  settings.max_round_gap = draw_element<Duration>(random, {50ms, 1s, 4s});
+  for (const FaultKind kind : list_fault_kinds()) {
+    if (random.draw_bool(is_disk_loss(kind) ? 0.2 : 0.4) &&
+        std::ranges::count(allowed_faults, kind) > 0) {
+      settings.fault_kinds.push_back(kind);
+    }
+  }
+  if (std::ranges::count(settings.fault_kinds, FaultKind::clock_skew) == 0) {
+    settings.max_clock_skew = {};
+  }
+  return settings;
+}
+
+std::string format_settings(const Settings& settings) {
+  std::string faults;
+  for (const FaultKind kind : settings.fault_kinds)
+    faults += fmt::format(" {}", get_fault_name(kind));
+  return fmt::format("cores={} rf={} partitions={} max_value_bytes={} rounds={} faults:{}",
+                     fmt::join(settings.core_counts, ","), settings.replication_factor,
+                     settings.partition_count, settings.max_value_bytes, settings.round_count,
+                     faults);
+}
+
+}  // namespace widecore::simulation

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "runtime/simulation.h"
+
+namespace widecore::simulation {
+
+enum class FaultKind : uint8_t {
+  kill,
+  power_loss,
+  cluster_power_loss,
+  drain,
+  pause,
+  isolation,
+  partition,
+  one_way_partition,
+  client_partition,
+  link_delay,
+  connection_reset,
+  clock_skew,
+  slow_disk,
+  flush,
+  compaction,
+  schema_change,
+  disk_full,
+  io_error,
+  // The remaining kinds lose data, and strike only one node of a cluster.
+  disk_wipe,
+  disk_rollback,
+  disk_corruption,
+};
+inline constexpr size_t kFaultKindCount = 21;
+
+inline constexpr size_t kMemoryBytesPerCore = 64_MiB;
+
+constexpr bool is_disk_loss(FaultKind kind) { return kind >= FaultKind::disk_wipe; }
+std::vector<FaultKind> list_fault_kinds();
+std::string_view get_fault_name(FaultKind kind);
+
+// The shape, workload and faults of one seed. Each seed enables only some features, because a
+// mixture of all of them rarely reaches the states that need many steps of one.
+struct Settings {
+  std::vector<uint32_t> core_counts;  // By node.
+  int replication_factor = 3;
+  uint32_t storage_memory_percent = 0;  // Of kMemoryBytesPerCore.
+  uint32_t sharding_ignore_msb = 20;
+  NetworkOptions network;
+  Duration max_disk_latency{};
+  Duration request_timeout{};
+  Duration max_clock_skew{};
+
+  int partition_count = 1;
+  bool has_descending_items = false;
+  size_t max_value_bytes = 0;
+  double quorum_fraction = 1;
+  double delete_fraction = 0;
+  double ttl_fraction = 0;
+
+  int round_count = 0;
+  Duration max_round_gap{};
+  std::vector<FaultKind> fault_kinds;
+
+  bool may_lose_disk() const;
+};
+
+// Draws only fault kinds that are in `allowed_faults`.
+Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_faults);
+std::string format_settings(const Settings& settings);
+
+template <typename T>
+T draw_element(Random& random, std::initializer_list<T> elements) {
+  return elements.begin()[random.draw_below(elements.size())];
+}
+// Log-uniform, so that every order of magnitude is equally likely.
+Duration draw_duration(Random& random, Duration low, Duration high);
+
+}  // namespace widecore::simulation

@@ -1,0 +1,88 @@
+#include "simulation/framework/test_cluster.h"
+
+#include <algorithm>
+
+namespace widecore::simulation {
+namespace {
+
+constexpr size_t kSeedNodeCount = 3;
+
+}  // namespace
+
+TestCluster::TestCluster(Simulation& simulation, const Settings& settings)
+    : simulation_(simulation),
+      settings_(settings),
+      client_machine_(
+          simulation.add_machine({.name = "client", .address = make_ipv4_address(10, 0, 1, 1)})) {
+  simulation.set_network_options(settings.network);
+  for (const uint32_t core_count : settings.core_counts) {
+    members_.push_back({&simulation.add_machine({
+        .name = fmt::format("node{}", members_.size()),
+        .address = make_ipv4_address(10, 0, 2, members_.size()),
+        .core_count = core_count,
+        .memory_bytes_per_core = kMemoryBytesPerCore,
+        .disk = {.max_latency = settings.max_disk_latency},
+    })});
+  }
+  client_machine_.start_process();
+}
+
+std::vector<std::string> TestCluster::list_hosts() const {
+  std::vector<std::string> hosts;
+  hosts.reserve(members_.size());
+  for (const Member& member : members_)
+    hosts.push_back(format_ip_address(member.machine->get_address()));
+  return hosts;
+}
+
+server::Configuration TestCluster::make_configuration(size_t index) const {
+  server::Configuration configuration;
+  configuration.data_directory = kDataDirectory;
+  configuration.seeds = list_hosts();
+  configuration.seeds.resize(std::min(kSeedNodeCount, members_.size()));
+  configuration.listen_address = members_[index].machine->get_address();
+  configuration.storage_memory_percent = settings_.storage_memory_percent;
+  configuration.sharding_ignore_msb = settings_.sharding_ignore_msb;
+  configuration.read_timeout_ms = configuration.write_timeout_ms =
+      std::chrono::floor<std::chrono::milliseconds>(settings_.request_timeout);
+  return configuration;
+}
+
+void TestCluster::start_node(size_t index) {
+  Member& member = members_[index];
+  if (member.machine->is_running()) return;
+  member.node = nullptr;
+  member.machine->start_process([&member, configuration = make_configuration(index)]() -> Task<> {
+    server::Node node(configuration);
+    member.node = &node;
+    co_await node.run_until_terminated();
+  });
+}
+
+void TestCluster::start_all_nodes() {
+  for (size_t index = 0; index < members_.size(); ++index) start_node(index);
+}
+
+bool TestCluster::is_serving(size_t index) const {
+  const Member& member = members_[index];
+  return member.machine->is_running() && member.node != nullptr &&
+         member.node->get_state() == server::NodeState::serving;
+}
+
+bool TestCluster::are_all_nodes_serving() const {
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (!is_serving(index)) return false;
+  }
+  return true;
+}
+
+void TestCluster::spawn_on_cores(size_t index,
+                                 const std::function<Task<>(server::CoreServices&)>& task) {
+  if (!is_serving(index)) return;
+  for (CoreId core = 0; core < settings_.core_counts[index]; ++core) {
+    get_machine(index).spawn_task(
+        [task, &node = get_node(index)]() -> Task<> { co_await task(node.get_services()); }, core);
+  }
+}
+
+}  // namespace widecore::simulation

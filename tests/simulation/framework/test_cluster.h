@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "server/node.h"
+#include "simulation/framework/settings.h"
+
+namespace widecore::simulation {
+
+// Unmodified server::Node processes on simulated machines, and a machine for clients.
+class TestCluster {
+ public:
+  static constexpr std::string_view kDataDirectory = "/data";
+
+  TestCluster(Simulation& simulation, const Settings& settings);
+
+  Simulation& get_simulation() { return simulation_; }
+  size_t get_node_count() const { return members_.size(); }
+  SimulatedMachine& get_machine(size_t index) { return *members_[index].machine; }
+  SimulatedMachine& get_client_machine() { return client_machine_; }
+  std::vector<std::string> list_hosts() const;
+
+  // Does nothing if the node's process runs.
+  void start_node(size_t index);
+  void start_all_nodes();
+  bool is_serving(size_t index) const;
+  bool are_all_nodes_serving() const;
+  // Requires is_serving(). The node's functions must be called on its machine.
+  server::Node& get_node(size_t index) { return *members_[index].node; }
+  // Spawns `task` on every core of the node, if it is serving.
+  void spawn_on_cores(size_t index, const std::function<Task<>(server::CoreServices&)>& task);
+
+ private:
+  struct Member {
+    SimulatedMachine* machine = nullptr;
+    server::Node* node = nullptr;  // Of the current process, once that has run.
+  };
+
+  server::Configuration make_configuration(size_t index) const;
+
+  Simulation& simulation_;
+  const Settings& settings_;
+  std::vector<Member> members_;
+  SimulatedMachine& client_machine_;
+};
+
+}  // namespace widecore::simulation

@@ -1,0 +1,94 @@
+#!/usr/bin/env python3
+"""Plants each bug of planted_bugs.toml in a copy of the source and checks that a seed fails."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+COPIED_PATHS = ("CMakeLists.txt", "CMakePresets.json", "cmake", "src", "tests")
+
+
+def copy_source(directory: Path) -> None:
+    """Replaces the source in `directory` and keeps its build directory."""
+    directory.mkdir(parents=True, exist_ok=True)
+    for name in COPIED_PATHS:
+        if (ROOT / name).is_dir():
+            shutil.rmtree(directory / name, ignore_errors=True)
+            shutil.copytree(ROOT / name, directory / name, copy_function=shutil.copy)
+        else:
+            shutil.copy(ROOT / name, directory / name)
+    launcher = ["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"] if shutil.which("ccache") else []
+    # A planted bug may leave a variable unused.
+    flags = "-DCMAKE_CXX_FLAGS=-O1 -w"
+    subprocess.run(
+        ["cmake", "--preset", "dev", flags, *launcher],
+        cwd=directory,
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
+
+
+def substitute_text(source: str, bug: dict[str, str]) -> str:
+    """Replaces the one occurrence of bug["old"] in `source`, ignoring differences in whitespace."""
+    pattern = r"\s*".join(re.escape(token) for token in re.findall(r"\w+|\S", bug["old"]))
+    result, count = re.subn(pattern, lambda _: bug["new"], source)
+    if count != 1:
+        sys.exit(f"{bug['name']}: 'old' occurs {count} times in {bug['file']}, expected once")
+    return result
+
+
+def find_failure(directory: Path, seed_count: int, job_count: int) -> str | None:
+    """Builds the copy and returns the message of a failing seed, if there is one."""
+    subprocess.run(
+        ["ninja", "--quiet", "-C", "build/dev", f"-j{job_count}", "widecore_simulation"],
+        cwd=directory,
+        check=True,
+    )
+    simulation = subprocess.run(
+        ["build/dev/bin/widecore_simulation", f"--seeds=1-{seed_count}", f"--jobs={job_count}"]
+        + ["--max-failures=1"],
+        cwd=directory,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    return None if simulation.returncode == 0 else simulation.stdout.splitlines()[0]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the bugs to plant (default: all)")
+    parser.add_argument("--seed-count", type=int, default=2000)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--directory", type=Path, default=ROOT / "build" / "planted_bugs")
+    arguments = parser.parse_args()
+
+    bugs = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())["bug"]
+    if unknown_names := set(arguments.names) - {bug["name"] for bug in bugs}:
+        parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
+    bugs = [bug for bug in bugs if not arguments.names or bug["name"] in arguments.names]
+    changed_sources = [substitute_text((ROOT / bug["file"]).read_text(), bug) for bug in bugs]
+
+    copy_source(arguments.directory)
+    if failure := find_failure(arguments.directory, arguments.seed_count, arguments.jobs):
+        sys.exit(f"the unchanged source fails: {failure}")
+    missed_count = 0
+    for bug, changed_source in zip(bugs, changed_sources, strict=True):
+        path = arguments.directory / bug["file"]
+        original_source = path.read_text()
+        path.write_text(changed_source)
+        failure = find_failure(arguments.directory, arguments.seed_count, arguments.jobs)
+        path.write_text(original_source)
+        missed_count += failure is None
+        print(f"{bug['name']}: {'MISSED' if failure is None else failure[:160]}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
