@@ -423,8 +423,7 @@ void Store::set_log_retention(LogSequence first_sequence) {
 }
 
 uint64_t Store::get_log_bytes_from(LogSequence first_sequence) const {
-  return components_.log.count_segments_after(std::max<LogSequence>(first_sequence, 1) - 1) *
-         components_.budget.segment_bytes;
+  return components_.log.get_bytes_from(first_sequence);
 }
 
 StoreStatistics Store::get_statistics() const {

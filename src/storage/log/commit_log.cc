@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxBatchCapacity = 256_KiB;
 constexpr size_t kMaxUnusedBatchCount = 2;
 constexpr Duration kSegmentRetryDelay = 500ms;
+// A flushed segment that stays retained for this long is part of a replica's backlog.
+constexpr Duration kRepackDelay = 5s;
 
 }  // namespace
 
@@ -68,6 +70,7 @@ Task<Result<>> CommitLog::recover_records(
   set_flushed_sequence(std::max(flushed_sequence_, flushed_sequence));
   if (segments_.empty() && spare_segments_.empty()) co_await add_spare_segment();
   spawn(SchedulingClass::flush, maintain_spare_segments());
+  spawn(SchedulingClass::catch_up, repack_retained_segments());
   co_return {};
 }
 
@@ -137,6 +140,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   sync_latency_.record_value(to_microseconds(get_monotonic_time() - start_time));
   written_bytes_.increment(padded_size);
   append_offset_ += padded_size;
+  segment.payload_bytes += batch.size - kLogBatchHeaderSize;
   durable_sequence_ = batch.get_records().get_end_sequence() - 1;
   co_return &batch;
 }
@@ -189,17 +193,22 @@ std::optional<SegmentLocation> CommitLog::locate_record(LogSequence sequence) co
 void CommitLog::release_segments() {
   const LogSequence first_needed = std::min(flushed_sequence_ + 1, first_retained_sequence_);
   while (segments_.size() > 1 && segments_[1].first_sequence <= first_needed) {
-    const bool is_surplus = !spare_segments_.empty() && segments_.size() + spare_segments_.size() >
-                                                            options_.max_recycled_segment_count;
-    if (is_surplus || segments_.front().file.get_size() != options_.segment_bytes) {
-      obsolete_segments_.push_back(std::move(segments_.front()));
-    } else {
-      spare_segments_.push_back(std::move(segments_.front()));
-      spare_error_.reset();
-    }
+    retire_segment(std::move(segments_.front()));
     segments_.pop_front();
-    spares_changed_.notify_all();
   }
+}
+
+void CommitLog::retire_segment(LogSegment segment) {
+  const bool is_surplus = !spare_segments_.empty() && segments_.size() + spare_segments_.size() >
+                                                          options_.max_recycled_segment_count;
+  if (is_surplus || segment.file.get_size() != options_.segment_bytes) {
+    obsolete_segments_.push_back(std::move(segment));
+  } else {
+    segment.payload_bytes = 0;
+    spare_segments_.push_back(std::move(segment));
+    spare_error_.reset();
+  }
+  spares_changed_.notify_all();
 }
 
 size_t CommitLog::count_segments_after(LogSequence sequence) const {
@@ -208,8 +217,17 @@ size_t CommitLog::count_segments_after(LogSequence sequence) const {
   return (segments_.end() - first_later) + (first_later != segments_.begin());
 }
 
+uint64_t CommitLog::get_bytes_from(LogSequence sequence) const {
+  uint64_t bytes = 0;
+  const size_t segment_count = count_segments_after(std::max<LogSequence>(sequence, 1) - 1);
+  for (size_t index = segments_.size() - segment_count; index < segments_.size(); ++index) {
+    bytes += segments_[index].file.get_size();
+  }
+  return bytes;
+}
+
 uint64_t CommitLog::get_disk_bytes() const {
-  return (segments_.size() + spare_segments_.size()) * options_.segment_bytes;
+  return get_bytes_from(0) + spare_segments_.size() * options_.segment_bytes;
 }
 
 Task<> CommitLog::add_spare_segment() {
@@ -240,6 +258,49 @@ Task<> CommitLog::maintain_spare_segments() {
       co_await spares_changed_.wait();
     }
   }
+}
+
+// At a low write rate most of a segment is sync padding.
+Task<> CommitLog::repack_retained_segments() {
+  LogSequence next_sequence = 0;  // The segments that start below it need no repacking.
+  while (true) {
+    const LogSequence end_sequence = flushed_sequence_ + 1;
+    co_await sleep_for(kRepackDelay);
+    while (true) {
+      const size_t index =
+          std::ranges::lower_bound(segments_, next_sequence, {}, &LogSegment::first_sequence) -
+          segments_.begin();
+      if (index + 1 >= segments_.size() || segments_[index + 1].first_sequence > end_sequence)
+        break;
+      const LogSegment& segment = segments_[index];
+      const LogSequence first_sequence = segment.first_sequence;
+      const uint64_t size = segment.file.get_size();
+      if (size == options_.segment_bytes && segment.payload_bytes < size / 2) {
+        if (const Result<> repacked = co_await repack_segment(index); !repacked) {
+          log_debug("cannot repack a log segment: {}", repacked.error().message);
+          break;
+        }
+      }
+      next_sequence = first_sequence + 1;
+    }
+  }
+}
+
+// After a crash both files may exist. They hold the same flushed records, so either will do.
+Task<Result<>> CommitLog::repack_segment(size_t index) {
+  const LogSequence end_sequence = segments_[index + 1].first_sequence;
+  // Opened separately, because the segment may be released meanwhile.
+  LogSegment source{.id = segments_[index].id, .first_sequence = segments_[index].first_sequence};
+  CO_ASSIGN_OR_RETURN(source.file,
+                      co_await open_file(segments_[index].file.get_path(), OpenMode::read_only));
+  CO_ASSIGN_OR_RETURN(LogSegment repacked,
+                      co_await repack_log_segment(options_.directory, source, end_sequence));
+  const auto original = std::ranges::find(segments_, source.id, &LogSegment::id);
+  if (original != segments_.end() && original->first_sequence == source.first_sequence) {
+    std::swap(*original, repacked);
+  }
+  retire_segment(std::move(repacked));
+  co_return {};
 }
 
 }  // namespace widecore::storage

@@ -87,15 +87,20 @@ class CommitLog {
   std::optional<SegmentLocation> locate_record(LogSequence sequence) const;
   // Counts the segments that hold records above `sequence`.
   size_t count_segments_after(LogSequence sequence) const;
+  // The size of the segments that hold the records from `sequence` on.
+  uint64_t get_bytes_from(LogSequence sequence) const;
   uint64_t get_disk_bytes() const;
   uint64_t get_sync_count() const { return sync_latency_.get_count(); }
 
  private:
   Result<> start_batch(size_t record_size);
   void release_segments();
+  void retire_segment(LogSegment segment);
   Task<> switch_segment(LogSequence first_sequence);
   Task<> add_spare_segment();
   Task<> maintain_spare_segments();
+  Task<> repack_retained_segments();
+  Task<Result<>> repack_segment(size_t index);
 
   const CommitLogOptions options_;
   const size_t batch_capacity_;

@@ -14,7 +14,7 @@ Task<Result<std::optional<LogBatch>>> LogCursor::read_next_batch() {
       if (!file && file.error().code != ErrorCode::not_found)
         co_return std::unexpected(file.error());
       if (!file) {
-        skip_to(location->end_sequence);
+        if (!has_moved(*location)) skip_to(location->end_sequence);
         continue;
       }
       segment_ = {location->id, std::move(*file), location->first_sequence};
@@ -22,6 +22,7 @@ Task<Result<std::optional<LogBatch>>> LogCursor::read_next_batch() {
     }
     CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch,
                         co_await reader_->read_next_batch(location->end_offset));
+    if (has_moved(*location)) continue;
     if (!batch || batch->first_sequence >= location->end_sequence) {
       skip_to(location->end_sequence);
       reader_.reset();
@@ -33,6 +34,10 @@ Task<Result<std::optional<LogBatch>>> LogCursor::read_next_batch() {
     co_await yield_if_needed();
   }
   co_return std::nullopt;
+}
+
+bool LogCursor::has_moved(const SegmentLocation& location) const {
+  return log_.locate_record(next_sequence_)->id != location.id;
 }
 
 void LogCursor::skip_to(LogSequence sequence) {

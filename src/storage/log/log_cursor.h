@@ -22,6 +22,8 @@ class LogCursor {
   uint64_t get_missing_record_count() const { return missing_record_count_; }
 
  private:
+  // Tells whether the next record's segment was repacked or released during a suspension.
+  bool has_moved(const SegmentLocation& location) const;
   void skip_to(LogSequence sequence);
 
   const CommitLog& log_;

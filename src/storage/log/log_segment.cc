@@ -1,5 +1,7 @@
 #include "storage/log/log_segment.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -13,6 +15,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMinBatchAlignment = 512;
 constexpr size_t kTransferSize = 128_KiB;
+constexpr size_t kRepackedBatchSize = 32_KiB;
 constexpr std::string_view kSegmentSuffix = ".log";
 constexpr std::string_view kIncompleteSuffix = ".tmp";
 
@@ -44,15 +47,71 @@ std::optional<uint64_t> parse_segment_id(std::string_view name) {
   return id;
 }
 
-Task<Result<>> write_zero_filled_file(std::string path, size_t size) {
-  CO_ASSIGN_OR_RETURN(File file, co_await open_file(path, OpenMode::create));
+Task<Result<>> write_zeros(File& file, size_t size) {
   CO_RETURN_IF_ERROR(co_await file.allocate_space(size));
   AlignedBuffer zeros(std::min(size, kTransferSize));
   std::ranges::fill(zeros.span(), 0);
   for (size_t offset = 0; offset < size; offset += zeros.size()) {
     CO_RETURN_IF_ERROR(co_await file.write_at(offset, zeros.view().substr(0, size - offset)));
   }
-  co_return co_await file.sync_data();
+  co_return {};
+}
+
+Task<Result<>> append_batch(LogSegment& segment, const LogBatch& batch) {
+  if (batch.record_count == 0) co_return {};
+  AlignedBuffer buffer(align_up(kLogBatchHeaderSize + batch.payload.size(), kDiskAlignment));
+  std::fill(std::ranges::copy(batch.payload, buffer.data() + kLogBatchHeaderSize).out,
+            buffer.data() + buffer.size(), 0);
+  store_log_batch_header(buffer.data(), segment.id, batch);
+  segment.payload_bytes += batch.payload.size();
+  co_return co_await segment.file.write_at(segment.file.get_size(), buffer.view());
+}
+
+Task<Result<>> copy_records(const LogSegment& source, LogSequence end_sequence,
+                            LogSegment& target) {
+  LogSegmentReader reader(source);
+  LogBatch combined;
+  ByteBuffer payload;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch, co_await reader.read_next_batch());
+    if (!batch || batch->first_sequence >= end_sequence) break;
+    if (batch->first_sequence != combined.get_end_sequence() ||
+        payload.size() >= kRepackedBatchSize) {
+      CO_RETURN_IF_ERROR(co_await append_batch(target, combined));
+      combined = {.first_sequence = batch->first_sequence};
+      payload.clear();
+    }
+    payload.append(batch->payload);
+    combined.payload = payload;
+    combined.record_count += batch->record_count;
+    co_await yield_if_needed();
+  }
+  co_return co_await append_batch(target, combined);
+}
+
+// The segment gets its name only when `write_contents` has succeeded and the file is synced.
+Task<Result<LogSegment>> create_segment_file(
+    std::string directory, absl::FunctionRef<Task<Result<>>(LogSegment&)> write_contents) {
+  LogSegment segment;
+  std::string path;
+  for (bool exists = true; exists;) {
+    segment.id = get_random()() | 1;  // Never 0, which a zero-filled header would match.
+    path = fmt::format("{}/{:016x}{}", directory, segment.id, kSegmentSuffix);
+    CO_ASSIGN_OR_RETURN(exists, co_await check_path_exists(path));
+  }
+  const std::string incomplete_path = path + std::string(kIncompleteSuffix);
+  CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(incomplete_path, OpenMode::create));
+  Result<> written = co_await write_contents(segment);
+  if (written) written = co_await segment.file.sync_data();
+  if (written) written = co_await rename_file(incomplete_path, path);
+  if (!written) {
+    // If the removal fails too, the next start removes the file.
+    static_cast<void>(co_await remove_file(incomplete_path));
+    co_return std::unexpected(written.error());
+  }
+  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
+  CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(path, OpenMode::read_write));
+  co_return segment;
 }
 
 }  // namespace
@@ -82,24 +141,16 @@ void store_log_batch_header(char* header, uint64_t segment_id, const LogBatch& b
 }
 
 Task<Result<LogSegment>> create_log_segment(std::string directory, size_t size) {
-  LogSegment segment;
-  std::string path;
-  for (bool exists = true; exists;) {
-    segment.id = get_random()() | 1;  // Never 0, which a zero-filled header would match.
-    path = fmt::format("{}/{:016x}{}", directory, segment.id, kSegmentSuffix);
-    CO_ASSIGN_OR_RETURN(exists, co_await check_path_exists(path));
-  }
-  const std::string incomplete_path = path + std::string(kIncompleteSuffix);
-  Result<> written = co_await write_zero_filled_file(incomplete_path, size);
-  if (written) written = co_await rename_file(incomplete_path, path);
-  if (!written) {
-    // If the removal fails too, the next start removes the file.
-    static_cast<void>(co_await remove_file(incomplete_path));
-    co_return std::unexpected(written.error());
-  }
-  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
-  CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(path, OpenMode::read_write));
-  co_return segment;
+  co_return co_await create_segment_file(
+      std::move(directory), [&](LogSegment& segment) { return write_zeros(segment.file, size); });
+}
+
+Task<Result<LogSegment>> repack_log_segment(std::string directory, const LogSegment& source,
+                                            LogSequence end_sequence) {
+  co_return co_await create_segment_file(std::move(directory), [&](LogSegment& target) {
+    target.first_sequence = source.first_sequence;
+    return copy_records(source, end_sequence, target);
+  });
 }
 
 Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, OpenMode mode) {

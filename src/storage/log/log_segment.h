@@ -50,10 +50,16 @@ struct LogSegment {
   File file;
   // Of the first valid batch, or 0 if there is none.
   LogSequence first_sequence = 0;
+  // The size of its records, as far as this process wrote them.
+  uint64_t payload_bytes = 0;
 };
 
 // Creates a zero-filled segment of `size` bytes, durably.
 Task<Result<LogSegment>> create_log_segment(std::string directory, size_t size);
+// Durably creates a segment with the intact records of `source` below `end_sequence`, in large
+// batches and without free space. `source` must stay open.
+Task<Result<LogSegment>> repack_log_segment(std::string directory, const LogSegment& source,
+                                            LogSequence end_sequence);
 // Opens the segments of `directory`, in ascending order of first_sequence.
 Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, OpenMode mode);
 // Removes the files that a crash during create_log_segment() left.

@@ -221,6 +221,36 @@ TEST_F(CommitLogTest, CursorFollowsRetainedLogOverFlushAndRestart) {
   EXPECT_EQ(store_->get_log_bytes_from(1), 15 * 64_KiB);
 }
 
+TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
+  options_.retains_log_at_open = true;
+  ASSERT_OK(reopen_store());
+  write_records(0, 1500);
+  ASSERT_OK(flush_memtables());
+  LogCursor& cursor = *store_->open_log_cursor(1).release();
+  ASSERT_OK(run_task([&] { return cursor.read_next_batch(); }));
+  simulation_.run_for(15s);
+  EXPECT_LT(store_->get_log_bytes_from(1), 3 * 64_KiB);
+  write_records(1500, 2000);
+  EXPECT_GE(drain_cursor(cursor), 1999);
+  EXPECT_EQ(cursor.get_missing_record_count(), 0);
+}
+
+TEST_F(CommitLogTest, PowerLossDuringRepackingLosesNoRecord) {
+  options_.retains_log_at_open = true;
+  ASSERT_OK(reopen_store());
+  write_records(0, 1500);
+  ASSERT_OK(flush_memtables());
+  for (int step = 1; step < 40; ++step) {
+    ASSERT_OK(reopen_store());
+    LogCursor& cursor = *store_->open_log_cursor(1).release();
+    ASSERT_EQ(drain_cursor(cursor), 1500);
+    const size_t file_count = disk_.list_files("/data/log").size();
+    simulation_.run_until([&] { return disk_.list_files("/data/log").size() > file_count; }, 11s);
+    simulation_.run_for(step * 50us);
+    machine_.cut_power();
+  }
+}
+
 TEST_F(CommitLogTest, CursorCountsReleasedAndDamagedRecords) {
   run_task([&] { store_->set_log_retention(300); });
   write_records(0, 600);
