@@ -57,6 +57,7 @@ Task<> CatchUpService::run_service() {
   spawn(run_checkpoint_loop());
   while (true) {
     start_peer_tasks();
+    deliveries_.renew_streams();
     deliveries_.schedule_reports();
     co_await sleep_for(kTickInterval);
   }

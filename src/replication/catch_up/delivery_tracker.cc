@@ -34,12 +34,25 @@ void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id
 
 void DeliveryTracker::mark_for_repair(NodeId peer) {
   ++repair_marks_[peer];
-  // A later watermark would pass the dropped writes, and the other holders would forget them too.
+  interrupted_peers_.insert(peer);
+}
+
+void DeliveryTracker::renew_streams() {
+  if (interrupted_peers_.empty()) return;
+  std::erase_if(recipients_, [this](Replica* receiver) {
+    std::erase_if(receiver->promised_watermarks, [this](const PromisedWatermark& promise) {
+      return interrupted_peers_.contains(promise.peer);
+    });
+    return receiver->promised_watermarks.empty();
+  });
+  interrupted_peers_.clear();
   own_stream_id_ = draw_stream_id();
 }
 
 LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) const {
-  if (stream_id == get_replay_stream_id()) return needs_repair(peer) ? 0 : get_cursor(peer);
+  const bool is_replay_stream = stream_id % 2 == 1;
+  if (is_replay_stream) return needs_repair(peer) ? 0 : get_cursor(peer);
+  if (interrupted_peers_.contains(peer)) return 0;
   // A peer that loses a write copies it from this core, so the write must be synced here.
   return std::min(pending_writes_.get_own_cursor(peer), store_.get_durable_sequence() + 1);
 }
@@ -54,9 +67,6 @@ void DeliveryTracker::send_reports() {
 // A lost report is not repeated: its receiver then delivers the writes itself.
 void DeliveryTracker::send_report(Replica& receiver) {
   auto& promises = receiver.promised_watermarks;
-  std::erase_if(promises, [this](const PromisedWatermark& promise) {
-    return (promise.stream_id | 1) != get_replay_stream_id();
-  });
   const auto has_advanced = [this](const PromisedWatermark& promise) {
     return get_watermark(promise.stream_id, promise.peer) > promise.reported_watermark;
   };

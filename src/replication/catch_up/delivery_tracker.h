@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/catch_up/pending_writes.h"
 #include "replication/replica_directory.h"
@@ -44,6 +45,9 @@ class DeliveryTracker {
 
   // Records that `peer` may lack writes that will not be replayed.
   void mark_for_repair(NodeId peer);
+  // Call periodically. No watermark may pass a dropped write, or the other holders would forget it
+  // too, so after a drop the peer's watermarks resume only in new streams.
+  void renew_streams();
   bool needs_repair(NodeId peer) const { return repair_marks_.contains(peer); }
   // The value changes with each mark_for_repair(), so a repair can tell whether it is outdated.
   std::map<NodeId, uint64_t>& get_repair_marks() { return repair_marks_; }
@@ -62,7 +66,8 @@ class DeliveryTracker {
   StreamId own_stream_id_;
   LogSequence unrecovered_sequence_ = 0;
   std::map<NodeId, uint64_t> repair_marks_;
-  std::vector<Replica*> recipients_;  // The replicas that have promised watermarks.
+  std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
+  std::vector<Replica*> recipients_;    // The replicas that have promised watermarks.
   Timer report_timer_;
 };
 

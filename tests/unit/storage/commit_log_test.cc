@@ -228,8 +228,9 @@ TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
   ASSERT_OK(flush_memtables());
   LogCursor& cursor = *store_->open_log_cursor(1).release();
   ASSERT_OK(run_task([&] { return cursor.read_next_batch(); }));
+  const uint64_t padded_bytes = store_->get_log_bytes_from(1);
   simulation_.run_for(15s);
-  EXPECT_LT(store_->get_log_bytes_from(1), 3 * 64_KiB);
+  EXPECT_LT(store_->get_log_bytes_from(1), padded_bytes / 2);
   write_records(1500, 2000);
   EXPECT_GE(drain_cursor(cursor), 1999);
   EXPECT_EQ(cursor.get_missing_record_count(), 0);

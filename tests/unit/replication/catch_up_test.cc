@@ -1,0 +1,193 @@
+#include <gmock/gmock.h>
+
+#include "replication/catch_up/pending_writes.h"
+#include "unit/replication/replica_cluster.h"
+
+namespace widecore::replication {
+namespace {
+
+using enum ConsistencyLevel;
+
+constexpr Bytes kReplayedWrites = "widecore_catch_up_replayed_writes_total";
+constexpr Bytes kPendingRecords = "widecore_catch_up_pending_records";
+
+class CatchUpTest : public testing::Test {
+ protected:
+  explicit CatchUpTest(ReplicationOptions options = {})
+      : cluster({{2}, {1}, {3}}, {.replication_factor = 3}, 1, options) {}
+
+  // Writes new keys at QUORUM, alternately through nodes 0 and 1.
+  void write_keys(size_t count, size_t value_size = 8) {
+    const std::string row = make_row_write(1, 1, 10, std::string(value_size, 'x'));
+    for (; count != 0; --count, ++key_count) {
+      ASSERT_OK(cluster.write_partition(key_count % 2, std::to_string(key_count), row));
+    }
+  }
+  size_t count_missing_keys(size_t node) {
+    size_t missing_count = 0;
+    for (size_t key = 0; key < key_count; ++key) {
+      missing_count += cluster.read_from_store(node, std::to_string(key)).empty();
+    }
+    return missing_count;
+  }
+  double sum_metric(std::string_view name) {
+    return cluster.read_metric(0, name) + cluster.read_metric(1, name) +
+           cluster.read_metric(2, name);
+  }
+  void restart_node(size_t node) {
+    cluster.get_machine(node).cut_power();
+    cluster.start_node(node);
+    ASSERT_TRUE(
+        cluster.simulation.run_until([&] { return cluster.get_node(node).is_ready; }, 1min));
+  }
+  void isolate_third_node() { cluster.simulation.isolate_machine(cluster.get_machine(2)); }
+  void heal_and_wait() {
+    cluster.simulation.heal_network();
+    cluster.simulation.run_for(20s);
+  }
+  // Records the peers that node `node` is asked to repair.
+  void record_repairs(size_t node) {
+    for (Coordinator* coordinator : cluster.get_node(node).coordinators) {
+      coordinator->set_repair_function([this](NodeId peer) -> Task<Result<>> {
+        repaired_peers.insert(peer);
+        co_return {};
+      });
+    }
+  }
+
+  ReplicaCluster cluster;
+  size_t key_count = 0;
+  std::set<NodeId> repaired_peers;
+};
+
+TEST_F(CatchUpTest, HealthyClusterClearsPendingSetWithoutReplay) {
+  write_keys(500);
+  cluster.simulation.run_for(10ms);
+  EXPECT_EQ(sum_metric(kPendingRecords), 0);
+  cluster.simulation.run_for(10s);
+  EXPECT_EQ(sum_metric(kReplayedWrites), 0);
+}
+
+TEST_F(CatchUpTest, SurvivorsShareReplayWithoutDuplicates) {
+  isolate_third_node();
+  cluster.simulation.run_for(10s);
+  write_keys(6000);
+  cluster.simulation.run_for(1min);
+  EXPECT_EQ(sum_metric(kPendingRecords), 2 * 6000);
+  heal_and_wait();
+  EXPECT_EQ(count_missing_keys(2), 0);
+  EXPECT_EQ(cluster.read_metric(0, kReplayedWrites), 3000);
+  EXPECT_EQ(cluster.read_metric(1, kReplayedWrites), 3000);
+  EXPECT_EQ(sum_metric(kReplayedWrites), 6000);
+  EXPECT_EQ(sum_metric(kPendingRecords), 0);
+}
+
+TEST_F(CatchUpTest, HolderDeliversWritesOfDeadCoordinator) {
+  isolate_third_node();
+  write_keys(500);
+  cluster.get_machine(0).cut_power();
+  cluster.simulation.reset_connections(cluster.get_machine(1), cluster.get_machine(2));
+  cluster.simulation.run_for(10s);
+  heal_and_wait();
+  EXPECT_EQ(count_missing_keys(2), 0);
+}
+
+TEST_F(CatchUpTest, BacklogSurvivesFlushAndPowerLossOfAllHolders) {
+  isolate_third_node();
+  write_keys(1000, 2_KiB);
+  cluster.simulation.run_for(10s);
+  write_keys(50);
+  for (const size_t node : {0, 1}) {
+    cluster.simulation.run_task(cluster.get_machine(node), [&] {
+      return run_on_all_cores(
+          [&] { return cluster.get_node(node).stores[get_core_id()]->flush_memtables(); });
+    });
+    restart_node(node);
+  }
+  heal_and_wait();
+  EXPECT_EQ(count_missing_keys(2), 0);
+  EXPECT_EQ(sum_metric(kPendingRecords), 0);
+  EXPECT_EQ(sum_metric("widecore_catch_up_peers_needing_repair"), 0);
+}
+
+TEST_F(CatchUpTest, ReplayResumesAfterCrashOfReceiver) {
+  cluster.get_machine(2).kill_process();
+  write_keys(4000, 512);
+  cluster.start_node(2);
+  while (cluster.read_metric(0, kReplayedWrites) < 500) cluster.simulation.run_for(1ms);
+  ASSERT_LT(cluster.read_metric(0, kReplayedWrites), 2000);
+  restart_node(2);
+  heal_and_wait();
+  EXPECT_EQ(count_missing_keys(2), 0);
+  EXPECT_LT(cluster.read_metric(0, kReplayedWrites) + cluster.read_metric(1, kReplayedWrites),
+            4400);
+}
+
+TEST_F(CatchUpTest, WriteReachesReplicaThatItsCoordinatorCannotReach) {
+  cluster.simulation.partition_machines(cluster.get_machine(0), cluster.get_machine(2));
+  write_keys(100);
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(count_missing_keys(2), 0);
+}
+
+TEST_F(CatchUpTest, DamagedLogIsReportedAndIntactRecordsAreSent) {
+  cluster.get_machine(2).kill_process();
+  write_keys(2000, 512);
+  cluster.get_machine(0).kill_process();
+  SimulatedDisk& disk = cluster.get_machine(1).get_disk();
+  for (const std::string& path : disk.list_files("/core0/log"))
+    disk.corrupt_byte(path, 100_KiB + 100);
+  record_repairs(1);
+  cluster.start_node(2);
+  heal_and_wait();
+  EXPECT_THAT(count_missing_keys(2), testing::AllOf(testing::Gt(0), testing::Lt(30)));
+  EXPECT_THAT(repaired_peers, testing::ElementsAre(cluster.get_node_id(2)));
+}
+
+TEST_F(CatchUpTest, DamagedCursorFileReplaysWholeLogAndRequestsRepair) {
+  cluster.get_machine(2).kill_process();
+  write_keys(200);
+  cluster.simulation.run_for(5s);
+  cluster.get_machine(0).kill_process();
+  cluster.get_machine(1).get_disk().write_file("/core0/catch_up_cursors", "WCCURS");
+  restart_node(1);
+  record_repairs(1);
+  cluster.start_node(2);
+  heal_and_wait();
+  EXPECT_EQ(count_missing_keys(2), 0);
+  EXPECT_THAT(repaired_peers, testing::ElementsAre(cluster.get_node_id(2)));
+}
+
+class CatchUpQuotaTest : public CatchUpTest {
+ protected:
+  CatchUpQuotaTest() : CatchUpTest({.max_backlog_bytes = 512_KiB}) {}
+};
+
+TEST_F(CatchUpQuotaTest, DroppedBacklogRequestsRepairAlsoAfterRestart) {
+  isolate_third_node();
+  cluster.get_machine(0).get_disk().get_options().max_latency = 5ms;
+  write_keys(1000, 4_KiB);
+  cluster.simulation.run_for(10s);
+  EXPECT_GT(cluster.read_metric(1, "widecore_catch_up_dropped_records_total"), 0);
+  EXPECT_LE(cluster.read_metric(1, "widecore_catch_up_retained_log_bytes"), 768_KiB);
+  restart_node(1);
+  record_repairs(1);
+  heal_and_wait();
+  EXPECT_THAT(repaired_peers, testing::ElementsAre(cluster.get_node_id(2)));
+  EXPECT_EQ(cluster.read_metric(1, "widecore_catch_up_peers_needing_repair"), 0);
+}
+
+TEST(BacklogTest, MemoryIsBoundedAndNoRecordIsForgotten) {
+  Backlog backlog;
+  for (LogSequence sequence = 1; sequence < 10'000'000; sequence += 2) {
+    backlog.append_interval({sequence, sequence, sequence + 5});
+  }
+  EXPECT_LT(backlog.get_interval_count(), 2500);
+  backlog.remove_below_stream_sequence(5'000'006);
+  EXPECT_THAT(backlog.get_first_sequence(),
+              testing::AllOf(testing::Le(5'000'001), testing::Gt(4'990'000)));
+  EXPECT_EQ(backlog.find_run_end(), 9'999'999);
+}
+
+}  // namespace
+}  // namespace widecore::replication

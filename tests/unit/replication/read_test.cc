@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "unit/replication/replica_cluster.h"
+
+namespace widecore::replication {
+namespace {
+
+using enum ConsistencyLevel;
+using testing::ElementsAre;
+
+constexpr Bytes kKey = "user";
+
+class ReadTest : public testing::Test {
+ protected:
+  // Returns the latencies of QUORUM reads of many keys through node 0, one every 200 us.
+  Histogram measure_reads(int read_count) {
+    Histogram latencies;
+    cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+      WaitGroup reads;
+      for (int index = 0; index < read_count; ++index) {
+        reads.spawn(measure_read(std::to_string(index % 100), latencies));
+        co_await sleep_for(200us);
+      }
+      co_await reads.wait();
+    });
+    return latencies;
+  }
+
+  Task<> measure_read(std::string key, Histogram& latencies) {
+    const MonotonicTime start = get_monotonic_time();
+    EXPECT_OK(co_await cluster.get_node(0).coordinators[0]->read(
+        cluster.get_replica_map(), {.key = make_partition_key(key)},
+        ReplicaCluster::make_options(quorum)));
+    latencies.record_value(to_microseconds(get_monotonic_time() - start));
+  }
+
+  double count_hedges() { return cluster.read_metric(0, "widecore_coordinator_hedges_total"); }
+  double count_served_reads(size_t node) {
+    return cluster.read_metric(node, "widecore_replica_requests_total", {{"operation", "read"}});
+  }
+
+  ReplicaCluster cluster;
+};
+
+TEST_F(ReadTest, MatchingReplicaSendsOnlyFrameHeader) {
+  ASSERT_OK(
+      cluster.write_partition(0, kKey, make_row_write(1, 1, 10, std::string(20_KiB, 'x')), all));
+  for (int index = 0; index < 3; ++index) ASSERT_OK(cluster.read_rows(0, kKey, all));
+  const double initial_bytes = cluster.read_metric(0, "widecore_rpc_received_bytes_total");
+  ASSERT_OK(cluster.read_rows(0, kKey));
+  EXPECT_LT(cluster.read_metric(0, "widecore_rpc_received_bytes_total") - initial_bytes, 1_KiB);
+}
+
+TEST_F(ReadTest, ReplicaThatEndsItsPageEarlyLosesNoRow) {
+  const std::string first(10_KiB, '1');
+  const std::string second(10_KiB, '2');
+  cluster.write_to_store(0, kKey, make_row_write(1, 1, 10, first));
+  cluster.write_to_store(0, kKey, make_row_write(1, 2, 10, second));
+  cluster.write_to_store(1, kKey, make_row_write(1, 3, 10, "3"));
+  cluster.get_machine(2).kill_process();
+  EXPECT_TRUE(cluster.read_rows(1, kKey, quorum, {}, 1_KiB).value() ==
+              RowValues({first, second, "3"}));
+}
+
+TEST_F(ReadTest, LaterQuorumReadIsNotOlder) {
+  ASSERT_OK(cluster.write_partition(0, kKey, make_row_write(1, 1, 10, "old"), all));
+  cluster.write_to_store(0, kKey, make_row_write(1, 1, 20, "new"));
+  cluster.get_machine(2).pause_process();
+  EXPECT_THAT(cluster.read_rows(0, kKey).value(), ElementsAre("new"));
+  cluster.get_machine(0).cut_power();
+  cluster.get_machine(1).cut_power();
+  cluster.start_node(1);
+  cluster.get_machine(2).resume_process();
+  cluster.simulation.run_for(10s);
+  EXPECT_THAT(cluster.read_rows(2, kKey).value(), ElementsAre("new"));
+}
+
+TEST_F(ReadTest, OnlyBlockingRepairWaitsForStaleReplica) {
+  cluster.get_machine(2).kill_process();
+  cluster.get_machine(1).get_disk().get_options().min_latency = 100ms;
+  cluster.get_machine(1).get_disk().get_options().max_latency = 100ms;
+  for (const bool is_blocking : {false, true}) {
+    const std::string key = is_blocking ? "blocking" : "background";
+    cluster.write_to_store(0, key, make_row_write(1, 1, 10, "value"));
+    ASSERT_OK(cluster.read_page(0, {.key = make_partition_key(key)}, quorum, is_blocking));
+    EXPECT_EQ(cluster.read_from_store(1, key).size(), is_blocking);
+    cluster.simulation.run_for(1s);
+    EXPECT_THAT(cluster.read_from_store(1, key), ElementsAre("value"));
+  }
+}
+
+TEST_F(ReadTest, BlockingRepairUsesSpareReplicaInsteadOfSlowDisk) {
+  cluster.get_machine(1).get_disk().get_options().min_latency = 10s;
+  cluster.get_machine(1).get_disk().get_options().max_latency = 10s;
+  for (int index = 0; index < 20; ++index) {
+    const std::string key = std::to_string(index);
+    cluster.write_to_store(0, key, make_row_write(1, 1, 10, "value"));
+    ASSERT_OK(cluster.read_rows(0, key));
+    EXPECT_THAT(cluster.read_from_store(2, key), ElementsAre("value"));
+  }
+}
+
+TEST_F(ReadTest, PassesManyDeletedRowsInFewRounds) {
+  cluster.get_machine(2).kill_process();
+  for (uint32_t batch = 0; batch < 10; ++batch) {
+    std::vector<std::string> writes;
+    std::vector<std::string> deletions;
+    for (uint32_t row = batch * 500; row < (batch + 1) * 500; ++row) {
+      writes.push_back(make_row_write(1, row, 10, std::to_string(row)));
+      if (row < 4990) deletions.push_back(make_row_deletion(1, row, 20));
+    }
+    cluster.write_to_store(0, kKey, merge_changes(writes));
+    cluster.write_to_store(1, kKey, merge_changes(deletions));
+  }
+  EXPECT_THAT(
+      cluster.read_rows(0, kKey, quorum, {.row_limit = 1, .group_component_count = 1}).value(),
+      ElementsAre("4990"));
+  EXPECT_LT(count_served_reads(1), 10);
+}
+
+TEST_F(ReadTest, RandomDivergentReplicasMatchTheirFullMerge) {
+  Random random(1);
+  for (int index = 0; index < 200; ++index) {
+    const std::string key = std::to_string(index);
+    std::vector<std::string> changes;
+    for (int64_t count = random.draw_between(1, 30); count > 0; --count) {
+      changes.push_back(draw_change(random));
+      const size_t skipped_node = random.draw_below(4);
+      for (size_t node = 0; node < 3; ++node) {
+        if (node != skipped_node) cluster.write_to_store(node, key, changes.back());
+      }
+    }
+    for (int read_index = 0; read_index < 3; ++read_index) {
+      ByteBuffer ranges;
+      const Slice slice = draw_slice(random, ranges);
+      ASSERT_EQ(
+          cluster
+              .read_rows(random.draw_below(3), key, quorum, slice, 1 << random.draw_between(4, 12))
+              .value(),
+          select_row_values(slice, merge_changes(changes)))
+          << "key=" << key;
+    }
+  }
+}
+
+TEST_F(ReadTest, HealthyClusterRarelyHedgesAndUsesBothPeers) {
+  measure_reads(500);
+  const double initial_hedge_count = count_hedges();
+  measure_reads(5000);
+  EXPECT_LT(count_hedges() - initial_hedge_count, 200);
+  EXPECT_GT(count_served_reads(1), 1000);
+  EXPECT_GT(count_served_reads(2), 1000);
+}
+
+TEST_F(ReadTest, PausedPeerCostsFewHedgesAndIsUsedAgain) {
+  measure_reads(2000);
+  const double initial_hedge_count = count_hedges();
+  cluster.get_machine(1).pause_process();
+  EXPECT_LT(measure_reads(5000).get_max(), 1500);
+  EXPECT_LT(count_hedges() - initial_hedge_count, 500);
+
+  cluster.get_machine(1).resume_process();
+  measure_reads(2000);
+  const double initial_read_count = count_served_reads(1);
+  measure_reads(2000);
+  EXPECT_GT(count_served_reads(1) - initial_read_count, 400);
+}
+
+TEST_F(ReadTest, AvoidsSlowPeer) {
+  cluster.simulation.set_link_delay(cluster.get_machine(1), cluster.get_machine(0), 5ms);
+  measure_reads(2000);
+  const Histogram latencies = measure_reads(5000);
+  EXPECT_LT(latencies.get_quantile(0.9), 200);
+  EXPECT_LT(latencies.get_max(), 1500);
+}
+
+TEST_F(ReadTest, HedgesStayWithinBudgetWhenAllPeersAreErratic) {
+  cluster.simulation.set_network_options({.spike_probability = 0.2, .max_spike = 2ms});
+  measure_reads(20000);
+  EXPECT_LT(count_hedges(), 20000 * 0.15);
+}
+
+}  // namespace
+}  // namespace widecore::replication

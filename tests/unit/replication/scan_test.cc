@@ -1,0 +1,97 @@
+#include <gmock/gmock.h>
+
+#include "unit/replication/replica_cluster.h"
+
+namespace widecore::replication {
+namespace {
+
+// The live rows of each partition that has any, in scan order.
+using TableRows = std::vector<std::pair<std::string, RowValues>>;
+
+// Pages through `command` as the query layer does.
+TableRows scan_table(ReplicaCluster& cluster, size_t node, ScanCommand command) {
+  TableRows table;
+  std::string after_key;
+  while (true) {
+    ScanResult page = cluster.scan_page(node, command).value();
+    uint32_t page_row_count = 0;
+    for (ScannedPartition& partition : page.partitions) {
+      page_row_count += partition.result.live_row_count;
+      const bool is_cut =
+          partition.result.has_more && partition.result.live_row_count < command.slice.row_limit;
+      EXPECT_TRUE(!is_cut || (page.has_more && &partition == &page.partitions.back()));
+      RowValues rows = read_remaining_pages(
+          {.key = make_partition_key(partition.key), .slice = command.slice, .now = kNow},
+          std::move(partition.result),
+          [&](const ReadCommand& next) { return cluster.read_page(node, next).value(); });
+      if (!rows.empty()) table.emplace_back(partition.key, std::move(rows));
+    }
+    EXPECT_LE(page_row_count, command.row_limit);
+    if (!page.has_more) return table;
+    after_key = page.partitions.back().key;
+    command.first_token = page.partitions.back().token;
+    command.after_key = after_key;
+  }
+}
+
+class ScanTest : public testing::Test {
+ protected:
+  // Gives each change to at least two of the three replicas.
+  void write_divergent_partitions(int partition_count) {
+    for (int index = 0; index < partition_count; ++index) {
+      const std::string key = fmt::format("key{}", random.draw_below(200));
+      std::vector<std::string>& changes = changes_by_partition[{compute_token(key), key}];
+      for (int64_t count = random.draw_between(1, 8); count > 0; --count) {
+        changes.push_back(draw_change(random));
+        int64_t skipped_replica = random.draw_below(12);
+        for (size_t node = 0; node < 5; ++node) {
+          if (cluster.is_replica(node, key) && skipped_replica-- != 0) {
+            cluster.write_to_store(node, key, changes.back());
+          }
+        }
+      }
+    }
+  }
+
+  TableRows compute_expected_rows(const ScanCommand& command) const {
+    TableRows table;
+    for (const auto& [order_key, changes] : changes_by_partition) {
+      if (order_key.first < command.first_token || order_key.first > command.last_token) continue;
+      RowValues rows = select_row_values(command.slice, merge_changes(changes));
+      if (!rows.empty()) table.emplace_back(order_key.second, std::move(rows));
+    }
+    return table;
+  }
+
+  ReplicaCluster cluster{{{2}, {3}, {1}, {4}, {2}}};
+  Random random{1};
+  std::map<std::pair<Token, std::string>, std::vector<std::string>> changes_by_partition;
+};
+
+TEST_F(ScanTest, RandomScansOfDivergentReplicasMatchModel) {
+  for (int iteration = 0; iteration < 30; ++iteration) {
+    write_divergent_partitions(20);
+    ByteBuffer ranges;
+    ScanCommand command{.table_id = kTableId,
+                        .slice = draw_slice(random, ranges),
+                        .row_limit = 1U << random.draw_between(0, 9),
+                        .byte_limit = 1U << random.draw_between(6, 18),
+                        .now = kNow};
+    if (random.draw_bool(0.5)) {
+      command.first_token = std::next(changes_by_partition.begin(), 2)->first.first;
+      command.last_token = std::prev(changes_by_partition.end(), 3)->first.first;
+    }
+    ASSERT_EQ(scan_table(cluster, random.draw_below(5), command), compute_expected_rows(command))
+        << "iteration=" << iteration;
+  }
+}
+
+TEST_F(ScanTest, CompletesWithPausedReplicaInShortPages) {
+  write_divergent_partitions(5);
+  cluster.get_machine(3).pause_process();
+  const ScanCommand command{.table_id = kTableId, .now = kNow};
+  EXPECT_EQ(scan_table(cluster, 0, command), compute_expected_rows(command));
+}
+
+}  // namespace
+}  // namespace widecore::replication
