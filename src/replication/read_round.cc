@@ -6,7 +6,7 @@ namespace {
 // A replica that has answered nothing for this long is hedged regardless of the budget. A replica
 // that is merely overloaded keeps answering, so this exemption does not add to an overload.
 constexpr Duration kSilenceThreshold = 3ms;
-constexpr Duration kBudgetRetryInterval = 1ms;
+constexpr Duration kMinBudgetRetryInterval = 1ms;
 
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
@@ -167,7 +167,9 @@ void ReadRound::handle_timer() {
     if (is_adaptive() && !is_waiting_for_silent_replica(now) &&
         !settings_.hedge_policy->try_spend_budget()) {
       context_.metrics.deferred_hedges.increment();
-      return timer_.arm_at(std::min(deadline_, now + kBudgetRetryInterval));
+      // At a constant interval, the timers of an overloaded core's queued reads would consume it.
+      budget_retry_interval_ = std::max(2 * budget_retry_interval_, kMinBudgetRetryInterval);
+      return timer_.arm_at(std::min(deadline_, now + budget_retry_interval_));
     }
     context_.metrics.hedges.increment();
     start_attempt(*spare, now);

@@ -84,6 +84,7 @@ class ReadRound {
   Quorum quorum_;
   absl::FixedArray<Attempt, 3> attempts_;
   Timer timer_;
+  Duration budget_retry_interval_{};
   Waiter waiter_;
   bool is_finished_ = false;
 };
