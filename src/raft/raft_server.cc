@@ -121,8 +121,11 @@ void RaftServer::reset_election_timer() {
 
 // A server whose removal is not known to be committed may have the only log that can win.
 bool RaftServer::can_campaign() const {
-  return log_.get_configuration().has_voter(id_) ||
-         log_.get_configuration_at(commit_index_).has_voter(id_);
+  return log_.get_configuration_at(commit_index_).has_voter(id_) ||
+         std::ranges::any_of(log_.get_entries(commit_index_, log_.get_last_index()),
+                             [&](const LogEntry& entry) {
+                               return entry.configuration && entry.configuration->has_voter(id_);
+                             });
 }
 
 bool RaftServer::has_recent_leader() const {

@@ -1,0 +1,220 @@
+#include <gmock/gmock.h>
+
+#include "cluster/metadata_state.h"
+#include "test_cluster.h"
+
+namespace widecore::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+TableId get_table_id(const TestNode& node, CoreId core = 0) {
+  const auto table = node.get_metadata(core).get_schema().find_table("features", "users");
+  return table ? table->table_id : 0;
+}
+
+class SchemaChangeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.start_all_nodes());
+    ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
+    ASSERT_OK(cluster.change_schema(cluster.nodes[6], make_table("features", "users")));
+  }
+
+  TestCluster cluster{1, 7};
+  const TruncateTable truncation{{"features", "users"}};
+};
+
+TEST_F(SchemaChangeTest, ReturnsWhenEveryCoreOfEveryNodeHasTheChange) {
+  TestNode& coordinator = cluster.nodes[6];
+  for (const TestNode& node : cluster.nodes) {
+    EXPECT_NE(get_table_id(node, 0), 0);
+    EXPECT_NE(get_table_id(node, 1), 0);
+    EXPECT_EQ(coordinator.services[1]->get_schema_version(node.get_id()),
+              coordinator.get_metadata().get_schema().version);
+  }
+  EXPECT_EQ(coordinator.get_metadata().find_replica_map("features")->get_replicas(0).size(), 3);
+}
+
+TEST_F(SchemaChangeTest, NotifiesListenersAndReturnsRejections) {
+  std::vector<SchemaEvent> events;
+  cluster.nodes[3].services[1]->add_metadata_listener(
+      [&](const ClusterMetadata& old_metadata, const ClusterMetadata& new_metadata) {
+        std::ranges::copy(diff_schemas(old_metadata.get_schema(), new_metadata.get_schema()),
+                          std::back_inserter(events));
+      });
+  EXPECT_EQ(get_error_code(cluster.change_schema(cluster.nodes[1], make_keyspace("features"))),
+            ErrorCode::already_exists);
+  ASSERT_OK(cluster.change_schema(cluster.nodes[1], make_table("features", "items")));
+  EXPECT_THAT(events,
+              testing::ElementsAre(SchemaEvent{SchemaEvent::Change::created,
+                                               SchemaEvent::Target::table, "features", "items"}));
+}
+
+TEST_F(SchemaChangeTest, TruncationFailsWithoutAllReplicas) {
+  const TableId original_id = get_table_id(cluster.nodes[0]);
+  cluster.nodes[5].machine->pause_process();
+  EXPECT_EQ(get_error_code(cluster.change_schema(cluster.nodes[0], truncation)),
+            ErrorCode::timeout);
+  cluster.simulation.run_for(10s);
+  EXPECT_EQ(get_error_code(cluster.change_schema(cluster.nodes[0], truncation)),
+            ErrorCode::unavailable);
+  EXPECT_EQ(get_table_id(cluster.nodes[0]), original_id + 1);
+  cluster.nodes[5].machine->resume_process();
+  ASSERT_TRUE(cluster.start_all_nodes());
+  EXPECT_OK(cluster.change_schema(cluster.nodes[0], truncation));
+}
+
+TEST_F(SchemaChangeTest, RefusesReplicationChangeThatMovesData) {
+  const auto alter_replication = [&](const char* keyspace, ReplicationSettings settings) {
+    return cluster.change_schema(cluster.nodes[0], AlterKeyspace{keyspace, std::move(settings)});
+  };
+  for (const uint32_t factor : {2, 5}) {
+    const Result<> result = alter_replication("features", {ReplicationStrategy::simple, factor});
+    ASSERT_EQ(get_error_code(result), ErrorCode::invalid_configuration);
+    EXPECT_THAT(result.error().message, HasSubstr("would move the data"));
+  }
+  EXPECT_OK(alter_replication("features",
+                              {ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}}}));
+  ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("empty")));
+  EXPECT_OK(alter_replication("empty", {ReplicationStrategy::simple, 5}));
+}
+
+TEST_F(SchemaChangeTest, RestartsAloneFromPersistedMetadata) {
+  for (TestNode& node : cluster.nodes) node.machine->cut_power();
+  for (TestNode& node : cluster.nodes) {
+    TestCluster::start_node(node);
+    ASSERT_OK(cluster.wait_for_start(node));
+    EXPECT_NE(get_table_id(node, 1), 0);
+    EXPECT_EQ(get_error_code(cluster.change_schema(node, make_keyspace("other"))),
+              ErrorCode::unavailable);
+    node.machine->cut_power();
+  }
+}
+
+TEST_F(SchemaChangeTest, NodesThatMissedMuchCatchUpBeforeTheyServe) {
+  const NodeId voter_id = cluster.get_consensus_status(cluster.nodes[0]).voters.back();
+  TestNode& voter = cluster.get_node_by_id(voter_id);
+  voter.machine->kill_process();
+  cluster.simulation.run_for(5s);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace(fmt::format("k{}", index))));
+  }
+  TestCluster::start_node(voter);
+  ASSERT_OK(cluster.wait_for_start(voter));
+  EXPECT_EQ(voter.get_metadata(1).get_schema().keyspaces.size(), 101);
+}
+
+TEST_F(SchemaChangeTest, FullDiskDelaysAChangeUntilSpaceReturns) {
+  TestNode& node = cluster.nodes[4];
+  uint64_t& capacity = node.machine->get_disk().get_options().capacity_bytes;
+  const uint64_t original_capacity = std::exchange(capacity, 0);
+  ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("other")));
+  EXPECT_EQ(node.get_metadata().get_schema().find_keyspace("other"), nullptr);
+  capacity = original_capacity;
+  EXPECT_TRUE(cluster.start_all_nodes());
+}
+
+TEST(MetadataStateTest, AppliesACommandOnceEvenAfterItsOutcomeIsEvicted) {
+  MetadataState state{.topology = std::make_shared<Topology>(),
+                      .schema = std::make_shared<Schema>()};
+  Random random(1);
+  const auto make_command = [&](SchemaChange change) {
+    return Command(SchemaCommand{generate_uuid(random), state.epoch, std::move(change)});
+  };
+  const auto apply_command = [&](const Command& command) {
+    ASSERT_OK(state.apply_entry({state.epoch + 1, 1, std::string(serialize(command).view())}));
+  };
+  const Command creation = make_command(make_keyspace("features"));
+  apply_command(creation);
+  for (size_t count = 0; count < 2 * MetadataState::kMaxOutcomeCount; ++count) {
+    apply_command(make_command(DropKeyspace{"features"}));
+    apply_command(creation);
+    ASSERT_TRUE(state.schema->keyspaces.empty());
+  }
+  EXPECT_EQ(get_error_code(state.apply_entry({state.epoch + 1, 1, "\xff"})), ErrorCode::corruption);
+}
+
+// Each client creates and drops keyspaces of its own. A repeated application would give a creation
+// `already_exists`, and a lost one would give the drop `not_found`.
+struct Workload {
+  bool is_stopped = false;
+  size_t name_count = 0;
+  size_t completed_count = 0;
+  std::map<std::string, bool> expected_presence;
+
+  Task<> run_client(TestNode& node) {
+    while (!is_stopped) {
+      co_await sleep_for(300ms);
+      if (!node.is_serving()) continue;
+      ClusterService& service = *node.services[0];
+      const auto known_presence = expected_presence;
+      if (!co_await service.catch_up_with_log()) continue;
+      for (const auto& [name, is_present] : known_presence) check_presence(node, name, is_present);
+      const std::string name = fmt::format("k{}", name_count++);
+      if (!check_outcome(co_await service.change_schema(make_keyspace(name)))) continue;
+      const bool is_kept = get_random().draw_bool(0.1);
+      if (is_kept || check_outcome(co_await service.change_schema(DropKeyspace{name}))) {
+        expected_presence[name] = is_kept;
+      }
+    }
+  }
+
+  static void check_presence(const TestNode& node, const std::string& name, bool is_present) {
+    EXPECT_EQ(node.get_metadata().get_schema().keyspaces.contains(name), is_present) << name;
+  }
+
+  bool check_outcome(const Result<>& result) {
+    completed_count += result.has_value();
+    if (result) return true;
+    EXPECT_THAT(result.error().code, testing::AnyOf(ErrorCode::timeout, ErrorCode::unavailable))
+        << result.error().message;
+    return false;
+  }
+};
+
+TEST(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster(seed, 3 + seed % 5, 1);
+    for (TestNode& node : cluster.nodes) node.options.voter_replacement_delay = 2s;
+    ASSERT_TRUE(cluster.start_all_nodes());
+    Simulation& simulation = cluster.simulation;
+    Workload workload;
+    const auto start_client = [&](TestNode& node) {
+      node.machine->spawn_task([&] { return workload.run_client(node); });
+    };
+    const auto draw_node = [&]() -> TestNode& {
+      return cluster.nodes[simulation.get_random().draw_below(cluster.nodes.size())];
+    };
+    std::ranges::for_each(cluster.nodes, start_client);
+    for (int step = 0; step < 30; ++step) {
+      TestNode& node = draw_node();
+      const uint64_t choice = simulation.get_random().draw_below(6);
+      if (choice == 0) {
+        TestCluster::start_node(node);
+        start_client(node);
+      } else if (choice == 1) {
+        simulation.isolate_machine(*node.machine);
+      } else if (choice == 2) {
+        simulation.block_link(*node.machine, *draw_node().machine);
+      } else if (choice == 3) {
+        simulation.reset_connections(*node.machine, *draw_node().machine);
+      } else {
+        simulation.heal_network();
+      }
+      simulation.run_for(1ms * simulation.get_random().draw_below(3000));
+    }
+    workload.is_stopped = true;
+    simulation.heal_network();
+    simulation.run_for(20s);
+    ASSERT_TRUE(cluster.start_all_nodes());
+    EXPECT_GT(workload.completed_count, 20);
+    for (const auto& [name, is_present] : workload.expected_presence) {
+      Workload::check_presence(cluster.nodes[0], name, is_present);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace widecore::cluster
