@@ -38,6 +38,9 @@ ByteBuffer encode_outcome(const Result<T>& result) {
 
 Task<Result<std::shared_ptr<const ReplicaMap>>> find_local_replica_map(CoordinatorContext& context,
                                                                        const PartitionKey& key) {
+  if (context.cluster.get_metadata() == nullptr) {
+    co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
+  }
   if (key.table_id >= context.cluster.get_metadata()->get_schema().next_table_id) {
     CO_RETURN_IF_ERROR(co_await context.cluster.catch_up_with_log());
   }
