@@ -61,7 +61,7 @@ void add_parameter(CLI::App& subcommand, const AdminParameter& parameter,
 void add_admin_command(CLI::App& app, int& exit_code) {
   auto invocation = std::make_shared<AdminInvocation>();
   CLI::App* admin = app.add_subcommand("admin", "Inspect or operate a running node");
-  admin->require_subcommand(1);
+  admin->require_subcommand(0, 1);
   admin->add_option("--host", invocation->host, "The node, as HOST or HOST:HTTP_PORT")
       ->capture_default_str();
   admin->add_flag("--json", invocation->prints_json, "Print the result as one line of JSON");

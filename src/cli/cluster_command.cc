@@ -30,7 +30,7 @@ void add_start_options(CLI::App& command, ClusterArguments& arguments) {
 void add_cluster_command(CLI::App& app, int& exit_code) {
   auto arguments = std::make_shared<ClusterArguments>();
   CLI::App* cluster = app.add_subcommand("cluster", "Run a cluster on this machine");
-  cluster->require_subcommand(1);
+  cluster->require_subcommand(0, 1);
   const auto add_operation = [&](const char* name, const char* description,
                                  Task<Result<>> (*operation)(const ClusterArguments&)) {
     CLI::App* command = cluster->add_subcommand(name, description);

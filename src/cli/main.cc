@@ -6,7 +6,7 @@ int main(int argc, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   CLI::App app("widecore: a replicated, shard-per-core CQL database", "widecore");
   app.set_version_flag("--version", "widecore " WIDECORE_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
   int exit_code = EXIT_SUCCESS;
   widecore::cli::add_server_command(app, exit_code);
   widecore::cli::add_cluster_command(app, exit_code);
@@ -14,5 +14,12 @@ int main(int argc, char** argv) {
   widecore::cli::add_bench_command(app, exit_code);
   widecore::cli::add_list_tokens_command(app, exit_code);
   CLI11_PARSE(app, argc, argv);
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (!command->get_subcommands({}).empty()) {
+    // CLI11's own check for a missing subcommand would hide the name of an unknown one.
+    fmt::print(stderr, "{}", app.help());
+    return EXIT_FAILURE;
+  }
   return exit_code;
 }

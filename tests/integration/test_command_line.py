@@ -83,6 +83,8 @@ def test_launcher_refuses_invalid_arguments(tmp_path: Path) -> None:
     assert "loopback" in get_widecore_error(*start, "--address-prefix=not-an-address.")
     assert "memory_per_core" in get_widecore_error(*start, "--memory-per-core=lots")
     assert "unknown setting" in get_widecore_error(*start, "--set=colour=red")
+    assert "restart" in get_widecore_error("cluster", "restart")
+    assert "start-node" in get_widecore_error("cluster")
     assert "holds no cluster" in get_widecore_error("cluster", "stop", "--directory", tmp_path)
 
 
