@@ -4,13 +4,13 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 BUILD_PACKAGES=(
-  clang-19 lld-19 cmake ninja-build
+  clang-19 lld-19 llvm-19 cmake ninja-build
   libabsl-dev libargon2-dev libcli11-dev libfmt-dev libhttp-parser-dev libisal-dev liblz4-dev
   libmimalloc-dev libssl-dev liburing-dev libxxhash-dev libyaml-cpp-dev libzstd-dev
   nlohmann-json3-dev
 )
 TEST_PACKAGES=(
-  clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 libgmock-dev libgtest-dev
+  clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev
   e2fsprogs iproute2 mount nftables python3 python3-venv strace
 )
 PYTHON_ENVIRONMENT=build/python
