@@ -1,7 +1,6 @@
 #pragma once
 
 #include "replication/catch_up/delivery_tracker.h"
-#include "replication/catch_up/hint_files.h"
 #include "replication/local_replica.h"
 #include "replication/replica_directory.h"
 
@@ -43,7 +42,6 @@ struct CoordinatorContext {
   ReplicaDirectory directory{rpc, cluster};
   DeliveryTracker deliveries{rpc, store};
   LocalReplica local_replica{rpc, store, deliveries.get_pending_writes(), metrics};
-  HintFiles hint_files{*this};
   HedgePolicy hedge_policy{options};
   HedgePolicy forwarding_hedge_policy{options};
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.

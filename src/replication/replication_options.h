@@ -20,8 +20,6 @@ struct ReplicationOptions {
   // The commit log that is retained for a replica that missed writes. Beyond it, or beyond this
   // core's share of the free disk space, the backlog is dropped and the replica is repaired.
   uint64_t max_backlog_bytes = 16_GiB;
-  // Keeps missed writes in hint files instead of the commit log: see journal/catch-up.md.
-  bool uses_hint_files = false;
 };
 
 struct RequestOptions {

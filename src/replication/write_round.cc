@@ -59,14 +59,6 @@ WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, siz
 
 void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp& stamp) {
   ReplicatedWrite write{mutation, {.stamp = stamp, .is_own = true}};
-  if (context_.options.uses_hint_files) {
-    const auto sequence = context_.local_replica.submit_write(write, this);
-    sequence ? mark_attempt_started(attempts_[0]) : record_failure(attempts_[0], sequence.error());
-    append_replicated_write(hint_, write);
-    for (size_t index = 1; index < attempts_.size(); ++index) send_to_peer(attempts_[index], write);
-    if (in_flight_count_ == 0 || quorum_.is_reached()) has_outcome_.set();
-    return;
-  }
   NodeList& peers = write.metadata.peers;
   for (size_t index = 1; index < attempts_.size(); ++index) {
     peers.push_back(attempts_[index].target.node);
@@ -151,7 +143,6 @@ void WriteRound::mark_attempt_ended(Attempt& attempt, bool is_acknowledged) {
     context_.deliveries.get_pending_writes().complete_own_write(attempt.target.node,
                                                                 *attempt.ticket, is_acknowledged);
   }
-  if (!is_acknowledged && !hint_.empty()) context_.hint_files.add_hint(attempt.target.node, hint_);
   context_.deliveries.schedule_reports();
   attempt.is_in_flight = false;
   --in_flight_count_;

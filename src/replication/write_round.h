@@ -70,7 +70,6 @@ class WriteRound final : private storage::WriteListener {
   Quorum quorum_;
   absl::FixedArray<Attempt, 3> attempts_;
   size_t in_flight_count_ = 0;
-  ByteBuffer hint_;  // The encoded write, if hint files are used.
   Event has_outcome_;
   Timer deadline_timer_;
   bool is_released_ = false;

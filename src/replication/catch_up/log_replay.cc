@@ -203,11 +203,6 @@ void register_replay_handler(CoordinatorContext& context) {
       });
 }
 
-Task<Result<uint32_t>> send_replayed_writes(CoordinatorContext& context,
-                                            const rpc::Endpoint& endpoint, Bytes writes) {
-  return context.rpc.call(endpoint, ReplayRequest{writes}, get_monotonic_time() + kBatchTimeout);
-}
-
 Task<Result<>> replay_backlog(CoordinatorContext& context, NodeId peer) {
   BacklogSender sender(context, peer);
   co_return co_await sender.send_backlog();

@@ -7,10 +7,6 @@ namespace widecore::replication {
 
 void register_replay_handler(CoordinatorContext& context);
 
-// Returns the number of writes that were refused.
-Task<Result<uint32_t>> send_replayed_writes(CoordinatorContext& context,
-                                            const rpc::Endpoint& endpoint, Bytes writes);
-
 // Sends `peer` the log records that this core is responsible for, until none remain. One small
 // batch is in flight at a time, so the receiver's syncs set the pace. Records that are damaged, or
 // that the peer refuses for good, mark it for repair. Errors: those of the log and of the peer;

@@ -63,7 +63,7 @@ Task<> ReplicaCluster::run_node(Node& node) {
   node.stores = co_await run_on_all_cores([]() -> Task<storage::Store*> {
     const storage::StoreOptions options{.directory = fmt::format("/core{}", get_core_id()),
                                         .memory_bytes = 16_MiB,
-
+                                        .log_alignment = 512,
                                         .retains_log_at_open = true};
     co_return get_value_or_abort(co_await storage::Store::open(options)).release();
   });
