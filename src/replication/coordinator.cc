@@ -94,6 +94,14 @@ void Coordinator::set_recovery_hooks(const RecoveryHooks& hooks) {
   components_->context.local_replica.set_recovery_hooks(hooks);
 }
 
+const RecoveryHooks& Coordinator::get_recovery_hooks() const {
+  return components_->context.local_replica.get_recovery_hooks();
+}
+
+const PurgeHooks& Coordinator::get_purge_hooks() const {
+  return components_->context.local_replica.get_purge_hooks();
+}
+
 void Coordinator::set_purge_hooks(const PurgeHooks& hooks) {
   components_->context.local_replica.set_purge_hooks(hooks);
 }

@@ -64,6 +64,8 @@ class Coordinator {
   // on, so set them without suspending in between.
   void set_recovery_hooks(const RecoveryHooks& hooks);
   void set_purge_hooks(const PurgeHooks& hooks);
+  const RecoveryHooks& get_recovery_hooks() const;
+  const PurgeHooks& get_purge_hooks() const;
 
   // Stores rows from repair or streaming in this core's replica, after the admission check. It
   // waits for room in the commit log's queue, and completes when they are synced. Catch-up does not

@@ -25,6 +25,7 @@ class LocalReplica final : private storage::WriteListener {
 
   void set_recovery_hooks(const RecoveryHooks& hooks) { recovery_hooks_ = &hooks; }
   void set_purge_hooks(const PurgeHooks& hooks) { purge_hooks_ = &hooks; }
+  const RecoveryHooks& get_recovery_hooks() const { return *recovery_hooks_; }
   const PurgeHooks& get_purge_hooks() const { return *purge_hooks_; }
 
   // Like Store::try_read_cached(), and also false while the token is being recovered.

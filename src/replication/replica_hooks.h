@@ -33,6 +33,12 @@ class RecoveryHooks {
   virtual bool can_serve_reads(TableId /*table_id*/, Token /*first*/, Token /*last*/) const {
     return true;
   }
+  // Tells whether a recovering replica may copy this core's data of these tokens, even if that is
+  // incomplete. It must be false while the data may hold a row whose tombstone was lost here and
+  // purged elsewhere.
+  virtual bool can_serve_pulls(TableId /*table_id*/, Token /*first*/, Token /*last*/) const {
+    return true;
+  }
 };
 
 // The defaults describe a replica that never purges.

@@ -85,6 +85,10 @@ std::vector<Setting> build_settings() {
                      "CQL connections beyond this number are closed."),
       define_setting("max_frame_size", &C::max_frame_size, {64_KiB}, {256_MiB},
                      "The largest CQL request. At most 1/32 of memory_per_core takes effect."),
+      define_setting("repair_interval_s", &C::repair_interval_s, 0s, 8760h,
+                     "The time between automatic repairs of a token range. 0 disables them."),
+      define_setting("repair_bytes_per_second", &C::repair_bytes_per_second,
+                     "The data that automatic repair compares on each core. 0 is unlimited."),
       define_setting("log_level", &C::log_level, "debug, info, warning or error."),
   };
 }

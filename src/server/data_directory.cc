@@ -18,6 +18,10 @@ std::string get_store_directory(const std::string& data_directory, CoreId core) 
   return fmt::format("{}/core{}", data_directory, core);
 }
 
+std::string get_repair_state_path(const std::string& data_directory) {
+  return data_directory + "/repair_state";
+}
+
 std::string get_purge_state_path(const std::string& data_directory) {
   return data_directory + "/purge_state";
 }

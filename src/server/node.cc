@@ -6,6 +6,7 @@
 #include "protocol/handshake.h"
 #include "replication/coordinator.h"
 #include "replication/purge/purge_service.h"
+#include "replication/repair/repair_scheduler.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
 #include "server/cql_acceptor.h"
@@ -29,6 +30,7 @@ constexpr Duration kDrainGracePeriod = 200ms;
 // socket buffers, internode queues and allocator fragmentation.
 constexpr double kRequestMemoryFraction = 1.0 / 32;
 constexpr double kUnfinishedWriteMemoryFraction = 1.0 / 32;
+constexpr double kRepairChunkMemoryFraction = 1.0 / 1024;
 constexpr double kStatementCacheMemoryFraction = 1.0 / 64;
 
 size_t get_memory_share(double fraction) {
@@ -98,6 +100,17 @@ void retain_live_tables(storage::Store& store, const Schema& schema) {
   store.retain_tables(std::move(table_ids), schema.next_table_id);
 }
 
+void create_repair_service(CoreServices& services) {
+  const size_t chunk_bytes = std::min(get_memory_share(kRepairChunkMemoryFraction), 256_KiB);
+  services.repair = std::make_unique<replication::RepairService>(
+      *services.rpc, *services.cluster, *services.store, *services.coordinator,
+      replication::RepairOptions{.chunk_bytes = static_cast<uint32_t>(chunk_bytes)});
+  services.coordinator->set_repair_function([&services](NodeId peer) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await services.repair->repair_with_peer(peer));
+    co_return Result<>();
+  });
+}
+
 // Builds the services that need the cluster's metadata.
 void create_client_services(CoreServices& services, const Configuration& configuration) {
   cluster::ClusterService& cluster = *services.cluster;
@@ -160,6 +173,7 @@ Task<Result<>> Node::start() {
   CO_RETURN_IF_ERROR(co_await create_purge_service());
   CO_RETURN_IF_ERROR(co_await join_cluster());
   co_await get_services().purge->start_service();
+  start_repair_scheduler();
   co_return co_await start_serving_clients();
 }
 
@@ -195,6 +209,7 @@ Task<Result<>> Node::create_replica_services() {
         replication::ReplicationOptions{.max_unfinished_write_bytes =
                                             get_memory_share(kUnfinishedWriteMemoryFraction)});
     services.coordinator->set_purge_hooks(*services.purge_gate);
+    create_repair_service(services);
     co_return Result<>();
   }));
   co_await run_on_all_cores([this] {
@@ -226,6 +241,17 @@ Task<Result<>> Node::join_cluster() {
   co_return make_error(ErrorCode::invalid_configuration,
                        "setting 'sharding_ignore_msb' is {}, but the cluster uses {}",
                        configuration_.sharding_ignore_msb, cluster_ignore_msb);
+}
+
+void Node::start_repair_scheduler() {
+  CoreServices& services = get_services();
+  repair_scheduler_ = std::make_unique<replication::RepairScheduler>(
+      *services.rpc, *services.cluster, collect_services(&CoreServices::repair), *services.purge,
+      replication::RepairSchedulerOptions{
+          .state_path = get_repair_state_path(configuration_.data_directory),
+          .interval = configuration_.repair_interval_s,
+          .max_bytes_per_second = configuration_.repair_bytes_per_second.bytes});
+  repair_scheduler_->start_schedule();
 }
 
 Task<Result<>> Node::start_serving_clients() {

@@ -18,6 +18,8 @@ class ClusterService;
 }
 namespace widecore::replication {
 class Coordinator;
+class RepairScheduler;
+class RepairService;
 class PurgeGate;
 class PurgeService;
 }  // namespace widecore::replication
@@ -37,6 +39,7 @@ struct CoreServices {
   std::unique_ptr<cluster::ClusterService> cluster;
   std::unique_ptr<replication::PurgeGate> purge_gate;
   std::unique_ptr<replication::Coordinator> coordinator;
+  std::unique_ptr<replication::RepairService> repair;
   std::unique_ptr<replication::PurgeService> purge;  // On core 0 only.
   std::unique_ptr<cql::QueryProcessor> query_processor;
   std::unique_ptr<CqlServer> cql_server;
@@ -69,6 +72,7 @@ class Node {
   // The services of the calling core, which may be any. They exist once the state is not
   // `starting`.
   CoreServices& get_services();
+  replication::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
 
  private:
   Task<Result<Listener>> open_listener(PortSetting port) const;
@@ -76,6 +80,7 @@ class Node {
   Task<Result<>> create_replica_services();
   Task<Result<>> create_purge_service();
   Task<Result<>> join_cluster();
+  void start_repair_scheduler();
   Task<Result<>> start_serving_clients();
   // Returns one service of every core, indexed by core.
   template <typename Service>
@@ -84,6 +89,7 @@ class Node {
   const Configuration configuration_;
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
+  std::unique_ptr<replication::RepairScheduler> repair_scheduler_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
   Event drain_completion_;
 };

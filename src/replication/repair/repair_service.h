@@ -26,9 +26,10 @@ struct RepairContext;
 // class.
 //
 // Success means that each destination has synced everything that any source had synced at the call,
-// or newer data that supersedes it. A replica with lost spans takes part with what remains. After
-// an error any part may be done; a repetition transfers only what still differs. Errors: not_ready,
-// timeout, connection_failed, overloaded, conflict, and those of storage.
+// or newer data that supersedes it. After an error any part may be done; a repetition transfers
+// only what still differs. A replica that has lost data may hold rows whose tombstones the others
+// have purged, so it takes part only in a pull, and as its source only if can_serve_pulls() holds.
+// Errors: not_ready, timeout, connection_failed, overloaded, conflict, and those of storage.
 class RepairService {
  public:
   // Needs no cluster metadata to serve other nodes.

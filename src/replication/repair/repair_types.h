@@ -7,6 +7,10 @@
 #include "model/placement.h"
 #include "storage/sstable/token_span.h"
 
+namespace widecore {
+struct KeyspaceSchema;
+}
+
 namespace widecore::replication {
 
 using storage::TokenSpan;
@@ -28,6 +32,8 @@ struct RepairScope {
   // Limits the data that each core compares. 0 leaves the pace to the catch_up scheduling class.
   uint64_t max_bytes_per_second = 0;
   WIDECORE_FIELDS(span, table_ids, min_epoch, max_bytes_per_second)
+
+  std::vector<TableId> select_tables(const KeyspaceSchema& keyspace) const;
 };
 
 enum class RepairMode : uint8_t {
@@ -61,14 +67,10 @@ struct RepairSummary {
   std::vector<ReplicaDifference> differences;
   WIDECORE_FIELDS(compared_bytes, difference_count, differences)
 
-  void merge_from(const RepairSummary& other) {
-    compared_bytes += other.compared_bytes;
-    difference_count += other.difference_count;
-    const size_t count =
-        std::min(other.differences.size(), kMaxListedDifferences - differences.size());
-    differences.insert(differences.end(), other.differences.begin(),
-                       other.differences.begin() + count);
-  }
+  void merge_from(const RepairSummary& other);
 };
+
+// Returns the parts of `span` that each lie in one range of the ring, in order.
+std::vector<TokenSpan> split_at_ring_ranges(TokenSpan span, const TokenRing& ring);
 
 }  // namespace widecore::replication

@@ -64,6 +64,8 @@ AdminCommand make_status_command();
 AdminCommand make_drain_command();
 AdminCommand make_flush_command();
 AdminCommand make_compact_command();
+AdminCommand make_repair_command();
+AdminCommand make_compare_replicas_command();
 AdminCommand make_scrub_command();
 
 }  // namespace widecore::server

@@ -1,1 +1,1 @@
-add_widecore_test(storage widecore_storage)
+add_widecore_test(storage widecore_storage widecore_test_support)

@@ -2,7 +2,7 @@
 
 #include "storage/store.h"
 #include "support/coroutine_test.h"
-#include "unit/storage/reference_partition.h"
+#include "support/reference_partition.h"
 
 namespace widecore::storage {
 

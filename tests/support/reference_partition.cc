@@ -1,4 +1,4 @@
-#include "unit/storage/reference_partition.h"
+#include "support/reference_partition.h"
 
 #include <algorithm>
 #include <ostream>

@@ -1,0 +1,182 @@
+#include "replication/repair/data_chunk.h"
+
+#include "model/merge.h"
+#include "replication/replica_hooks.h"
+#include "runtime/scheduler.h"
+#include "storage/store.h"
+
+namespace widecore::replication {
+
+using storage::LostSpanPolicy;
+
+namespace {
+
+constexpr size_t kPartitionOverheadBytes = 16;
+// Bounds the size of a ChunkPartition, which is processed without yielding.
+constexpr size_t kMaxPartitionBytes = 64_KiB;
+
+class ChunkLoader {
+ public:
+  ChunkLoader(storage::Store& store, const PurgeHooks& purge_hooks, const ChunkBounds& bounds,
+              size_t byte_limit, LostSpanPolicy policy)
+      : store_(store),
+        purge_hooks_(purge_hooks),
+        bounds_(bounds),
+        byte_limit_(byte_limit),
+        policy_(policy),
+        cursor_(bounds.start) {}
+
+  Task<Result<DataChunk>> load_chunk() {
+    while (!is_at_end_ && (!bounds_.end || cursor_ < *bounds_.end)) {
+      if (chunk_.byte_count >= byte_limit_) {
+        chunk_.cut = cursor_;
+        break;
+      }
+      const bool is_within_partition = cursor_.position != kMaxPosition;
+      CO_RETURN_IF_ERROR(co_await (is_within_partition ? continue_partition() : scan_partitions()));
+    }
+    co_return std::move(chunk_);
+  }
+
+ private:
+  uint32_t get_read_limit() const {
+    return std::min(byte_limit_ - chunk_.byte_count, kMaxPartitionBytes);
+  }
+
+  Task<Result<>> scan_partitions() {
+    const ScanCommand command{.table_id = bounds_.table_id,
+                              .first_token = cursor_.token,
+                              .after_key = cursor_.key,
+                              .last_token = bounds_.end ? bounds_.end->token : bounds_.last_token,
+                              .byte_limit = get_read_limit()};
+    CO_ASSIGN_OR_RETURN(ScanResult page, co_await store_.scan_partitions(command, policy_));
+    for (ScannedPartition& partition : page.partitions) {
+      cursor_ = {partition.token, std::move(partition.key)};
+      if (!bounds_.slice.contains_token(cursor_.token)) continue;
+      if (bounds_.end && cursor_ > *bounds_.end) {
+        // The end lies before this partition, or in it, which then is read again up to there.
+        cursor_.position = kMinPosition;
+        co_return {};
+      }
+      append_result(std::move(partition.result), kMaxPosition);
+      co_await yield_if_needed();
+    }
+    is_at_end_ = !page.has_more;
+    co_return {};
+  }
+
+  Task<Result<>> continue_partition() {
+    const bool is_last =
+        bounds_.end && bounds_.end->token == cursor_.token && bounds_.end->key == cursor_.key;
+    const Bytes end_position = is_last ? bounds_.end->position : kMaxPosition;
+    ByteBuffer ranges;
+    append_range(ranges, {cursor_.position, end_position});
+    const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
+                              .slice = {.ranges = ranges},
+                              .byte_limit = get_read_limit(),
+                              .bypass_cache = true};
+    ReadResult result;
+    CO_RETURN_IF_ERROR(co_await store_.read_partition(command, result, policy_));
+    append_result(std::move(result), end_position);
+    co_return {};
+  }
+
+  // Adds what was read of the cursor's partition, up to `end_position`, and advances the cursor.
+  void append_result(ReadResult result, Bytes end_position) {
+    cursor_.position = result.has_more ? result.resume_position.view() : end_position;
+    chunk_.byte_count += kPartitionOverheadBytes + cursor_.key.size() + result.partition.size();
+    ByteBuffer data = std::move(result.partition);
+    if (const WallSeconds horizon =
+            purge_hooks_.get_purge_horizon(bounds_.table_id, cursor_.token)) {
+      const Bytes unpurged = data;
+      ByteBuffer purged;
+      merge_partitions({&unpurged, 1}, purged, horizon);
+      data = std::move(purged);
+    }
+    if (parse_partition(data).is_empty()) return;
+    chunk_.partitions.push_back({cursor_.token, cursor_.key, std::move(data)});
+  }
+
+  storage::Store& store_;
+  const PurgeHooks& purge_hooks_;
+  const ChunkBounds& bounds_;
+  const size_t byte_limit_;
+  const LostSpanPolicy policy_;
+  DataBoundary cursor_;
+  bool is_at_end_ = false;
+  DataChunk chunk_;
+};
+
+// Passes the cells to `consume_cells` in groups of about `target_size` bytes, at least once.
+void split_cells(CellCursor cursor, size_t target_size,
+                 absl::FunctionRef<void(std::span<Cell>)> consume_cells) {
+  std::vector<Cell> cells;
+  size_t size = 0;
+  for (Cell cell; cursor.read_next(cell);) {
+    const size_t cell_size = sizeof(Liveness) + cell.path.size() + cell.value.size();
+    if (!cells.empty() && size + cell_size > target_size) {
+      consume_cells(cells);
+      cells.clear();
+      size = 0;
+    }
+    cells.push_back(cell);
+    size += cell_size;
+  }
+  consume_cells(cells);
+}
+
+// Appends a partition for each entry of `block`, or several for a large row.
+void split_entries(Bytes block, size_t target_size, std::vector<ByteBuffer>& parts) {
+  const auto add_part = [&](absl::FunctionRef<void(EntryWriter&)> write_entries) {
+    append_header(parts.emplace_back());
+    EntryWriter writer(parts.back());
+    write_entries(writer);
+    writer.finish();
+  };
+  Bytes marker_position = kMinPosition;
+  for (EntryCursor entry(block); entry.is_valid(); entry.advance()) {
+    if (entry.is_row()) {
+      const Row row = entry.get_row();
+      split_cells(row.get_cells(), target_size, [&](std::span<Cell> cells) {
+        add_part([&](EntryWriter& writer) {
+          writer.append_row(entry.get_position(), row.marker, cells, row.tombstone);
+        });
+      });
+      continue;
+    }
+    if (const Tombstone tombstone = entry.get_range_tombstone()) {
+      add_part([&](EntryWriter& writer) {
+        writer.append_range_tombstone({marker_position, entry.get_position()}, tombstone);
+      });
+    }
+    marker_position = entry.get_position();
+  }
+}
+
+}  // namespace
+
+Task<Result<DataChunk>> load_chunk(storage::Store& store, const PurgeHooks& purge_hooks,
+                                   const ChunkBounds& bounds, size_t byte_limit,
+                                   LostSpanPolicy policy) {
+  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy);
+  co_return co_await loader.load_chunk();
+}
+
+std::vector<ByteBuffer> split_partition(Bytes partition, size_t target_size) {
+  std::vector<ByteBuffer> parts;
+  const PartitionView view = parse_partition(partition);
+  if (!view.header.is_empty()) {
+    split_cells(CellCursor(view.header.static_cells), target_size, [&](std::span<Cell> cells) {
+      append_header(parts.emplace_back(), view.header.tombstone, cells);
+    });
+  }
+  split_block(view.entries, {}, target_size, [&](PositionRange /*range*/, Bytes block) {
+    if (block.size() > 2 * target_size) return split_entries(block, target_size, parts);
+    if (block.empty()) return;
+    append_header(parts.emplace_back());
+    parts.back().append(block);
+  });
+  return parts;
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,233 @@
+#include "replication/repair/slice_synchronizer.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr int kMaxStepAttempts = 5;
+constexpr Duration kRetryDelay = 100ms;
+// While streaming, most of a local chunk lies beyond the peer's cut, and would be read again.
+constexpr size_t kStreamingChunkDivisor = 8;
+
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::conflict || code == ErrorCode::overloaded ||
+         code == ErrorCode::connection_failed;
+}
+
+size_t count_bytes(const ChunkData& data) {
+  size_t byte_count = 0;
+  for (const ChunkPartition& partition : data) byte_count += partition.data.size();
+  return byte_count;
+}
+
+bool is_before(const ChunkPartition& partition, Bytes position, const DataBoundary& boundary) {
+  return std::tuple(partition.token, Bytes(partition.key), position) <
+         std::tuple(boundary.token, Bytes(boundary.key), Bytes(boundary.position));
+}
+
+}  // namespace
+
+SliceSynchronizer::SliceSynchronizer(RepairContext& context, SliceJob job)
+    : context_(context),
+      job_(std::move(job)),
+      bounds_{job_.table_id, job_.slice, {job_.span.first}, job_.span.last} {}
+
+MonotonicTime SliceSynchronizer::get_deadline() const {
+  return get_monotonic_time() + context_.options.request_timeout;
+}
+
+Task<Result<RepairSummary>> SliceSynchronizer::synchronize_slice() {
+  for (int failure_count = 0; !is_finished_;) {
+    const MonotonicTime start_time = get_monotonic_time();
+    Result<size_t> byte_count = co_await run_step();
+    if (!byte_count) {
+      if (!is_retryable(byte_count.error().code) || ++failure_count == kMaxStepAttempts) {
+        co_return std::unexpected(std::move(byte_count.error()));
+      }
+      co_await sleep_for(kRetryDelay * failure_count);
+      continue;
+    }
+    failure_count = 0;
+    summary_.compared_bytes += *byte_count;
+    context_.compared_bytes.increment(*byte_count);
+    if (job_.max_bytes_per_second != 0) {
+      co_await sleep_until(start_time + Duration(1s) * *byte_count / job_.max_bytes_per_second);
+    }
+  }
+  context_.differences.increment(summary_.difference_count);
+  co_return std::move(summary_);
+}
+
+Task<Result<size_t>> SliceSynchronizer::run_step() {
+  const Semaphore::Permit permit = co_await context_.initiated_steps.acquire();
+  const uint32_t chunk_bytes = context_.options.chunk_bytes;
+  const PurgeHooks& purge_hooks = context_.coordinator.get_purge_hooks();
+  const bool is_pull = job_.mode == RepairMode::pull;
+  Step step{
+      .selection = {bounds_, 2 * chunk_bytes, get_random()(), is_pull},
+      .stamp = {.source = MutationSource::repair,
+                .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s),
+                .purge_epoch = purge_hooks.get_purge_epoch(job_.table_id, bounds_.start.token)}};
+  const uint32_t local_limit = is_streaming_ ? chunk_bytes / kStreamingChunkDivisor : chunk_bytes;
+  // The destination of a pull is no source, whatever its state.
+  CO_ASSIGN_OR_RETURN(DataChunk chunk,
+                      co_await (is_pull ? load_chunk(context_.store, purge_hooks, bounds_,
+                                                     local_limit, storage::LostSpanPolicy::ignore)
+                                        : context_.load_source_chunk({bounds_, local_limit})));
+  if (chunk.cut) step.selection.bounds.end = chunk.cut;
+  step.local = co_await FragmentSet::build(std::move(chunk.partitions), step.selection.seed);
+
+  std::vector<Task<Result<PeerDifference>>> comparisons;
+  comparisons.reserve(job_.peers.size());
+  for (const RepairPeer& peer : job_.peers) comparisons.push_back(compare_with_peer(step, peer));
+  std::optional<DataBoundary> end = step.selection.bounds.end;
+  size_t byte_count = chunk.byte_count;
+  bool is_cut_by_peer = false;
+  for (Result<PeerDifference>& difference : co_await when_all(std::move(comparisons))) {
+    if (!difference) co_return std::unexpected(std::move(difference.error()));
+    if (difference->cut && (!end || *difference->cut < *end)) end = difference->cut;
+    is_cut_by_peer |= difference->cut.has_value();
+    byte_count = std::max(byte_count, count_bytes(difference->received.get_partitions()));
+    step.differences.push_back(std::move(*difference));
+  }
+
+  if (job_.mode != RepairMode::compare) {
+    std::vector<Task<Result<>>> deliveries;
+    deliveries.push_back(deliver_missing_data(step, std::nullopt));
+    for (size_t index = 0; index < job_.peers.size() && job_.mode == RepairMode::repair; ++index) {
+      deliveries.push_back(deliver_missing_data(step, index));
+    }
+    CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(deliveries)));
+    is_streaming_ = is_cut_by_peer;
+  } else if (is_cut_by_peer) {
+    // A report needs equal bounds on all sides.
+    bounds_.end = std::move(end);
+    co_return 0;
+  } else {
+    list_differences(step);
+  }
+  is_finished_ = !end;
+  if (end) bounds_.start = std::move(*end);
+  bounds_.end.reset();
+  co_return byte_count;
+}
+
+Task<Result<SliceSynchronizer::PeerDifference>> SliceSynchronizer::compare_with_peer(
+    const Step& step, const RepairPeer& peer) {
+  CompareRequest request{step.selection};
+  if (job_.mode != RepairMode::compare && !step.local.get_fragments().empty()) {
+    request.hash_sum = step.local.compute_bucket_sums(1)[0];
+  }
+  CO_ASSIGN_OR_RETURN(CompareResponse response,
+                      co_await context_.rpc.call(peer.endpoint, request, get_deadline()));
+  if (!response.bucket_sums.empty()) {
+    co_return co_await fetch_difference(step, peer, std::move(response.bucket_sums));
+  }
+  if (!response.data) co_return PeerDifference();
+
+  context_.transferred_bytes.increment(count_bytes(*response.data));
+  CO_RETURN_IF_ERROR(co_await context_.validate_data(*response.data));
+  if (const auto& cut = response.cut;
+      cut && (*cut <= bounds_.start ||
+              (cut->position != kMaxPosition && !context_.store.owns_token(cut->token)))) {
+    co_return make_error(ErrorCode::protocol_error, "node {} returned an invalid repair boundary",
+                         peer.node);
+  }
+  PeerDifference difference{
+      .received = co_await FragmentSet::build(std::move(*response.data), step.selection.seed),
+      .cut = std::move(response.cut)};
+  for (const Fragment& fragment : step.local.get_fragments()) {
+    const ChunkPartition& partition = step.local.get_partitions()[fragment.partition_index];
+    if (difference.cut && !is_before(partition, fragment.position, *difference.cut)) continue;
+    if (!difference.received.contains_hash(fragment.hash)) {
+      difference.missing_hashes.push_back(fragment.hash);
+    }
+  }
+  std::ranges::sort(difference.missing_hashes);
+  co_return difference;
+}
+
+Task<Result<SliceSynchronizer::PeerDifference>> SliceSynchronizer::fetch_difference(
+    const Step& step, const RepairPeer& peer, std::vector<uint64_t> peer_sums) {
+  FetchRequest request{step.selection, step.local.compute_bucket_sums(peer_sums.size())};
+  request.selection.byte_limit *= 2;
+  for (const Fragment& fragment : step.local.get_fragments()) {
+    const size_t bucket = FragmentSet::get_bucket_index(fragment.hash, peer_sums.size());
+    if (peer_sums[bucket] != request.bucket_sums[bucket]) request.hashes.push_back(fragment.hash);
+  }
+  std::ranges::sort(request.hashes);
+  CO_ASSIGN_OR_RETURN(FetchResponse response,
+                      co_await context_.rpc.call(peer.endpoint, request, get_deadline()));
+  const size_t hash_count =
+      2 * peer_sums.size() + request.hashes.size() + response.missing_hashes.size();
+  context_.transferred_bytes.increment(hash_count * sizeof(FragmentHash) +
+                                       count_bytes(response.data));
+  CO_RETURN_IF_ERROR(co_await context_.validate_data(response.data));
+  co_return PeerDifference{
+      co_await FragmentSet::build(std::move(response.data), step.selection.seed),
+      std::move(response.missing_hashes)};
+}
+
+Task<Result<>> SliceSynchronizer::deliver_missing_data(const Step& step,
+                                                       std::optional<size_t> destination) {
+  const PeerDifference* own = destination ? &step.differences[*destination] : nullptr;
+  ChunkData data;
+  uint64_t fragment_count = 0;
+  const auto add_data = [&](const FragmentSet& source,
+                            FragmentSet::Predicate is_missing) -> Task<> {
+    const auto count_if_missing = [&](FragmentHash hash) {
+      const bool is_selected = is_missing(hash);
+      fragment_count += is_selected;
+      return is_selected;
+    };
+    std::ranges::move(co_await source.select_data(count_if_missing), std::back_inserter(data));
+  };
+  if (own != nullptr && !own->missing_hashes.empty()) {
+    co_await add_data(step.local, [&](FragmentHash hash) {
+      return std::ranges::binary_search(own->missing_hashes, hash);
+    });
+  }
+  for (auto source = step.differences.begin(); source != step.differences.end(); ++source) {
+    co_await add_data(source->received, [&](FragmentHash hash) {
+      const auto has_hash = [&](const PeerDifference& peer) {
+        return peer.received.contains_hash(hash);
+      };
+      return !step.local.contains_hash(hash) && (own == nullptr || !has_hash(*own)) &&
+             std::none_of(step.differences.begin(), source, has_hash);
+    });
+  }
+  if (data.empty()) co_return {};
+  if (destination) {
+    context_.transferred_bytes.increment(count_bytes(data));
+    CO_RETURN_IF_ERROR(co_await context_.rpc.call(
+        job_.peers[*destination].endpoint, PushRequest{job_.table_id, step.stamp, std::move(data)},
+        get_deadline()));
+  } else {
+    CO_RETURN_IF_ERROR(co_await context_.store_data(job_.table_id, data, step.stamp));
+  }
+  summary_.difference_count += fragment_count;
+  co_return {};
+}
+
+void SliceSynchronizer::list_differences(const Step& step) {
+  const auto list_missing = [&](const FragmentSet& held, NodeId holder, const FragmentSet& others,
+                                NodeId other) {
+    for (const Fragment& fragment : held.get_fragments()) {
+      if (others.contains_hash(fragment.hash)) continue;
+      const ChunkPartition& partition = held.get_partitions()[fragment.partition_index];
+      // Each chunk of a large partition has its header.
+      const bool is_continued = partition.key == bounds_.start.key;
+      if (is_continued && fragment.kind == FragmentKind::header) continue;
+      ++summary_.difference_count;
+      if (summary_.differences.size() == RepairSummary::kMaxListedDifferences) continue;
+      summary_.differences.push_back({job_.table_id, partition.token, partition.key, fragment.kind,
+                                      std::string(fragment.position), holder, other});
+    }
+  };
+  for (size_t index = 0; index < job_.peers.size(); ++index) {
+    const FragmentSet& received = step.differences[index].received;
+    list_missing(step.local, job_.local_node, received, job_.peers[index].node);
+    list_missing(received, job_.peers[index].node, step.local, job_.local_node);
+  }
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,127 @@
+#include "cluster/cluster_service.h"
+#include "replication/repair/repair_scheduler.h"
+#include "server/admin/admin_command.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+using replication::RepairMode;
+using replication::RepairSummary;
+
+constexpr Duration kProgressInterval = 1s;
+
+std::vector<AdminParameter> list_parameters() {
+  return {{"keyspace", "Only the tables of this keyspace"},
+          {"table", "Only this table of the keyspace"},
+          {"local", "Only the ranges of which this node is a replica", AdminParameter::Kind::flag}};
+}
+
+// An empty result selects all tables.
+Result<std::vector<TableId>> select_tables(const Schema& schema, const AdminArguments& arguments) {
+  std::vector<TableId> table_ids;
+  const auto keyspace_name = arguments.find("keyspace");
+  const auto table_name = arguments.find("table");
+  if (keyspace_name == arguments.end()) {
+    if (table_name == arguments.end()) return table_ids;
+    return make_error(ErrorCode::invalid_argument, "'table' requires 'keyspace'");
+  }
+  const KeyspaceSchema* keyspace = schema.find_keyspace(keyspace_name->second);
+  if (keyspace == nullptr) {
+    return make_error(ErrorCode::not_found, "keyspace '{}' does not exist", keyspace_name->second);
+  }
+  for (const auto& [name, table] : keyspace->tables) {
+    if (table_name == arguments.end() || name == table_name->second) {
+      table_ids.push_back(table->table_id);
+    }
+  }
+  if (!table_ids.empty()) return table_ids;
+  return make_error(ErrorCode::not_found, "keyspace '{}' has no matching table", keyspace->name);
+}
+
+Json describe_differences(const RepairSummary& summary, const cluster::ClusterMetadata& metadata) {
+  constexpr std::array kKindNames = {"header", "row", "range_tombstone"};
+  std::map<TableId, std::string> table_names;
+  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      table_names[table->table_id] = fmt::format("{}.{}", keyspace_name, name);
+    }
+  }
+  Json differences = Json::array();
+  for (const replication::ReplicaDifference& difference : summary.differences) {
+    differences.push_back(
+        {{"table", table_names[difference.table_id]},
+         {"token", difference.token},
+         {"key", format_hex(difference.key)},
+         {"kind", kKindNames.at(std::to_underlying(difference.kind))},
+         {"position", format_hex(difference.position)},
+         {"holder", format_socket_address(metadata.get_node(difference.holder).address)},
+         {"other", format_socket_address(metadata.get_node(difference.other).address)}});
+  }
+  return differences;
+}
+
+Task<Result<Json>> synchronize_ring(AdminCall& call, RepairMode mode) {
+  const cluster::ClusterService& cluster = *call.node.get_services().cluster;
+  const MonotonicTime start_time = get_monotonic_time();
+  MonotonicTime report_time = start_time;
+  replication::RingRepairRequest request{
+      .mode = mode,
+      .is_local_only = call.arguments.contains("local"),
+      .report_progress = [&](size_t count, size_t total_count, const RepairSummary& summary) {
+        if (count != total_count && get_monotonic_time() - report_time < kProgressInterval) return;
+        report_time = get_monotonic_time();
+        call.report_progress(fmt::format("{} of {} ranges: {} compared, {} differences", count,
+                                         total_count, format_byte_count(summary.compared_bytes),
+                                         summary.difference_count));
+      }};
+  CO_ASSIGN_OR_RETURN(request.table_ids,
+                      select_tables(cluster.get_metadata()->get_schema(), call.arguments));
+  CO_ASSIGN_OR_RETURN(const RepairSummary summary,
+                      co_await call.node.get_repair_scheduler().synchronize_ring(request));
+  Json result{{"duration_s", to_seconds(get_monotonic_time() - start_time)},
+              {"compared_bytes", summary.compared_bytes},
+              {"difference_count", summary.difference_count}};
+  if (mode == RepairMode::compare) {
+    result["differences"] = describe_differences(summary, *cluster.get_metadata());
+  }
+  co_return result;
+}
+
+std::string format_totals(const Json& result, std::string_view action) {
+  return fmt::format("Compared {} in {:.1f} s, and {} {} differences.\n",
+                     format_byte_count(result.at("compared_bytes")),
+                     result.at("duration_s").get<double>(), action,
+                     result.at("difference_count").get<uint64_t>());
+}
+
+std::string format_comparison(const Json& result) {
+  std::vector<std::vector<std::string>> rows{
+      {"TABLE", "TOKEN", "KEY", "KIND", "POSITION", "STORED ON", "NOT ON"}};
+  for (const Json& difference : result.at("differences")) {
+    rows.push_back({difference.at("table"), difference.at("token").dump(), difference.at("key"),
+                    difference.at("kind"), difference.at("position"), difference.at("holder"),
+                    difference.at("other")});
+  }
+  return (rows.size() > 1 ? format_table(rows) : "") + format_totals(result, "found");
+}
+
+}  // namespace
+
+AdminCommand make_repair_command() {
+  return {.name = "repair",
+          .description = "Give every replica the rows that any other replica has",
+          .parameters = list_parameters(),
+          .execute = [](AdminCall& call) { return synchronize_ring(call, RepairMode::repair); },
+          .format_result = [](const Json& result) { return format_totals(result, "repaired"); }};
+}
+
+AdminCommand make_compare_replicas_command() {
+  return {.name = "compare-replicas",
+          .description = "Compare the stored rows of all replicas, and list the differences",
+          .parameters = list_parameters(),
+          .execute = [](AdminCall& call) { return synchronize_ring(call, RepairMode::compare); },
+          .format_result = format_comparison};
+}
+
+}  // namespace widecore::server

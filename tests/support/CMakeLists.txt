@@ -1,0 +1,3 @@
+add_library(widecore_test_support STATIC reference_partition.cc)
+target_include_directories(widecore_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(widecore_test_support PUBLIC widecore_model)

@@ -1,0 +1,1 @@
+add_widecore_test(repair widecore_server widecore_test_support)

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "cluster/cluster_service.h"
+#include "replication/repair/repair_scheduler.h"
+#include "server/node.h"
+#include "storage/store.h"
+#include "support/coroutine_test.h"
+#include "support/reference_partition.h"
+
+namespace widecore::replication {
+
+// Whole nodes in a simulation, with one table of replication factor 3. Data is written to the
+// stores directly, so that only repair can spread it.
+class RepairFixture : public testing::Test {
+ protected:
+  explicit RepairFixture(uint64_t seed = 1) : simulation_(seed) {}
+
+  void start_cluster(std::vector<uint32_t> core_counts = {2, 3, 1});
+  // Cuts the power if the node is running, and waits until all nodes see each other.
+  void restart_node(size_t index);
+
+  // Runs `function(CoreServices&)` on one core of a node.
+  template <typename Function>
+  auto run_on_node(size_t index, CoreId core, Function function) {
+    return simulation_.run_task(*machines_[index], [&] {
+      return run_on_core(core, [&] { return function(nodes_[index]->get_services()); });
+    });
+  }
+  const cluster::ClusterMetadata& get_metadata(size_t index = 0);
+  NodeId get_node_id(size_t index) { return get_metadata(index).get_local_node_id(); }
+  bool is_replica(size_t index, Bytes key);
+
+  void write_to_store(size_t index, Bytes key, Bytes partition);
+  // Returns the whole encoded partition.
+  std::string read_from_store(size_t index, Bytes key);
+  Result<RepairSummary> synchronize_ring(size_t index, RepairMode mode = RepairMode::repair);
+  // The sum over the cores of a node, or of all nodes.
+  double read_metric(std::optional<size_t> index, std::string_view name,
+                     const MetricLabels& labels = {});
+
+  Simulation simulation_;
+  server::Configuration configuration_{.data_directory = "/data", .repair_interval_s = 0s};
+  std::vector<SimulatedMachine*> machines_;
+  std::vector<server::Node*> nodes_;
+  TableId table_id_ = 0;
+
+ private:
+  void start_node(size_t index);
+  void wait_until_serving();
+  PartitionKey make_key(Bytes key) const { return {table_id_, compute_token(key), key}; }
+  CoreId get_owning_core(size_t index, Bytes key);
+};
+
+}  // namespace widecore::replication
