@@ -108,7 +108,7 @@ Result<std::string> get_yaml_text(const std::string& name, const YAML::Node& val
 
 Result<YAML::Node> parse_yaml_mapping(const std::string& yaml) {
   try {
-    const YAML::Node root = YAML::Load(yaml);
+    YAML::Node root = YAML::Load(yaml);
     if (root.IsMap() || root.IsNull()) return root;
     return make_error(ErrorCode::invalid_configuration, "expected lines of the form 'name: value'");
   } catch (const YAML::Exception& exception) {

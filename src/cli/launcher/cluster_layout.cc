@@ -164,7 +164,7 @@ Result<NodeProcess> configure_node(const fs::path& directory, uint32_t number,
                                    const LayoutFlags& flags) {
   const std::vector<NodeProcess> existing_nodes = list_nodes(directory);
   ASSIGN_OR_RETURN(Layout layout, load_layout(directory));
-  const NodeProcess node(directory, number);
+  NodeProcess node(directory, number);
   ASSIGN_OR_RETURN(Configuration configuration,
                    load_or_derive_configuration(node, layout, existing_nodes,
                                                 existing_nodes.back().get_number()));

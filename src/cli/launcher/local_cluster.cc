@@ -28,7 +28,7 @@ struct LaunchedNode {
 
 Result<fs::path> find_cluster_directory(const std::string& directory) {
   std::error_code error;
-  const fs::path path = fs::canonical(directory, error);
+  fs::path path = fs::canonical(directory, error);
   if (!error && !list_nodes(path).empty()) return path;
   return make_error(ErrorCode::not_found, "{} holds no cluster; use 'widecore cluster start'",
                     directory);
