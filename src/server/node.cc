@@ -204,6 +204,8 @@ Task<Result<>> Node::create_replica_services() {
     services.rpc = std::make_unique<rpc::RpcService>(rpc_options);
     services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
     services.purge_gate = std::make_unique<replication::PurgeGate>();
+    services.store->set_purge_horizon(
+        std::bind_front(&replication::PurgeGate::get_purge_horizon, services.purge_gate.get()));
     services.coordinator = std::make_unique<replication::Coordinator>(
         *services.rpc, *services.cluster, *services.store,
         replication::ReplicationOptions{.max_unfinished_write_bytes =
