@@ -43,17 +43,20 @@ def substitute_text(source: str, bug: dict[str, str]) -> str:
     return result
 
 
-def find_failure(directory: Path, seed_count: int, job_count: int) -> str | None:
+def find_failure(arguments: argparse.Namespace) -> str | None:
     """Builds the copy and returns the message of a failing seed, if there is one."""
     subprocess.run(
-        ["ninja", "--quiet", "-C", "build/dev", f"-j{job_count}", "widecore_simulation"],
-        cwd=directory,
+        ["ninja", "--quiet", "-C", "build/dev", f"-j{arguments.jobs}", "widecore_simulation"],
+        cwd=arguments.directory,
         check=True,
     )
+    command = ["build/dev/bin/widecore_simulation", "--max-failures=1", f"--jobs={arguments.jobs}"]
+    command.append(f"--seeds=1-{arguments.seed_count}")
+    if arguments.without:
+        command.append(f"--without={arguments.without}")
     simulation = subprocess.run(
-        ["build/dev/bin/widecore_simulation", f"--seeds=1-{seed_count}", f"--jobs={job_count}"]
-        + ["--max-failures=1"],
-        cwd=directory,
+        command,
+        cwd=arguments.directory,
         capture_output=True,
         text=True,
         check=False,
@@ -65,6 +68,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant (default: all)")
     parser.add_argument("--seed-count", type=int, default=2000)
+    parser.add_argument("--without", help="fault kinds to leave out, separated by commas")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=ROOT / "build" / "planted_bugs")
     arguments = parser.parse_args()
@@ -76,14 +80,14 @@ def main() -> int:
     changed_sources = [substitute_text((ROOT / bug["file"]).read_text(), bug) for bug in bugs]
 
     copy_source(arguments.directory)
-    if failure := find_failure(arguments.directory, arguments.seed_count, arguments.jobs):
+    if failure := find_failure(arguments):
         sys.exit(f"the unchanged source fails: {failure}")
     missed_count = 0
     for bug, changed_source in zip(bugs, changed_sources, strict=True):
         path = arguments.directory / bug["file"]
         original_source = path.read_text()
         path.write_text(changed_source)
-        failure = find_failure(arguments.directory, arguments.seed_count, arguments.jobs)
+        failure = find_failure(arguments)
         path.write_text(original_source)
         missed_count += failure is None
         print(f"{bug['name']}: {'MISSED' if failure is None else failure[:160]}", flush=True)
