@@ -2,7 +2,6 @@
 
 #include "base/logging.h"
 #include "cluster/voter_policy.h"
-#include "runtime/process.h"
 
 namespace widecore::cluster {
 namespace {
@@ -15,11 +14,10 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
                                   NodeId local_node_id)
     : replica(std::move(*stored.metadata), controller.transport_, controller.storage_,
               *controller.publisher_),
-      raft(stored.identity.incarnation, std::move(stored.raft_state),
-           controller.options_.raft_tick_period, controller.transport_, controller.storage_,
-           replica),
       failure_detector(controller.options_.failure_detector, local_node_id, controller.transport_,
                        replica, *controller.publisher_),
+      raft(std::move(stored.raft), local_node_id, controller.options_.raft_tick_period,
+           controller.transport_, controller.storage_, replica, failure_detector),
       membership_manager(controller.options_.voter_replacement_delay, controller.transport_, raft,
                          replica, failure_detector),
       log_client(controller.options_, controller.transport_, raft, replica, failure_detector,
@@ -31,7 +29,7 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     return member_ ? member_->log_client.list_voter_addresses() : std::vector<SocketAddress>();
   });
   const NodeInfo local_node{.host_id = generate_uuid(get_random()),
-                            .incarnation = stored.identity.incarnation,
+                            .incarnation = stored.raft.incarnation,
                             .address = transport_.get_local_address(),
                             .client_address = options_.client_address,
                             .core_count = get_core_count(),
@@ -47,9 +45,12 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
 
   publisher_.emplace(std::move(services_by_core), local_node_id);
   co_await publisher_->publish_metadata(*stored.metadata);
+  const bool is_incarnation_new = stored.is_incarnation_new;
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
-  member_->replica.start([this](const MetadataState& state) { handle_published_state(state); });
-  member_->raft.start();
+  member_->replica.start([this](const MetadataState& state) {
+    member_->failure_detector.announce_metadata(state.schema->version);
+  });
+  member_->raft.start(is_incarnation_new);
   member_->failure_detector.start();
   member_->membership_manager.start();
   member_->log_client.start();
@@ -74,12 +75,14 @@ ConsensusStatus ClusterController::get_consensus_status() const {
 Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
                                                      StoredNodeState& stored) {
   CO_ASSIGN_OR_RETURN(stored.metadata, co_await formation_->become_member(local_node));
-  if (formation_->get_identity().is_founder) {
-    stored.raft_state = raft::make_bootstrap_state(local_node.incarnation,
-                                                   std::string(serialize(*stored.metadata).view()));
-    CO_RETURN_IF_ERROR(co_await storage_.save_raft_state(stored.raft_state));
+  if (stored.metadata->epoch != kFirstEpoch) {
+    co_return co_await storage_.save_metadata(*stored.metadata);
   }
-  co_return co_await storage_.save_metadata(*stored.metadata);
+  stored.raft.state = raft::make_bootstrap_state(local_node.incarnation,
+                                                 std::string(serialize(*stored.metadata).view()));
+  CO_RETURN_IF_ERROR(co_await storage_.save_raft_record(stored.raft));
+  CO_RETURN_IF_ERROR(co_await storage_.save_metadata(*stored.metadata));
+  co_return co_await storage_.save_identity({stored.metadata->topology->cluster_id});
 }
 
 Result<NodeId> ClusterController::find_local_node_id(const Topology& topology,
@@ -89,21 +92,15 @@ Result<NodeId> ClusterController::find_local_node_id(const Topology& topology,
                       "{} belongs to the cluster named '{}', but cluster_name is '{}'",
                       options_.directory, topology.cluster_name, options_.cluster_name);
   }
-  const NodeInfo* member = topology.find_node_by_incarnation(local_node.incarnation);
+  const NodeInfo* member = topology.find_node_by_address(local_node.address);
   if (member == nullptr) {
     return make_error(ErrorCode::invalid_configuration,
-                      "{} belongs to a node that has been replaced", options_.directory);
+                      "{} belongs to a cluster that has no node at {}, and a node's address cannot "
+                      "be changed",
+                      options_.directory, format_socket_address(local_node.address));
   }
   RETURN_IF_ERROR(check_settings_unchanged(*member, local_node));
   return member->id;
-}
-
-void ClusterController::handle_published_state(const MetadataState& state) {
-  member_->failure_detector.announce_metadata(state.schema->version);
-  if (!state.topology->find_node_by_incarnation(formation_->get_identity().incarnation)) {
-    log_error("stopping: {} belongs to a node that has been replaced", options_.directory);
-    spawn(exit_process(1));
-  }
 }
 
 // A cluster whose nodes have all started should survive the loss of its founder.

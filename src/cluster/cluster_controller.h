@@ -27,15 +27,14 @@ class ClusterController {
     Member(ClusterController& controller, StoredNodeState stored, NodeId local_node_id);
 
     MetadataReplica replica;
-    RaftDriver raft;
     FailureDetector failure_detector;
+    RaftDriver raft;
     MembershipManager membership_manager;
     LogClient log_client;
   };
 
   Task<Result<>> acquire_membership(const NodeInfo& local_node, StoredNodeState& stored);
   Result<NodeId> find_local_node_id(const Topology& topology, const NodeInfo& local_node) const;
-  void handle_published_state(const MetadataState& state);
   Task<> wait_for_voters();
 
   const ClusterOptions options_;

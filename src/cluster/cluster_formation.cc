@@ -74,7 +74,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
   }
   if (discovery.unreachable_seed_error) {
     wait_reason_ = discovery.unreachable_seed_error->message;
-  } else if (identity_.is_founder) {
+  } else if (identity_.is_founding) {
     co_return std::optional(make_initial_state(local_node));
   } else if (!identity_.cluster_id && is_lowest_seed()) {
     CO_RETURN_IF_ERROR(co_await record_cluster_id(generate_uuid(get_random()), true));
@@ -87,7 +87,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
 Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster() {
   std::vector<SocketAddress> seeds = options_.seeds;
   std::erase(seeds, transport_.get_local_address());
-  const DiscoveryRequest request{identity_.is_founder ? identity_.cluster_id : std::nullopt};
+  const DiscoveryRequest request{identity_.is_founding ? identity_.cluster_id : std::nullopt};
   std::vector<Task<Result<DiscoveryResponse>>> calls;
   calls.reserve(seeds.size());
   for (const SocketAddress& seed : seeds) {
@@ -134,7 +134,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
 }
 
 MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
-  constexpr Epoch kFirstEpoch = 1;
+  const raft::ServerId incarnation = local_node.incarnation;
   log_info("founding cluster {}", format_uuid(*identity_.cluster_id));
   std::vector<RingNode> ring_nodes = {{local_node.datacenter, local_node.rack}};
   allocate_tokens(ring_nodes, options_.tokens_per_node);
@@ -148,15 +148,15 @@ MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
                                                             options_.tokens_per_node,
                                                             {std::move(local_node)}}),
       .schema = std::make_shared<const Schema>(Schema{.version = *identity_.cluster_id}),
-      .voters = {identity_.incarnation}};
+      .voters = {incarnation}};
 }
 
-Task<Result<>> ClusterFormation::record_cluster_id(Uuid cluster_id, bool is_founder) {
+Task<Result<>> ClusterFormation::record_cluster_id(Uuid cluster_id, bool is_founding) {
   const Semaphore::Permit permit = co_await identity_mutex_.acquire();
   if (identity_.cluster_id) co_return Result<>();
   NodeIdentity identity = identity_;
   identity.cluster_id = cluster_id;
-  identity.is_founder = is_founder;
+  identity.is_founding = is_founding;
   CO_RETURN_IF_ERROR(co_await storage_.save_identity(identity));
   identity_ = identity;
   transport_.set_cluster_id(cluster_id);

@@ -11,6 +11,9 @@
 
 namespace widecore::cluster {
 
+// The epoch of a founder's state.
+inline constexpr Epoch kFirstEpoch = 1;
+
 // Makes a new node a member, and tells other new nodes about the cluster. It runs on core 0.
 //
 // Only the lowest seed founds a cluster, and only after every other seed has first denied having
@@ -28,8 +31,6 @@ class ClusterFormation {
   // invalid_configuration, unsupported_version: the node is refused. Those of NodeStorage.
   Task<Result<MetadataState>> become_member(NodeInfo local_node);
 
-  const NodeIdentity& get_identity() const { return identity_; }
-
  private:
   // What one round of discovery requests to the other seeds found.
   struct Discovery {
@@ -44,7 +45,7 @@ class ClusterFormation {
                                                           std::vector<SocketAddress> voters);
   MetadataState make_initial_state(NodeInfo local_node) const;
   // Does nothing if the node already has a cluster id.
-  Task<Result<>> record_cluster_id(Uuid cluster_id, bool is_founder);
+  Task<Result<>> record_cluster_id(Uuid cluster_id, bool is_founding);
   bool is_lowest_seed() const;
 
   const ClusterOptions& options_;

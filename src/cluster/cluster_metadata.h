@@ -19,7 +19,7 @@ struct NodeInfo {
   NodeId id = 0;
   // The id that drivers see. It outlives the replacement of the node's disk.
   Uuid host_id;
-  // Random, and chosen when the node finds its disk empty. It is also the node's Raft server id.
+  // The node's Raft server id. It is random, and replaced whenever the node loses Raft state.
   uint64_t incarnation = 0;
   SocketAddress address;         // The internode listener.
   SocketAddress client_address;  // The CQL listener, as clients address it.
@@ -27,8 +27,10 @@ struct NodeInfo {
   std::string datacenter;
   std::string rack;
   std::vector<Token> tokens;
+  // Whether the node has ever returned without its metadata, as it does with an empty disk.
+  bool has_rejoined = false;
   WIDECORE_FIELDS(id, host_id, incarnation, address, client_address, core_count, datacenter, rack,
-                  tokens)
+                  tokens, has_rejoined)
 };
 
 // The nodes, and the settings that are fixed when the cluster is founded.

@@ -38,7 +38,7 @@ class ClusterService {
   // reachable peers are marked up. Call on core 0, after RpcService::start_listening(), with the
   // instances of all cores by core id. Only the add_ functions may be called earlier.
   // Errors: invalid_configuration: the options contradict the persisted metadata, or the cluster
-  //         refuses the node. corruption, unsupported_version, and those of the filesystem.
+  //         refuses the node. unsupported_version, and those of the filesystem.
   Task<Result<>> start(std::vector<ClusterService*> services_by_core);
 
   // The current snapshot. Copy the pointer to use it after a suspension.

@@ -20,6 +20,7 @@ void LogClient::start() {
         CO_RETURN_IF_ERROR(co_await replica_.wait_until_published(request.epoch, deadline));
         co_return failure_detector_.get_local_entry();
       });
+  spawn(SchedulingClass::system, run_registration_loop());
 }
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
@@ -86,6 +87,20 @@ Task<Result<>> LogClient::call_leader(Request request, MonotonicTime deadline) {
   }
 }
 
+Task<> LogClient::run_registration_loop() {
+  while (true) {
+    co_await raft_.wait_for_activity();
+    const std::optional<raft::ServerId> incarnation = raft_.find_unregistered_incarnation();
+    if (!incarnation) continue;
+    const NodeInfo& node =
+        *replica_.get_topology().find_node_by_address(transport_.get_local_address());
+    static_cast<void>(co_await call_leader(
+        ProposalRequest{
+            .command = encode_command(IncarnationCommand{node.id, node.incarnation, *incarnation})},
+        get_monotonic_time() + options_.metadata_timeout));
+  }
+}
+
 Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
   return call_leader(BarrierRequest{}, deadline);
 }
@@ -108,7 +123,7 @@ Task<Result<SchemaOutcome>> LogClient::decide_change(const SchemaChange& change,
                          format_socket_address(state.topology->nodes[id].address));
   }
   const SchemaCommand command{generate_uuid(get_random()), state.epoch, change};
-  const ProposalRequest request{.command = std::string(serialize(Command(command)).view())};
+  const ProposalRequest request{.command = encode_command(command)};
   while (true) {
     const Result<> proposal = co_await call_leader(request, deadline);
     if (const SchemaOutcome* outcome = state.find_outcome(command.request_id)) co_return *outcome;

@@ -34,6 +34,7 @@ class LogClient {
   // Tries the voters in turn until one, the leader, answers `request`, and applies its answer.
   template <typename Request>
   Task<Result<>> call_leader(Request request, MonotonicTime deadline);
+  Task<> run_registration_loop();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   Task<Result<SchemaOutcome>> decide_change(const SchemaChange& change, MonotonicTime deadline);
   // Returns the peers that confirmed `epoch`.

@@ -24,13 +24,12 @@ Result<> check_admissible(const MetadataState& state, const NodeInfo& node) {
   if (node.core_count == 0 || node.incarnation == raft::kNoServer) {
     return make_error(ErrorCode::invalid_configuration, "{} has no cores or no identity", address);
   }
-  if (state.has_tables()) {
-    return make_error(ErrorCode::invalid_configuration,
-                      "{} cannot {} a cluster that already has tables: streaming their data to it "
-                      "is not supported",
-                      address, member ? "return with an empty disk to" : "join");
-  }
-  return member ? check_settings_unchanged(*member, node) : Result<>();
+  if (member != nullptr) return check_settings_unchanged(*member, node);
+  if (!state.has_tables()) return {};
+  return make_error(ErrorCode::invalid_configuration,
+                    "{} cannot join a cluster that already has tables: moving token ranges to a "
+                    "new node is not supported",
+                    address);
 }
 
 // A node at a member's address has lost its disk, and takes that member's id and tokens.
@@ -41,6 +40,7 @@ AdmissionCommand plan_admission(const Topology& topology, std::vector<NodeInfo> 
     if (const NodeInfo* member = topology.find_node_by_address(node.address)) {
       node.id = member->id;
       node.host_id = member->host_id;
+      node.has_rejoined = true;
     } else if (ring_nodes.size() < kMaxNodeCount) {
       node.id = ring_nodes.size();
       ring_nodes.push_back({node.datacenter, node.rack});
@@ -93,21 +93,20 @@ Task<Result<>> MembershipManager::admit_waiting_nodes() {
     nodes.push_back(std::move(node));
   }
   if (nodes.empty()) co_return Result<>();
-  const ByteBuffer command = co_await run_on_auxiliary_thread(
-      [&] { return serialize(Command(plan_admission(*topology, nodes))); });
-  co_return co_await raft_.commit_command(std::string(command.view()));
+  co_return co_await raft_.commit_command(co_await run_on_auxiliary_thread(
+      [&] { return encode_command(plan_admission(*topology, nodes)); }));
 }
 
 Task<> MembershipManager::run_voter_loop() {
-  const raft::RaftServer& server = raft_.get_server();
   const auto get_health = [&](NodeId id) {
     if (failure_detector_.is_node_up(id)) return NodeHealth::up;
     const bool has_failed = failure_detector_.get_downtime(id) >= voter_replacement_delay_;
     return has_failed ? NodeHealth::failed : NodeHealth::down;
   };
-  const auto is_caught_up = [&](raft::ServerId id) { return server.is_caught_up(id); };
+  const auto is_caught_up = [&](raft::ServerId id) { return raft_.get_server().is_caught_up(id); };
   while (true) {
     co_await raft_.wait_for_activity();
+    const raft::RaftServer& server = raft_.get_server();
     // With an older topology, a new voter would look like the lost incarnation of a node.
     if (!server.can_change_configuration() || replica_.get_epoch() < server.get_commit_index()) {
       continue;

@@ -34,7 +34,23 @@ struct RaftMessage {
   static constexpr rpc::Verb kVerb = make_control_verb(2);
 
   raft::Message message;
-  WIDECORE_FIELDS(message)
+  uint64_t state_version = 0;  // The sender's RaftRecord::version.
+  WIDECORE_FIELDS(message, state_version)
+};
+
+struct WitnessResponse {
+  uint64_t state_version = 0;
+  Epoch epoch = 0;
+  WIDECORE_FIELDS(state_version, epoch)
+};
+
+// Asks for the greatest RaftMessage::state_version that the receiver has had from `server`.
+struct WitnessRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(11);
+  using Response = WitnessResponse;
+
+  raft::ServerId server = raft::kNoServer;
+  WIDECORE_FIELDS(server)
 };
 
 // Brings the requester up to the responder's epoch, with the whole state or with committed entries.

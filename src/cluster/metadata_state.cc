@@ -37,13 +37,23 @@ void apply_command(MetadataState& state, const SchemaCommand& command) {
 }
 
 void apply_command(MetadataState& state, const AdmissionCommand& command) {
-  if (command.topology_epoch != state.topology->epoch || state.has_tables()) return;
+  if (command.topology_epoch != state.topology->epoch) return;
   auto topology = std::make_shared<Topology>(*state.topology);
   topology->epoch = state.epoch;
   for (const NodeInfo& node : command.nodes) {
+    if (node.id >= state.topology->nodes.size() && state.has_tables()) return;
     topology->nodes.resize(std::max<size_t>(topology->nodes.size(), node.id + 1));
     topology->nodes[node.id] = node;
   }
+  state.topology = std::move(topology);
+}
+
+void apply_command(MetadataState& state, const IncarnationCommand& command) {
+  const NodeInfo* node = state.topology->find_node_by_incarnation(command.old_incarnation);
+  if (node == nullptr || node->id != command.node) return;
+  auto topology = std::make_shared<Topology>(*state.topology);
+  topology->epoch = state.epoch;
+  topology->nodes[command.node].incarnation = command.new_incarnation;
   state.topology = std::move(topology);
 }
 

@@ -20,15 +20,27 @@ struct SchemaCommand {
 };
 
 // Adds nodes, or replaces those with the same ids. It has no effect if the topology has changed
-// since `topology_epoch`, or if a table exists.
+// since `topology_epoch`, or if it adds a node while a table exists.
 struct AdmissionCommand {
   Epoch topology_epoch = 0;
   std::vector<NodeInfo> nodes;
   WIDECORE_FIELDS(topology_epoch, nodes)
 };
 
+// Gives `node` a new Raft server id, unless it no longer has `old_incarnation`.
+struct IncarnationCommand {
+  NodeId node = 0;
+  uint64_t old_incarnation = 0;
+  uint64_t new_incarnation = 0;
+  WIDECORE_FIELDS(node, old_incarnation, new_incarnation)
+};
+
 // The index is stored in the log: append new alternatives at the end.
-using Command = std::variant<SchemaCommand, AdmissionCommand>;
+using Command = std::variant<SchemaCommand, AdmissionCommand, IncarnationCommand>;
+
+inline std::string encode_command(const Command& command) {
+  return std::string(serialize(command).view());
+}
 
 struct SchemaOutcome {
   Uuid request_id;

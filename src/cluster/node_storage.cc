@@ -1,5 +1,6 @@
 #include "cluster/node_storage.h"
 
+#include "base/logging.h"
 #include "base/sealed_record.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
@@ -16,47 +17,52 @@ Task<Result<>> write_contents(std::string path, ByteBuffer contents) {
   co_return co_await replace_file(std::move(path), contents);
 }
 
-// Returns nothing if the file does not exist.
+// Returns nothing if the file does not exist or is damaged.
 template <typename T>
 Task<Result<std::optional<T>>> read_value(std::string path) {
   Result<ByteBuffer> contents = co_await read_whole_file(path);
   if (!contents && contents.error().code == ErrorCode::not_found) co_return std::optional<T>();
   if (!contents) co_return std::unexpected(std::move(contents.error()));
-  CO_ASSIGN_OR_RETURN(T value, unseal_record<T>(kFormat, *contents, path));
-  co_return std::optional(std::move(value));
+  Result<T> value = unseal_record<T>(kFormat, *contents, path);
+  if (value) co_return std::optional(std::move(*value));
+  if (value.error().code != ErrorCode::corruption) co_return std::unexpected(value.error());
+  log_warning("replacing a damaged file: {}", value.error().message);
+  co_return std::optional<T>();
 }
 
 }  // namespace
 
-// The files are created in the order raft, identity, metadata, and Raft passes term 1 only after
-// that. So a file that is missing while a later step is visible has been lost.
+RaftRecord generate_raft_record() { return {.incarnation = get_random()() | 1}; }
+
 Task<Result<StoredNodeState>> NodeStorage::load_state() {
   CO_RETURN_IF_ERROR(co_await create_directories(directory_));
-  CO_ASSIGN_OR_RETURN(auto raft_state,
-                      co_await read_value<raft::PersistentState>(get_path(kRaftFile)));
+  CO_ASSIGN_OR_RETURN(auto raft, co_await read_value<RaftRecord>(get_path(kRaftFile)));
   CO_ASSIGN_OR_RETURN(auto identity, co_await read_value<NodeIdentity>(get_path(kIdentityFile)));
   CO_ASSIGN_OR_RETURN(auto metadata, co_await read_value<MetadataState>(get_path(kMetadataFile)));
-  const auto make_missing_error = [&](std::string_view file_name) {
-    return make_error(ErrorCode::corruption, "{} is missing", get_path(file_name));
-  };
-  if (!metadata && raft_state && raft_state->term > 1) co_return make_missing_error(kMetadataFile);
-  if (!identity && metadata) co_return make_missing_error(kIdentityFile);
-  if (!raft_state && identity) co_return make_missing_error(kRaftFile);
-  if (!identity) {
-    raft_state.emplace();
-    identity = NodeIdentity{.incarnation = get_random()() | 1};
-    CO_RETURN_IF_ERROR(co_await save_raft_state(*raft_state));
-    CO_RETURN_IF_ERROR(co_await save_identity(*identity));
+  StoredNodeState stored{identity.value_or(NodeIdentity()),
+                         raft ? std::move(*raft) : generate_raft_record(), !raft,
+                         std::move(metadata)};
+  if (stored.is_incarnation_new) CO_RETURN_IF_ERROR(co_await save_raft_record(stored.raft));
+  if (!stored.metadata) {
+    Result<MetadataState> snapshot = deserialize<MetadataState>(stored.raft.state.snapshot.data);
+    if (snapshot && snapshot->topology->find_node_by_incarnation(stored.raft.incarnation)) {
+      stored.metadata = std::move(*snapshot);
+      CO_RETURN_IF_ERROR(co_await save_metadata(*stored.metadata));
+    }
   }
-  co_return StoredNodeState{*identity, std::move(*raft_state), std::move(metadata)};
+  if (stored.metadata && (!identity || identity->is_founding)) {
+    stored.identity = {stored.metadata->topology->cluster_id};
+    CO_RETURN_IF_ERROR(co_await save_identity(stored.identity));
+  }
+  co_return stored;
 }
 
 Task<Result<>> NodeStorage::save_identity(const NodeIdentity& identity) {
   return write_contents(get_path(kIdentityFile), seal_record(kFormat, identity));
 }
 
-Task<Result<>> NodeStorage::save_raft_state(const raft::PersistentState& state) {
-  return write_contents(get_path(kRaftFile), seal_record(kFormat, state));
+Task<Result<>> NodeStorage::save_raft_record(const RaftRecord& record) {
+  return write_contents(get_path(kRaftFile), seal_record(kFormat, record));
 }
 
 Task<Result<>> NodeStorage::save_metadata(const MetadataState& state) {

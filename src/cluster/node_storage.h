@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -9,16 +10,29 @@
 namespace widecore::cluster {
 
 struct NodeIdentity {
-  uint64_t incarnation = 0;  // See NodeInfo.
   // Recorded before the node founds or asks to join that cluster, and never changed.
   std::optional<Uuid> cluster_id;
-  bool is_founder = false;
-  WIDECORE_FIELDS(incarnation, cluster_id, is_founder)
+  bool is_founding = false;  // The node chose cluster_id and is not a member yet.
+  WIDECORE_FIELDS(cluster_id, is_founding)
 };
+
+// The id is stored with the state that it names, so that they can only be lost together.
+struct RaftRecord {
+  raft::ServerId incarnation = raft::kNoServer;
+  raft::PersistentState state;
+  uint64_t version = 0;  // Counts the changes of `state`.
+  // The greatest version in a message from each other server. It proves a rollback of that server.
+  std::map<raft::ServerId, uint64_t> witnessed_versions;
+  WIDECORE_FIELDS(incarnation, state, version, witnessed_versions)
+};
+
+// Returns the record of a new server with a random id.
+RaftRecord generate_raft_record();
 
 struct StoredNodeState {
   NodeIdentity identity;
-  raft::PersistentState raft_state;
+  RaftRecord raft;
+  bool is_incarnation_new = false;
   std::optional<MetadataState> metadata;  // Absent until the node is a member.
 };
 
@@ -28,12 +42,12 @@ class NodeStorage {
  public:
   explicit NodeStorage(std::string directory) : directory_(std::move(directory)) {}
 
-  // Creates a new identity if the directory is empty.
-  // Errors: corruption: a file is damaged or missing. unsupported_version: it has a newer format.
+  // A damaged or missing file is rebuilt from the others where possible. Lost Raft state gives a
+  // new incarnation. Errors: unsupported_version, and those of the filesystem.
   Task<Result<StoredNodeState>> load_state();
 
   Task<Result<>> save_identity(const NodeIdentity& identity);
-  Task<Result<>> save_raft_state(const raft::PersistentState& state);
+  Task<Result<>> save_raft_record(const RaftRecord& record);
   Task<Result<>> save_metadata(const MetadataState& state);
 
  private:

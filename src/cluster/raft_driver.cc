@@ -1,27 +1,43 @@
 #include "cluster/raft_driver.h"
 
 #include "base/assert.h"
+#include "base/logging.h"
+#include "cluster/raft_witnesses.h"
 #include "runtime/metrics.h"
 
 namespace widecore::cluster {
+namespace {
 
-RaftDriver::RaftDriver(raft::ServerId id, raft::PersistentState state, Duration tick_period,
-                       Transport& transport, NodeStorage& storage, MetadataReplica& replica)
-    : server_(id, std::move(state), {}, get_random()()),
+std::unique_ptr<raft::RaftServer> make_server(const RaftRecord& record) {
+  return std::make_unique<raft::RaftServer>(record.incarnation, record.state, raft::RaftOptions(),
+                                            get_random()());
+}
+
+}  // namespace
+
+RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_period,
+                       Transport& transport, NodeStorage& storage, MetadataReplica& replica,
+                       FailureDetector& failure_detector)
+    : record_(std::move(record)),
+      local_node_id_(local_node_id),
+      server_(make_server(record_)),
       tick_period_(tick_period),
       transport_(transport),
       storage_(storage),
-      replica_(replica) {}
+      replica_(replica),
+      failure_detector_(failure_detector) {}
 
-void RaftDriver::start() {
+void RaftDriver::start(bool is_incarnation_new) {
+  is_incarnation_new_ = is_incarnation_new;
   register_metric_function("widecore_metadata_leader", "1 on the leader of the metadata log.",
-                           [this] { return server_.is_leader() ? 1 : 0; });
+                           [this] { return server_->is_leader() ? 1 : 0; });
   transport_.register_message_handler<RaftMessage>(
-      [this](const SocketAddress& source, RaftMessage received) {
-        if (is_disk_stalled()) return;
-        source_addresses_[received.message.source] = source;
-        server_.receive_message(std::move(received.message));
-        signal_activity();
+      std::bind_front(&RaftDriver::receive_message, this));
+  transport_.register_call_handler<WitnessRequest>(
+      [this](SocketAddress, WitnessRequest request) -> Task<Result<WitnessResponse>> {
+        const auto known = record_.witnessed_versions.find(request.server);
+        co_return WitnessResponse{known == record_.witnessed_versions.end() ? 0 : known->second,
+                                  replica_.get_epoch()};
       });
   transport_.register_call_handler<BarrierRequest>(
       [this](SocketAddress, BarrierRequest request) -> Task<Result<LogUpdate>> {
@@ -35,12 +51,17 @@ void RaftDriver::start() {
         CO_RETURN_IF_ERROR(co_await commit_command(std::move(request.command)));
         co_return replica_.make_update(request.known_epoch);
       });
-  spawn(SchedulingClass::system, run_tick_loop());
   spawn(SchedulingClass::system, run_output_loop());
 }
 
+std::optional<raft::ServerId> RaftDriver::find_unregistered_incarnation() const {
+  if (!is_active_ || !is_incarnation_new_ || is_registered()) return std::nullopt;
+  return record_.incarnation;
+}
+
 Task<Result<>> RaftDriver::commit_command(std::string command) {
-  CO_ASSIGN_OR_RETURN(const raft::LogIndex index, server_.propose_command(std::move(command)));
+  CO_RETURN_IF_ERROR(check_active());
+  CO_ASSIGN_OR_RETURN(const raft::LogIndex index, server_->propose_command(std::move(command)));
   signal_activity();
   co_return co_await replica_.wait_until_applied(index, get_monotonic_time() + kRequestTimeout);
 }
@@ -48,7 +69,8 @@ Task<Result<>> RaftDriver::commit_command(std::string command) {
 // The confirmation of a later read, even in a later term, also covers this one.
 Task<Result<>> RaftDriver::confirm_read() {
   const MonotonicTime deadline = get_monotonic_time() + kRequestTimeout;
-  CO_ASSIGN_OR_RETURN(const uint64_t read_id, server_.request_read());
+  CO_RETURN_IF_ERROR(check_active());
+  CO_ASSIGN_OR_RETURN(const uint64_t read_id, server_->request_read());
   signal_activity();
   while (last_confirmed_read_.read_id < read_id) {
     if (!co_await read_confirmed_.wait_until(deadline)) {
@@ -59,7 +81,7 @@ Task<Result<>> RaftDriver::confirm_read() {
 }
 
 Result<> RaftDriver::propose_configuration(raft::Configuration configuration) {
-  RETURN_IF_ERROR(server_.propose_configuration(std::move(configuration)));
+  RETURN_IF_ERROR(server_->propose_configuration(std::move(configuration)));
   signal_activity();
   return {};
 }
@@ -68,22 +90,76 @@ Task<> RaftDriver::run_tick_loop() {
   while (true) {
     signal_activity();
     co_await sleep_for(tick_period_);
-    if (server_.is_leader() || !is_disk_stalled()) server_.advance_tick();
+    if (server_->is_leader() || !is_disk_stalled()) server_->advance_tick();
   }
 }
 
 Task<> RaftDriver::run_output_loop() {
+  if (!is_incarnation_new_ &&
+      co_await fetch_witnessed_version(record_.incarnation, transport_, replica_,
+                                       failure_detector_) > record_.version) {
+    co_await replace_incarnation("its Raft state is older than what it has sent");
+  }
+  is_active_ = true;
+  spawn(run_tick_loop());
   while (true) {
+    if (!is_incarnation_new_ && !is_registered()) {
+      co_await replace_incarnation("the cluster knows it by another id");
+    }
+    raft::Output output = server_->take_output();
+    if (output.state) {
+      record_.state = std::move(*output.state);
+      ++record_.version;
+    }
+    // A message has no effect here until its sender's version is durable.
+    if (std::exchange(has_unsaved_witness_, false) || output.state) co_await save_record();
+    apply_output(std::move(output));
     co_await has_output_.wait();
     has_output_.reset();
-    raft::Output output = server_.take_output();
-    if (output.state) {
-      save_start_time_ = get_monotonic_time();
-      co_await save_with_retries([&] { return storage_.save_raft_state(*output.state); });
-      save_start_time_.reset();
-    }
-    apply_output(std::move(output));
   }
+}
+
+Task<> RaftDriver::replace_incarnation(std::string_view reason) {
+  log_warning("this node rejoins the metadata group under a new id, because {}", reason);
+  is_active_ = false;
+  record_ = generate_raft_record();
+  server_ = make_server(record_);
+  last_confirmed_read_ = {};
+  co_await save_record();
+  is_incarnation_new_ = true;
+  is_active_ = true;
+}
+
+Task<> RaftDriver::save_record() {
+  std::erase_if(record_.witnessed_versions, [&](const auto& entry) {
+    const raft::Configuration& configuration = server_->get_log().get_configuration();
+    return !configuration.has_voter(entry.first) && !source_addresses_.contains(entry.first) &&
+           !replica_.get_topology().find_node_by_incarnation(entry.first);
+  });
+  save_start_time_ = get_monotonic_time();
+  co_await save_with_retries([&] { return storage_.save_raft_record(record_); });
+  save_start_time_.reset();
+}
+
+void RaftDriver::receive_message(const SocketAddress& source, RaftMessage received) {
+  if (!is_active_ || is_disk_stalled()) return;
+  source_addresses_[received.message.source] = source;
+  uint64_t& witnessed_version = record_.witnessed_versions[received.message.source];
+  if (received.state_version > witnessed_version) {
+    witnessed_version = received.state_version;
+    has_unsaved_witness_ = true;
+  }
+  server_->receive_message(std::move(received.message));
+  signal_activity();
+}
+
+Result<> RaftDriver::check_active() const {
+  if (is_active_) return {};
+  return make_error(ErrorCode::not_ready, "the Raft state is not verified yet");
+}
+
+bool RaftDriver::is_registered() const {
+  return replica_.get_topology().nodes[local_node_id_].incarnation == record_.incarnation;
 }
 
 // Nothing can be sent during a save, so a long one must not let responses accumulate.
@@ -115,20 +191,20 @@ void RaftDriver::apply_output(raft::Output output) {
 void RaftDriver::send_message(raft::Message message) {
   if (const NodeInfo* node =
           replica_.get_topology().find_node_by_incarnation(message.destination)) {
-    transport_.send_message(node->address, RaftMessage{std::move(message)});
+    transport_.send_message(node->address, RaftMessage{std::move(message), record_.version});
   } else if (const auto source = source_addresses_.find(message.destination);
              source != source_addresses_.end()) {
-    transport_.send_message(source->second, RaftMessage{std::move(message)});
+    transport_.send_message(source->second, RaftMessage{std::move(message), record_.version});
   }
 }
 
 // The replica is a snapshot only while a peer has not brought it ahead of the Raft server.
 void RaftDriver::compact_log_if_long(raft::LogIndex committed_index) {
   if (replica_.get_epoch() != committed_index ||
-      committed_index < server_.get_log().get_snapshot().index + kMaxLogEntryCount) {
+      committed_index < server_->get_log().get_snapshot().index + kMaxLogEntryCount) {
     return;
   }
-  server_.compact_log(committed_index, std::string(serialize(replica_.get_state()).view()));
+  server_->compact_log(committed_index, std::string(serialize(replica_.get_state()).view()));
   signal_activity();
 }
 

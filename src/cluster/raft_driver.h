@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/failure_detector.h"
 #include "cluster/metadata_replica.h"
 #include "raft/raft_server.h"
 
@@ -9,14 +10,21 @@ namespace widecore::cluster {
 
 // Performs the I/O of the local Raft server on core 0, and serves proposals and barriers while it
 // is the leader. Every node has one; it is idle unless the node is a voter or a learner.
+//
+// A restarted server takes no part until the other voters have confirmed that its state is not
+// older than what it once sent them. If it is, it continues as a new server with another id.
 class RaftDriver {
  public:
-  RaftDriver(raft::ServerId id, raft::PersistentState state, Duration tick_period,
-             Transport& transport, NodeStorage& storage, MetadataReplica& replica);
+  RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_period, Transport& transport,
+             NodeStorage& storage, MetadataReplica& replica, FailureDetector& failure_detector);
 
-  void start();
+  // `is_incarnation_new` tells that this process generated the record.
+  void start(bool is_incarnation_new);
 
-  const raft::RaftServer& get_server() const { return server_; }
+  // The reference is invalidated by a suspension.
+  const raft::RaftServer& get_server() const { return *server_; }
+  // The id that the topology must be given for the local node, if it has another.
+  std::optional<raft::ServerId> find_unregistered_incarnation() const;
   // Completes after the next tick, message, proposal or output.
   ConditionVariable::Awaiter wait_for_activity() { return activity_.wait(); }
 
@@ -37,17 +45,28 @@ class RaftDriver {
 
   Task<> run_tick_loop();
   Task<> run_output_loop();
+  Task<> replace_incarnation(std::string_view reason);
+  Task<> save_record();
+  void receive_message(const SocketAddress& source, RaftMessage received);
+  Result<> check_active() const;
+  bool is_registered() const;
   bool is_disk_stalled() const;
   void signal_activity();
   void apply_output(raft::Output output);
   void send_message(raft::Message message);
   void compact_log_if_long(raft::LogIndex committed_index);
 
-  raft::RaftServer server_;
+  RaftRecord record_;
+  NodeId local_node_id_;
+  std::unique_ptr<raft::RaftServer> server_;
+  bool is_incarnation_new_ = false;
+  bool is_active_ = false;
+  bool has_unsaved_witness_ = false;
   Duration tick_period_;
   Transport& transport_;
   NodeStorage& storage_;
   MetadataReplica& replica_;
+  FailureDetector& failure_detector_;
   Event has_output_;
   std::optional<MonotonicTime> save_start_time_;
   ConditionVariable activity_;

@@ -11,13 +11,17 @@ namespace {
 
 constexpr uint32_t kReplicationFactor = 3;
 // The weight of the balance within a rack, relative to that of the replicated load.
-constexpr double kRackWeight = 0.5;
+constexpr double kRackWeight = 0.25;
+// The weight of the squared range sizes. Without it, large and tiny ranges accumulate, and later
+// nodes find no split that gives them their share.
+constexpr double kRangeWeight = 0.0015;
 // A token leaves at least this fraction of its range on either side.
 constexpr double kMinSplitFraction = 0.1;
-// In a larger ring, only the ranges near the tokens of the most loaded nodes are candidates.
+// In a larger ring the candidates are only the ranges of the kDonorCount most loaded nodes, and
+// those above kLargeRangeFactor times the mean size.
 constexpr size_t kMaxExhaustiveRingSize = 256;
 constexpr size_t kDonorCount = 3;
-constexpr int kRefinementPassCount = 1;
+constexpr double kLargeRangeFactor = 2;
 
 // A quadratic function of the split fraction.
 struct Cost {
@@ -57,15 +61,10 @@ class NodeAllocator {
   std::vector<uint64_t> choose_positions(uint32_t token_count) {
     std::vector<uint64_t> positions;
     for (uint32_t count = 1; count <= token_count; ++count) {
-      positions.push_back(add_token(static_cast<double>(count) / token_count));
+      positions.push_back(add_token(static_cast<double>(count) / token_count, {}));
     }
     // The first tokens were chosen without knowing the later ones.
-    for (int pass = 0; pass < kRefinementPassCount; ++pass) {
-      for (uint64_t& position : positions) {
-        remove_token(position);
-        position = add_token(1);
-      }
-    }
+    for (uint64_t& position : positions) position = add_token(1, {remove_token(position)});
     return positions;
   }
 
@@ -77,11 +76,12 @@ class NodeAllocator {
 
   // `completed_fraction` is the fraction of its tokens that the node has with this one. Dividing
   // the node's term by it makes every token take an equal share.
-  uint64_t add_token(double completed_fraction) {
+  uint64_t add_token(double completed_fraction, std::vector<size_t> candidate_ranges) {
+    append_candidate_ranges(candidate_ranges);
     double best_cost = std::numeric_limits<double>::infinity();
     size_t best_index = 0;
     double best_fraction = 0;
-    for (const size_t index : list_candidate_ranges()) {
+    for (const size_t index : candidate_ranges) {
       const Cost cost = compute_cost(index, completed_fraction);
       const double fraction = cost.find_best_fraction();
       if (cost.evaluate_at(fraction) >= best_cost) continue;
@@ -98,12 +98,14 @@ class NodeAllocator {
     return entry.position;
   }
 
-  void remove_token(uint64_t position) {
+  // Returns the index of the range that contained the token.
+  size_t remove_token(uint64_t position) {
     const auto successor = ring_.erase(find_entry(position));
     const size_t index = (successor - ring_.begin()) % ring_.size();
     const double remainder = static_cast<double>(ring_[index].position - position) * 0x1p-64;
     const double fraction = 1 - remainder / get_range_size(ring_, index);
     for (auto& [model, weight] : models_) model.apply_split(index, fraction, -1);
+    return index;
   }
 
   Ring::iterator find_entry(uint64_t position) {
@@ -112,6 +114,9 @@ class NodeAllocator {
 
   Cost compute_cost(size_t index, double completed_fraction) const {
     Cost cost;
+    const double size = get_range_size(ring_, index) * ring_.size();
+    cost.add_term(kRangeWeight, size, {0, 0, -size});
+    cost.add_term(kRangeWeight, 0, {0, 0, size});
     for (const auto& [model, weight] : models_) {
       for (const LoadChange& change : model.compute_changes(index)) {
         const double divisor = change.node == new_entry_.node ? completed_fraction : 1;
@@ -121,7 +126,7 @@ class NodeAllocator {
     return cost;
   }
 
-  std::vector<size_t> list_candidate_ranges() const {
+  void append_candidate_ranges(std::vector<size_t>& indexes) const {
     std::vector<uint8_t> is_donor(new_entry_.node + 1);
     for (const auto& [model, weight] : models_) {
       for (const NodeId node : model.list_most_loaded_nodes(kDonorCount)) {
@@ -129,10 +134,10 @@ class NodeAllocator {
         is_donor[node] = 1;
       }
     }
-    std::vector<size_t> indexes;
+    const double large_size = kLargeRangeFactor / ring_.size();
     for (size_t index = 0; index < ring_.size(); ++index) {
       const NodeId node = ring_[index].node;
-      if (ring_.size() <= kMaxExhaustiveRingSize) {
+      if (ring_.size() <= kMaxExhaustiveRingSize || get_range_size(ring_, index) > large_size) {
         indexes.push_back(index);
       } else if (node < is_donor.size() && is_donor[node] != 0) {
         for (size_t distance = 0; distance < kReplicationFactor; ++distance) {
@@ -140,7 +145,6 @@ class NodeAllocator {
         }
       }
     }
-    return indexes;
   }
 
   Ring ring_;

@@ -94,10 +94,14 @@ double measure_idle_frames_per_second(TestCluster& cluster) {
 }
 
 TEST(FailureDetectorTest, LargeClusterHasConstantTrafficAndDetectsFailures) {
+  const double small_cluster_rate = [] {
+    TestCluster small_cluster(1, 20, 1);
+    EXPECT_TRUE(small_cluster.start_all_nodes());
+    return measure_idle_frames_per_second(small_cluster);
+  }();
   TestCluster cluster(1, 100, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
-  // A probe and a response every 200 ms, and the heartbeats of five voters.
-  EXPECT_LT(measure_idle_frames_per_second(cluster), 11.5);
+  EXPECT_LE(measure_idle_frames_per_second(cluster), small_cluster_rate);
   ASSERT_OK(cluster.change_schema(cluster.nodes[50], make_keyspace("features")));
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged(); }, 1s));
   cluster.nodes[60].machine->cut_power();

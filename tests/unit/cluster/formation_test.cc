@@ -137,19 +137,57 @@ TEST(FormationTest, RefusesChangedOrInvalidSettings) {
   expect_refusal(cluster, node, ErrorCode::invalid_configuration, "rack=rack2");
 }
 
-TEST(FormationTest, ReportsDamagedAndMissingFiles) {
-  for (const char* file_name : {"identity", "raft", "metadata"}) {
-    TestCluster cluster(1, 1);
-    ASSERT_TRUE(cluster.start_all_nodes());
-    cluster.simulation.run_for(1s);
-    TestNode& node = cluster.nodes[0];
-    const std::string path = fmt::format("{}/{}", TestCluster::kDirectory, file_name);
-    node.machine->cut_power();
-    node.machine->get_disk().corrupt_byte(path, 14);
-    expect_refusal(cluster, node, ErrorCode::corruption, file_name);
-    node.machine->get_disk().remove_file(path);
-    expect_refusal(cluster, node, ErrorCode::corruption, file_name);
+uint64_t get_incarnation(const TestNode& node) {
+  return node.get_metadata().get_local_node().incarnation;
+}
+
+// The log still accepts a change when `node` is needed for the quorum.
+void expect_node_votes(TestCluster& cluster, TestNode& node) {
+  cluster.simulation.run_for(5s);
+  cluster.nodes[&node == &cluster.nodes[2] ? 1 : 2].machine->cut_power();
+  EXPECT_OK(cluster.change_schema(node, make_keyspace("last")));
+}
+
+TEST(FormationTest, RebuildsADamagedFile) {
+  for (const std::string_view file_name : {"identity", "raft", "metadata"}) {
+    for (const size_t index : {0, 1}) {
+      SCOPED_TRACE(file_name);
+      TestCluster cluster(1, 3);
+      ASSERT_TRUE(cluster.start_all_nodes());
+      TestNode& node = cluster.nodes[index];
+      ASSERT_OK(cluster.change_schema(node, make_keyspace("features")));
+      ASSERT_OK(cluster.change_schema(node, make_table("features", "users")));
+      const uint64_t incarnation = get_incarnation(node);
+      node.machine->cut_power();
+      node.machine->get_disk().corrupt_byte(
+          fmt::format("{}/{}", TestCluster::kDirectory, file_name), 14);
+      ASSERT_TRUE(cluster.start_all_nodes());
+      expect_node_votes(cluster, node);
+      EXPECT_EQ(get_incarnation(node) != incarnation, file_name == "raft");
+    }
   }
+}
+
+TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& node = cluster.nodes[1];
+  const uint64_t incarnation = get_incarnation(node);
+  const auto old_disk = node.machine->get_disk().take_snapshot();
+  cluster.nodes[2].machine->cut_power();
+  ASSERT_OK(cluster.change_schema(node, make_keyspace("features")));
+  cluster.nodes[0].machine->cut_power();
+  for (int restoration = 0; restoration < 2; ++restoration) {
+    node.machine->cut_power();
+    node.machine->get_disk().restore_snapshot(old_disk);
+    if (!cluster.nodes[0].machine->is_running()) TestCluster::start_node(cluster.nodes[0]);
+    cluster.simulation.run_for(100ms);
+    ASSERT_TRUE(cluster.start_all_nodes());
+    cluster.simulation.run_for(10s);
+    EXPECT_NE(get_incarnation(node), incarnation);
+  }
+  expect_node_votes(cluster, node);
+  EXPECT_NE(node.get_metadata().get_schema().find_keyspace("features"), nullptr);
 }
 
 TEST(FormationTest, KeepsFiveVotersAndReplacesAFailedOne) {

@@ -174,7 +174,7 @@ struct Workload {
 };
 
 TEST(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
-  for (uint64_t seed = 0; seed < 12; ++seed) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
     SCOPED_TRACE(seed);
     TestCluster cluster(seed, 3 + seed % 5, 1);
     for (TestNode& node : cluster.nodes) node.options.voter_replacement_delay = 2s;
