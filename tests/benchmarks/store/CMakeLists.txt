@@ -1,0 +1,3 @@
+add_executable(store_benchmark store_benchmark.cc)
+target_link_libraries(store_benchmark PRIVATE widecore_storage)
+target_include_directories(store_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
