@@ -104,6 +104,8 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
                                                                    : store.compact_sstables());
         if (!result) log_info("{} failed: {}", get_fault_name(kind), result.error().message);
       });
+    case FaultKind::rotating_partition:
+      return rotate_partitions();
     case FaultKind::schema_change:
       return cluster_.get_client_machine().spawn_task([this] { return workload_.change_schema(); });
     case FaultKind::slow_disk:
@@ -142,6 +144,23 @@ void FaultInjector::inject_network_fault(FaultKind kind, size_t node) {
     log_info("healing {} links of {}", links.size(), links.front().first->get_name());
     for (const auto& [source, destination] : links) simulation_.unblock_link(*source, *destination);
   });
+}
+
+void FaultInjector::rotate_partitions() {
+  for (int64_t step_count = random_.draw_between(2, 5); step_count > 0; --step_count) {
+    const size_t node = random_.draw_below(cluster_.get_node_count());
+    log_info("delaying the input of node{}", node);
+    const Duration window = 4 * (settings_.network.max_latency + settings_.max_disk_latency);
+    const auto delay_input = [&](Duration delay) {
+      for (size_t source = 0; source < cluster_.get_node_count(); ++source) {
+        simulation_.set_link_delay(cluster_.get_machine(source), cluster_.get_machine(node), delay);
+      }
+    };
+    delay_input(6 * window);
+    simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(window); });
+    simulation_.run_for(window);
+    delay_input({});
+  }
 }
 
 void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {

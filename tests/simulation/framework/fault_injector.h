@@ -26,6 +26,7 @@ class FaultInjector {
  private:
   void inject_fault(FaultKind kind, size_t node);
   void inject_network_fault(FaultKind kind, size_t node);
+  void rotate_partitions();
   void inject_disk_fault(FaultKind kind, size_t node);
   Result<> lose_disk(FaultKind kind);
   void corrupt_random_byte(SimulatedDisk& disk);

@@ -18,6 +18,7 @@ std::string_view get_fault_name(FaultKind kind) {
                                                                     "partition",
                                                                     "one_way_partition",
                                                                     "client_partition",
+                                                                    "rotating_partition",
                                                                     "link_delay",
                                                                     "connection_reset",
                                                                     "clock_skew",
@@ -60,7 +61,7 @@ Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_fau
   settings.replication_factor = node_count >= 5 && random.draw_bool(0.5) ? 5 : 3;
   settings.sharding_ignore_msb = draw_element(random, {12, 20});
   settings.network = {.max_latency = draw_element<Duration>(random, {40us, 200us, 1ms}),
-                      .spike_probability = draw_element(random, {0.0, 0.002, 0.03}),
+                      .spike_probability = draw_element(random, {0.0, 0.002, 0.03, 0.2}),
                       .max_spike = draw_element<Duration>(random, {2ms, 50ms})};
   settings.max_disk_latency = draw_element<Duration>(random, {100us, 500us, 3ms});
   settings.request_timeout = draw_element<Duration>(random, {100ms, 500ms, 2s});
@@ -75,7 +76,10 @@ Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_fau
   settings.delete_fraction = draw_element(random, {0.05, 0.2, 0.45});
   settings.ttl_fraction = draw_element(random, {0.0, 0.1, 0.4});
 
-  settings.round_count = random.draw_between(15, 45);
+  settings.grouped_fraction = draw_element(random, {0.1, 0.25, 0.8});
+
+  settings.max_burst_size = draw_element(random, {12, 24, 60});
+  settings.round_count = random.draw_between(360, 1000) / std::max(20, settings.max_burst_size);
   settings.max_round_gap = draw_element<Duration>(random, {50ms, 1s, 4s});
   for (const FaultKind kind : list_fault_kinds()) {
     if (random.draw_bool(is_disk_loss(kind) ? 0.2 : 0.4) &&

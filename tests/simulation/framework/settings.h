@@ -18,6 +18,7 @@ enum class FaultKind : uint8_t {
   partition,
   one_way_partition,
   client_partition,
+  rotating_partition,  // Leaves each replica with another subset of the writes.
   link_delay,
   connection_reset,
   clock_skew,
@@ -32,7 +33,7 @@ enum class FaultKind : uint8_t {
   disk_rollback,
   disk_corruption,
 };
-inline constexpr size_t kFaultKindCount = 21;
+inline constexpr size_t kFaultKindCount = 22;
 
 inline constexpr size_t kMemoryBytesPerCore = 64_MiB;
 
@@ -58,8 +59,10 @@ struct Settings {
   double quorum_fraction = 1;
   double delete_fraction = 0;
   double ttl_fraction = 0;
+  double grouped_fraction = 0;
 
   int round_count = 0;
+  int max_burst_size = 0;
   Duration max_round_gap{};
   std::vector<FaultKind> fault_kinds;
 

@@ -204,7 +204,7 @@ ReadStatement draw_read_statement(Random& random, const Settings& settings, int 
         draw_element(random, {partition, partition, partition, groups, group, items, row}));
     selection.is_reversed = random.draw_bool(0.2);
   }
-  selection.is_grouped = random.draw_bool(0.25);
+  selection.is_grouped = random.draw_bool(settings.grouped_fraction);
   if (selection.is_grouped) append_text(read.statement, " GROUP BY partition_key, group_key");
   if (selection.is_reversed) append_text(read.statement, " ORDER BY group_key DESC");
   if (random.draw_bool(0.4)) {

@@ -38,7 +38,7 @@ Task<Result<>> Workload::set_up(std::vector<std::string> hosts) {
 void Workload::start_burst(Duration window) {
   Random& random = get_random();
   const int hot_partition = random.draw_below(settings_.partition_count);
-  for (int64_t count = random.draw_between(4, 24); count > 0; --count) {
+  for (int64_t count = random.draw_between(4, settings_.max_burst_size); count > 0; --count) {
     const int partition =
         random.draw_bool(0.7) ? hot_partition : random.draw_below(settings_.partition_count);
     pending_.spawn(run_operation_after(Duration(random.draw_below(window.count())), partition));
