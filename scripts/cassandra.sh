@@ -87,7 +87,7 @@ start_node() {
     "-javaagent:$(echo "$LIBRARY_DIRECTORY"/jamm-*.jar)" -Dcassandra-foreground=yes \
     "-Dcassandra.config=file://$node_directory/cassandra.yaml" \
     "-Dcassandra.storagedir=$node_directory" "-Dcassandra.triggers_dir=$node_directory/triggers" \
-    -Dcassandra.skip_wait_for_gossip_to_settle=0 \
+    -Dcassandra.skip_wait_for_gossip_to_settle=0 -Dcassandra.test.flush_local_schema_changes=false \
     "-Dlogback.configurationFile=$PWD/scripts/cassandra/logback.xml" -cp "$LIBRARY_DIRECTORY/*" \
     org.apache.cassandra.service.CassandraDaemon >"$node_directory/cassandra.log" 2>&1 </dev/null &
   echo $! >"$node_directory/pid"

@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # Installs what the tests need, builds, and runs them.
-# usage: scripts/test.sh [dev] [sanitize] [integration] [faults]     (default: all)
+# usage: scripts/test.sh [dev] [sanitize] [integration] [differential] [faults]     (default: all)
 #   dev, sanitize: the unit and simulation tests in that build
 #   integration:   the tests against real node processes of the dev build
+#   differential:  Apache Cassandra's recorded answers; with WIDECORE_DIFFERENTIAL_SEEDS=N also N
+#                  thousand random statements on both systems, for which it downloads Cassandra
 #   faults:        the same under load, with process, network and disk faults
 source "$(dirname "$0")/common.sh"
 
@@ -23,14 +25,14 @@ run_process_tests() {
   "${pytest[@]}" --numprocesses $((worker_count > 8 ? 8 : worker_count)) --dist loadfile "tests/$1"
 }
 
-(($# > 0)) || set -- dev sanitize integration faults
+(($# > 0)) || set -- dev sanitize integration differential faults
 install_test_packages
 for suite in "$@"; do
   case $suite in
     dev | sanitize) run_unit_tests "$suite" ;;
-    integration | faults) run_process_tests "$suite" ;;
+    integration | differential | faults) run_process_tests "$suite" ;;
     *)
-      echo "error: unknown suite '$suite'; expected dev, sanitize, integration or faults" >&2
+      echo "error: unknown suite '$suite'; expected dev, sanitize, integration, differential or faults" >&2
       exit 2
       ;;
   esac

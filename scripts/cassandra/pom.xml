@@ -10,7 +10,7 @@
     <dependency>
       <groupId>org.apache.cassandra</groupId>
       <artifactId>cassandra-all</artifactId>
-      <version>5.0.4</version>
+      <version>5.0.6</version>
     </dependency>
   </dependencies>
 </project>

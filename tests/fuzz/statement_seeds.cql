@@ -19,3 +19,4 @@ ALTER TABLE k.t ADD (e int, f text)
 ALTER TYPE k.point RENAME x TO w
 CREATE KEYSPACE x WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}
 DESCRIBE TABLE k.t WITH INTERNALS
+SELECT m[1..9], s[..'2021-01-01'], ttl(m[5]), writetime(u.x), map_keys(m), collection_avg(l), collection_count(s) FROM t

@@ -81,7 +81,7 @@ Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, V
       return make_invalid_error("list index {} is out of bounds: {} has {} elements", index,
                                 column.name, elements.size());
     }
-    add_cell(column, elements[index].path, value);
+    if (!value.is_unset()) add_cell(column, elements[index].path, value);
     return {};
   }
   ElementList removed = split_elements(column.type, value.get_bytes());
@@ -102,7 +102,7 @@ Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operat
                                          WriteClock& clock) {
   for (const ColumnOperation& operation : operations) {
     ASSIGN_OR_RETURN(const Value value, evaluate_term(operation.value, context));
-    if (value.is_unset()) continue;
+    if (value.is_unset() && operation.kind != Kind::assign_list_element) continue;
     if (!operation.column->type.is_multi_cell() || operation.kind == Kind::delete_column) {
       add_cell(*operation.column, {}, value);
     } else if (operation.needs_current_list()) {

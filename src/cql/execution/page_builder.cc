@@ -9,6 +9,22 @@ namespace {
 // Bounds what the selectors of one row may compute.
 constexpr size_t kMaxRowBytes = 64_MiB;
 
+// Writes a [value] and returns the address after it. Most values are too short for a call of
+// memcpy to pay, so two overlapping words copy those of 8 to 16 bytes.
+inline char* store_value(char* destination, Value value) {
+  constexpr size_t kWordSize = sizeof(uint64_t);
+  store_big_endian(destination, value.get_wire_length());
+  destination += sizeof(int32_t);
+  const Bytes bytes = value.get_bytes();
+  if (bytes.size() >= kWordSize && bytes.size() <= 2 * kWordSize) {
+    std::memcpy(destination, bytes.data(), kWordSize);
+    std::memcpy(destination + bytes.size() - kWordSize, bytes.end() - kWordSize, kWordSize);
+  } else if (!bytes.empty()) {
+    std::memcpy(destination, bytes.data(), bytes.size());
+  }
+  return destination + bytes.size();
+}
+
 }  // namespace
 
 PageBuilder::PageBuilder(const SelectPlan& plan, const RowFilter& filter,
@@ -75,39 +91,54 @@ bool PageBuilder::record_error(Error error) {
   return false;
 }
 
+bool PageBuilder::record_size_error(size_t limit_bytes) {
+  return record_error(
+      make_invalid_error("a row or an unpaged result exceeds the limit of {} bytes", limit_bytes)
+          .error());
+}
+
 void PageBuilder::set_boundary_past(Bytes prefix) {
   boundary_.assign(prefix);
   if (!plan_.is_reversed) boundary_.push_back(kAfterSuffix);
 }
 
-inline bool PageBuilder::emit_row(Bytes position) {
+bool PageBuilder::append_computed_row(Bytes position) {
   const size_t offset = output_.size();
   for (const Term& term : plan_.outputs) {
-    if (term.kind == Term::Kind::input) [[likely]] {
-      protocol::append_value(output_, context_.inputs[term.index]);
-      continue;
-    }
     Result<Value> value = evaluate_term(term, context_);
     if (!value) return record_error(std::move(value.error()));
     if (value->is_unset()) return record_error(make_invalid_error("a selector is unset").error());
     protocol::append_value(output_, *value);
-    if (output_.size() - offset > kMaxRowBytes) {
-      return record_error(
-          make_invalid_error("a result row exceeds the limit of {} bytes", kMaxRowBytes).error());
-    }
+    if (output_.size() - offset > kMaxRowBytes) return record_size_error(kMaxRowBytes);
   }
   context_.arena.release_buffers(bound_buffer_count_);
   if (plan_.sort_column_count != 0) {
     sort_entries_.emplace_back(std::string(get_prefix(position, plan_.sort_column_count)), offset,
                                output_.size() - offset);
   }
+  return true;
+}
+
+[[gnu::always_inline]] inline bool PageBuilder::append_plain_row() {
+  const Value* const inputs = context_.inputs.data();
+  const std::span<const uint32_t> indexes = plan_.plain_output_indexes;
+  size_t size = indexes.size() * sizeof(int32_t);
+  for (const uint32_t index : indexes) size += inputs[index].get_bytes().size();
+  if (size > kMaxRowBytes) return record_size_error(kMaxRowBytes);
+  char* destination = output_.extend(size);
+  for (const uint32_t index : indexes) destination = store_value(destination, inputs[index]);
+  return true;
+}
+
+[[gnu::always_inline]] inline bool PageBuilder::emit_row(Bytes position) {
+  if (!(plan_.plain_output_indexes.empty() ? append_computed_row(position) : append_plain_row())) {
+    return false;
+  }
   if (++row_count_ < max_row_count_ && output_.size() < options_.byte_limit) [[likely]]
     return true;
   is_page_complete_ = true;
   if (row_count_ == max_row_count_ || options_.page_size != kNoRowLimit) return false;
-  return record_error(make_invalid_error("the result exceeds the limit of {} bytes; use paging",
-                                         options_.byte_limit)
-                          .error());
+  return record_size_error(options_.byte_limit);
 }
 
 inline bool PageBuilder::count_partition_row() {
@@ -160,14 +191,15 @@ bool PageBuilder::aggregate_row(Bytes position) {
   return !is_partition_finished_;
 }
 
+bool PageBuilder::test_filter() {
+  Result<bool> is_match = filter_.test_row(context_);
+  context_.arena.release_buffers(bound_buffer_count_);
+  return is_match ? *is_match : record_error(std::move(is_match.error()));
+}
+
 // `position` is empty for the static-only row.
-inline bool PageBuilder::consume_row(Bytes position) {
-  if (!filter_.is_empty()) {
-    Result<bool> is_match = filter_.test_row(context_);
-    context_.arena.release_buffers(bound_buffer_count_);
-    if (!is_match) return record_error(std::move(is_match.error()));
-    if (!*is_match) return true;
-  }
+[[gnu::always_inline]] inline bool PageBuilder::consume_row(Bytes position) {
+  if (!filter_.is_empty() && !test_filter()) return status_.has_value();
   if (!plan_.aggregates.empty()) return aggregate_row(position);
   if (plan_.group_column_count && !plan_.pushes_down_groups) {
     emitted_group_prefix_ = get_prefix(position, *plan_.group_column_count);
@@ -182,7 +214,7 @@ inline bool PageBuilder::consume_row(Bytes position) {
   return false;
 }
 
-inline bool PageBuilder::consume_entry(const EntryCursor& entry) {
+[[gnu::always_inline]] inline bool PageBuilder::consume_entry(const EntryCursor& entry) {
   if (!entry.is_row()) return true;
   const Bytes position = entry.get_position();
   if (!emitted_group_prefix_.empty() && position.starts_with(emitted_group_prefix_)) return true;

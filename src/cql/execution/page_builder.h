@@ -66,8 +66,12 @@ class PageBuilder {
   bool close_group();
   bool count_partition_row();
   bool emit_row(Bytes position);
+  bool append_plain_row();
+  bool append_computed_row(Bytes position);
   bool record_error(Error error);
+  bool record_size_error(size_t limit_bytes);
 
+  bool test_filter();
   void open_group(Bytes position);
   void finish_partition();
   void set_boundary_past(Bytes prefix);

@@ -38,6 +38,7 @@ enum class ExpressionKind : uint8_t {
   column,     // text
   field,      // operands[0].text
   element,    // operands[0][operands[1]]
+  slice,      // operands[0][operands[1]..operands[2]]; an omitted bound is `null`
   operation,  // operands[0] text operands[1], where text is one of + - * / %; or -operands[0]
   add,        // operands[0] + operands[1]; only as the value of an Assignment
   subtract    // operands[0] - operands[1]; only as the value of an Assignment

@@ -204,13 +204,19 @@ Expression parse_function_call(ParseCursor& cursor, ExpressionContext context) {
   return call;
 }
 
-// Applies one `[term]` or `.field` to `expression`, if one is next.
-bool accept_subscript(ParseCursor& cursor, Expression& expression, int depth) {
+// Applies one `[term]`, `.field` or, in a selector, `[term..term]` to `expression`, if one is next.
+bool accept_subscript(ParseCursor& cursor, Expression& expression, ExpressionContext context) {
   if (cursor.accept_syntax("[")) {
-    if (cursor.is_at(". .")) cursor.refuse_feature("collection slices");
-    expression = make_binary_expression(ExpressionKind::element, std::move(expression),
-                                        parse_expression(cursor, {.depth = depth + 1}));
-    if (cursor.is_at(".")) cursor.refuse_feature("collection slices");
+    const auto parse_key = [&](std::string_view omission_mark) {
+      const bool is_omitted = context.allows_columns && cursor.is_at(omission_mark);
+      return is_omitted ? Expression() : parse_expression(cursor, {.depth = context.depth + 1});
+    };
+    expression =
+        make_binary_expression(ExpressionKind::element, std::move(expression), parse_key(". ."));
+    if (context.allows_columns && cursor.accept_syntax(". .")) {
+      expression.kind = ExpressionKind::slice;
+      expression.operands.push_back(parse_key("]"));
+    }
     cursor.expect_syntax("]");
     return true;
   }
@@ -260,7 +266,7 @@ Expression parse_factor(ParseCursor& cursor, ExpressionContext context) {
     return negation;
   }
   Expression expression = parse_primary_expression(cursor, context);
-  while (context.allows_columns && accept_subscript(cursor, expression, context.depth)) {
+  while (context.allows_columns && accept_subscript(cursor, expression, context)) {
     cursor.check_depth(context.depth - 1 + measure_depth(expression));
   }
   return expression;
@@ -330,7 +336,7 @@ Expression parse_column(ParseCursor& cursor) {
 
 Expression parse_column_target(ParseCursor& cursor) {
   Expression target = parse_column(cursor);
-  accept_subscript(cursor, target, 1);
+  accept_subscript(cursor, target, {});
   return target;
 }
 

@@ -73,7 +73,9 @@ Lexeme match_number(std::string_view input) {
   }
   const size_t integer_size = skip_while(input, 0, is_digit);
   size_t size = integer_size;
-  if (input.substr(size).starts_with('.')) size = skip_while(input, size + 1, is_digit);
+  if (input.substr(size).starts_with('.') && !input.substr(size).starts_with("..")) {
+    size = skip_while(input, size + 1, is_digit);
+  }
   if (starts_with_ignoring_case(input.substr(size), "e")) {
     size_t exponent_start = size + 1;
     if (input.substr(exponent_start, 1).find_first_of("+-") == 0) ++exponent_start;

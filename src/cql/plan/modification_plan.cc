@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/term/expression_rules.h"
 #include "cql/value/cell_path.h"
 
 namespace widecore::cql {
@@ -47,9 +48,13 @@ Result<ColumnOperation> compile_target(const Expression& target, TermCompiler& c
   const bool is_list = type.kind == TypeKind::list;
   if (is_list) operation.kind = Kind::assign_list_element;
   ASSIGN_OR_RETURN(operation.key,
-                   compiler.compile_term(
-                       target.operands[1], is_list ? CqlType{TypeKind::int32} : type.parameters[0],
-                       fmt::format("{}({})", is_list ? "idx" : "key", column->name)));
+                   compiler.compile_term(target.operands[1],
+                                         is_list ? CqlType{TypeKind::int32} : type.parameters[0],
+                                         fmt::format("{}({})",
+                                                     is_list                      ? "idx"
+                                                     : type.kind == TypeKind::map ? "key"
+                                                                                  : "value",
+                                                     column->name)));
   return operation;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/term/expression_rules.h"
 #include "cql/term/functions.h"
 
 namespace widecore::cql {
@@ -149,6 +150,10 @@ Result<> check_compatibility(const Condition& condition, std::span<const Conditi
         (condition.is_upper_bound() && other.is_upper_bound())) {
       return make_invalid_error("more than one restriction was found for the {} bound on {}",
                                 condition.is_lower_bound() ? "start" : "end", name);
+    }
+    if ((condition.is_lower_bound() || condition.is_upper_bound()) !=
+        (other.is_lower_bound() || other.is_upper_bound())) {
+      return make_invalid_error("{} cannot be restricted by both CONTAINS and an inequality", name);
     }
     if (first != other_first) {
       return make_invalid_error(

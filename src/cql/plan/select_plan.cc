@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/term/expression_rules.h"
 #include "cql/term/functions.h"
 #include "cql/value/json.h"
 
@@ -10,6 +11,11 @@ namespace {
 
 // Appends the protocol's [option].
 void append_type_option(ByteBuffer& output, const CqlType& type) {
+  if (type.kind == TypeKind::duration) {
+    // Its id is new in protocol v5; in v4 it is a custom type.
+    protocol::append_short(output, 0);
+    return protocol::append_string(output, "org.apache.cassandra.db.marshal.DurationType");
+  }
   protocol::append_short(output, static_cast<uint16_t>(type.kind));
   const bool is_user_type = type.kind == TypeKind::user_type;
   if (is_user_type) {
@@ -59,19 +65,43 @@ Result<> compile_outputs(const SelectStatement& statement, TermCompiler& compile
   }
   for (const Selector& selector : statement.selectors) {
     ASSIGN_OR_RETURN(Term term, compiler.compile_selector(selector.expression));
-    add_output(std::move(term), selector.alias.value_or(format_selector(selector.expression)));
+    const bool is_identity_cast =
+        selector.expression.kind == ExpressionKind::cast && term.kind != Term::Kind::call;
+    const Expression& name_source =
+        is_identity_cast ? selector.expression.operands[0] : selector.expression;
+    add_output(std::move(term), selector.alias.value_or(format_selector(name_source)));
   }
   if (statement.is_json) convert_outputs_to_json(plan);
   plan.aggregates = compiler.get_aggregates();
   return {};
 }
 
-bool restricts_rows(const Restrictions& restrictions) {
-  return restrictions.has_clustering_ranges() ||
-         std::ranges::any_of(restrictions.filters, [](const Condition& filter) {
-           const ColumnKind kind = filter.columns[0].kind;
-           return kind == ColumnKind::clustering || kind == ColumnKind::regular;
+// `kind` is clustering or regular.
+bool restricts_kind(const Restrictions& restrictions, ColumnKind kind) {
+  return (kind == ColumnKind::clustering && restrictions.has_clustering_ranges()) ||
+         std::ranges::any_of(restrictions.filters, [&](const Condition& filter) {
+           return filter.columns[0].kind == kind;
          });
+}
+
+bool restricts_rows(const Restrictions& restrictions) {
+  return restricts_kind(restrictions, ColumnKind::clustering) ||
+         restricts_kind(restrictions, ColumnKind::regular);
+}
+
+// `inputs` are those of the selectors.
+Result<> check_static_selection(const SelectPlan& plan, std::span<const RowInput> inputs) {
+  const auto selects_kind = [&](ColumnKind kind) {
+    return std::ranges::any_of(inputs,
+                               [&](const RowInput& input) { return input.column->kind == kind; });
+  };
+  if (selects_kind(ColumnKind::static_column) && !selects_kind(ColumnKind::clustering) &&
+      !selects_kind(ColumnKind::regular) &&
+      restricts_kind(plan.restrictions, ColumnKind::clustering)) {
+    return make_invalid_error(
+        "clustering columns cannot be restricted if only static columns are selected");
+  }
+  return {};
 }
 
 // `inputs` are those of the selectors.
@@ -82,6 +112,9 @@ Result<> check_distinct(const SelectPlan& plan, std::span<const RowInput> inputs
   }
   if (plan.per_partition_limit) {
     return make_invalid_error("PER PARTITION LIMIT is not allowed with SELECT DISTINCT");
+  }
+  if (plan.sort_column_count != 0) {
+    return make_invalid_error("SELECT DISTINCT cannot order partitions by a clustering column");
   }
   size_t key_column_count = 0;
   for (const RowInput& input : inputs) {
@@ -206,8 +239,9 @@ Result<SelectPlan> compile_select(const SelectStatement& statement, TermCompiler
                                                   "[per_partition_limit]"));
   ASSIGN_OR_RETURN(plan.timeout, compiler.compile_optional_term(statement.using_clause.timeout,
                                                                 TypeKind::duration, "[timeout]"));
-  if (statement.is_distinct) RETURN_IF_ERROR(check_distinct(plan, compiler.get_inputs()));
+  RETURN_IF_ERROR(check_static_selection(plan, compiler.get_inputs()));
   RETURN_IF_ERROR(compile_ordering(statement, compiler, plan));
+  if (statement.is_distinct) RETURN_IF_ERROR(check_distinct(plan, compiler.get_inputs()));
   RETURN_IF_ERROR(compile_grouping(statement, compiler, plan));
 
   const Restrictions& restrictions = plan.restrictions;
@@ -223,6 +257,10 @@ Result<SelectPlan> compile_select(const SelectStatement& statement, TermCompiler
     plan.filter_subjects.push_back(compile_filter_subject(filter, compiler));
   }
   plan.returns_static_only_row = plan.table->static_count > 0 && !restricts_rows(restrictions);
+  if (plan.sort_column_count == 0 && std::ranges::count(plan.outputs, Term::Kind::input,
+                                                        &Term::kind) == std::ssize(plan.outputs)) {
+    for (const Term& output : plan.outputs) plan.plain_output_indexes.push_back(output.index);
+  }
   plan.layout = RowLayout(*plan.table, compiler.get_inputs());
   plan.metadata = protocol::RowsMetadata(plan.result_columns);
   return plan;

@@ -16,6 +16,8 @@ struct SelectPlan {
   std::vector<Term> filter_subjects;  // The left side of each of `restrictions.filters`.
   RowLayout layout;
   std::vector<Term> outputs;
+  // The input index of each output, if rows are neither computed nor sorted; else empty.
+  std::vector<uint32_t> plain_output_indexes;
   std::vector<Aggregate> aggregates;
   std::vector<protocol::ColumnSpec> result_columns;
   protocol::RowsMetadata metadata;

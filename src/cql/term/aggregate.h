@@ -11,6 +11,10 @@ enum class AggregateKind : uint8_t { count, min, max, sum, avg };
 
 std::optional<AggregateKind> find_aggregate_kind(std::string_view name);
 
+inline bool accepts_argument(AggregateKind kind, const CqlType& type) {
+  return (kind != AggregateKind::sum && kind != AggregateKind::avg) || is_number(type.kind);
+}
+
 struct Aggregate {
   AggregateKind kind = AggregateKind::count;
   Term argument;  // For count(*), a constant.

@@ -142,6 +142,9 @@ FunctionBody find_cast_function(TypeKind source, TypeKind target) {
     const bool has_text_form = source < duration && source != blob && source != text;
     return has_text_form ? cast_to_text : nullptr;
   }
+  if ((source == bigint && target == date) || (source == timestamp && target == bigint)) {
+    return convert_time;
+  }
   const bool is_instant = source == timeuuid || source == timestamp || source == date;
   return is_instant && (target == timestamp || target == date) ? convert_time : nullptr;
 }
@@ -163,23 +166,6 @@ Result<Value> build_composite_value(const Term& call, Arguments arguments,
   ByteBuffer normalized;
   append_normalized_value(normalized, type, output);
   return store_value(context, std::move(normalized));
-}
-
-Result<Value> select_field(const Term& call, Arguments arguments, EvaluationContext&) {
-  return split_elements(call.operands[0].type, arguments[0].get_bytes())[call.index];
-}
-
-Result<Value> select_element(const Term& call, Arguments arguments, EvaluationContext&) {
-  const CqlType& type = call.operands[0].type;
-  const ElementList elements = split_elements(type, arguments[0].get_bytes());
-  const size_t stride = type.parameters.size();
-  for (size_t index = 0; index < elements.size(); index += stride) {
-    const Bytes key = elements[index].get_bytes();
-    if (compare_values(type.parameters[0], key, arguments[1].get_bytes()) == 0) {
-      return elements[index + stride - 1];
-    }
-  }
-  return Value();
 }
 
 Result<Value> compute_key_token(const Term&, Arguments arguments, EvaluationContext& context) {

@@ -30,12 +30,6 @@ FunctionBody find_cast_function(TypeKind source, TypeKind target);
 // Builds the collection, tuple or user type `call.type` from its elements or fields.
 Result<Value> build_composite_value(const Term& call, std::span<const Value> arguments,
                                     EvaluationContext& context);
-// Returns field `call.index` of a user type.
-Result<Value> select_field(const Term& call, std::span<const Value> arguments,
-                           EvaluationContext& context);
-// Returns the value of a map for a key, or the element of a set if it is present.
-Result<Value> select_element(const Term& call, std::span<const Value> arguments,
-                             EvaluationContext& context);
 Result<Value> compute_key_token(const Term& call, std::span<const Value> arguments,
                                 EvaluationContext& context);
 Result<Value> encode_json_value(const Term& call, std::span<const Value> arguments,

@@ -69,6 +69,13 @@ struct Term {
   CqlType type;
 };
 
+inline Term make_call_term(FunctionBody body, CqlType type, std::vector<Term> operands) {
+  return {.kind = Term::Kind::call,
+          .body = body,
+          .operands = std::move(operands),
+          .type = std::move(type)};
+}
+
 Result<Value> evaluate_call(const Term& call, EvaluationContext& context);
 
 // The result is valid for `term.type` and normalized. Only a marker can be unset.

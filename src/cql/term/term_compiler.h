@@ -81,7 +81,4 @@ class TermCompiler {
   size_t term_count_ = 0;
 };
 
-// Returns the name of a result column for `expression`, such as "system.max(price)".
-std::string format_selector(const Expression& expression);
-
 }  // namespace widecore::cql

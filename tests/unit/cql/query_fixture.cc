@@ -12,6 +12,9 @@ namespace {
 
 CqlType read_type_option(ByteReader& reader) {
   CqlType type{static_cast<TypeKind>(protocol::read_short(reader))};
+  if (type.kind == TypeKind{0} && protocol::read_string(reader).ends_with("DurationType")) {
+    type.kind = TypeKind::duration;
+  }
   if (type.is_native()) return type;
   if (type.kind == TypeKind::user_type) {
     type.keyspace = protocol::read_string(reader);

@@ -42,7 +42,7 @@ constexpr LiteralCase kLiteralCases[] = {
     {"time", "'00:00:01.000000001'", "000000003b9aca01", "'00:00:01.000000001'"},
     {"duration", "1y2mo1w1us", "1c0e87d0", "'1y2mo7d1us'"},
     {"duration", "-1m1ms", "0000f81bf0ad347f", "'-1m1ms'"},
-    {"duration", "'P1M2DT1S'", "0204f077359400", "'1mo2d1s'"},
+    {"duration", R"(from_json('"P1M2DT1S"'))", "0204f077359400", "'1mo2d1s'"},
     {"duration", "P0001-00-02T00:00:01", "1804f077359400", "'1y2d1s'"},
 };
 

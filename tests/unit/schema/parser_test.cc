@@ -17,9 +17,9 @@ using testing::HasSubstr;
 // Returns kind[:text][(operands)], with a marker's index or a type as the text.
 std::string format_expression(const Expression& expression) {
   constexpr std::string_view kKindNames[] = {
-      "null",   "string", "integer", "floating", "boolean",   "uuid",      "blob",    "duration",
-      "marker", "list",   "set",     "map",      "tuple",     "user_type", "hint",    "call",
-      "cast",   "column", "field",   "element",  "operation", "add",       "subtract"};
+      "null",   "string", "integer", "floating", "boolean", "uuid",      "blob", "duration",
+      "marker", "list",   "set",     "map",      "tuple",   "user_type", "hint", "call",
+      "cast",   "column", "field",   "element",  "slice",   "operation", "add",  "subtract"};
   std::string text(kKindNames[std::to_underlying(expression.kind)]);
   if (expression.kind == ExpressionKind::bind_marker)
     text += std::to_string(expression.marker_index);

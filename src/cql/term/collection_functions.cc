@@ -1,0 +1,106 @@
+#include "cql/term/collection_functions.h"
+
+#include "cql/term/aggregate.h"
+#include "cql/term/functions.h"
+#include "model/cql_value.h"
+
+namespace widecore::cql {
+namespace {
+
+using Arguments = std::span<const Value>;
+
+// `call.index` is 0 for the keys and 1 for the values.
+Result<Value> project_map(const Term& call, Arguments arguments, EvaluationContext& context) {
+  const ElementList elements = split_elements(call.operands[0].type, arguments[0].get_bytes());
+  ElementList projected;
+  for (size_t index = call.index; index < elements.size(); index += 2) {
+    projected.push_back(elements[index]);
+  }
+  return build_composite_value(call, projected, context);
+}
+
+Result<Value> count_elements(const Term&, Arguments arguments, EvaluationContext&) {
+  return arguments[0].get_bytes().substr(0, sizeof(int32_t));
+}
+
+// `call.index` is the AggregateKind.
+Result<Value> aggregate_elements(const Term& call, Arguments arguments,
+                                 EvaluationContext& context) {
+  const Aggregate aggregate{static_cast<AggregateKind>(call.index),
+                            {.kind = Term::Kind::input, .type = call.type}};
+  Accumulator accumulator(aggregate);
+  for (const Value& element : split_elements(call.operands[0].type, arguments[0].get_bytes())) {
+    EvaluationContext element_context{.arena = context.arena, .inputs = {&element, 1}};
+    RETURN_IF_ERROR(accumulator.add_row(element_context));
+  }
+  return accumulator.compute_result(context.arena);
+}
+
+std::optional<size_t> find_key_index(const CqlType& type, const ElementList& elements, Bytes key) {
+  const size_t stride = type.parameters.size();
+  for (size_t index = 0; index * stride < elements.size(); ++index) {
+    if (compare_values(type.parameters[0], elements[index * stride].get_bytes(), key) == 0) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Term> make_collection_call(std::string_view name, Term operand) {
+  constexpr std::string_view kAggregatePrefix = "collection";
+  const CqlType type = operand.type;
+  const auto make_call = [&](FunctionBody body, CqlType result_type, uint32_t index) {
+    Term call = make_call_term(body, std::move(result_type), {std::move(operand)});
+    call.index = index;
+    return call;
+  };
+  const bool is_map = type.kind == TypeKind::map;
+  if (is_map && name == "mapkeys") {
+    return make_call(project_map, make_set_type(type.parameters[0], /*is_frozen=*/true), 0);
+  }
+  if (is_map && name == "mapvalues") {
+    return make_call(project_map, make_list_type(type.parameters[1], /*is_frozen=*/true), 1);
+  }
+  if (!type.is_collection() || !name.starts_with(kAggregatePrefix)) return std::nullopt;
+  const std::optional<AggregateKind> kind =
+      find_aggregate_kind(name.substr(kAggregatePrefix.size()));
+  if (kind == AggregateKind::count) return make_call(count_elements, {TypeKind::int32}, 0);
+  if (!kind || is_map || !accepts_argument(*kind, type.parameters[0])) return std::nullopt;
+  return make_call(aggregate_elements, type.parameters[0], std::to_underlying(*kind));
+}
+
+Result<Value> select_member(const Term& call, Arguments arguments, EvaluationContext&) {
+  const CqlType& type = call.operands[0].type;
+  const ElementList elements = split_elements(type, arguments[0].get_bytes());
+  const bool has_key = type.is_collection();
+  const std::optional<size_t> index =
+      has_key ? find_key_index(type, elements, arguments.back().get_bytes()) : call.index;
+  if (!index) return Value();
+  const Value member = elements[has_key ? (*index + 1) * type.parameters.size() - 1 : *index];
+  if (member.is_null() || arguments.size() == (has_key ? 2 : 1)) return member;
+  const CqlType& attribute_type = call.operands[1].type;
+  if (attribute_type.is_native()) return arguments[1];
+  return split_elements(attribute_type, arguments[1].get_bytes())[*index];
+}
+
+Result<Value> select_slice(const Term& call, Arguments arguments, EvaluationContext& context) {
+  const CqlType& type = call.type;
+  const ElementList elements = split_elements(type, arguments[0].get_bytes());
+  const auto is_ordered = [&](Value lower, Value upper) {
+    return lower.is_null() || upper.is_null() ||
+           compare_values(type.parameters[0], lower.get_bytes(), upper.get_bytes()) <= 0;
+  };
+  ElementList selected;
+  for (size_t index = 0; index < elements.size(); ++index) {
+    const Value key = elements[index - index % type.parameters.size()];
+    if (is_ordered(arguments[1], key) && is_ordered(key, arguments[2])) {
+      selected.push_back(elements[index]);
+    }
+  }
+  if (arguments[0].is_null() || (selected.empty() && !type.is_frozen)) return Value();
+  return build_composite_value(call, selected, context);
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,128 @@
+"""The differences from Cassandra that are intended. docs/cql.md lists them."""
+
+import re
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+from differential.client import Answer, Request, WireClient
+from differential.schemas import Table, join_names
+
+# Server error, protocol error (for its own paging state), read failure and write failure.
+INTERNAL_ERRORS = (0x0000, 0x000A, 0x1300, 0x1500)
+INVALID_ERROR = 0x2200
+
+
+@dataclass(frozen=True)
+class Difference:
+    request: Request
+    expected: Answer  # Cassandra's.
+    actual: Answer  # widecore's.
+    table: Table
+    cassandra: WireClient
+    widecore: WireClient
+
+    def has_syntax(self, pattern: str) -> bool:
+        return re.search(pattern, self.request.text) is not None
+
+    def is_refused_only_by_widecore(self, message_pattern: str) -> bool:
+        is_refused = self.expected.error_code is None and self.actual.error_code == INVALID_ERROR
+        return is_refused and re.search(message_pattern, self.actual.message) is not None
+
+    def differs_only_in_rows(self) -> bool:
+        expected = replace(self.expected, routing_indexes=self.actual.routing_indexes)
+        return replace(expected, rows=self.actual.rows) == self.actual
+
+    def agrees_on_variant(self, old_text: str, new_text: str) -> bool:
+        """Whether only the rows differ, and not for the query with a replacement in its text."""
+        request = replace(
+            self.request, text=self.request.text.replace(old_text, new_text), page_size=0
+        )
+        if not self.differs_only_in_rows() or not request.text.startswith("SELECT"):
+            return False
+        expected = self.cassandra.execute_request(request)
+        return bool(expected.rows) and self.widecore.execute_request(request).rows == expected.rows
+
+
+def has_internal_error(difference: Difference) -> bool:
+    is_internal = difference.expected.error_code in INTERNAL_ERRORS
+    return is_internal and difference.actual.error_code in (None, INVALID_ERROR)
+
+
+def has_other_routing(difference: Difference) -> bool:
+    has_no_single_key = not difference.actual.routing_indexes or difference.has_syntax("BATCH")
+    return (
+        has_no_single_key
+        and difference.has_syntax(" IN |BATCH|FILTERING")
+        and difference.differs_only_in_rows()
+        and difference.expected.rows == difference.actual.rows
+    )
+
+
+def has_skipped_check(difference: Difference) -> bool:
+    return (
+        difference.is_refused_only_by_widecore(
+            "null value|unset value|has 0 bytes|Cannot page|is missing"
+        )
+        and difference.has_syntax(r" IN \(\)| IN \?| [<>]=? ")
+        and not any(
+            any(value.strip(b"\0") for value in row if value) for row in difference.expected.rows
+        )
+    )
+
+
+def has_null_bound(difference: Difference) -> bool:
+    return difference.is_refused_only_by_widecore("null value") and difference.has_syntax(
+        r"[<>]=? (null|\?)| IN \(.* ALLOW FILTERING"
+    )
+
+
+def has_multi_column_filter(difference: Difference) -> bool:
+    pattern = "Multi-?column .* filter"
+    return difference.actual.error_code is None and bool(
+        re.search(pattern, difference.expected.message)
+    )
+
+
+def has_empty_key_token(difference: Difference) -> bool:
+    is_empty_key = difference.has_syntax(r"\) = token\((''|0x)\)") or (
+        difference.has_syntax(r"\) = token\(\?\)") and b"" in difference.request.values
+    )
+    return is_empty_key and difference.differs_only_in_rows()
+
+
+def has_unsorted_json(difference: Difference) -> bool:
+    return difference.has_syntax(r"JSON \* .* IN .* ORDER BY") and difference.agrees_on_variant(
+        "JSON ", ""
+    )
+
+
+def depends_on_paging(difference: Difference) -> bool:
+    if not difference.request.page_size or not difference.differs_only_in_rows():
+        return False
+    unpaged = difference.cassandra.execute_request(replace(difference.request, page_size=0))
+    return unpaged.error_code is None and unpaged.rows == difference.actual.rows
+
+
+def depends_on_selection(difference: Difference) -> bool:
+    """Cassandra omits a row whose marker has expired if its older, live cells are not selected."""
+    selectors = f", {join_names(difference.table.regular)} FROM"
+    return not difference.has_syntax(r"\* FROM|DISTINCT") and difference.agrees_on_variant(
+        " FROM", selectors
+    )
+
+
+EXPLANATIONS: dict[str, Callable[[Difference], bool]] = {
+    "Cassandra fails with an internal error": has_internal_error,
+    "equal, except for the routing indexes of a statement with several keys": has_other_routing,
+    "Cassandra skips checks once an IN list or a slice is empty": has_skipped_check,
+    "Cassandra ignores a null bound, or a null in an IN filter": has_null_bound,
+    "Cassandra refuses to filter by a multi-column relation": has_multi_column_filter,
+    "Cassandra reads the whole ring for the token of the empty key": has_empty_key_token,
+    "Cassandra does not sort SELECT JSON * over several partitions": has_unsorted_json,
+    "Cassandra's paged rows differ from its unpaged rows": depends_on_paging,
+    "Cassandra's rows depend on the selected columns": depends_on_selection,
+}
+
+
+def explain_difference(difference: Difference) -> str | None:
+    return next((text for text, applies in EXPLANATIONS.items() if applies(difference)), None)

@@ -1,0 +1,94 @@
+CREATE TYPE point (x int, y text) -- ok
+CREATE TABLE t (p int, c int, s int STATIC, v bigint, d duration, l list<int>, m map<text, int>, u point, PRIMARY KEY (p, c)) -- ok
+INSERT INTO t (p, c, s, v, d, l, m, u) VALUES (1, 2, 3, 4, 1h, [5], {'a': 6}, {x: 7}) USING TIMESTAMP 8 -- ok
+SELECT d FROM t -- d DurationType; 0x0000fc068c61714000
+SELECT s FROM t WHERE p = 1 AND c = 2 -- error 0x2200
+SELECT p, max(s) FROM t WHERE c > 0 ALLOW FILTERING -- error 0x2200
+SELECT s, c FROM t WHERE p = 1 AND c = 2 -- s 9, c 9; 0x00000003 0x00000002
+SELECT DISTINCT p FROM t WHERE p IN (1, 2) ORDER BY c -- error 0x2200
+SELECT cast(p AS int), cast(v AS date), cast(v AS text), cast(c AS float) FROM t -- p 9, cast(v as date) 11, cast(v as text) d, cast(c as float) 8; 0x00000001 0x80000000 0x34 0x40000000
+SELECT cast(v AS timestamp) FROM t -- error 0x2200
+SELECT cast(l AS text) FROM t -- error 0x2200
+SELECT writetime(u), writetime(m), maxwritetime(l), ttl(u), ttl(v) FROM t -- writetime(u) 20<2>, writetime(m) 20<2>, maxwritetime(l) 2, ttl(u) 20<9>, ttl(v) 9; 0x00000002000000080000000000000008ffffffff 0x00000001000000080000000000000008 0x0000000000000008 0x00000002ffffffffffffffff null
+SELECT writetime(m['a']), writetime(u.x), ttl(m['b']) FROM t -- writetime(m['a']) 2, writetime(u.x) 2, ttl(m['b']) 9; 0x0000000000000008 0x0000000000000008 null
+SELECT m['a'], u.x, (p, c), [p, c], count(1), count(v) FROM t -- m['a'] 9, u.x 9, (p, c) 31<9,9>, [p, c] 20<9>, count 2, system.count(v) 2; 0x00000006 0x00000007 0x00000004000000010000000400000002 0x0000000200000004000000010000000400000002 0x0000000000000001 0x0000000000000001
+SELECT l[0] FROM t -- error 0x2200
+SELECT m['a'..'b'], m[..'0'], m['a'..] FROM t -- m['a'..'b'] 21<d,9>, m[..'0'] 21<d,9>, m['a'..] 21<d,9>; 0x0000000100000001610000000400000006 null 0x0000000100000001610000000400000006
+SELECT map_keys(m), map_values(m), collection_count(l), collection_min(l), collection_max(l), collection_sum(l), collection_avg(l) FROM t -- system.map_keys(m) 22<d>, system.map_values(m) 20<9>, system.collection_count(l) 9, system.collection_min(l) 9, system.collection_max(l) 9, system.collection_sum(l) 9, system.collection_avg(l) 9; 0x000000010000000161 0x000000010000000400000006 0x00000001 0x00000005 0x00000005 0x00000005 0x00000005
+SELECT 1 FROM t -- error 0x2200
+SELECT (int)1, (text)'a', (list<int>)[1] FROM t -- (int)1 9, (text)'a' d, (list<int>)[1] 20<9>; 0x00000001 0x61 0x000000010000000400000001
+SELECT p + c, v * 2, -c, c / 2.0, v % 3, p + 3000000000 FROM t -- p + c 9, v * 2 2, -c 9, c / 2.0 7, v % 3 2, p + 3000000000 2; 0x00000003 0x0000000000000008 0xfffffffe 0x3ff0000000000000 0x0000000000000001 0x00000000b2d05e01
+SELECT (p + c) * 2 AS a FROM t -- a 9; 0x00000006
+SELECT (timestamp)'2024-01-31' + 1mo AS a, (date)'2024-03-01' - 1d AS b FROM t -- a b, b 11; 0x0000018df2292800 0x80004d46
+SELECT toTimestamp(minTimeuuid(1000)), to_date(max_timeuuid(0)), toUnixTimestamp((date)'1970-01-02') FROM t -- system.totimestamp(system.mintimeuuid(1000)) b, system.to_date(system.max_timeuuid(0)) 11, system.tounixtimestamp((date)'1970-01-02') 2; 0x00000000000003e8 0x80000000 0x0000000005265c00
+SELECT dateOf(minTimeuuid(1000)) FROM t -- error 0x2200
+SELECT bigintAsBlob(v), blob_as_text(0x61), token(p) FROM t -- system.bigintasblob(v) 3, system.blob_as_text(0x61) d, system.token(p) 2; 0x0000000000000004 0x61 0xc78499982ae4e0cf
+SELECT blob_as_int(0x01) FROM t -- error 0x2200
+SELECT JSON p AS "P", d, u, m['a'], to_json(l) FROM t -- [json] d; 0x7b225c22505c22223a20312c202264223a20223168222c202275223a207b2278223a20372c202279223a206e756c6c7d2c20226d5b2761275d223a20362c202273797374656d2e746f5f6a736f6e286c29223a20225b355d227d
+SELECT to_json((double)1e21) AS a, to_json((float)1e-5) AS b, to_json((decimal)1e3) AS c, to_json((inet)'::ffff:1.2.3.4') AS d FROM t -- a d, b d, c d, d d; 0x312e30453231 0x312e30452d35 0x31452b33 0x22312e322e332e3422
+SELECT (timestamp)'2024-01-01 10:00' AS a, (timestamp)'2024-01-01T10:00:00Z' AS b, (timestamp)'2024-01-01+0300' AS c, (timestamp)'2024-01-01 10:00:00.1 UTC' AS d, (timestamp)'5' AS e FROM t -- a b, b b, c b, d b, e b; 0x0000018cc4774500 0x0000018cc4774500 0x0000018cc1ad2880 0x0000018cc4774564 0x0000000000000005
+SELECT (timestamp)'2024-01-01 10:00:00.123456+00:00' AS a FROM t -- a b; 0x0000018cc477457b
+SELECT (timestamp)'2024-13-01' AS a FROM t -- error 0x2200
+SELECT (timestamp)'' AS a, (inet)'' AS b FROM t -- a b, b 10; 0x 0x
+SELECT (time)'01:02:03.4' AS a, (date)'2024-01-02' AS b, (duration)'1h' AS c FROM t -- error 0x2200
+SELECT (date)'' AS a FROM t -- error 0x2200
+SELECT (duration)1h1h AS a FROM t -- error 0x2200
+SELECT (float)1e50 AS a, (double)NaN AS b, (decimal)-0.0 AS c FROM t -- a 8, b 7, c 6; 0x7f800000 0x7ff8000000000000 0x0000000100
+SELECT (decimal)NaN AS a FROM t -- error 0x2200
+SELECT * FROM t WHERE p = 1 AND p = 1 -- error 0x2200
+SELECT * FROM t WHERE p = 1 AND c != 1 ALLOW FILTERING -- error 0x2200
+SELECT * FROM t WHERE d > 1h ALLOW FILTERING -- error 0x2200
+SELECT p FROM t WHERE d = 60m ALLOW FILTERING -- p 9; 0x00000001
+SELECT p FROM t WHERE u = {x: 7} ALLOW FILTERING -- error 0x2200
+SELECT p FROM t WHERE p = (int)1 AND c = 1 + 1 -- p 9; 0x00000001
+SELECT p AS x FROM t WHERE x = 1 -- error 0x2200
+SELECT p FROM t GROUP BY p LIMIT -1 -- error 0x2200
+SELECT p FROM t LIMIT 3000000000 -- error 0x2200
+UPDATE t SET v = 1, v = 2 WHERE p = 1 AND c = 2 -- error 0x2000
+UPDATE t SET l = [1], l[0] = 2 WHERE p = 1 AND c = 2 -- error 0x2000
+UPDATE t SET l += [1], l -= [5], m['b'] = 2 * 3 WHERE p = 1 AND c = 2 -- ok
+UPDATE t SET v = v + 1 WHERE p = 1 AND c = 2 -- error 0x2200
+UPDATE t SET l[5] = 1 WHERE p = 1 AND c = 2 -- error 0x2200
+DELETE l[0] FROM t WHERE p = 1 AND c = 9 -- error 0x2200
+DELETE u.x FROM t WHERE p = 1 AND c = 2 -- ok
+SELECT l, m, u FROM t -- l 20<9>, m 21<d,9>, u point<x 9,y d>; 0x000000010000000400000001 0x000000020000000161000000040000000600000001620000000400000006 null
+INSERT INTO t (p, c, c) VALUES (1, 1, 1) -- error 0x2200
+INSERT INTO t (p, c) VALUES (1) -- error 0x2200
+INSERT INTO t (p) VALUES (1) -- error 0x2200
+INSERT INTO t JSON '{"p": 2, "s": 1}' -- error 0x2200
+INSERT INTO t JSON '{"p": 2, "s": 1}' DEFAULT UNSET -- error 0x2200
+INSERT INTO t JSON '{"P": "2", "c": 1, "v": "3", "d": "1d", "l": "[1]", "m": {"a": 1}, "u": {"X": 1}}' -- ok
+INSERT INTO t JSON '{"p": 2, "c": 2, "v": 1.0}' -- error 0x2200
+INSERT INTO t JSON '{"p": 2, "c": 2, "l": [null]}' -- error 0x2200
+INSERT INTO t JSON '{"p": 2, "c": 2, "z": 1}' -- error 0x2200
+INSERT INTO t JSON '[]' -- error 0x2200
+INSERT INTO t (p, c, u) VALUES (2, 3, from_json('{"y": "a"}')) -- ok
+SELECT * FROM t WHERE p = 2 -- p 9, c 9, s 9, d DurationType, l 20<9>, m 21<d,9>, u point<x 9,y d>, v 2; 0x00000002 0x00000001 null 0x000200 0x000000010000000400000001 0x0000000100000001610000000400000001 0x0000000400000001ffffffff 0x0000000000000003; 0x00000002 0x00000003 null null null null 0xffffffff0000000161 null
+BEGIN BATCH USING TTL 1 DELETE FROM t WHERE p = 3 APPLY BATCH -- error 0x2200
+BEGIN COUNTER BATCH DELETE FROM t WHERE p = 3 APPLY BATCH -- error 0x2200
+DELETE FROM t USING TTL 1 WHERE p = 3 -- error 0x2000
+CREATE TABLE t (p int PRIMARY KEY) -- error 0x2400
+CREATE TABLE x (p duration PRIMARY KEY) -- error 0x2200
+CREATE TABLE x (p list<int> PRIMARY KEY) -- error 0x2200
+CREATE TABLE x (p int PRIMARY KEY, s int STATIC) -- error 0x2200
+CREATE TABLE x (p int, p int, PRIMARY KEY (p)) -- error 0x2200
+CREATE TABLE x (p int) -- error 0x2200
+CREATE TABLE x (p int PRIMARY KEY) WITH unknown = 1 -- error 0x2000
+CREATE TABLE x (p int PRIMARY KEY) WITH default_time_to_live = -1 -- error 0x2300
+CREATE TABLE x (p int PRIMARY KEY, v list<list<int>>) -- error 0x2200
+ALTER TABLE t DROP c -- error 0x2200
+ALTER TABLE t ADD v int -- error 0x2200
+ALTER TABLE t RENAME v TO w -- error 0x2200
+ALTER TABLE t RENAME c TO k -- ok
+ALTER TYPE point ADD z int -- ok
+SELECT k, u FROM t WHERE p = 2 -- k 9, u point<x 9,y d,z 9>; 0x00000001 0x0000000400000001ffffffffffffffff; 0x00000003 0xffffffff0000000161ffffffff
+DROP TYPE point -- error 0x2200
+DROP TABLE x -- error 0x2200
+DROP TABLE IF EXISTS x -- ok
+TRUNCATE x -- error 0x2200
+USE missing -- error 0x2200
+CREATE TABLE f (p int PRIMARY KEY, t timestamp, s frozen<set<int>>) -- ok
+INSERT INTO f (p, t, s) VALUES (1, 5, {1, 2, 3}) USING TIMESTAMP 7 -- ok
+SELECT cast(t AS bigint), s[2..3], s[4..], writetime(s[1]) FROM f -- cast(t as bigint) 2, s[2..3] 22<9>, s[4..] 22<9>, writetime(s[1]) 2; 0x0000000000000005 0x0000000200000004000000020000000400000003 0x00000000 0x0000000000000007
+SELECT p FROM f WHERE s > {} AND s CONTAINS 1 ALLOW FILTERING -- error 0x2200
+SELECT (time)'01:02:03.4' AS a, (date)'2024-01-02' AS b FROM t -- a 12, b 11; 0x00000362ebef3200 0x80004d0c; 0x00000362ebef3200 0x80004d0c; 0x00000362ebef3200 0x80004d0c
