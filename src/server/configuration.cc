@@ -69,6 +69,8 @@ std::vector<Setting> build_settings() {
                      "The memory budget of each core, allocated at start."),
       define_setting("storage_memory_percent", &C::storage_memory_percent, 2, 85,
                      "The share of memory_per_core for memtables, indexes and the row cache."),
+      define_setting("tiered_compaction", &C::tiered_compaction,
+                     "Compaction writes less, but a cache miss needs several disk reads."),
       define_setting("idle_poll_us", &C::idle_poll_us, 0us, 1s,
                      "How long an idle core polls before it sleeps. Use 0 on shared CPUs."),
       define_setting("stall_threshold_us", &C::stall_threshold_us,

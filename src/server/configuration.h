@@ -34,6 +34,7 @@ struct Configuration {
   CpuList auxiliary_cpus;
   ByteSize memory_per_core{1_GiB};
   uint32_t storage_memory_percent = 75;
+  bool tiered_compaction = false;
   std::chrono::microseconds idle_poll_us{200};
   std::chrono::microseconds stall_threshold_us{500};
 

@@ -82,6 +82,9 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
           .directory = directory,
           .memory_bytes = get_memory_share(configuration.storage_memory_percent / 100.0),
           .retains_log_at_open = true,
+          .compaction_strategy = configuration.tiered_compaction
+                                     ? storage::CompactionStrategy::tiered
+                                     : storage::CompactionStrategy::rolling,
           .ignore_msb = configuration.sharding_ignore_msb,
       }));
   if (store->has_lost_data()) {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "base/bytes.h"
+#include "storage/lsm/lsm_options.h"
 
 namespace widecore::storage {
 
@@ -23,6 +23,7 @@ struct StoreOptions {
   size_t log_alignment = 4_KiB;
   // Keeps all log segments from opening until the first Store::set_log_retention().
   bool retains_log_at_open = false;
+  CompactionStrategy compaction_strategy = CompactionStrategy::rolling;
   // The output rate of compaction while the core serves requests and has no large backlog.
   uint64_t max_compaction_bytes_per_second = 256_MiB;
   // The parameter of get_owning_core(), with which each key's token is checked.

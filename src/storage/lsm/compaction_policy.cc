@@ -20,13 +20,19 @@ constexpr uint64_t kMaxFileSize = 256_MiB;
 
 constexpr size_t kMinTierRunCount = 8;
 constexpr uint64_t kMaxTierSizeRatio = 4;
-constexpr uint64_t kMinTierRunSize = 256_KiB;  // All smaller runs count as this size.
+constexpr double kMinDeferredTierFraction = 0.2;  // Of the table's size.
+constexpr uint64_t kMinTierRunSize = 256_KiB;     // All smaller runs count as this size.
 
 // A step ends when its output file is full, so it never passes more files of its target run.
 constexpr size_t kMaxStepFileCount = 64;
 
 // A file or table is rewritten once this fraction of it is purgeable.
 constexpr double kSubstantialGarbageRatio = 0.1;
+
+bool is_rolling_active(const CompactionBacklog& backlog, const LsmOptions& options) {
+  return options.compaction_strategy == CompactionStrategy::rolling &&
+         backlog.fill_ratio >= kStartFillRatio;
+}
 
 double get_garbage_ratio(const RunFile& file) {
   return static_cast<double>(file.sstable->get_garbage().bytes) /
@@ -63,7 +69,8 @@ uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions
 uint32_t get_compaction_shares(const CompactionBacklog& backlog, const LsmOptions& options) {
   // The run count raises the shares between half of the limit and the limit.
   const double run_pressure = 2.0 * backlog.max_run_count / options.max_run_count - 1;
-  const double fill_pressure = std::min(backlog.fill_ratio, 1.0) - kStartFillRatio;
+  const double fill_pressure =
+      is_rolling_active(backlog, options) ? std::min(backlog.fill_ratio, 1.0) - kStartFillRatio : 0;
   return static_cast<uint32_t>(
       std::clamp(std::max(run_pressure * 1000, fill_pressure * 400), 50.0, 1000.0));
 }
@@ -75,8 +82,9 @@ double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& opti
 }
 
 std::optional<TableId> select_rolling_table(const TableMap& tables,
-                                            const CompactionBacklog& backlog) {
-  if (backlog.fill_ratio < kStartFillRatio) return std::nullopt;
+                                            const CompactionBacklog& backlog,
+                                            const LsmOptions& options) {
+  if (!is_rolling_active(backlog, options)) return std::nullopt;
   // The best table frees the most upper bytes for each byte that is written.
   std::optional<TableId> best_table;
   double best_ratio = 0;
@@ -87,6 +95,20 @@ std::optional<TableId> select_rolling_table(const TableMap& tables,
     best_table = table_id;
   }
   return best_table;
+}
+
+bool is_run_count_urgent(size_t run_count, const LsmOptions& options) {
+  return run_count >= options.max_run_count * 2 / 3;
+}
+
+bool should_defer_tier(const RunList& runs, const TableVersion& version,
+                       const CompactionBacklog& backlog, const LsmOptions& options) {
+  uint64_t size = 0;
+  for (const auto& run : runs) size += run->size_bytes;
+  return is_rolling_active(backlog, options) &&
+         !is_run_count_urgent(version.runs.size(), options) && runs.size() > 1 &&
+         size > options.resident_budget_bytes &&
+         size >= kMinDeferredTierFraction * version.get_size();
 }
 
 std::optional<TableId> select_garbage_table(const TableMap& tables) {

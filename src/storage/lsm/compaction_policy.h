@@ -28,7 +28,16 @@ double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& opti
 
 // Returns the table whose upper runs should be merged into its base run now.
 std::optional<TableId> select_rolling_table(const TableMap& tables,
-                                            const CompactionBacklog& backlog);
+                                            const CompactionBacklog& backlog,
+                                            const LsmOptions& options);
+
+// Tells whether the runs are so many that compaction should spare no resource.
+bool is_run_count_urgent(size_t run_count, const LsmOptions& options);
+
+// Tells whether a merge of the tier `runs` should wait for the rolling compaction, which would soon
+// rewrite its output, and which removes all upper runs for not much more.
+bool should_defer_tier(const RunList& runs, const TableVersion& version,
+                       const CompactionBacklog& backlog, const LsmOptions& options);
 
 // Returns a table with so much purgeable data that the rolling compaction should remove it.
 std::optional<TableId> select_garbage_table(const TableMap& tables);

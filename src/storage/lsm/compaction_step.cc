@@ -18,7 +18,8 @@ CompactionStep::CompactionStep(SSTableContext& context, RunList inputs, TokenSpa
       target_file_size_(options.expected_size),
       get_rate_(get_rate),
       purger_(purger),
-      scanner_(std::make_shared<TableVersion>(TableVersion{.runs = std::move(inputs)}), span),
+      scanner_(std::make_shared<TableVersion>(TableVersion{.runs = std::move(inputs)}), span, {},
+               LostSpanPolicy::fail, options.expected_size),
       writer_(context, options),
       paced_time_(get_monotonic_time()) {}
 

@@ -134,13 +134,18 @@ Task<> Compactor::run_loop() {
 
 Task<Result<bool>> Compactor::run_next_step() {
   plan_tier_jobs();
-  if (!jobs_.empty()) {
-    CO_RETURN_IF_ERROR(co_await advance_job(std::prev(jobs_.end())));
+  for (auto job = jobs_.end(); job != jobs_.begin();) {
+    --job;
+    const TableVersion& version = *versions_.get_snapshot(job->table_id);
+    RunList inputs =
+        filter_runs(version, [&](RunId run_id) { return job->run_ids.contains(run_id); });
+    if (!job->outcome && should_defer_tier(inputs, version, backlog_, options_)) continue;
+    CO_RETURN_IF_ERROR(co_await advance_job(job, std::move(inputs)));
     co_return true;
   }
   CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await resident_set_.load_missing_chunk());
   if (has_loaded) co_return true;
-  auto table_id = select_rolling_table(versions_.get_tables(), backlog_);
+  auto table_id = select_rolling_table(versions_.get_tables(), backlog_, options_);
   if (!table_id) table_id = select_garbage_table(versions_.get_tables());
   if (!table_id) co_return false;
   co_return co_await advance_rolling_merge(*table_id);
@@ -157,9 +162,7 @@ void Compactor::plan_tier_jobs() {
   }
 }
 
-Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job) {
-  RunList inputs = filter_runs(*versions_.get_snapshot(job->table_id),
-                               [&](RunId run_id) { return job->run_ids.contains(run_id); });
+Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job, RunList inputs) {
   const auto span = select_step_span(inputs, job->cursor, get_target_file_size(backlog_, options_),
                                      job->garbage_rule);
   Result<> result;
@@ -236,7 +239,7 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
 
 double Compactor::get_rate(StepKind kind) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-  if (backlog_.max_run_count >= options_.max_run_count * 2 / 3 || step_mutex_.has_waiters())
+  if (is_run_count_urgent(backlog_.max_run_count, options_) || step_mutex_.has_waiters())
     return kUnlimited;
   const MonotonicTime window_start = get_monotonic_time() - kActivityWindow;
   const bool has_reads = context_.last_foreground_read_time > window_start;

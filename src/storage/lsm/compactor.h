@@ -48,7 +48,7 @@ class Compactor {
   // Returns false if there was nothing to do.
   Task<Result<bool>> run_next_step();
   void plan_tier_jobs();
-  Task<Result<>> advance_job(std::list<MergeJob>::iterator job);
+  Task<Result<>> advance_job(std::list<MergeJob>::iterator job, RunList inputs);
   // Returns false if the table needs no change.
   Task<Result<bool>> advance_rolling_merge(TableId table_id);
   // Merges the start of `span` of `inputs` into the first of them. Returns the token after the

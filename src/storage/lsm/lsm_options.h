@@ -11,12 +11,21 @@ namespace widecore::storage {
 // Whether a read of tokens whose data was partly lost fails, or returns what remains.
 enum class LostSpanPolicy : uint8_t { fail, ignore };
 
+enum class CompactionStrategy : uint8_t {
+  // Merges new runs into the base run continually, so that a lookup needs one disk read.
+  rolling,
+  // Merges only runs of similar size. It writes less, but a lookup reads several runs, which is why
+  // it is not the default. Choose it for data that is rarely read: journal/compaction.md.
+  tiered,
+};
+
 struct LsmOptions {
   // Private to one core. It is created if it is missing.
   std::string directory;
   // Memory for the runs that are not yet merged into a base run. Compaction rewrites the stored
   // data about once for each 1.4 times this many flushed bytes.
   size_t resident_budget_bytes = 0;
+  CompactionStrategy compaction_strategy = CompactionStrategy::rolling;
   // Files grow from this size with the data, so that a core has at most about 1,000 of them.
   uint64_t min_file_size = 4_MiB;
   // The output rate of compaction while the core serves requests and has no large backlog.

@@ -6,6 +6,7 @@ namespace widecore::storage {
 namespace {
 
 constexpr Duration kFileRemovalPeriod = 1s;
+constexpr Duration kFileReleaseDelay = 10ms;
 // Free files are kept for recycling up to this fraction of the data, or two files.
 constexpr uint64_t kDataBytesPerFreeByte = 32;
 
@@ -43,7 +44,10 @@ Task<Result<std::unique_ptr<LsmTree>>> LsmTree::open_tree(LsmOptions options) {
   std::unique_ptr<LsmTree> owner(new LsmTree(std::move(options)));
   LsmTree& tree = *owner;
   CO_RETURN_IF_ERROR(co_await tree.versions_.recover_tables(tree.options_.checkpoint_after_loss));
-  tree.versions_.set_commit_listener([&tree] { tree.compactor_.handle_version_change(); });
+  tree.versions_.set_commit_listener([&tree] {
+    tree.compactor_.handle_version_change();
+    tree.has_committed_.set();
+  });
   tree.context_.report_corruption = [&tree](const SSTable& sstable, TokenSpan span) {
     tree.discard_tasks_.spawn(run_in_class(
         SchedulingClass::flush, tree.discard_corrupt_span(sstable.get_index().table_id,
@@ -184,7 +188,10 @@ Task<Result<>> LsmTree::clear_lost_span(LostSpan lost) {
 
 Task<> LsmTree::run_file_removal_loop() {
   while (true) {
-    co_await sleep_for(kFileRemovalPeriod);
+    co_await has_committed_.wait_for(kFileRemovalPeriod);
+    // The replaced files become free when the reads that use them have ended.
+    co_await sleep_for(kFileReleaseDelay);
+    has_committed_.reset();
     const CompactionBacklog& backlog = compactor_.get_backlog();
     co_await context_.file_pool.remove_surplus_files(std::max(
         2 * get_target_file_size(backlog, options_), backlog.total_bytes / kDataBytesPerFreeByte));

@@ -83,6 +83,7 @@ class LsmTree {
   // The (SSTable salt, first token, last token) of the corrupt spans that are being discarded.
   std::set<std::tuple<uint64_t, Token, Token>> pending_discards_;
   WaitGroup discard_tasks_;
+  Event has_committed_;
   LossListener loss_listener_;
   Counter& flushed_bytes_;
   Counter& corruption_count_;

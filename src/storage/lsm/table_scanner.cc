@@ -8,8 +8,8 @@ namespace widecore::storage {
 namespace {
 
 constexpr size_t kMinReadSize = 16_KiB;
-constexpr size_t kMaxReadSize = 256_KiB;
-constexpr size_t kScannerBufferSize = 4_MiB;  // Shared by all cursors of a scanner.
+// With the partial sectors at both ends, the buffer is no larger than a chunk.
+constexpr size_t kMaxReadSize = kChunkSize - 2 * kDiskAlignment;
 
 bool is_after(const RunCursor* left, const RunCursor* right) {
   const Record& left_record = left->get_record();
@@ -20,11 +20,22 @@ bool is_after(const RunCursor* left, const RunCursor* right) {
 
 }  // namespace
 
-RunCursor::RunCursor(const Run& run, TokenSpan span, size_t max_read_size)
+struct RunCursor::ReadAhead {
+  static DetachedTask load_extent(std::shared_ptr<ReadAhead> read) {
+    read->result = co_await read->extent.load_from_disk();
+    read->is_done.set();
+  }
+
+  std::shared_ptr<SSTable> sstable;
+  Extent extent;
+  Result<> result;
+  Event is_done;
+};
+
+RunCursor::RunCursor(const Run& run, TokenSpan span, size_t first_read_size)
     : files_(run.get_files_from(span.first)),
       span_(span),
-      read_size_(kMinReadSize),
-      max_read_size_(max_read_size) {
+      read_size_(std::clamp(first_read_size, kMinReadSize, kMaxReadSize)) {
   enter_first_file();
 }
 
@@ -65,20 +76,42 @@ Result<bool> RunCursor::try_advance() {
 
 Task<Result<>> RunCursor::load_next_extent() {
   const SSTable& sstable = *files_.front().sstable;
-  extent_ = Extent(sstable, sstable.get_index().limit_size(unread_blocks_, read_size_));
-  read_size_ = std::min(read_size_ * 2, max_read_size_);
-  co_await yield_if_needed();
-  co_return co_await load_extents({&extent_, 1});
+  const std::shared_ptr<ReadAhead> read = std::exchange(read_ahead_, nullptr);
+  if (read && read->extent.contains_block(sstable, unread_blocks_.first)) {
+    co_await read->is_done.wait();
+    CO_RETURN_IF_ERROR(read->result);
+    extent_ = std::move(read->extent);
+  } else {
+    extent_ = Extent(sstable, sstable.get_index().limit_size(unread_blocks_, read_size_));
+    co_await yield_if_needed();
+    if (extent_.try_load_from_memory()) co_return {};
+    CO_RETURN_IF_ERROR(co_await extent_.load_from_disk());
+  }
+  if (read_size_ == kMaxReadSize) start_read_ahead();
+  read_size_ = std::min(read_size_ * 2, kMaxReadSize);
+  co_return {};
+}
+
+void RunCursor::start_read_ahead() {
+  const std::shared_ptr<SSTable>& sstable = files_.front().sstable;
+  const SSTableIndex& index = sstable->get_index();
+  const BlockSpan remaining{extent_.get_blocks().end, unread_blocks_.end};
+  // The PartitionReader reads the remaining row blocks of a large partition itself.
+  if (remaining.first >= remaining.end || index.has_flag(remaining.first, kIsRowBlock)) return;
+  read_ahead_ = std::make_shared<ReadAhead>();
+  read_ahead_->sstable = sstable;
+  read_ahead_->extent = Extent(*sstable, index.limit_size(remaining, read_size_));
+  ReadAhead::load_extent(read_ahead_);
 }
 
 TableScanner::TableScanner(TableSnapshot snapshot, TokenSpan span, Slice slice,
-                           LostSpanPolicy policy)
+                           LostSpanPolicy policy, uint64_t expected_size)
     : snapshot_(std::move(snapshot)), span_(span), slice_(slice), policy_(policy) {
+  const double scanned_fraction = expected_size / (snapshot_->get_size() + 1.0);
   cursors_.reserve(snapshot_->runs.size());
   for (const auto& run : snapshot_->runs) {
-    const size_t max_read_size =
-        std::clamp(kScannerBufferSize / snapshot_->runs.size(), kMinReadSize, kMaxReadSize);
-    consumed_.push_back(&cursors_.emplace_back(*run, span, max_read_size));
+    const auto first_read_size = static_cast<size_t>(run->size_bytes * scanned_fraction / 2);
+    consumed_.push_back(&cursors_.emplace_back(*run, span, first_read_size));
   }
 }
 

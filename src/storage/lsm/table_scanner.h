@@ -4,11 +4,11 @@
 
 namespace widecore::storage {
 
-// Iterates the records of one run in a token span, with reads of growing size.
+// Iterates the records of one run in a token span, with reads of growing size, and then read-ahead.
 class RunCursor {
  public:
   // `run` must outlive the cursor.
-  RunCursor(const Run& run, TokenSpan span, size_t max_read_size);
+  RunCursor(const Run& run, TokenSpan span, size_t first_read_size);
 
   // Moves to the next record, or to the end. Returns false if load_next_extent() and then another
   // call are needed first. Errors: corruption.
@@ -21,15 +21,19 @@ class RunCursor {
   const Extent& get_extent() const { return extent_; }
 
  private:
+  // A read that may outlive the cursor.
+  struct ReadAhead;
+
   void enter_first_file();
+  void start_read_ahead();
 
   std::span<const RunFile> files_;  // The current file and those after it.
   TokenSpan span_;
   TokenSpan file_span_;
   BlockSpan unread_blocks_;
   size_t read_size_;
-  size_t max_read_size_;
   Extent extent_;
+  std::shared_ptr<ReadAhead> read_ahead_;
   Bytes unread_records_;
   Record record_;
   const LargePartition* large_partition_ = nullptr;
@@ -43,9 +47,9 @@ class RunCursor {
 class TableScanner {
  public:
   // `slice` is as in PartitionReader::open_partition(). With LostSpanPolicy::fail, the scan fails
-  // when it reaches a lost span.
+  // when it reaches a lost span. `expected_size` is how many bytes will probably be scanned.
   TableScanner(TableSnapshot snapshot, TokenSpan span, Slice slice = {},
-               LostSpanPolicy policy = LostSpanPolicy::fail);
+               LostSpanPolicy policy = LostSpanPolicy::fail, uint64_t expected_size = 0);
   TableScanner(const TableScanner&) = delete;
 
   // Moves to the first or next partition, and returns false at the end.

@@ -19,14 +19,27 @@ size_t PurgeStatisticsBuilder::get_bucket_index(WallSeconds time) const {
 }
 
 void PurgeStatisticsBuilder::add_data(const PartitionView& data) {
-  visit_items(data, [this](DataItem item) {
-    statistics_.min_timestamp = std::min(statistics_.min_timestamp, item.timestamp);
-    if (item.purge_time == 0) return;
-    statistics_.min_purge_time = std::min(statistics_.min_purge_time, item.purge_time);
-    PurgeBucket& bucket = buckets_[get_bucket_index(item.purge_time)];
-    bucket.max_time = std::max<uint64_t>(bucket.max_time, item.purge_time);
-    bucket.size += item.size;
+  // Consecutive items mostly have the same purge time, and are added together.
+  Timestamp min_timestamp = statistics_.min_timestamp;
+  WallSeconds purge_time = 0;
+  uint64_t size = 0;
+  visit_items(data, [&](DataItem item) {
+    min_timestamp = std::min(min_timestamp, item.timestamp);
+    if (item.purge_time != purge_time) {
+      add_to_bucket(std::exchange(purge_time, item.purge_time), std::exchange(size, 0));
+    }
+    size += item.size;
   });
+  add_to_bucket(purge_time, size);
+  statistics_.min_timestamp = min_timestamp;
+}
+
+void PurgeStatisticsBuilder::add_to_bucket(WallSeconds purge_time, uint64_t size) {
+  if (purge_time == 0) return;
+  statistics_.min_purge_time = std::min(statistics_.min_purge_time, purge_time);
+  PurgeBucket& bucket = buckets_[get_bucket_index(purge_time)];
+  bucket.max_time = std::max<uint64_t>(bucket.max_time, purge_time);
+  bucket.size += size;
 }
 
 PurgeStatistics PurgeStatisticsBuilder::build_statistics() const {

@@ -38,6 +38,7 @@ class PurgeStatisticsBuilder {
   static constexpr size_t kBucketsPerDirection = 32 << kMantissaBits;
 
   size_t get_bucket_index(WallSeconds time) const;
+  void add_to_bucket(WallSeconds purge_time, uint64_t size);
 
   const WallSeconds now_;
   PurgeStatistics statistics_;

@@ -38,7 +38,7 @@ void ResidentCopy::clear_selection() {
 }
 
 void ResidentCopy::select_range(uint64_t offset, uint64_t size) {
-  const size_t end = align_up(offset + size, kChunkSize) / kChunkSize;
+  const size_t end = (offset + size + kChunkSize - 1) / kChunkSize;
   if (end > chunks_.size()) chunks_.resize(end);
   for (size_t index = offset / kChunkSize; index < end; ++index) chunks_[index].is_selected = true;
 }

@@ -7,8 +7,9 @@
 
 namespace widecore::storage {
 
-// The unit in which SSTables are written and kept in memory.
-inline constexpr size_t kChunkSize = 128_KiB;
+// The unit in which SSTables are written and kept in memory. With its alignment it fills the
+// allocator's size class of 128 KiB; an aligned buffer of 128 KiB would occupy 192 KiB.
+inline constexpr size_t kChunkSize = 128_KiB - kDiskAlignment;
 
 struct ResidentBudget {
   size_t max_bytes = 0;

@@ -42,6 +42,27 @@ BlockIndex find_partition_point(BlockIndex first, BlockIndex end, Predicate is_b
   return first;
 }
 
+// A lower_bound() for the nearly uniform `tokens`, which touches two or three cache lines.
+std::vector<Token>::const_iterator find_lower_bound(const std::vector<Token>& tokens,
+                                                    TokenSpan span, Token token) {
+  constexpr size_t kFirstStep = 8;
+  if (token <= span.first) return tokens.begin();
+  if (token > span.last) return tokens.end();
+  const double fraction = static_cast<double>(static_cast<uint64_t>(token) - span.first) /
+                          static_cast<double>(static_cast<uint64_t>(span.last) - span.first);
+  size_t low = static_cast<size_t>(fraction * (tokens.size() - 1));
+  size_t high = low;
+  for (size_t step = kFirstStep; tokens[low] >= token; step *= 2) {
+    high = low;
+    low -= std::min(low, step);
+  }
+  for (size_t step = kFirstStep; high < tokens.size() && tokens[high] < token; step *= 2) {
+    low = high;
+    high = std::min(high + step, tokens.size());
+  }
+  return std::lower_bound(tokens.begin() + low, tokens.begin() + high, token);
+}
+
 }  // namespace
 
 TokenSpan SSTableIndex::get_token_span(BlockIndex block) const {
@@ -59,7 +80,7 @@ size_t SSTableIndex::get_memory_size() const {
 
 BlockSpan SSTableIndex::find_blocks(TokenSpan span) const {
   const auto begin = first_tokens.begin();
-  auto first = std::ranges::lower_bound(first_tokens, span.first);
+  auto first = find_lower_bound(first_tokens, get_token_span(), span.first);
   // A point lookup nearly always ends within one block, which saves the second search.
   auto end = first;
   if (end != first_tokens.end() && *end <= span.last) ++end;

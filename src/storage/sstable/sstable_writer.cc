@@ -21,21 +21,39 @@ constexpr size_t kMaxFilterBitsPerToken = 12;
 constexpr size_t kDataBytesPerFilterBit = 12;  // The filter is at most 1.04% of the data.
 constexpr size_t kMaxTokenCount = 512 * 1024;  // Bounds the memory of SSTableWriter::tokens_.
 
-constexpr size_t kChunksPerWriteRound = 4;
+constexpr size_t kChunksPerWriteRound = 2;
 
 }  // namespace
+
+struct SSTableWriter::Output {
+  explicit Output(FilePool& file_pool) : pool(file_pool) {}
+  ~Output() {
+    if (pooled.file.is_open()) pool.release_file(std::move(pooled));
+  }
+
+  static DetachedTask write_chunk(std::shared_ptr<Output> output, uint64_t offset, Bytes chunk) {
+    output->writes.add_pending();
+    if (Result<> written = co_await output->pooled.file.write_at(offset, chunk); !written) {
+      output->result = std::move(written);
+    }
+    output->writes.mark_done();
+  }
+
+  FilePool& pool;
+  PooledFile pooled;
+  std::vector<AlignedBuffer> chunks;
+  WaitGroup writes;
+  Result<> result;
+};
 
 SSTableWriter::SSTableWriter(SSTableContext& context, SSTableWriterOptions options)
     : context_(context),
       options_(options),
       salt_(get_random()()),
+      output_(std::make_shared<Output>(context.file_pool)),
       resident_copy_(context.resident_budget),
       purge_statistics_(get_wall_time().time_since_epoch() / 1s),
       row_block_size_(kMinRowBlockSize) {}
-
-SSTableWriter::~SSTableWriter() {
-  if (file_.file.is_open()) context_.file_pool.release_file(std::move(file_));
-}
 
 void SSTableWriter::add_partition(const PartitionKey& key, Bytes partition) {
   if (partition.size() <= kMaxRecordPartitionSize) return add_record(key, partition, {}, false);
@@ -200,23 +218,29 @@ bool SSTableWriter::is_full_before(const PartitionKey& key, uint64_t target_size
 
 bool SSTableWriter::is_buffer_full() const { return full_chunks_.size() >= kChunksPerWriteRound; }
 
-Task<Result<>> SSTableWriter::write_buffered() {
-  if (!file_.file.is_open()) {
-    CO_ASSIGN_OR_RETURN(file_, co_await context_.file_pool.acquire_file(options_.expected_size));
-  }
-  std::vector<Task<Result<>>> writes;
-  writes.reserve(full_chunks_.size());
-  for (const AlignedBuffer& chunk : full_chunks_) {
-    const uint64_t offset = (written_chunk_count_ + writes.size()) * kChunkSize;
-    writes.push_back(file_.file.write_at(offset, chunk.view()));
-    context_.written_bytes.increment(chunk.size());
-  }
-  CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(writes)));
-  for (AlignedBuffer& chunk : full_chunks_) {
+Task<Result<>> SSTableWriter::wait_for_writes() {
+  co_await output_->writes.wait();
+  for (AlignedBuffer& chunk : output_->chunks) {
     if (options_.is_resident) resident_copy_.offer_chunk(written_chunk_count_, std::move(chunk));
     ++written_chunk_count_;
   }
-  full_chunks_.clear();
+  output_->chunks.clear();
+  co_return output_->result;
+}
+
+Task<Result<>> SSTableWriter::write_buffered() {
+  if (!output_->pooled.file.is_open()) {
+    CO_ASSIGN_OR_RETURN(output_->pooled,
+                        co_await context_.file_pool.acquire_file(options_.expected_size));
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_writes());
+  output_->chunks.swap(full_chunks_);
+  uint64_t offset = written_chunk_count_ * kChunkSize;
+  for (const AlignedBuffer& chunk : output_->chunks) {
+    Output::write_chunk(output_, offset, chunk.view());
+    offset += chunk.size();
+    context_.written_bytes.increment(chunk.size());
+  }
   co_return {};
 }
 
@@ -270,14 +294,16 @@ Task<Result<std::shared_ptr<SSTable>>> SSTableWriter::finish_sstable() {
   seal_last_chunk();
   options_.expected_size = size_;
   CO_RETURN_IF_ERROR(co_await write_buffered());
+  CO_RETURN_IF_ERROR(co_await wait_for_writes());
+  File& file = output_->pooled.file;
   if (const uint64_t padded_size = align_up(size_, kDiskAlignment);
-      file_.file.get_size() > 2 * padded_size) {
-    CO_RETURN_IF_ERROR(co_await file_.file.truncate_to(padded_size));
+      file.get_size() > 2 * padded_size) {
+    CO_RETURN_IF_ERROR(co_await file.truncate_to(padded_size));
   }
-  CO_RETURN_IF_ERROR(co_await file_.file.sync_data());
-  const SSTableDescriptor descriptor{file_.number, salt_, index_.data_size,
+  CO_RETURN_IF_ERROR(co_await file.sync_data());
+  const SSTableDescriptor descriptor{output_->pooled.number, salt_, index_.data_size,
                                      size_ - index_.data_size};
-  co_return std::make_shared<SSTable>(context_, descriptor, std::exchange(file_.file, File()),
+  co_return std::make_shared<SSTable>(context_, descriptor, std::exchange(file, File()),
                                       std::move(index_), std::move(resident_copy_));
 }
 

@@ -25,7 +25,6 @@ class SSTableWriter {
  public:
   SSTableWriter(SSTableContext& context, SSTableWriterOptions options);
   SSTableWriter(const SSTableWriter&) = delete;
-  ~SSTableWriter();
 
   // Adds a whole encoded partition, without yielding.
   void add_partition(const PartitionKey& key, Bytes partition);
@@ -42,11 +41,15 @@ class SSTableWriter {
   bool is_full_before(const PartitionKey& key, uint64_t target_size) const;
 
   bool is_buffer_full() const;
+  // Waits for the writes of the previous call, and starts those of the full chunks.
   Task<Result<>> write_buffered();
   // Writes the rest and syncs it. Requires !is_empty().
   Task<Result<std::shared_ptr<SSTable>>> finish_sstable();
 
  private:
+  // The file and the writes in flight, which may outlive the writer.
+  struct Output;
+
   // The state between begin_partition() and end_partition().
   struct OpenPartition {
     PartitionKey key;
@@ -70,11 +73,12 @@ class SSTableWriter {
   Task<> build_filter();
   Task<Result<>> append_index();
   void seal_last_chunk();
+  Task<Result<>> wait_for_writes();
 
   SSTableContext& context_;
   SSTableWriterOptions options_;
   const uint64_t salt_;
-  PooledFile file_;
+  const std::shared_ptr<Output> output_;
   SSTableIndex index_;
   ResidentCopy resident_copy_;
   std::deque<Token> tokens_;

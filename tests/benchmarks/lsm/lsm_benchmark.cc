@@ -207,13 +207,18 @@ Task<Result<>> run_benchmark(const BenchmarkOptions& options) {
 int main(int argc, char** argv) {
   using namespace widecore;
   const auto parse_number = [&](int index) { return std::strtoull(argv[index], nullptr, 10); };
-  if (argc != 5 || parse_number(2) == 0) {
-    fmt::print(stderr,
-               "usage: lsm_benchmark NEW_DIRECTORY USER_COUNT RESIDENT_MIB LOOKUP_SECONDS\n");
+  const bool is_tiered = argc == 6 && std::string_view(argv[5]) == "tiered";
+  if (argc != (is_tiered ? 6 : 5) || parse_number(2) == 0) {
+    fmt::print(
+        stderr,
+        "usage: lsm_benchmark NEW_DIRECTORY USER_COUNT RESIDENT_MIB LOOKUP_SECONDS [tiered]\n");
     return 2;
   }
   const storage::BenchmarkOptions options{
-      {argv[1], parse_number(3) * 1_MiB}, parse_number(2), std::chrono::seconds(parse_number(4))};
+      {argv[1], parse_number(3) * 1_MiB,
+       is_tiered ? storage::CompactionStrategy::tiered : storage::CompactionStrategy::rolling},
+      parse_number(2),
+      std::chrono::seconds(parse_number(4))};
   const RuntimeOptions runtime_options{
       .memory_bytes_per_core = options.lsm.resident_budget_bytes + 256_MiB,
       .idle_poll_duration = 0us,

@@ -65,7 +65,8 @@ TEST_F(LsmCostTest, ContinualAppendsKeepOneReadAndRecycleFiles) {
     ASSERT_OK(flush(make_user_batch(kUserCount / 4, 1, row)));
     EXPECT_EQ(measure_lookups(0, 100).read_count, 1);
     simulation_.run_for(100ms);
-    EXPECT_LT(disk_.get_used_bytes(), get_metric("widecore_lsm_data_bytes") * 1.3);
+    EXPECT_LT(disk_.get_used_bytes(), get_metric("widecore_lsm_data_bytes") * 1.3)
+        << "row " << row << ", free file bytes " << get_metric("widecore_lsm_free_file_bytes");
   }
   EXPECT_GT(get_metric("widecore_sstable_files_recycled_total") - recycled_count,
             3 * (get_metric("widecore_sstable_files_created_total") - created_count));

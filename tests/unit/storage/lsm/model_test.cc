@@ -10,6 +10,7 @@ class LsmModelTest : public LsmTest, public testing::WithParamInterface<uint64_t
     constexpr size_t kBudgets[] = {0, 300_KiB, 1_MiB, 64_MiB};
     options_.resident_budget_bytes = kBudgets[GetParam() % 4];
     options_.min_file_size = 16_KiB << random_.draw_below(7);
+    if (GetParam() % 3 == 0) options_.compaction_strategy = CompactionStrategy::tiered;
     options_.max_run_count = random_.draw_bool(0.5) ? 8 : 48;
   }
 
