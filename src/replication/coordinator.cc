@@ -124,6 +124,8 @@ Task<> Coordinator::fence_replica(NodeId node) {
   co_await wait_for_accepted_writes();
 }
 
+CatchUpService& Coordinator::get_catch_up() { return components_->catch_up; }
+
 void Coordinator::set_repair_function(RepairFunction repair_with_peer) {
   components_->catch_up.set_repair_function(std::move(repair_with_peer));
 }

@@ -23,6 +23,8 @@ class Store;
 
 namespace widecore::replication {
 
+class CatchUpService;
+
 // Executes reads and writes at a consistency level, and serves this core's replica to the
 // coordinators of other nodes. One instance per core; any core accepts any key, and passes the
 // request to the core that owns its token, on a replica. The store must be opened with
@@ -87,6 +89,9 @@ class Coordinator {
   // held for it when the call started.
   using RepairFunction = std::function<Task<Result<>>(NodeId peer)>;
   void set_repair_function(RepairFunction repair_with_peer);
+
+ 
+  CatchUpService& get_catch_up();
 
  private:
   struct Components;

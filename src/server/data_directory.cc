@@ -22,6 +22,10 @@ std::string get_repair_state_path(const std::string& data_directory) {
   return data_directory + "/repair_state";
 }
 
+std::string get_recovery_state_path(const std::string& data_directory) {
+  return data_directory + "/recovery_state";
+}
+
 std::string get_purge_state_path(const std::string& data_directory) {
   return data_directory + "/purge_state";
 }

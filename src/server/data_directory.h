@@ -21,6 +21,7 @@ struct ShardingLayout {
 std::string get_store_directory(const std::string& data_directory, CoreId core);
 std::string get_metadata_directory(const std::string& data_directory);
 std::string get_repair_state_path(const std::string& data_directory);
+std::string get_recovery_state_path(const std::string& data_directory);
 std::string get_purge_state_path(const std::string& data_directory);
 
 // Creates the directory if it is absent, locks it, and records `layout` in a new one.

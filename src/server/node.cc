@@ -4,8 +4,10 @@
 #include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
 #include "protocol/handshake.h"
+#include "replication/catch_up/catch_up_service.h"
 #include "replication/coordinator.h"
 #include "replication/purge/purge_service.h"
+#include "replication/recovery/recovery_service.h"
 #include "replication/repair/repair_scheduler.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
@@ -87,11 +89,6 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
                                      : storage::CompactionStrategy::rolling,
           .ignore_msb = configuration.sharding_ignore_msb,
       }));
-  if (store->has_lost_data()) {
-    co_return make_error(ErrorCode::corruption,
-                         "the commit log in {} is damaged, and acknowledged writes are missing",
-                         directory);
-  }
   co_return store;
 }
 
@@ -174,8 +171,10 @@ Task<Result<>> Node::start() {
   spawn(serve_http(*this, std::move(http_listener)));
   CO_RETURN_IF_ERROR(co_await create_replica_services());
   CO_RETURN_IF_ERROR(co_await create_purge_service());
+  CO_RETURN_IF_ERROR(co_await create_recovery_service());
   CO_RETURN_IF_ERROR(co_await join_cluster());
   co_await get_services().purge->start_service();
+  CO_RETURN_IF_ERROR(co_await get_services().recovery->start_service());
   start_repair_scheduler();
   co_return co_await start_serving_clients();
 }
@@ -209,11 +208,14 @@ Task<Result<>> Node::create_replica_services() {
     services.purge_gate = std::make_unique<replication::PurgeGate>();
     services.store->set_purge_horizon(
         std::bind_front(&replication::PurgeGate::get_purge_horizon, services.purge_gate.get()));
+    services.recovery_gate = std::make_unique<replication::RecoveryGate>(*services.purge_gate);
     services.coordinator = std::make_unique<replication::Coordinator>(
         *services.rpc, *services.cluster, *services.store,
         replication::ReplicationOptions{.max_unfinished_write_bytes =
                                             get_memory_share(kUnfinishedWriteMemoryFraction)});
     services.coordinator->set_purge_hooks(*services.purge_gate);
+    services.coordinator->set_recovery_hooks(*services.recovery_gate);
+    services.coordinator->get_catch_up().require_confirmations();
     create_repair_service(services);
     co_return Result<>();
   }));
@@ -235,6 +237,20 @@ Task<Result<>> Node::create_purge_service() {
       replication::PurgeOptions{.state_path = get_purge_state_path(configuration_.data_directory),
                                 .margin = configuration_.purge_margin_s});
   return services.purge->load_state();
+}
+
+Task<Result<>> Node::create_recovery_service() {
+  std::vector<replication::RecoveryCore> cores;
+  cores.reserve(services_by_core_.size());
+  for (const CoreServices& core : services_by_core_) {
+    cores.push_back({core.store.get(), core.cluster.get(), core.coordinator.get(),
+                     core.repair.get(), core.recovery_gate.get(), core.purge_gate.get()});
+  }
+  CoreServices& services = get_services();
+  services.recovery = std::make_unique<replication::RecoveryService>(
+      *services.rpc, std::move(cores), *services.purge,
+      get_recovery_state_path(configuration_.data_directory));
+  return services.recovery->load_state();
 }
 
 Task<Result<>> Node::join_cluster() {

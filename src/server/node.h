@@ -22,6 +22,8 @@ class RepairScheduler;
 class RepairService;
 class PurgeGate;
 class PurgeService;
+class RecoveryGate;
+class RecoveryService;
 }  // namespace widecore::replication
 namespace widecore::cql {
 class QueryProcessor;
@@ -38,9 +40,11 @@ struct CoreServices {
   std::unique_ptr<rpc::RpcService> rpc;
   std::unique_ptr<cluster::ClusterService> cluster;
   std::unique_ptr<replication::PurgeGate> purge_gate;
+  std::unique_ptr<replication::RecoveryGate> recovery_gate;
   std::unique_ptr<replication::Coordinator> coordinator;
   std::unique_ptr<replication::RepairService> repair;
   std::unique_ptr<replication::PurgeService> purge;  // On core 0 only.
+  std::unique_ptr<replication::RecoveryService> recovery;  // On core 0 only.
   std::unique_ptr<cql::QueryProcessor> query_processor;
   std::unique_ptr<CqlServer> cql_server;
 };
@@ -79,6 +83,7 @@ class Node {
   Task<Result<>> check_ports_are_free() const;
   Task<Result<>> create_replica_services();
   Task<Result<>> create_purge_service();
+  Task<Result<>> create_recovery_service();
   Task<Result<>> join_cluster();
   void start_repair_scheduler();
   Task<Result<>> start_serving_clients();

@@ -394,9 +394,9 @@ Task<Result<>> Store::scrub_sstables() {
   return run_in_class(SchedulingClass::scan, components_.tree->scrub_sstables());
 }
 
-Task<Result<>> Store::discard_span(TokenSpan span) {
+Task<Result<>> Store::discard_span(TokenSpan span, std::optional<TableId> table_id) {
   CO_RETURN_IF_ERROR(co_await flush_memtables());
-  CO_RETURN_IF_ERROR(co_await components_.tree->discard_span(span));
+  CO_RETURN_IF_ERROR(co_await components_.tree->discard_span(span, table_id));
   co_await components_.remove_cached_span(span);
   co_return {};
 }

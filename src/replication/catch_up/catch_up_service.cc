@@ -46,6 +46,31 @@ CatchUpService::CatchUpService(CoordinatorContext& context)
   spawn(SchedulingClass::catch_up, run_service());
 }
 
+std::map<NodeId, LogSequence> CatchUpService::list_cursors() const {
+  std::map<NodeId, LogSequence> cursors;
+  for (const NodeId peer : deliveries_.get_pending_writes().list_peers()) {
+    cursors[peer] = get_cursor(peer);
+  }
+  return cursors;
+}
+
+void CatchUpService::confirm_cursor(NodeId peer, LogSequence cursor) {
+  LogSequence& confirmed_cursor = get_confirmed_cursor(peer);
+  confirmed_cursor = std::max(confirmed_cursor, cursor);
+}
+
+void CatchUpService::rewind_cursor(NodeId peer, LogSequence last_sequence) {
+  if (!list_cursors().contains(peer)) return;
+  const LogSequence first_sequence = get_confirmed_cursor(peer);
+  if (first_sequence > last_sequence) return;
+  deliveries_.get_pending_writes().add_recovered_records(peer, first_sequence, last_sequence);
+  start_replay(peer);
+}
+
+LogSequence& CatchUpService::get_confirmed_cursor(NodeId peer) {
+  return confirmed_cursors_.try_emplace(peer, checkpoint_cursor_).first->second;
+}
+
 Task<> CatchUpService::run_service() {
   while (true) {
     const Result<> recovered = co_await recover_pending_writes(start_sequence_);
@@ -96,6 +121,7 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
   }
   for (const auto& [peer, first] : state.lagging_cursors) {
     if (first >= end_sequence) continue;
+    confirmed_cursors_[peer] = first;
     deliveries_.get_pending_writes().add_recovered_records(peer, first, end_sequence - 1);
   }
   co_return {};
@@ -115,15 +141,20 @@ void CatchUpService::start_peer_tasks() {
   for (const NodeId peer : pending.list_peers()) {
     const bool is_up = context_.cluster.is_node_up(peer);
     pending.count_tick(peer, is_up);
-    if (is_up && pending.find_replay_range(peer) && replaying_peers_.insert(peer).second) {
-      spawn(SchedulingClass::catch_up, run_replay(peer));
-    }
+    if (is_up) start_replay(peer);
   }
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
     if (repair_with_peer_ && context_.cluster.is_node_up(peer) &&
         repairing_peers_.insert(peer).second) {
       spawn(SchedulingClass::catch_up, run_repair(peer));
     }
+  }
+}
+
+void CatchUpService::start_replay(NodeId peer) {
+  if (deliveries_.get_pending_writes().find_replay_range(peer) &&
+      replaying_peers_.insert(peer).second) {
+    spawn(SchedulingClass::catch_up, run_replay(peer));
   }
 }
 
@@ -151,6 +182,7 @@ Task<> CatchUpService::run_checkpoint_loop() {
   while (true) {
     co_await enforce_quota();
     const CursorState state = capture_state();
+    checkpoint_cursor_ = state.default_cursor;
     if (state != saved_state) {
       const Result<> saved = co_await save_cursor_state(path_, state);
       if (!saved && saved_state) log_warning("cannot save log cursors: {}", saved.error().message);
@@ -180,6 +212,7 @@ Task<> CatchUpService::enforce_quota() {
                 peer, backlog_bytes, quota_bytes);
     deliveries_.get_pending_writes().drop_backlogs(peer);
     deliveries_.mark_for_repair(peer);
+    confirm_cursor(peer, get_cursor(peer));
     context_.metrics.dropped_log_records.increment(deliveries_.get_cursor(peer) - cursor);
   }
 }
@@ -187,7 +220,8 @@ Task<> CatchUpService::enforce_quota() {
 CursorState CatchUpService::capture_state() {
   CursorState state{.default_cursor = deliveries_.get_default_cursor()};
   for (const NodeId peer : deliveries_.get_pending_writes().list_peers()) {
-    const LogSequence cursor = deliveries_.get_cursor(peer);
+    LogSequence cursor = get_cursor(peer);
+    if (requires_confirmations_) cursor = std::min(cursor, get_confirmed_cursor(peer));
     if (cursor < state.default_cursor) state.lagging_cursors[peer] = cursor;
   }
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {

@@ -19,7 +19,20 @@ class CatchUpService {
     repair_with_peer_ = std::move(repair_with_peer);
   }
 
+  // A peer that loses its newest writes must get them again. So from this call on, the log is
+  // retained, and a restart resumes, not from a peer's cursor but from its last confirmed one.
+  void require_confirmations() { requires_confirmations_ = true; }
+  // `peer` has the records below its cursor. Only peers that were ever sent a write are listed.
+  LogSequence get_cursor(NodeId peer) const { return deliveries_.get_cursor(peer); }
+  std::map<NodeId, LogSequence> list_cursors() const;
+  // Call once the loss of a record below `cursor` by `peer` would be detected.
+  void confirm_cursor(NodeId peer, LogSequence cursor);
+  // Replays the records from the confirmed cursor through `last_sequence`, ahead of all others.
+  void rewind_cursor(NodeId peer, LogSequence last_sequence);
+
  private:
+  LogSequence& get_confirmed_cursor(NodeId peer);
+  void start_replay(NodeId peer);
   Task<> run_service();
   Task<Result<>> recover_pending_writes(LogSequence end_sequence);
   void mark_all_peers_for_repair(std::string_view reason);
@@ -36,6 +49,10 @@ class CatchUpService {
   // The records below it are from earlier processes.
   const LogSequence start_sequence_;
   Coordinator::RepairFunction repair_with_peer_;
+  bool requires_confirmations_ = false;
+  std::map<NodeId, LogSequence> confirmed_cursors_;
+  // The default cursor of the last checkpoint, at which a new peer starts.
+  LogSequence checkpoint_cursor_ = start_sequence_;
   std::set<NodeId> replaying_peers_;
   std::set<NodeId> repairing_peers_;
 };

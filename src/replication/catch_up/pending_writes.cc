@@ -74,7 +74,13 @@ void PendingWrites::add_received_write(const ReplicatedWrite& write, LogSequence
 }
 
 void PendingWrites::add_recovered_records(NodeId peer, LogSequence first, LogSequence last) {
-  get_stream(peer, kRecoveredStream).backlog.append_interval({first, last});
+  Backlog& backlog = get_stream(peer, kRecoveredStream).backlog;
+  if (!backlog.is_empty()) {
+    first = std::min(first, backlog.get_first_sequence());
+    last = std::max(last, backlog.find_run_end());
+  }
+  backlog = {};
+  backlog.append_interval({first, last});
 }
 
 void PendingWrites::apply_watermark(StreamId stream_id, NodeId peer, LogSequence watermark) {
@@ -97,14 +103,19 @@ void PendingWrites::count_tick(NodeId peer_id, bool is_peer_up) {
 std::optional<ReplayRange> PendingWrites::find_replay_range(NodeId peer_id) const {
   const Peer* peer = find_peer(peer_id);
   if (peer == nullptr) return std::nullopt;
-  // Own writes come first, because the other holders wait for their watermark.
+  // A restarted peer waits for these before it serves reads.
+  if (const Stream* stream = find_stream(peer_id, kRecoveredStream);
+      stream != nullptr && !stream->backlog.is_empty()) {
+    return ReplayRange{false, stream->backlog.get_first_sequence(), stream->backlog.find_run_end()};
+  }
+  // Own writes come next, because the other holders wait for their watermark.
   if (const Backlog& backlog = peer->missed_own_writes; !backlog.is_empty()) {
     return ReplayRange{true, backlog.get_first_sequence(), backlog.find_run_end()};
   }
   const Stream* oldest = nullptr;
   for (const std::unique_ptr<Stream>& stream : peer->streams) {
     if (stream->backlog.is_empty()) continue;
-    if (stream->id > kRecoveredStream && stream->stalled_tick_count < kStallTickCount) continue;
+    if (stream->stalled_tick_count < kStallTickCount) continue;
     if (oldest == nullptr ||
         stream->backlog.get_first_sequence() < oldest->backlog.get_first_sequence()) {
       oldest = stream.get();

@@ -61,7 +61,7 @@ class PendingWrites {
   Ticket add_own_write(NodeId peer, LogSequence sequence);
   void complete_own_write(NodeId peer, Ticket ticket, bool is_acknowledged);
   void add_received_write(const ReplicatedWrite& write, LogSequence sequence);
-  // Adds records from before this process started, in an order of their own.
+  // Adds records from before this process or the peer's started. They are replayed first.
   void add_recovered_records(NodeId peer, LogSequence first, LogSequence last);
 
   // `peer` has all writes of the stream below `watermark`.

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_service.h"
 #include "runtime/cross_core.h"
+#include "replication/recovery/recovery_service.h"
 #include "server/admin/admin_command.h"
 #include "server/node.h"
 #include "storage/store.h"
@@ -62,9 +63,24 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   if (node.get_state() == NodeState::starting) co_return status;
   cluster::ClusterService& cluster = *node.get_services().cluster;
   status["metadata_epoch"] = cluster.get_metadata()->get_epoch();
+  const replication::RecoveryStatus recovery = node.get_services().recovery->get_status();
+  status["is_recovering"] = recovery.is_recovering();
+  status["recovery"] = {{"is_verified", recovery.is_verified},
+                        {"lost_span_count", recovery.lost_span_count},
+                        {"wait_reason", recovery.wait_reason}};
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
   co_return status;
+}
+
+std::string format_recovery(const Json& recovery) {
+  const size_t span_count = recovery.at("lost_span_count");
+  const std::string wait_reason = recovery.at("wait_reason");
+  if (span_count == 0) {
+    return recovery.at("is_verified") ? "complete" : "waiting for another replica to verify the disk";
+  }
+  return fmt::format("recovering, {} spans left{}{}", span_count, wait_reason.empty() ? "" : ": ",
+                     wait_reason);
 }
 
 std::string format_status(const Json& status) {
@@ -81,6 +97,7 @@ std::string format_status(const Json& status) {
   summary.push_back(
       {"Memory", fmt::format("{} in memtables, {} in the row cache", format_size("memtable_bytes"),
                              format_size("cache_bytes"))});
+  summary.push_back({"Data", format_recovery(status.at("recovery"))});
   std::vector<std::vector<std::string>> members = {
       {"ADDRESS", "STATUS", "DATACENTER", "RACK", "CORES", "METADATA", "HOST ID"}};
   for (const Json& node : status.at("nodes")) {
@@ -96,6 +113,12 @@ Task<Result<Json>> execute_drain(AdminCall& call) {
   co_return Json{{"state", get_node_state_name(call.node.get_state())}};
 }
 
+Task<Result<Json>> execute_accept_data_loss(AdminCall& call) {
+  CO_ASSIGN_OR_RETURN(const size_t span_count,
+                      co_await call.node.get_services().recovery->accept_data_loss());
+  co_return Json{{"incomplete_span_count", span_count}};
+}
+
 }  // namespace
 
 AdminCommand make_status_command() {
@@ -104,6 +127,16 @@ AdminCommand make_status_command() {
           .execute = execute_status,
           .format_result = format_status,
           .is_available_while_starting = true};
+}
+
+AdminCommand make_accept_data_loss_command() {
+  return {.name = "accept-data-loss",
+          .description = "Serve lost ranges again, without what only a missing replica could supply",
+          .execute = execute_accept_data_loss,
+          .format_result = [](const Json& result) {
+            return fmt::format("{} spans are served again without a complete copy.\n",
+                               result.at("incomplete_span_count").get<size_t>());
+          }};
 }
 
 AdminCommand make_drain_command() {

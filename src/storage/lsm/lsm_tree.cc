@@ -138,11 +138,12 @@ Task<> LsmTree::discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan 
   }
 }
 
-Task<Result<>> LsmTree::discard_span(TokenSpan span) {
+Task<Result<>> LsmTree::discard_span(TokenSpan span, std::optional<TableId> only_table_id) {
   // A running step would add its inputs' data again.
   const Semaphore::Permit permit = co_await compactor_.pause_steps();
   co_return co_await versions_.commit_edit([&](VersionEdit& edit) {
     for (const auto& [table_id, current] : get_tables()) {
+      if (table_id != only_table_id.value_or(table_id)) continue;
       TableVersion& version = edit.edit_table(table_id);
       for (const auto& run : current->runs) {
         Run remainder = *run;

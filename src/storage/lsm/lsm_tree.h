@@ -47,7 +47,7 @@ class LsmTree {
   Task<Result<>> drop_table(TableId table_id) { return versions_.drop_table(table_id); }
 
   // Atomically removes `span` from all runs of all tables. Lost spans remain.
-  Task<Result<>> discard_span(TokenSpan span);
+  Task<Result<>> discard_span(TokenSpan span, std::optional<TableId> only_table_id = {});
   // Call once. Until then compaction purges nothing.
   void enable_purging(PurgeEnvironment environment) {
     compactor_.enable_purging(std::move(environment));

@@ -1,0 +1,168 @@
+#include "replication/recovery/disk_verifier.h"
+
+#include "base/logging.h"
+#include "replication/purge/purge_service.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kFenceTimeout = 3s;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+// For this long, a peer whose process is still starting counts as reachable although it is not up.
+constexpr Duration kPeerStartTimeout = 5s;
+
+}  // namespace
+
+void DiskVerifier::start() {
+  start_time_ = get_monotonic_time();
+  context_.rpc.register_call_handler<ObservationRequest>(
+      std::bind_front(&DiskVerifier::handle_observation, this));
+  spawn(SchedulingClass::system, run_verification());
+}
+
+Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
+  CO_ASSIGN_OR_RETURN(const FenceResponse response,
+                      co_await context_.call_node(peer, FenceRequest{}, kFenceTimeout));
+  context_.witness_epoch = std::max(context_.witness_epoch, response.epoch);
+  if (context_.get_metadata()->get_epoch() < response.epoch) {
+    co_return make_error(ErrorCode::not_ready, "the local metadata is before epoch {}",
+                         response.epoch);
+  }
+  context_.has_heard_witness = true;
+  co_return co_await compare_purge_state(peer, response.purge_state);
+}
+
+Task<> DiskVerifier::run_verification() {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    if (co_await hear_witnesses()) {
+      if (TableSpans unverified = compute_unverified_spans(); unverified != context_.unverified) {
+        context_.unverified = std::move(unverified);
+        co_await context_.publish_restrictions();
+      }
+      if (!first_round_completion_.is_set() && !context_.unverified.is_empty()) {
+        log_info("replicated ranges are not served until another replica has verified this disk");
+      }
+      first_round_completion_.set();
+      if (context_.unverified.is_empty()) co_return;
+    }
+    co_await sleep_for(delay);
+  }
+}
+
+// All fences precede the replays, so that no write with an acknowledgement of the previous process
+// completes after a witness has chosen what to replay.
+Task<bool> DiskVerifier::hear_witnesses() {
+  const std::set<NodeId> witnesses = list_unheard_witnesses();
+  bool is_complete = true;
+  const auto record_outcome = [&](NodeId peer, Task<Result<>> request,
+                                  std::set<NodeId>& succeeded_peers) -> Task<> {
+    const Result<> outcome = co_await request;
+    if (outcome) {
+      succeeded_peers.insert(peer);
+    } else if (is_reachable(peer, outcome.error())) {
+      log_debug("waiting for witness {}: {}", peer, outcome.error().message);
+      is_complete = false;
+    }
+  };
+  WaitGroup requests;
+  for (const NodeId peer : witnesses) {
+    if (fenced_peers_.contains(peer)) continue;
+    requests.spawn(record_outcome(peer, request_fence(peer), fenced_peers_));
+  }
+  co_await requests.wait();
+  if (!is_complete) co_return false;
+  for (const NodeId peer : witnesses) {
+    if (!fenced_peers_.contains(peer)) continue;
+    requests.spawn(record_outcome(peer, request_replay(peer), heard_peers_));
+  }
+  co_await requests.wait();
+  // Newer metadata may have brought further witnesses.
+  co_return is_complete && std::ranges::includes(witnesses, list_unheard_witnesses());
+}
+
+// After a total loss everything is copied anyway.
+Task<Result<>> DiskVerifier::request_replay(NodeId peer) {
+  if (context_.has_total_loss()) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await context_.call_node(peer, ReplayWaitRequest{}, kFenceTimeout));
+  co_return Result<>();
+}
+
+// Without neighbors, any peer can tell whether the local schema lacks tables.
+std::set<NodeId> DiskVerifier::list_unheard_witnesses() const {
+  const auto metadata = context_.get_metadata();
+  std::set<NodeId> witnesses = list_replica_neighbors(*metadata);
+  const size_t node_count = metadata->get_nodes().size();
+  for (size_t distance = 1; distance < node_count && heard_peers_.empty(); ++distance) {
+    const NodeId peer = (metadata->get_local_node_id() + distance) % node_count;
+    if (!context_.get_cluster().is_node_up(peer)) continue;
+    witnesses.insert(peer);
+    break;
+  }
+  std::erase_if(witnesses, [&](NodeId peer) { return heard_peers_.contains(peer); });
+  return witnesses;
+}
+
+bool DiskVerifier::is_reachable(NodeId peer, const Error& error) const {
+  return context_.get_cluster().is_node_up(peer) ||
+         (error.code == ErrorCode::not_ready &&
+          get_monotonic_time() - start_time_ < kPeerStartTimeout);
+}
+
+TableSpans DiskVerifier::compute_unverified_spans() const {
+  const auto metadata = context_.get_metadata();
+  TableSpans spans;
+  if (heard_peers_.empty() && metadata->get_nodes().size() > 1) {
+    spans.add_tables_from(metadata->get_schema().next_table_id);
+  }
+  const auto is_heard = [&](NodeId peer) { return heard_peers_.contains(peer); };
+  for (const ReplicatedSpan& part : list_replicated_spans(*metadata)) {
+    if (!part.other_replicas.empty() && std::ranges::none_of(part.other_replicas, is_heard)) {
+      spans.add_span(part.table_id, part.span);
+    }
+  }
+  return spans;
+}
+
+// Every replica raises its epoch before any raises the horizon. A disk that lacks the epoch is from
+// before the round, so it may hold rows whose tombstones no longer exist.
+Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& peer_state) {
+  if (context_.state.is_rebuilding || !context_.is_purge_state_known()) co_return Result<>();
+  bool is_behind = false;
+  for (const ReplicatedSpan& part : list_replicated_spans(*context_.get_metadata())) {
+    const RangePurgeState& range = peer_state.get_range_state(part.span.last);
+    if (part.table_id >= range.horizon.table_id_limit ||
+        range.min_copy_epoch <= context_.purge.get_state().get_range_state(part.span.last).epoch) {
+      continue;
+    }
+    is_behind = true;
+    for (uint32_t core = 0; core < context_.cores.size(); ++core) {
+      context_.add_loss({core, part.table_id, part.span, true});
+    }
+  }
+  if (!is_behind) co_return Result<>();
+  log_warning("this disk is older than the purge horizon of {}, and will be rebuilt",
+              context_.format_node(peer));
+  co_return co_await context_.commit_losses();
+}
+
+// The witness forgets its evidence once it has the response, so the loss is saved first.
+Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source,
+                                                            ObservationRequest request) {
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
+  const std::optional<DiskPosition>& witnessed = request.last_position;
+  if (witnessed && !context_.state.includes_position(*witnessed)) {
+    context_.witness_epoch = std::max(context_.witness_epoch, request.epoch);
+    context_.state.mark_boot_recovered(witnessed->boot_id);
+    if (!context_.has_total_loss()) {
+      context_.add_total_loss(false, fmt::format("{} has seen a later state of its disk",
+                                                 format_socket_address(source.address)));
+    }
+  }
+  if (witnessed && witnessed->boot_id != context_.state.boots.back().boot_id) {
+    CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+  }
+  co_return co_await context_.capture_position();
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,224 @@
+#include "replication/recovery/range_rebuilder.h"
+
+#include "base/logging.h"
+#include "replication/purge/purge_service.h"
+#include "replication/repair/repair_service.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kWaitReportPeriod = 30s;
+
+// The losses that one core's store has recorded by itself.
+struct StorageLosses {
+  bool has_lost_data = false;
+  std::vector<storage::LostSpan> spans;
+};
+
+Task<Result<>> clear_storage_losses(storage::Store& store, const StorageLosses& losses) {
+  for (const storage::LostSpan& span : losses.spans) {
+    CO_RETURN_IF_ERROR(co_await store.clear_lost_span(span));
+  }
+  if (losses.has_lost_data) CO_RETURN_IF_ERROR(co_await store.clear_data_loss());
+  co_return Result<>();
+}
+
+template <typename T>
+Result<> find_first_error(const std::vector<Result<T>>& results) {
+  for (const Result<T>& result : results) RETURN_IF_ERROR(result);
+  return {};
+}
+
+}  // namespace
+
+void RangeRebuilder::start() {
+  spawn(context_.run_on_cores([this](const RecoveryCore& core) {
+    core.store->set_loss_listener([this](storage::LostSpan) {
+      spawn(run_on_core(0, [this] { context_.has_new_losses.set(); }));
+    });
+  }));
+  spawn(SchedulingClass::system, run_rebuild_loop());
+}
+
+Task<Result<size_t>> RangeRebuilder::accept_data_loss() { return run_round(true); }
+
+Task<> RangeRebuilder::run_rebuild_loop() {
+  Duration delay = kMinRetryDelay;
+  MonotonicTime report_time = get_monotonic_time() + kMaxRetryDelay;
+  while (true) {
+    context_.has_new_losses.reset();
+    const Result<size_t> outcome = co_await run_round(false);
+    if (outcome && context_.state.losses.empty()) {
+      wait_reason_.clear();
+      delay = kMinRetryDelay;
+      co_await context_.has_new_losses.wait();
+      continue;
+    }
+    if (!outcome) wait_reason_ = outcome.error().message;
+    if (get_monotonic_time() >= report_time && !wait_reason_.empty()) {
+      log_warning("the recovery of {} spans is waiting: {}", context_.state.losses.size(),
+                  wait_reason_);
+      report_time = get_monotonic_time() + kWaitReportPeriod;
+    }
+    co_await sleep_for(delay);
+    delay = std::min(2 * delay, kMaxRetryDelay);
+  }
+}
+
+Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
+  const Semaphore::Permit permit = co_await round_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await import_storage_losses());
+  if (context_.state.losses.empty()) co_return 0;
+  if (!accepts_data_loss && !can_list_tables()) {
+    co_return make_error(ErrorCode::not_ready, "no peer has confirmed the local schema yet");
+  }
+  // A source's purge state may add losses, so the jobs are planned again once it is known.
+  std::set<NodeId> sources;
+  for (const Job& job : plan_jobs(accepts_data_loss)) {
+    sources.insert(job.sources.begin(), job.sources.end());
+  }
+  CO_RETURN_IF_ERROR(co_await fence_sources(sources));
+  for (const NodeId source : sources) {
+    CO_RETURN_IF_ERROR(co_await context_.purge.learn_from_peer(source));
+  }
+  std::vector<Job> jobs = plan_jobs(accepts_data_loss);
+  std::erase_if(jobs, [&](const Job& job) {
+    return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
+  });
+  CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs));
+  // A discard may also have dropped writes that were acknowledged since the first fence.
+  CO_RETURN_IF_ERROR(co_await fence_sources(sources));
+
+  std::vector<Task<Result<>>> core_tasks;
+  core_tasks.reserve(context_.cores.size());
+  for (uint32_t core = 0; core < context_.cores.size(); ++core) {
+    core_tasks.push_back(run_core_jobs(core, jobs));
+  }
+  const Result<> outcome = co_await when_all_succeed(std::move(core_tasks));
+  if (context_.state.losses.empty()) {
+    log_info("recovery is complete");
+    context_.state.is_rebuilding = false;
+  }
+  co_await context_.publish_restrictions();
+  CO_RETURN_IF_ERROR(co_await context_.save_state());
+  CO_RETURN_IF_ERROR(outcome);
+  co_return std::ranges::count(jobs, false, &Job::has_all_sources);
+}
+
+// The store refuses these reads itself until the gate does.
+Task<Result<>> RangeRebuilder::import_storage_losses() {
+  const std::vector<StorageLosses> losses =
+      co_await context_.run_on_cores([](const RecoveryCore& core) {
+        return StorageLosses{core.store->has_lost_data(), core.store->list_lost_spans()};
+      });
+  bool has_losses = false;
+  for (uint32_t core = 0; core < losses.size(); ++core) {
+    if (!losses[core].has_lost_data && losses[core].spans.empty()) continue;
+    has_losses = true;
+    log_warning("core {} has damaged data, which will be copied from the other replicas", core);
+    if (losses[core].has_lost_data) context_.add_loss({.core = core, .is_damaged = true});
+    for (const storage::LostSpan& lost : losses[core].spans) {
+      context_.add_loss({core, lost.table_id, lost.span, true});
+    }
+  }
+  if (!has_losses) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+  co_return find_first_error(co_await context_.run_on_cores([&](const RecoveryCore& core) {
+    return clear_storage_losses(*core.store, losses[get_core_id()]);
+  }));
+}
+
+// An old disk may also have an old schema.
+bool RangeRebuilder::can_list_tables() const {
+  const auto metadata = context_.get_metadata();
+  return metadata->get_nodes().size() == 1 ||
+         (verifier_.get_first_round_completion().is_set() && context_.has_heard_witness &&
+          metadata->get_epoch() >= context_.witness_epoch);
+}
+
+// Also rewrites the losses so that each lies in one replicated range of an existing table.
+std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_loss) {
+  const auto metadata = context_.get_metadata();
+  const auto is_down = [&](NodeId id) { return !context_.get_cluster().is_node_up(id); };
+  const std::vector<ReplicatedSpan> replicated_spans = list_replicated_spans(*metadata);
+  context_.state.losses = split_losses(context_.state.losses, replicated_spans);
+  std::vector<Job> jobs;
+  for (const Loss& loss : context_.state.losses) {
+    Job job{loss, find_overlapping_spans(replicated_spans, loss).front().other_replicas};
+    const auto down_source = std::ranges::find_if(job.sources, is_down);
+    if (job.sources.empty()) {
+      wait_reason_ = "a table has no other replica; see the admin command accept-data-loss";
+    } else if (down_source != job.sources.end()) {
+      wait_reason_ = fmt::format("replica {} is down", context_.format_node(*down_source));
+      std::erase_if(job.sources, is_down);
+    } else {
+      job.has_all_sources = true;
+    }
+    if (job.has_all_sources || accepts_data_loss) jobs.push_back(std::move(job));
+  }
+  return jobs;
+}
+
+Task<Result<>> RangeRebuilder::fence_sources(const std::set<NodeId>& sources) {
+  if (sources.empty()) co_return Result<>();
+  const NodeId local_id = context_.get_metadata()->get_local_node_id();
+  co_await context_.run_on_cores(
+      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(local_id); });
+  std::vector<Task<Result<>>> fences;
+  fences.reserve(sources.size());
+  for (const NodeId source : sources) fences.push_back(verifier_.request_fence(source));
+  co_return co_await when_all_succeed(std::move(fences));
+}
+
+bool RangeRebuilder::needs_discard(const Loss& loss) const {
+  return loss.is_damaged &&
+         context_.purge.get_state().has_fenced_range(loss.span.first, loss.span.last);
+}
+
+// When a source is missing, what remains here may be the only copy, so it is kept.
+Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs) {
+  for (Job& job : jobs) {
+    Loss& loss = job.loss;
+    if (job.has_all_sources) {
+      if (!needs_discard(loss)) continue;
+      CO_RETURN_IF_ERROR(co_await run_on_core(loss.core, [&] {
+        return context_.cores[loss.core].store->discard_span(loss.span, loss.table_id);
+      }));
+    }
+    std::erase(context_.state.losses, loss);
+    loss.is_damaged = false;
+    context_.add_loss(loss);
+  }
+  co_await context_.publish_restrictions();
+  co_return co_await context_.save_state();
+}
+
+// A job that fails does not stop the others, which may have other sources.
+Task<Result<>> RangeRebuilder::run_core_jobs(uint32_t core, const std::vector<Job>& jobs) {
+  Result<> outcome;
+  const auto is_up = [&](NodeId id) { return context_.get_cluster().is_node_up(id); };
+  for (const Job& job : jobs) {
+    if (job.loss.core != core || !std::ranges::all_of(job.sources, is_up)) continue;
+    if (Result<> result = co_await run_job(job); !result) outcome = std::move(result);
+  }
+  co_return outcome;
+}
+
+Task<Result<>> RangeRebuilder::run_job(const Job& job) {
+  const Loss& loss = job.loss;
+  const RepairScope scope{loss.span, {loss.table_id}};
+  for (const NodeId source : job.sources) {
+    CO_RETURN_IF_ERROR(co_await run_on_core(
+        loss.core, [&] { return context_.cores[loss.core].repair->pull_from_peer(source, scope); }));
+  }
+  // If a purge round ended meanwhile, the next round discards the span and copies it again.
+  if (needs_discard(loss)) co_return Result<>();
+  std::erase(context_.state.losses, loss);
+  rebuilt_spans_.increment();
+  co_await context_.publish_restrictions();
+  co_return Result<>();
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "replication/recovery/disk_verifier.h"
+#include "replication/recovery/recovery_context.h"
+
+namespace widecore::replication {
+
+// Copies lost data from all of its other replicas: discard what may hold purged rows, fence, copy.
+// Ranges whose replicas are all up proceed while others wait.
+class RangeRebuilder {
+ public:
+  RangeRebuilder(RecoveryContext& context, DiskVerifier& verifier)
+      : context_(context), verifier_(verifier) {}
+
+  void start();
+
+  // Rebuilds every loss from the replicas that are up, even if they are not all, or none.
+  // Returns the number of spans for which a replica was missing.
+  Task<Result<size_t>> accept_data_loss();
+
+  // Why the last round left losses.
+  const std::string& get_wait_reason() const { return wait_reason_; }
+
+ private:
+  // One loss, within one ring range, and the replicas to copy it from.
+  struct Job {
+    Loss loss;
+    std::vector<NodeId> sources;
+    bool has_all_sources = false;
+  };
+
+  Task<> run_rebuild_loop();
+  // Returns the number of jobs that lacked a source.
+  Task<Result<size_t>> run_round(bool accepts_data_loss);
+  Task<Result<>> import_storage_losses();
+  bool can_list_tables() const;
+  std::vector<Job> plan_jobs(bool accepts_data_loss);
+  Task<Result<>> fence_sources(const std::set<NodeId>& sources);
+  bool needs_discard(const Loss& loss) const;
+  Task<Result<>> discard_damaged_data(std::vector<Job>& jobs);
+  Task<Result<>> run_core_jobs(uint32_t core, const std::vector<Job>& jobs);
+  Task<Result<>> run_job(const Job& job);
+
+  RecoveryContext& context_;
+  DiskVerifier& verifier_;
+  Semaphore round_mutex_{1};
+  std::string wait_reason_;
+  Counter& rebuilt_spans_ = register_counter("widecore_recovery_rebuilt_spans_total",
+                                             "Lost spans that were copied from other replicas.");
+};
+
+}  // namespace widecore::replication

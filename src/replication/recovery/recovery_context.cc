@@ -1,0 +1,114 @@
+#include "replication/recovery/recovery_context.h"
+
+#include "base/logging.h"
+#include "base/sealed_record.h"
+#include "runtime/file.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr RecordFormat kStateFormat{"WCRS", 1};
+
+}  // namespace
+
+RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
+                                 std::vector<RecoveryCore> recovery_cores,
+                                 PurgeService& purge_service, std::string state_path)
+    : rpc(rpc_service),
+      cores(std::move(recovery_cores)),
+      purge(purge_service),
+      state_path_(std::move(state_path)) {
+  unverified.add_tables_from(0);
+}
+
+Task<Result<>> RecoveryContext::load_state() {
+  const LogPositions positions = co_await run_on_cores(
+      [](const RecoveryCore& core) { return core.store->get_durable_sequence(); });
+  const Result<ByteBuffer> contents = co_await read_whole_file(state_path_);
+  Result<RecoveryState> loaded =
+      contents ? unseal_record<RecoveryState>(kStateFormat, *contents, state_path_)
+               : std::unexpected(contents.error());
+  if (loaded) {
+    state = std::move(*loaded);
+    if (!state.boots.empty() &&
+        !has_reached_positions(positions, state.boots.back().log_positions)) {
+      add_total_loss(true, "a commit log ends before a position that it had synced");
+    }
+  } else if (loaded.error().code == ErrorCode::not_found &&
+             std::ranges::max(positions) == storage::LogSequence{0}) {
+    state.is_new = true;
+  } else if (loaded.error().code == ErrorCode::not_found ||
+             loaded.error().code == ErrorCode::corruption) {
+    add_total_loss(true, loaded.error().message);
+  } else {
+    co_return std::unexpected(loaded.error());
+  }
+  state.start_boot(get_random()(), positions);
+  co_return co_await save_state();
+}
+
+Task<Result<>> RecoveryContext::save_state() {
+  const Semaphore::Permit permit = co_await save_mutex_.acquire();
+  ByteBuffer contents = seal_record(kStateFormat, state);
+  if (contents.view() == saved_contents_.view()) co_return Result<>();
+  saved_contents_.clear();
+  CO_RETURN_IF_ERROR(co_await replace_file(state_path_, contents));
+  saved_contents_ = std::move(contents);
+  co_return Result<>();
+}
+
+Task<> RecoveryContext::publish_restrictions() {
+  const Semaphore::Permit permit = co_await publication_mutex_.acquire();
+  std::vector<Restrictions> restrictions(cores.size(), {.unverified = unverified});
+  for (const Loss& loss : state.losses) {
+    restrictions[loss.core].lost.add_span(loss.table_id, loss.span);
+    if (loss.is_damaged) restrictions[loss.core].damaged.add_span(loss.table_id, loss.span);
+  }
+  co_await run_on_cores([&](const RecoveryCore& core) {
+    core.gate->install_restrictions(restrictions[get_core_id()]);
+  });
+}
+
+Task<Result<>> RecoveryContext::commit_losses() {
+  co_await publish_restrictions();
+  has_new_losses.set();
+  co_return co_await save_state();
+}
+
+void RecoveryContext::add_loss(const Loss& loss) {
+  if (std::ranges::count(state.losses, loss) == 0) state.losses.push_back(loss);
+}
+
+void RecoveryContext::add_total_loss(bool is_damaged, std::string_view reason) {
+  log_warning("this node has lost data, and will copy it from the other replicas: {}", reason);
+  total_losses_.increment();
+  has_total_loss_ = true;
+  for (uint32_t core = 0; core < cores.size(); ++core) {
+    add_loss({.core = core, .is_damaged = is_damaged});
+  }
+}
+
+Task<DiskPosition> RecoveryContext::capture_position() {
+  LogPositions positions = co_await run_on_cores(
+      [](const RecoveryCore& core) { return core.store->get_durable_sequence(); });
+  DiskPosition& boot = state.boots.back();
+  std::ranges::transform(positions, boot.log_positions, boot.log_positions.begin(),
+                         std::ranges::max);
+  co_return boot;
+}
+
+std::string RecoveryContext::format_node(NodeId id) const {
+  return format_socket_address(get_metadata()->get_node(id).address);
+}
+
+Result<> RecoveryContext::check_sender(const Uuid& cluster_id, NodeId node) const {
+  const cluster::Topology& topology = get_cluster().get_metadata()->get_topology();
+  if (cluster_id != topology.cluster_id) {
+    return make_error(ErrorCode::unauthorized, "the sender belongs to cluster {}, not to {}",
+                      format_uuid(cluster_id), format_uuid(topology.cluster_id));
+  }
+  if (node < topology.nodes.size()) return {};
+  return make_error(ErrorCode::not_ready, "node {} is not in the local metadata yet", node);
+}
+
+}  // namespace widecore::replication

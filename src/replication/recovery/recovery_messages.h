@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/cluster_metadata.h"
+#include "replication/purge/purge_state.h"
+#include "replication/recovery/recovery_state.h"
+#include "rpc/verb.h"
+
+// The messages of recovery. All travel between the cores 0 of two nodes.
+namespace widecore::replication {
+
+// From a witness. The receiver durably records a loss if it lacks `last_position`, and responds with
+// its present position.
+struct ObservationRequest {
+  static constexpr rpc::Verb kVerb{112, rpc::Lane::control, SchedulingClass::system};
+  using Response = DiskPosition;
+
+  Uuid cluster_id;
+  cluster::Epoch epoch = 0;
+  std::optional<DiskPosition> last_position;
+  WIDECORE_FIELDS(cluster_id, epoch, last_position)
+};
+
+struct FenceResponse {
+  cluster::Epoch epoch = 0;
+  PurgeState purge_state;
+  WIDECORE_FIELDS(epoch, purge_state)
+};
+
+// To a witness. It observes the sender, durably records its boot, and voids the sender's
+// acknowledgements of unfinished writes.
+struct FenceRequest {
+  static constexpr rpc::Verb kVerb{113, rpc::Lane::control, SchedulingClass::system};
+  using Response = FenceResponse;
+
+  Uuid cluster_id;
+  NodeId node = 0;
+  WIDECORE_FIELDS(cluster_id, node)
+};
+
+// To a witness, after a FenceRequest. It completes when the witness has sent again the writes that
+// the sender may have acknowledged after it was last observed.
+struct ReplayWaitRequest {
+  static constexpr rpc::Verb kVerb{114, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::monostate;
+
+  Uuid cluster_id;
+  NodeId node = 0;
+  WIDECORE_FIELDS(cluster_id, node)
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,33 @@
+#include "replication/recovery/recovery_service.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kVerificationTimeout = 3s;
+
+}  // namespace
+
+Task<Result<>> RecoveryService::start_service() {
+  RecoveryState& state = context_.state;
+  const auto metadata = context_.get_metadata();
+  if (std::exchange(state.is_new, false) && metadata->get_local_node().has_rejoined) {
+    context_.add_total_loss(false, "its disk is empty");
+    state.is_rebuilding = true;
+  }
+  CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+  register_metric_function("widecore_recovery_lost_spans",
+                           "Spans of tokens that must be copied before they are served.",
+                           [this] { return static_cast<double>(context_.state.losses.size()); });
+  witness_.start();
+  verifier_.start();
+  rebuilder_.start();
+  co_await verifier_.get_first_round_completion().wait_for(kVerificationTimeout);
+  co_return Result<>();
+}
+
+RecoveryStatus RecoveryService::get_status() const {
+  return {context_.unverified.is_empty(), context_.state.losses.size(),
+          rebuilder_.get_wait_reason()};
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,32 @@
+#include "replication/recovery/recovery_state.h"
+
+#include <algorithm>
+
+namespace widecore::replication {
+
+bool has_reached_positions(const LogPositions& positions, const LogPositions& required) {
+  return std::ranges::equal(positions, required, std::greater_equal());
+}
+
+void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positions) {
+  if (!boots.empty()) boots.back().log_positions = log_positions;
+  boots.push_back({boot_id, boots.empty() ? 1 : boots.back().boot_number + 1, log_positions});
+  if (boots.size() > kMaxBootCount) boots.pop_front();
+}
+
+bool RecoveryState::includes_position(const DiskPosition& witnessed) const {
+  if (witnessed.boot_id == boots.back().boot_id ||
+      witnessed.boot_number < boots.front().boot_number ||
+      std::ranges::count(recovered_boot_ids, witnessed.boot_id) != 0) {
+    return true;
+  }
+  const auto boot = std::ranges::find(boots, witnessed.boot_id, &DiskPosition::boot_id);
+  return boot != boots.end() && has_reached_positions(boot->log_positions, witnessed.log_positions);
+}
+
+void RecoveryState::mark_boot_recovered(uint64_t boot_id) {
+  recovered_boot_ids.push_back(boot_id);
+  if (recovered_boot_ids.size() > kMaxBootCount) recovered_boot_ids.pop_front();
+}
+
+}  // namespace widecore::replication

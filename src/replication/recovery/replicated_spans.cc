@@ -1,0 +1,82 @@
+#include "replication/recovery/replicated_spans.h"
+
+#include <algorithm>
+#include <map>
+
+#include "replication/repair/repair_types.h"
+
+namespace widecore::replication {
+namespace {
+
+// The results have no table id.
+std::vector<ReplicatedSpan> list_keyspace_spans(const cluster::ClusterMetadata& metadata,
+                                                const KeyspaceSchema& keyspace) {
+  if (keyspace.tables.empty()) return {};
+  const auto replica_map = metadata.find_replica_map(keyspace.name);
+  std::vector<ReplicatedSpan> spans;
+  for (const TokenSpan span : split_at_ring_ranges({}, metadata.get_ring())) {
+    const std::span<const NodeId> replicas = replica_map->get_replicas(span.last);
+    if (std::ranges::count(replicas, metadata.get_local_node_id()) == 0) continue;
+    spans.push_back({0, span, {replicas.begin(), replicas.end()}});
+    std::erase(spans.back().other_replicas, metadata.get_local_node_id());
+  }
+  return spans;
+}
+
+std::pair<TableId, Token> get_start(const ReplicatedSpan& part) {
+  return {part.table_id, part.span.first};
+}
+
+std::pair<TableId, Token> get_end(const ReplicatedSpan& part) {
+  return {part.table_id, part.span.last};
+}
+
+}  // namespace
+
+std::vector<ReplicatedSpan> list_replicated_spans(const cluster::ClusterMetadata& metadata) {
+  std::vector<ReplicatedSpan> spans;
+  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
+    for (const ReplicatedSpan& part : list_keyspace_spans(metadata, *keyspace)) {
+      for (const auto& [table_name, table] : keyspace->tables) {
+        spans.push_back({table->table_id, part.span, part.other_replicas});
+      }
+    }
+  }
+  std::ranges::sort(spans, {}, get_start);
+  return spans;
+}
+
+std::set<NodeId> list_replica_neighbors(const cluster::ClusterMetadata& metadata) {
+  std::set<NodeId> neighbors;
+  for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    for (const ReplicatedSpan& part : list_keyspace_spans(metadata, *keyspace)) {
+      neighbors.insert(part.other_replicas.begin(), part.other_replicas.end());
+    }
+  }
+  return neighbors;
+}
+
+std::span<const ReplicatedSpan> find_overlapping_spans(std::span<const ReplicatedSpan> spans,
+                                                       const Loss& loss) {
+  if (loss.table_id == Loss::kAllTables) return spans;
+  return {std::ranges::lower_bound(spans, std::pair(loss.table_id, loss.span.first), {}, get_end),
+          std::ranges::upper_bound(spans, std::pair(loss.table_id, loss.span.last), {}, get_start)};
+}
+
+std::vector<Loss> split_losses(std::span<const Loss> losses,
+                               std::span<const ReplicatedSpan> spans) {
+  std::map<std::tuple<TableId, Token, Token, uint32_t>, Loss> parts;
+  for (const Loss& loss : losses) {
+    for (const ReplicatedSpan& replicated : find_overlapping_spans(spans, loss)) {
+      const TokenSpan span = loss.span.intersect_with(replicated.span);
+      Loss& part = parts[{replicated.table_id, span.first, span.last, loss.core}];
+      part = {loss.core, replicated.table_id, span, part.is_damaged || loss.is_damaged};
+    }
+  }
+  std::vector<Loss> result;
+  result.reserve(parts.size());
+  for (const auto& [key, part] : parts) result.push_back(part);
+  return result;
+}
+
+}  // namespace widecore::replication

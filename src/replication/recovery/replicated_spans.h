@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "cluster/cluster_metadata.h"
+#include "replication/recovery/recovery_state.h"
+
+namespace widecore::replication {
+
+// Tokens of one table and one ring range that the local node replicates.
+struct ReplicatedSpan {
+  TableId table_id = 0;
+  TokenSpan span;
+  std::vector<NodeId> other_replicas;
+};
+
+// Ordered by table id, then by token.
+std::vector<ReplicatedSpan> list_replicated_spans(const cluster::ClusterMetadata& metadata);
+// The nodes with which the local node shares a range of any keyspace that has a table.
+std::set<NodeId> list_replica_neighbors(const cluster::ClusterMetadata& metadata);
+
+// The members of `spans`, a result of list_replicated_spans(), that `loss` may overlap.
+std::span<const ReplicatedSpan> find_overlapping_spans(std::span<const ReplicatedSpan> spans,
+                                                       const Loss& loss);
+// Returns the parts of `losses` that lie in `spans`, each within one of them. Equal parts are
+// merged, and are damaged if any was.
+std::vector<Loss> split_losses(std::span<const Loss> losses, std::span<const ReplicatedSpan> spans);
+
+}  // namespace widecore::replication

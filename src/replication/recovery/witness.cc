@@ -1,0 +1,161 @@
+#include "replication/recovery/witness.h"
+
+#include "base/logging.h"
+#include "replication/catch_up/catch_up_service.h"
+#include "replication/purge/purge_service.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kObservationPeriod = 1s;
+constexpr Duration kObservationTimeout = 2s;
+// Responses that arrive within this time of each other share one write of the state.
+constexpr Duration kSaveDelay = 5ms;
+// Longer than a write waits for its replicas.
+constexpr Duration kLongOutage = 15s;
+constexpr Duration kReplayWaitTimeout = 1s;
+constexpr Duration kReplayPollPeriod = 5ms;
+
+}  // namespace
+
+void Witness::start() {
+  context_.rpc.register_call_handler<FenceRequest>(
+      [this](rpc::Endpoint, FenceRequest request) { return handle_fence(request); });
+  context_.rpc.register_call_handler<ReplayWaitRequest>(
+      [this](rpc::Endpoint, ReplayWaitRequest request) { return handle_replay_wait(request); });
+  spawn(SchedulingClass::system, run_observation_loop());
+}
+
+Task<> Witness::run_observation_loop() {
+  std::set<NodeId> neighbors;
+  cluster::Epoch neighbors_epoch = 0;
+  while (true) {
+    if (const auto metadata = context_.get_metadata(); metadata->get_epoch() != neighbors_epoch) {
+      neighbors = list_replica_neighbors(*metadata);
+      neighbors_epoch = metadata->get_epoch();
+    }
+    const DiskPosition local_position = co_await context_.capture_position();
+    const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
+    std::set<NodeId> peers = neighbors;
+    for (const auto& core_cursors : cursors->by_core) {
+      for (const auto& [peer, cursor] : core_cursors) peers.insert(peer);
+    }
+    for (const NodeId peer : peers) {
+      track_outage(peer, local_position.log_positions);
+      if (context_.get_cluster().is_node_up(peer)) spawn(observe_in_background(peer, cursors));
+    }
+    co_await sleep_for(kObservationPeriod);
+    // Saves the local position also if no peer was observed.
+    static_cast<void>(co_await context_.save_state());
+  }
+}
+
+void Witness::track_outage(NodeId peer, const LogPositions& local_positions) {
+  PeerState& state = peers_[peer];
+  if (context_.get_cluster().is_node_up(peer)) {
+    state.down_time.reset();
+  } else if (!state.down_time) {
+    state.down_time = get_monotonic_time();
+    state.outage_positions.reset();
+  } else if (!state.outage_positions && get_monotonic_time() - *state.down_time >= kLongOutage) {
+    state.outage_positions = local_positions;
+  }
+}
+
+Task<> Witness::observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors) {
+  if (std::exchange(peers_[peer].is_being_observed, true)) co_return;
+  if (const Result<> observed = co_await observe_peer(peer, std::move(cursors)); !observed) {
+    log_debug("cannot observe node {}: {}", peer, observed.error().message);
+  }
+  peers_[peer].is_being_observed = false;
+}
+
+// The peer had every write below `cursors` when it reported its position. So while its disk includes
+// that position, it needs no earlier write again.
+Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors) {
+  std::map<NodeId, DiskPosition>& positions = context_.state.witnessed_positions;
+  PeerState& state = peers_[peer];
+  const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+  const std::optional<DiskPosition> last_position =
+      positions.contains(peer) ? std::optional(positions[peer]) : std::nullopt;
+  CO_ASSIGN_OR_RETURN(
+      const DiskPosition position,
+      co_await context_.call_node(
+          peer,
+          ObservationRequest{.epoch = context_.get_metadata()->get_epoch(),
+                             .last_position = last_position},
+          kObservationTimeout));
+  const bool has_restarted =
+      last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
+  const std::optional<LogPositions> outage_positions = std::exchange(state.outage_positions, {});
+  if (has_restarted) {
+    state.replay_positions.reset();
+    state.replay_limit = outage_positions;
+    co_await rewind_cursors(peer, outage_positions);
+    state.rewind_time = get_monotonic_time();
+  }
+  positions[peer] = position;
+  co_await sleep_for(kSaveDelay);
+  CO_RETURN_IF_ERROR(co_await context_.save_state());
+  if (cursors->capture_time <= state.rewind_time) co_return Result<>();
+  co_await context_.run_on_cores([&](const RecoveryCore& core) {
+    const auto& core_cursors = cursors->by_core[get_core_id()];
+    if (const auto cursor = core_cursors.find(peer); cursor != core_cursors.end()) {
+      core.coordinator->get_catch_up().confirm_cursor(peer, cursor->second);
+    }
+  });
+  co_return Result<>();
+}
+
+Task<std::shared_ptr<const Witness::Cursors>> Witness::capture_cursors() {
+  Cursors cursors{get_monotonic_time()};
+  cursors.by_core = co_await context_.run_on_cores(
+      [](const RecoveryCore& core) { return core.coordinator->get_catch_up().list_cursors(); });
+  co_return std::make_shared<const Cursors>(std::move(cursors));
+}
+
+Task<LogPositions> Witness::rewind_cursors(NodeId peer,
+                                           std::optional<LogPositions> last_positions) {
+  co_return co_await context_.run_on_cores(
+      [&](const RecoveryCore& core) -> Task<storage::LogSequence> {
+        co_await core.coordinator->wait_for_accepted_writes();
+        const storage::LogSequence last_sequence =
+            last_positions ? (*last_positions)[get_core_id()] : core.store->get_durable_sequence();
+        core.coordinator->get_catch_up().rewind_cursor(peer, last_sequence);
+        co_return last_sequence;
+      });
+}
+
+Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
+  co_await context_.run_on_cores(
+      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(request.node); });
+  co_return FenceResponse{context_.get_metadata()->get_epoch(), context_.purge.get_state()};
+}
+
+// A write that another replica completed just before its fence may have arrived here after the
+// rewind at the restart, so the first request rewinds again.
+Task<Result<std::monostate>> Witness::handle_replay_wait(ReplayWaitRequest request) {
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  const MonotonicTime deadline = get_monotonic_time() + kReplayWaitTimeout;
+  PeerState& state = peers_[request.node];
+  if (!state.replay_positions) {
+    const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+    state.replay_positions = co_await rewind_cursors(request.node, state.replay_limit);
+  }
+  const LogPositions last_positions = *state.replay_positions;
+  const auto is_replayed = [&](const RecoveryCore& core) -> uint8_t {
+    return core.coordinator->get_catch_up().get_cursor(request.node) >
+           last_positions[get_core_id()];
+  };
+  while (std::ranges::min(co_await context_.run_on_cores(is_replayed)) == 0) {
+    if (get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::not_ready, "recent writes are still being replayed");
+    }
+    co_await sleep_for(kReplayPollPeriod);
+  }
+  co_return std::monostate();
+}
+
+}  // namespace widecore::replication
