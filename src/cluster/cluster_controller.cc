@@ -46,6 +46,7 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   publisher_.emplace(std::move(services_by_core), local_node_id);
   co_await publisher_->publish_metadata(*stored.metadata);
   const bool is_incarnation_new = stored.is_incarnation_new;
+  const bool is_metadata_outdated = stored.is_metadata_outdated;
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
   member_->replica.start([this](const MetadataState& state) {
     member_->failure_detector.announce_metadata(state.schema->version);
@@ -57,6 +58,9 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   co_await member_->failure_detector.announce_liveness(Liveness::up);
   // A node that missed a DROP or a TRUNCATE should not serve before it has what its peers have.
   co_await member_->replica.wait_for_requested_epoch();
+  while (is_metadata_outdated && !co_await member_->log_client.catch_up_with_log()) {
+    log_warning("waiting for the metadata quorum, because the local metadata was lost");
+  }
   if (is_new_member) co_await wait_for_voters();
   co_return Result<>();
 }

@@ -47,7 +47,7 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
     Result<MetadataState> snapshot = deserialize<MetadataState>(stored.raft.state.snapshot.data);
     if (snapshot && snapshot->topology->find_node_by_incarnation(stored.raft.incarnation)) {
       stored.metadata = std::move(*snapshot);
-      CO_RETURN_IF_ERROR(co_await save_metadata(*stored.metadata));
+      stored.is_metadata_outdated = true;
     }
   }
   if (stored.metadata && (!identity || identity->is_founding)) {

@@ -34,6 +34,8 @@ struct StoredNodeState {
   RaftRecord raft;
   bool is_incarnation_new = false;
   std::optional<MetadataState> metadata;  // Absent until the node is a member.
+  // The metadata is the Raft snapshot, which may lack changes that the node has served.
+  bool is_metadata_outdated = false;
 };
 
 // The files of the cluster module, specified in docs/cluster.md. Each save replaces one file

@@ -12,6 +12,14 @@ std::string get_layout_path(const std::string& data_directory) {
   return data_directory + "/sharding";
 }
 
+Task<Result<uint32_t>> count_stores(std::string data_directory) {
+  for (CoreId core = 0;; ++core) {
+    CO_ASSIGN_OR_RETURN(const bool has_store,
+                        co_await check_path_exists(get_store_directory(data_directory, core)));
+    if (!has_store) co_return core;
+  }
+}
+
 }  // namespace
 
 std::string get_store_directory(const std::string& data_directory, CoreId core) {
@@ -52,9 +60,12 @@ Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout la
         data_directory, stored->core_count, stored->ignore_msb, layout.core_count,
         layout.ignore_msb);
   }
-  CO_ASSIGN_OR_RETURN(const bool has_stores,
-                      co_await check_path_exists(get_store_directory(data_directory, 0)));
-  if (has_stores || stored.error().code != ErrorCode::not_found) {
+  if (stored.error().code != ErrorCode::not_found && stored.error().code != ErrorCode::corruption) {
+    co_return std::unexpected(stored.error());
+  }
+  // A lost file is written again if the stores agree. The cluster's metadata checks ignore_msb.
+  CO_ASSIGN_OR_RETURN(const uint32_t store_count, co_await count_stores(data_directory));
+  if (store_count != 0 && store_count != layout.core_count) {
     co_return std::unexpected(stored.error());
   }
   co_return co_await replace_file(get_layout_path(data_directory),

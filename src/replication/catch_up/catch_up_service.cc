@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 // A restart delivers the writes of up to this long again.
 constexpr Duration kCheckpointInterval = 2s;
+constexpr Duration kMetadataPollInterval = 10ms;
 constexpr Duration kRecoveryRetryDelay = 1s;
 constexpr Duration kRepairRetryDelay = 5s;
 
@@ -72,6 +73,7 @@ LogSequence& CatchUpService::get_confirmed_cursor(NodeId peer) {
 }
 
 Task<> CatchUpService::run_service() {
+  while (!context_.cluster.get_metadata()) co_await sleep_for(kMetadataPollInterval);
   while (true) {
     const Result<> recovered = co_await recover_pending_writes(start_sequence_);
     if (recovered) break;
