@@ -107,11 +107,7 @@ void Coordinator::set_purge_hooks(const PurgeHooks& hooks) {
 }
 
 Task<Result<>> Coordinator::store_repaired_mutation(Mutation mutation, MutationStamp stamp) {
-  LocalReplica& replica = components_->context.local_replica;
-  const ReplicatedWrite write{mutation, {.stamp = stamp}};
-  CO_RETURN_IF_ERROR(co_await replica.submit_background_write(write));
-  co_await replica.wait_until_synced();
-  co_return {};
+  return coordinate_repaired_mutation(components_->context, mutation, stamp);
 }
 
 Task<> Coordinator::wait_for_accepted_writes() {
@@ -120,11 +116,21 @@ Task<> Coordinator::wait_for_accepted_writes() {
 
 Task<> Coordinator::fence_replica(NodeId node) {
   log_debug("fencing the acknowledgements of node {}", node);
-  ++components_->context.fence_count;
+  CoordinatorContext& context = components_->context;
+  ++context.fence_count;
+  // A delayed watermark of the node's previous process would claim writes that it has lost.
+  if (const auto& metadata = context.cluster.get_metadata();
+      metadata != nullptr && node < metadata->get_nodes().size()) {
+    context.rpc.close_connections(metadata->get_node(node).address, rpc::Lane::foreground);
+  }
   co_await wait_for_accepted_writes();
 }
 
 CatchUpService& Coordinator::get_catch_up() { return components_->catch_up; }
+
+void Coordinator::request_repair(NodeId peer) {
+  components_->context.deliveries.mark_for_repair(peer);
+}
 
 void Coordinator::set_repair_function(RepairFunction repair_with_peer) {
   components_->catch_up.set_repair_function(std::move(repair_with_peer));

@@ -70,8 +70,10 @@ class Coordinator {
   const PurgeHooks& get_purge_hooks() const;
 
   // Stores rows from repair or streaming in this core's replica, after the admission check. It
-  // waits for room in the commit log's queue, and completes when they are synced. Catch-up does not
-  // forward them. Errors: those of PurgeHooks::admit_mutation() and Store::submit_write().
+  // waits for room in the commit log's queue, and completes when they are synced. A replica that
+  // serves reads also sends them to the other replicas; one that is recovering or joining requests
+  // a repair with them instead. Errors: those of PurgeHooks::admit_mutation() and
+  // Store::submit_write().
   Task<Result<>> store_repaired_mutation(Mutation mutation, MutationStamp stamp);
 
   // Completes when every mutation that this core admitted before the call is synced and visible.
@@ -89,6 +91,10 @@ class Coordinator {
   // held for it when the call started.
   using RepairFunction = std::function<Task<Result<>>(NodeId peer)>;
   void set_repair_function(RepairFunction repair_with_peer);
+  // Call if this core or `peer` may hold data that the other lacks and that no commit log tracks:
+  // after a change of replicas, or accepted data loss. Reads of the pair compare data until the
+  // repair succeeds. The request is durable after the next checkpoint, within about 2 s.
+  void request_repair(NodeId peer);
 
  
   CatchUpService& get_catch_up();

@@ -34,6 +34,10 @@ struct CoordinatorContext {
     return report_failure(plan.quorum.describe_failure(operation == Operation::write));
   }
 
+  uint64_t get_purge_epoch(const PartitionKey& key) const {
+    return local_replica.get_purge_hooks().get_purge_epoch(key.table_id, key.token);
+  }
+
   const ReplicationOptions options;
   rpc::RpcService& rpc;
   cluster::ClusterService& cluster;
@@ -41,7 +45,7 @@ struct CoordinatorContext {
   ReplicationMetrics metrics;
   ReplicaDirectory directory{rpc, cluster};
   DeliveryTracker deliveries{rpc, store};
-  LocalReplica local_replica{rpc, store, deliveries.get_pending_writes(), metrics};
+  LocalReplica local_replica{rpc, store, deliveries, metrics};
   HedgePolicy hedge_policy{options};
   HedgePolicy forwarding_hedge_policy{options};
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.

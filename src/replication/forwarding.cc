@@ -107,7 +107,7 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
   const bool is_write = operation == Operation::write;
 
   size_t send_count = 0;
-  const auto append_request = [&](ByteBuffer& output) {
+  const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
     ++send_count;
     // The replica gives up first, so that its replica counts reach the client.
     const Duration timeout = (options.deadline - get_monotonic_time()) / 16 * 15;
@@ -119,10 +119,8 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
       is_write ? RoundSettings{kForwardVerb, nullptr, kWriteHedgeDelay}
                : RoundSettings{kForwardVerb, &context.forwarding_hedge_policy};
   ReadRound round(context, targets, settings, append_request, options.deadline);
-  Result<> status = co_await round;
-
   Error error;
-  if (status) {
+  if (co_await round) {
     const Bytes response = round.get_first_answer();
     if (response.starts_with(static_cast<char>(Outcome::success))) {
       co_return ByteBuffer(response.substr(1));
@@ -130,7 +128,7 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
     error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
     --send_count;
   } else {
-    error = std::move(status.error());
+    error = round.report_failure().error();
     error.message = "no replica coordinated the request: " + error.message;
     error.replicas.required = plan.quorum.get_missing_count(0);
   }

@@ -8,13 +8,6 @@ namespace {
 
 constexpr Duration kFullQueueRetryDelay = 2ms;
 
-void append_read_response(ByteBuffer& output, const ReadRequest& request,
-                          const ReadResult& result) {
-  if (!request.expected_digest || *request.expected_digest != compute_digest(result)) {
-    serialize_into(output, result);
-  }
-}
-
 // Tokens are spread evenly over cores, so each reads its share of `limit` and a margin. A core that
 // stops early only shortens the page.
 uint32_t get_core_limit(uint32_t limit, uint32_t min_limit) {
@@ -28,9 +21,9 @@ Task<Result<ByteBuffer>> refuse_request() {
 
 }  // namespace
 
-LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store,
-                           PendingWrites& pending_writes, ReplicationMetrics& metrics)
-    : store_(store), pending_writes_(pending_writes), metrics_(metrics) {
+LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, DeliveryTracker& deliveries,
+                           ReplicationMetrics& metrics)
+    : store_(store), deliveries_(deliveries), metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
   rpc.register_raw_handler(kReadVerb, std::bind_front(&LocalReplica::handle_read, this));
   rpc.register_raw_handler(kScanVerb, [this](const rpc::Responder& responder, Bytes payload) {
@@ -44,10 +37,11 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
   RETURN_IF_ERROR(purge_hooks_->admit_mutation(write.mutation.key, write.metadata.stamp));
   encoded_metadata_.clear();
   append_write_metadata(encoded_metadata_, write.metadata);
-  ASSIGN_OR_RETURN(last_submitted_sequence_,
+  ASSIGN_OR_RETURN(const LogSequence sequence,
                    store_.submit_write(write.mutation, encoded_metadata_, listener));
-  if (!write.metadata.is_own) pending_writes_.add_received_write(write, last_submitted_sequence_);
-  return last_submitted_sequence_;
+  deliveries_.record_write(write.mutation.key, sequence);
+  if (!write.metadata.is_own) deliveries_.get_pending_writes().add_received_write(write, sequence);
+  return sequence;
 }
 
 Task<Result<>> LocalReplica::submit_background_write(const ReplicatedWrite& write) {
@@ -75,15 +69,31 @@ void LocalReplica::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& 
 }
 
 void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
-  metrics_.replica_reads.increment();
   const Result<ReadRequest> request = parse_read_request(payload);
   if (!request) return responder.send_error(request.error());
+  if (request->mode == ReadMode::check &&
+      is_nothing_pending(request->command.key, request->coordinator)) {
+    metrics_.replica_checks.increment();
+    return responder.send_response(
+        [](ByteBuffer& output) { output.append(kNothingPendingResponse); });
+  }
+  metrics_.replica_reads.increment();
   if (try_read_cached(request->command, cached_result_)) {
     responder.send_response(
         [&](ByteBuffer& output) { append_read_response(output, *request, cached_result_); });
   } else {
     spawn(kReadVerb.scheduling_class, serve_request(responder, kReadVerb, ByteBuffer(payload)));
   }
+}
+
+// Runs in the same task slice as the end of the read, so `result` is the partition's current state.
+void LocalReplica::append_read_response(ByteBuffer& output, const ReadRequest& request,
+                                        const ReadResult& result) {
+  const bool has_data =
+      request.mode == ReadMode::tracked_data
+          ? is_nothing_pending(request.command.key, request.coordinator)
+          : !request.expected_digest || *request.expected_digest != compute_digest(result);
+  if (has_data) serialize_into(output, result);
 }
 
 Task<> LocalReplica::serve_request(rpc::Responder responder, rpc::Verb verb, ByteBuffer request) {

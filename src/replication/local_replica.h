@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "replication/catch_up/pending_writes.h"
+#include "replication/catch_up/delivery_tracker.h"
 #include "replication/messages.h"
 #include "replication/replication_metrics.h"
 #include "rpc/rpc_service.h"
@@ -15,7 +15,7 @@ namespace widecore::replication {
 class LocalReplica final : private storage::WriteListener {
  public:
   // Registers the handlers of replica reads, writes and scans.
-  LocalReplica(rpc::RpcService& rpc, storage::Store& store, PendingWrites& pending_writes,
+  LocalReplica(rpc::RpcService& rpc, storage::Store& store, DeliveryTracker& deliveries,
                ReplicationMetrics& metrics);
 
   // A scan reads from the instances of all cores.
@@ -28,11 +28,15 @@ class LocalReplica final : private storage::WriteListener {
   const RecoveryHooks& get_recovery_hooks() const { return *recovery_hooks_; }
   const PurgeHooks& get_purge_hooks() const { return *purge_hooks_; }
 
-  // Like Store::try_read_cached(), and also false while the token is being recovered.
+  bool can_serve_reads(const PartitionKey& key) const {
+    return recovery_hooks_->can_serve_reads(key.table_id, key.token, key.token);
+  }
   bool try_read_cached(const ReadCommand& command, ReadResult& result) {
-    const PartitionKey& key = command.key;
-    return recovery_hooks_->can_serve_reads(key.table_id, key.token, key.token) &&
-           store_.try_read_cached(command, result);
+    return can_serve_reads(command.key) && store_.try_read_cached(command, result);
+  }
+  // True if this replica may answer for the partition, and `peer` has synced all that it has of it.
+  bool is_nothing_pending(const PartitionKey& key, NodeId peer) {
+    return can_serve_reads(key) && deliveries_.is_delivered(peer, deliveries_.get_last_write(key));
   }
 
   // The only way into the commit log. Unless the write is this core's own, it becomes pending for
@@ -41,7 +45,9 @@ class LocalReplica final : private storage::WriteListener {
   // Waits for room in the commit log's queue, but not for the sync.
   Task<Result<>> submit_background_write(const ReplicatedWrite& write);
   // Completes when all writes that were submitted before the call are synced.
-  Task<> wait_until_synced() { return store_.wait_until_durable(last_submitted_sequence_); }
+  Task<> wait_until_synced() {
+    return store_.wait_until_durable(deliveries_.get_last_submitted_sequence());
+  }
 
   // These check input from another node. `reader` is the one that decoded it.
   // Errors: protocol_error, corruption, not_ready (another core owns the token).
@@ -63,18 +69,20 @@ class LocalReplica final : private storage::WriteListener {
   Task<Result<ByteBuffer>> execute_read(ByteBuffer payload, Semaphore::Permit permit);
   Task<Result<ByteBuffer>> execute_scan(ByteBuffer payload, Semaphore::Permit permit);
   Result<ReadRequest> parse_read_request(Bytes payload) const;
+  void append_read_response(ByteBuffer& output, const ReadRequest& request,
+                            const ReadResult& result);
   Result<> check_readable(TableId table_id, Token first, Token last) const;
   Task<Result<ScanResult>> scan_store(const ScanCommand& command);
   Result<> validate_ownership(Token token) const;
 
   storage::Store& store_;
-  PendingWrites& pending_writes_;
+  DeliveryTracker& deliveries_;
   ReplicationMetrics& metrics_;
   const RecoveryHooks default_recovery_hooks_;
   const PurgeHooks default_purge_hooks_;
   const RecoveryHooks* recovery_hooks_ = &default_recovery_hooks_;
   const PurgeHooks* purge_hooks_ = &default_purge_hooks_;
-  LogSequence last_submitted_sequence_ = 0;
+
   ByteBuffer encoded_metadata_;  // Reused for each write.
   std::vector<LocalReplica*> replicas_by_core_;
   // The callers of the writes that await their sync, in log order. The store's queue bounds it.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/checksum.h"
+#include "model/placement.h"
 #include "model/read_command.h"
 #include "rpc/verb.h"
 
@@ -21,22 +22,40 @@ inline uint64_t compute_digest(const ReadResult& result) {
                       result.has_more ? compute_hash(result.resume_position) : uint64_t{0});
 }
 
-// The response is empty if the replica's result has `expected_digest`, and otherwise a serialized
-// ReadResult, so a mismatch needs no second round trip.
+enum class ReadMode : uint8_t {
+  // The response is empty if the replica's result has the expected digest, and otherwise a
+  // serialized
+  // ReadResult, so a mismatch needs no second round trip.
+  classic,
+  // The response is kNothingPendingResponse, without a read, if the coordinator has synced all that
+  // the
+  // replica has of the partition. Otherwise it is that of a classic read.
+  check,
+  // The response is a serialized ReadResult if the coordinator has synced all of it, and otherwise
+  // empty.
+  tracked_data,
+};
+
+// Shorter than any serialized ReadResult.
+inline constexpr Bytes kNothingPendingResponse = "=";
+
 struct ReadRequest {
   ReadCommand command;
   std::optional<uint64_t> expected_digest;
+  ReadMode mode = ReadMode::classic;
+  NodeId coordinator = 0;
 };
 
 inline void append_read_request(ByteBuffer& output, const ReadRequest& request) {
   append_read_command(output, request.command);
-  serialize_into(output, request.expected_digest);
+  serialize_into(output, std::tie(request.expected_digest, request.mode, request.coordinator));
 }
 
 // The result points into the reader's input. The caller checks reader.has_failed().
 inline ReadRequest read_read_request(ByteReader& reader) {
   ReadRequest request{read_read_command(reader)};
-  deserialize_from(reader, request.expected_digest);
+  auto fields = std::tie(request.expected_digest, request.mode, request.coordinator);
+  deserialize_from(reader, fields);
   return request;
 }
 

@@ -1,8 +1,6 @@
 #include "replication/partition_requests.h"
 
-#include "model/merge.h"
-#include "replication/read_round.h"
-#include "replication/reconciliation.h"
+#include "replication/read_repair.h"
 #include "replication/write_round.h"
 
 namespace widecore::replication {
@@ -10,139 +8,86 @@ namespace {
 
 // Holds a typical result without growing.
 constexpr size_t kInitialResultCapacity = 3_KiB;
-// A blocking read repair that takes longer writes the whole result, so that any replicas count.
-constexpr Duration kRepairHedgeDelay = 2ms;
+// A tracked read waits this long for its data replica before it tries others, within the hedge
+// budget. That costs reads of cold caches, so the delay is well above a disk read.
+constexpr Duration kDataReplicaTimeout = 1500us;
+// One in this many cache misses of a key that another replica prefers loads it here, so that the
+// hottest keys are cached on all replicas.
+constexpr uint64_t kLocalLoadInterval = 32;
+constexpr Duration kFullQueueRetryDelay = 2ms;
+constexpr Duration kRepairedMutationTimeout = 1min;
 
-// The results of one round, by index in the plan. Replicas that were not read have none.
-using ReplicaResults = std::vector<std::optional<ReadResult>>;
-
-// Returns the response on which all answers of `round` agree, or null.
-const ByteBuffer* find_common_answer(const ReadRound& round, const ReplicaPlan& plan) {
-  const ByteBuffer* common = nullptr;
-  for (size_t index = 0; index < plan.replicas.size(); ++index) {
-    const ByteBuffer* answer = round.find_answer(index);
-    if (answer == nullptr) continue;
-    if (common != nullptr && common->view() != answer->view()) return nullptr;
-    common = answer;
-  }
-  return common;
-}
-
-// An empty answer stands for `local_result`.
-Result<ReplicaResults> decode_answers(const ReadRound& round, const ReplicaPlan& plan,
-                                      const ReadResult& local_result) {
-  ReplicaResults results(plan.replicas.size());
-  for (size_t index = 0; index < results.size(); ++index) {
-    const ByteBuffer* answer = round.find_answer(index);
-    if (answer == nullptr) continue;
-    ASSIGN_OR_RETURN(results[index], answer->empty()
-                                         ? deserialize<ReadResult>(serialize(local_result))
-                                         : deserialize<ReadResult>(*answer));
-  }
-  return results;
-}
-
-// The state of a read whose replicas returned different results.
-class MismatchResolver {
- public:
-  // `purge_epoch` and `fence_count` are the values from before the first round.
-  MismatchResolver(CoordinatorContext& context, const ReplicaPlan& plan, const ReadCommand& command,
-                   RequestOptions options, uint64_t purge_epoch, uint64_t fence_count)
-      : context_(context),
-        plan_(plan),
-        command_(command),
-        options_(options),
-        stamp_{MutationSource::read_repair, false, command.now, purge_epoch},
-        fence_count_(fence_count) {}
-
-  Task<Result<ReadResult>> resolve_results(ReplicaResults results) {
-    context_.metrics.read_mismatches.increment();
-    ReadRequest request{command_};
-    const auto append_request = [&](ByteBuffer& output) { append_read_request(output, request); };
-    while (true) {
-      std::vector<const ReadResult*> versions;
-      for (const std::optional<ReadResult>& result : results) {
-        if (result) versions.push_back(&*result);
-      }
-      co_await yield_if_needed();
-      ReadResult reconciled = reconcile_results(command_, request.command.slice, versions);
-      // If one replica deleted all that another returned, continuing with the same limits could
-      // advance by a single row per round.
-      if (reconciled.live_row_count == 0 && reconciled.has_more &&
-          widen_slice(request.command.slice, versions)) {
-        context_.metrics.short_read_retries.increment();
+// The answers of a round, compared with each other.
+struct AnswerSummary {
+  AnswerSummary(const ReadRound& round, const ReplicaPlan& plan) {
+    for (size_t index = 0; index < plan.replicas.size(); ++index) {
+      const ByteBuffer* answer = round.find_answer(index);
+      if (answer == nullptr) continue;
+      if (answer->view() == kNothingPendingResponse) {
+        has_check = true;
       } else {
-        const Result<> repaired = co_await repair_replicas(reconciled, results);
-        if (!options_.has_blocking_read_repair) co_return reconciled;
-        CO_RETURN_IF_ERROR(repaired);
-        // A replica that was counted may have lost its copy since.
-        if (std::exchange(fence_count_, context_.fence_count) == context_.fence_count) {
-          co_return reconciled;
-        }
+        has_mismatch |= data != nullptr && data->view() != answer->view();
+        data = answer;
       }
-      ReadRound round(context_, plan_, {kReadVerb, &context_.hedge_policy}, append_request,
-                      options_.deadline);
-      CO_RETURN_IF_ERROR(co_await round);
-      CO_ASSIGN_OR_RETURN(results, decode_answers(round, plan_, {}));
     }
   }
 
- private:
-  // Writes what any replica that was read lacks of `reconciled`. A blocking repair completes when
-  // the consistency level's number of replicas have all of it.
-  Task<Result<>> repair_replicas(const ReadResult& reconciled, const ReplicaResults& results) {
-    const PartitionKey& key = command_.key;
-    const ByteBuffer required = purge_partition(
-        reconciled.partition,
-        context_.local_replica.get_purge_hooks().get_purge_horizon(key.table_id, key.token));
-    // Only the acknowledgement of a stale replica proves anything: one that was not read may lack
-    // more.
-    ReplicaPlan repair_plan = plan_;
-    std::vector<ByteBuffer> differences;
-    for (size_t index = 0; index < results.size(); ++index) {
-      const Quorum::GroupIndex group =
-          std::exchange(repair_plan.replicas[index].group, Quorum::kNoGroup);
-      if (!results[index]) continue;
-      co_await yield_if_needed();
-      ByteBuffer difference = compute_repair(required, *results[index]);
-      if (difference.empty()) {
-        repair_plan.quorum.record_answer(group);
-      } else {
-        repair_plan.replicas[index].group = group;
-        differences.push_back(std::move(difference));
-      }
-    }
-    if (differences.empty()) co_return {};
-
-    context_.metrics.read_repairs.increment();
-    ByteBuffer repair;
-    merge_partitions(std::vector<Bytes>(differences.begin(), differences.end()), repair);
-    CO_ASSIGN_OR_RETURN(
-        WriteRound::Handle round,
-        WriteRound::start_round(context_, repair_plan, {key, repair}, stamp_, options_.deadline));
-    if (!options_.has_blocking_read_repair) co_return {};
-    const bool has_spare = std::ranges::any_of(results, [](const auto& result) { return !result; });
-    co_await round->wait_for_outcome(has_spare ? get_monotonic_time() + kRepairHedgeDelay
-                                               : kNoDeadline);
-    if (!round->has_succeeded() && has_spare) {
-      CO_ASSIGN_OR_RETURN(round, WriteRound::start_round(context_, plan_, {key, required}, stamp_,
-                                                         options_.deadline));
-      co_await round->wait_for_outcome();
-    }
-    if (!round->has_succeeded()) co_return round->report_failure();
-    co_return {};
-  }
-
-  CoordinatorContext& context_;
-  const ReplicaPlan& plan_;
-  const ReadCommand& command_;
-  const RequestOptions options_;
-  const MutationStamp stamp_;
-  uint64_t fence_count_;
+  const ByteBuffer* data = nullptr;  // Empty if it stands for the cached local result.
+  bool has_check = false;
+  bool has_mismatch = false;
 };
 
-uint64_t get_purge_epoch(const CoordinatorContext& context, const PartitionKey& key) {
-  return context.local_replica.get_purge_hooks().get_purge_epoch(key.table_id, key.token);
+bool can_track_read(const CoordinatorContext& context, const ReplicaPlan& plan,
+                    const ReadCommand& command, ConsistencyLevel consistency) {
+  // ALL and BYPASS CACHE compare the stored rows, so that they can serve to verify them.
+  return context.options.uses_tracked_reads && !command.bypass_cache &&
+         consistency != ConsistencyLevel::all && plan.quorum.get_group_count() == 1 &&
+         plan.quorum.get_missing_count(0) > 1;
+}
+
+// Returns the index in `plan` of the remote replica whose cache should hold `key`, or 0 if this
+// core reads it.
+size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
+                           const PartitionKey& key) {
+  const std::span<const NodeId> nodes = replica_map.get_replicas(key.token);
+  const NodeId preferred = nodes[get_preferred_replica_index(key.token, nodes.size())];
+  // The data replica needs one check for each other answer, and only this core's is at hand.
+  if (preferred == plan.replicas[0].node || plan.quorum.get_missing_count(0) != 2) return 0;
+  const auto target = std::ranges::find(plan.replicas, preferred, &PlannedReplica::node);
+  if (target == plan.replicas.end() || !target->is_live || !target->is_in_local_datacenter ||
+      target->replica->read_latency.estimate_latency(get_cached_time()) > kDataReplicaTimeout ||
+      get_random().draw_below(kLocalLoadInterval) == 0) {
+    return 0;
+  }
+  return target - plan.replicas.begin();
+}
+
+// A tracked read in which this core checks and `data_replica` reads. Returns nothing if either may
+// have a write that the other lacks, or if the replica fails or is slow.
+Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& context,
+                                                       NodeId local_node,
+                                                       PlannedReplica data_replica,
+                                                       const ReadCommand& command,
+                                                       MonotonicTime deadline) {
+  if (!context.local_replica.is_nothing_pending(command.key, data_replica.node))
+    co_return std::nullopt;
+  ReplicaPlan plan{.replicas = {data_replica}};
+  plan.quorum.add_group(1);
+  plan.quorum.add_member(0, /*is_live=*/true);
+  const ReadRequest request{
+      .command = command, .mode = ReadMode::tracked_data, .coordinator = local_node};
+  const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
+    append_read_request(output, request);
+  };
+  ReadRound round(context, plan,
+                  {.verb = kReadVerb,
+                   .hedge_policy = &context.hedge_policy,
+                   .data_replica_timeout = kDataReplicaTimeout},
+                  append_request, deadline);
+  if (!co_await round || round.get_first_answer().empty()) co_return std::nullopt;
+  Result<ReadResult> result = deserialize<ReadResult>(round.get_first_answer());
+  if (!result) co_return std::nullopt;
+  co_return std::move(*result);
 }
 
 }  // namespace
@@ -153,15 +98,17 @@ Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& r
   CO_RETURN_IF_ERROR(
       context.plan_request(replica_map, mutation.key.token, options, Operation::write, plan));
   const MutationStamp stamp{MutationSource::client, false, options.creation_time,
-                            get_purge_epoch(context, mutation.key)};
+                            context.get_purge_epoch(mutation.key)};
   WriteRound::Handle round;
   // A replica that acknowledged before a fence may have lost the write, so it is repeated.
   for (std::optional<uint64_t> fence_count; fence_count != context.fence_count;) {
     fence_count = context.fence_count;
-    CO_ASSIGN_OR_RETURN(round,
-                        WriteRound::start_round(context, plan, mutation, stamp, options.deadline));
+    Result<WriteRound::Handle> started =
+        WriteRound::start_round(context, plan, mutation, stamp, options.deadline);
+    if (!started) co_return context.report_failure(std::move(started.error()));
+    round = std::move(*started);
     co_await round->wait_for_outcome();
-    if (!round->has_succeeded()) co_return round->report_failure();
+    if (!round->has_succeeded()) co_return context.report_failure(round->describe_failure());
   }
   if (const Duration delay = round->get_throttle_delay(); delay != Duration::zero()) {
     context.metrics.throttled_writes.increment();
@@ -172,31 +119,115 @@ Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& r
 
 Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
                                          const ReadCommand& command, RequestOptions options) {
+  const PartitionKey& key = command.key;
+  context.deliveries.prefetch_last_write(key);
   ReplicaPlan plan;
-  CO_RETURN_IF_ERROR(
-      context.plan_request(replica_map, command.key.token, options, Operation::read, plan));
-  ReadRequest request{command};
-  const auto append_request = [&](ByteBuffer& output) { append_read_request(output, request); };
-  ReadRound round(context, plan, {kReadVerb, &context.hedge_policy}, append_request,
-                  options.deadline);
-  const uint64_t purge_epoch = get_purge_epoch(context, command.key);
-  const uint64_t fence_count = context.fence_count;
-
-  // After a cache miss the peers are asked for data, so that all disks are read concurrently.
+  CO_RETURN_IF_ERROR(context.plan_request(replica_map, key.token, options, Operation::read, plan));
+  const NodeId local_node = plan.replicas[0].node;
+  const ReadStart start(context, key);
   ReadResult local_result;
   local_result.partition.reserve(kInitialResultCapacity);
-  if (context.local_replica.try_read_cached(command, local_result)) {
-    round.add_known_answer(0);
-    if (!round.is_complete()) request.expected_digest = compute_digest(local_result);
+  bool is_tracked = can_track_read(context, plan, command, options.consistency);
+  bool is_cached = context.local_replica.try_read_cached(command, local_result);
+
+  if (is_tracked && !is_cached) {
+    if (const size_t index = choose_data_replica(replica_map, plan, key)) {
+      std::optional<ReadResult> result = co_await read_from_data_replica(
+          context, local_node, plan.replicas[index], command, options.deadline);
+      if (result) {
+        context.metrics.remote_tracked_reads.increment();
+        co_return std::move(*result);
+      }
+    }
   }
-  CO_RETURN_IF_ERROR(co_await round);
-  if (const ByteBuffer* answer = find_common_answer(round, plan)) [[likely]] {
-    if (answer->empty()) co_return local_result;
-    co_return deserialize<ReadResult>(*answer);
+
+  // A tracked round that does not decide the read is followed by a classic one.
+  for (;; is_tracked = false,
+          is_cached = context.local_replica.try_read_cached(command, local_result)) {
+    // The local view lacks nothing as long as this stays the partition's last write.
+    const LogSequence last_write = context.deliveries.get_last_write(key);
+    is_tracked &= last_write <= context.store.get_durable_sequence();
+    ReadRequest request{.command = command, .coordinator = local_node};
+    const auto append_request = [&](ByteBuffer& output, NodeId receiver) {
+      const bool is_check = is_tracked && receiver != local_node &&
+                            context.deliveries.is_delivered(receiver, last_write);
+      request.mode = is_check ? ReadMode::check : ReadMode::classic;
+      append_read_request(output, request);
+    };
+    RoundSettings settings{kReadVerb, &context.hedge_policy};
+    if (is_tracked && !is_cached) settings.data_replica_timeout = kDataReplicaTimeout;
+    ReadRound round(context, plan, settings, append_request, options.deadline);
+    // After a cache miss the peers get no digest, so that all disks are read concurrently.
+    if (is_cached) {
+      round.add_known_answer(0);
+      if (!round.is_complete()) request.expected_digest = compute_digest(local_result);
+    }
+    if (!co_await round) {
+      if (settings.data_replica_timeout) continue;
+      co_return round.report_failure();
+    }
+
+    const AnswerSummary answers(round, plan);
+    if (answers.has_check) {
+      if (answers.has_mismatch || context.deliveries.get_last_write(key) != last_write) continue;
+      context.metrics.local_tracked_reads.increment();
+    } else {
+      context.metrics.classic_reads.increment();
+    }
+    if (answers.has_mismatch) [[unlikely]] {
+      MismatchResolver resolver(context, plan, command, options, start);
+      co_return co_await resolver.resolve_answers(round, local_result);
+    }
+    if (answers.data->empty()) co_return local_result;
+    co_return deserialize<ReadResult>(*answers.data);
   }
-  CO_ASSIGN_OR_RETURN(ReplicaResults results, decode_answers(round, plan, local_result));
-  MismatchResolver resolver(context, plan, command, options, purge_epoch, fence_count);
-  co_return co_await resolver.resolve_results(std::move(results));
+}
+
+Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,
+                                            MutationStamp stamp) {
+  const PartitionKey& key = mutation.key;
+  const std::shared_ptr<const ReplicaMap> map = context.directory.find_replica_map(key.table_id);
+  ReplicaPlan plan;
+  if (map != nullptr) {
+    // Whether the other replicas are alive does not matter here.
+    static_cast<void>(context.directory.plan_request(*map, key.token, ConsistencyLevel::one,
+                                                     Operation::write, plan));
+  }
+  if (plan.replicas.empty() || !plan.replicas[0].replica->is_local() ||
+      !context.local_replica.can_serve_reads(key)) {
+    // Streamed rows are too many to send on, and the other replicas have nearly all of them.
+    for (const PlannedReplica& replica : plan.replicas) {
+      if (!replica.replica->is_local()) context.deliveries.mark_for_repair(replica.node);
+    }
+    if (map == nullptr &&
+        key.table_id >= context.cluster.get_metadata()->get_schema().next_table_id) {
+      co_return make_error(ErrorCode::not_ready, "table id {} is not known yet", key.table_id);
+    }
+    const ReplicatedWrite write{mutation, {.stamp = stamp}};
+    CO_RETURN_IF_ERROR(co_await context.local_replica.submit_background_write(write));
+    co_await context.local_replica.wait_until_synced();
+    co_return {};
+  }
+
+  plan.quorum.reset(ConsistencyLevel::one);
+  plan.quorum.add_group(1);
+  plan.quorum.add_member(0, /*is_live=*/true);
+  for (size_t index = 1; index < plan.replicas.size(); ++index)
+    plan.replicas[index].group = Quorum::kNoGroup;
+  while (true) {
+    const MonotonicTime deadline = get_monotonic_time() + kRepairedMutationTimeout;
+    if (const auto round = WriteRound::start_round(context, plan, mutation, stamp, deadline)) {
+      co_await (*round)->wait_for_outcome();
+      if ((*round)->has_succeeded()) {
+        if (const Duration delay = (*round)->get_throttle_delay(); delay != Duration::zero())
+          co_await sleep_for(delay);
+        co_return {};
+      }
+      const Error error = (*round)->get_failure_cause().value_or((*round)->describe_failure());
+      if (error.code != ErrorCode::overloaded) co_return std::unexpected(error);
+    }
+    co_await sleep_for(kFullQueueRetryDelay);
+  }
 }
 
 }  // namespace widecore::replication

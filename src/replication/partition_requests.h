@@ -12,4 +12,8 @@ Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& r
 Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
                                          const ReadCommand& command, RequestOptions options);
 
+// Implements Coordinator::store_repaired_mutation().
+Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,
+                                            MutationStamp stamp);
+
 }  // namespace widecore::replication

@@ -40,6 +40,14 @@ class Quorum {
     return ++groups_[group].size <= groups_[group].required;
   }
 
+  // Moves a member into a new group that requires it, and returns that group.
+  GroupIndex require_member(GroupIndex group) {
+    --groups_[group].required;
+    --groups_[group].size;
+    groups_.push_back({.required = 1, .size = 1, .live = 1});
+    return static_cast<GroupIndex>(groups_.size() - 1);
+  }
+
   void record_answer(GroupIndex group) {
     if (group != kNoGroup) ++groups_[group].answered;
   }
@@ -60,6 +68,7 @@ class Quorum {
     return std::ranges::any_of(groups_, [](const Group& group) { return group.is_unreachable(); });
   }
 
+  const std::optional<Error>& get_failure_cause() const { return cause_; }
   // Requires !is_available().
   Error describe_unavailability() const;
   // Requires !is_reached(). Lost connections make a read unavailable, but a write time out, because

@@ -66,10 +66,12 @@ class RangeScan {
     ReplicaPlan plan;
     CO_RETURN_IF_ERROR(context_.plan_request(replica_map_, span_command.first_token, options_,
                                              Operation::scan, plan));
-    const auto append_request = [&](ByteBuffer& output) { serialize_into(output, span_command); };
+    const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
+      serialize_into(output, span_command);
+    };
     ReadRound round(context_, plan, {kScanVerb, nullptr, kScanHedgeDelay}, append_request,
                     options_.deadline);
-    CO_RETURN_IF_ERROR(co_await round);
+    if (!co_await round) co_return round.report_failure();
     std::vector<ScanResult> answers;
     for (size_t index = 0; index < plan.replicas.size(); ++index) {
       if (const ByteBuffer* answer = round.find_answer(index)) {

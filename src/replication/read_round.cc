@@ -10,6 +10,7 @@ constexpr Duration kMinBudgetRetryInterval = 1ms;
 
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
+constexpr Duration kBehindPenalty = 5ms;
 constexpr Duration kRemoteDatacenterPenalty = 50ms;
 constexpr Duration kSuspectPenalty = 1h;
 
@@ -27,31 +28,31 @@ ReadRound::ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, Round
   for (size_t index = 0; index < attempts_.size(); ++index) {
     attempts_[index].round = this;
     attempts_[index].target = &plan.replicas[index];
+    attempts_[index].group = plan.replicas[index].group;
   }
+  if (settings.data_replica_timeout)
+    attempts_[0].group = quorum_.require_member(attempts_[0].group);
 }
 
 void ReadRound::add_known_answer(size_t replica_index) {
   attempts_[replica_index].state = State::answered;
-  quorum_.record_answer(attempts_[replica_index].target->group);
+  quorum_.record_answer(attempts_[replica_index].group);
 }
 
 bool ReadRound::await_ready() {
   if (quorum_.is_reached()) return true;
   const MonotonicTime now = get_monotonic_time();
+  if (now >= deadline_) return true;
   if (is_adaptive()) settings_.hedge_policy->record_read();
   start_required_attempts(now);
   return is_finished_;
-}
-
-Result<> ReadRound::await_resume() {
-  if (quorum_.is_reached()) return {};
-  return context_.report_failure(quorum_.describe_failure(/*is_write=*/false));
 }
 
 Duration ReadRound::estimate_cost(const PlannedReplica& target, MonotonicTime now) {
   const Replica& replica = *target.replica;
   Duration cost = replica.read_latency.estimate_latency(now);
   if (!target.is_preferred) cost = 2 * cost + kNonPreferredPenalty;
+  if (target.is_behind) cost += kBehindPenalty;
   if (!target.is_in_local_datacenter) cost += kRemoteDatacenterPenalty;
   if (!target.is_live || (!replica.is_local() && replica.peer->has_failed_to_connect())) {
     cost += kSuspectPenalty;
@@ -63,7 +64,7 @@ ReadRound::Attempt* ReadRound::find_best_spare(Quorum::GroupIndex group, Monoton
   Attempt* best = nullptr;
   Duration best_cost = Duration::max();
   for (Attempt& attempt : attempts_) {
-    if (attempt.state != State::unused || attempt.target->group != group) continue;
+    if (attempt.state != State::unused || attempt.group != group) continue;
     if (const Duration cost = estimate_cost(*attempt.target, now); cost < best_cost) {
       best = &attempt;
       best_cost = cost;
@@ -76,7 +77,7 @@ ReadRound::Attempt* ReadRound::find_best_spare(Quorum::GroupIndex group, Monoton
 void ReadRound::start_required_attempts(MonotonicTime now) {
   for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count(); ++group) {
     const auto is_in_flight = [&](const Attempt& attempt) {
-      return attempt.state == State::in_flight && attempt.target->group == group;
+      return attempt.state == State::in_flight && attempt.group == group;
     };
     while (!is_finished_ &&
            std::ranges::count_if(attempts_, is_in_flight) < quorum_.get_missing_count(group)) {
@@ -94,7 +95,7 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
   if (is_adaptive()) replica.read_latency.record_request(now);
   if (replica.is_local()) {
     ByteBuffer request;
-    append_request_(request);
+    append_request_(request, attempt.target->node);
     // The task must start inline, in a foreground class, to link itself to the attempt.
     spawn(SchedulingClass::read,
           run_local_attempt(&attempt, context_.local_replica.execute_request(settings_.verb,
@@ -104,7 +105,9 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
   rpc::Peer& peer = settings_.verb.lane == replica.peer->get_lane()
                         ? *replica.peer
                         : context_.rpc.get_peer(replica.peer->get_endpoint(), settings_.verb.lane);
-  const rpc::SendStatus status = peer.start_call(settings_.verb, attempt, append_request_);
+  const rpc::SendStatus status = peer.start_call(settings_.verb, attempt, [&](ByteBuffer& output) {
+    append_request_(output, attempt.target->node);
+  });
   if (status != rpc::SendStatus::queued)
     record_failure(attempt, peer.describe_send_failure(status));
 }
@@ -131,7 +134,7 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
     attempt.target->replica->read_latency.record_answer(now - attempt.start_time);
     settings_.hedge_policy->record_latency(now - attempt.start_time);
   }
-  quorum_.record_answer(attempt.target->group);
+  quorum_.record_answer(attempt.group);
   if (quorum_.is_reached()) finish_round(now);
 }
 
@@ -143,13 +146,19 @@ void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
 void ReadRound::record_failure(Attempt& attempt, const Error& error) {
   attempt.state = State::failed;
   if (is_adaptive()) attempt.target->replica->read_latency.record_failure();
-  quorum_.record_failure(attempt.target->group, error);
+  quorum_.record_failure(attempt.group, error);
 }
 
 void ReadRound::arm_hedge_timer(MonotonicTime now) {
   MonotonicTime wake_time = deadline_;
+  if (settings_.data_replica_timeout && attempts_[0].state == State::in_flight) {
+    wake_time = std::min(wake_time, attempts_[0].start_time + *settings_.data_replica_timeout);
+  }
   for (const Attempt& spare : attempts_) {
-    if (spare.state != State::unused || spare.target->group == Quorum::kNoGroup) continue;
+    if (spare.state != State::unused || spare.group == Quorum::kNoGroup ||
+        quorum_.get_missing_count(spare.group) <= 0) {
+      continue;
+    }
     const Duration spare_latency = spare.target->replica->read_latency.get_average();
     wake_time = std::min(
         wake_time, now + (is_adaptive() ? settings_.hedge_policy->get_hedge_delay(spare_latency)
@@ -161,20 +170,31 @@ void ReadRound::arm_hedge_timer(MonotonicTime now) {
 void ReadRound::handle_timer() {
   const MonotonicTime now = get_monotonic_time();
   if (now >= deadline_) return finish_round(now);
+  if (settings_.data_replica_timeout && attempts_[0].state == State::in_flight &&
+      now - attempts_[0].start_time >= *settings_.data_replica_timeout) {
+    if (try_spend_hedge(now)) finish_round(now);
+    return;
+  }
   for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count() && !is_finished_; ++group) {
     Attempt* spare = quorum_.get_missing_count(group) > 0 ? find_best_spare(group, now) : nullptr;
     if (spare == nullptr) continue;
-    if (is_adaptive() && !is_waiting_for_silent_replica(now) &&
-        !settings_.hedge_policy->try_spend_budget()) {
-      context_.metrics.deferred_hedges.increment();
-      // At a constant interval, the timers of an overloaded core's queued reads would consume it.
-      budget_retry_interval_ = std::max(2 * budget_retry_interval_, kMinBudgetRetryInterval);
-      return timer_.arm_at(std::min(deadline_, now + budget_retry_interval_));
-    }
-    context_.metrics.hedges.increment();
+    if (!try_spend_hedge(now)) return;
     start_attempt(*spare, now);
   }
   if (!is_finished_) arm_hedge_timer(now);
+}
+
+bool ReadRound::try_spend_hedge(MonotonicTime now) {
+  if (!is_adaptive() || is_waiting_for_silent_replica(now) ||
+      settings_.hedge_policy->try_spend_budget()) {
+    context_.metrics.hedges.increment();
+    return true;
+  }
+  context_.metrics.deferred_hedges.increment();
+  // At a constant interval, the timers of an overloaded core's queued reads would consume it.
+  budget_retry_interval_ = std::max(2 * budget_retry_interval_, kMinBudgetRetryInterval);
+  timer_.arm_at(std::min(deadline_, now + budget_retry_interval_));
+  return false;
 }
 
 bool ReadRound::is_waiting_for_silent_replica(MonotonicTime now) const {

@@ -12,14 +12,17 @@ struct RoundSettings {
   // If null, the round hedges after `fixed_hedge_delay`, and its latencies are not recorded.
   HedgePolicy* hedge_policy = nullptr;
   Duration fixed_hedge_delay{};
+  // If set, the plan's first replica must be among those that answer. The round fails if it takes
+  // longer than this and the hedge budget allows another attempt.
+  std::optional<Duration> data_replica_timeout;
 };
 
 // Collects the answers of enough replicas to one idempotent request. It asks the fastest ones,
-// replaces a failed one at once, and hedges a slow one. `co_await round` runs it, and returns
-// nothing or the error for the client. The constructor's arguments must outlive the round.
+// replaces a failed one at once, and hedges a slow one. `co_await round` runs it, and tells whether
+// it succeeded. The constructor's arguments must outlive the round.
 class ReadRound {
  public:
-  using RequestSerializer = absl::FunctionRef<void(ByteBuffer&)>;
+  using RequestSerializer = absl::FunctionRef<void(ByteBuffer& output, NodeId receiver)>;
 
   ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, RoundSettings settings,
             RequestSerializer append_request, MonotonicTime deadline);
@@ -41,7 +44,12 @@ class ReadRound {
 
   bool await_ready();
   void await_suspend(std::coroutine_handle<> handle) { waiter_ = Waiter(handle); }
-  Result<> await_resume();
+  bool await_resume() const { return is_complete(); }
+
+  // Counts and returns the error for the client. Requires a round that failed.
+  std::unexpected<Error> report_failure() const {
+    return context_.report_failure(quorum_.describe_failure(/*is_write=*/false));
+  }
 
  private:
   enum class State : uint8_t { unused, in_flight, answered, failed };
@@ -55,6 +63,7 @@ class ReadRound {
 
     ReadRound* round = nullptr;
     const PlannedReplica* target = nullptr;
+    Quorum::GroupIndex group = 0;
     State state = State::unused;
     MonotonicTime start_time;
     ByteBuffer response;
@@ -74,6 +83,8 @@ class ReadRound {
   void record_failure(Attempt& attempt, const Error& error);
   void arm_hedge_timer(MonotonicTime now);
   void handle_timer();
+  // Otherwise arms the timer for another try.
+  bool try_spend_hedge(MonotonicTime now);
   bool is_waiting_for_silent_replica(MonotonicTime now) const;
   void finish_round(MonotonicTime now);
 

@@ -93,6 +93,7 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
                                                         : metadata.get_owning_core(node_id, token));
     }
     target.is_live = is_replica_live(node_id, *target.replica);
+    target.is_behind = node_id < is_node_behind_.size() && is_node_behind_[node_id] != 0;
     target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
     if (scope == Scope::local_datacenter && !target.is_in_local_datacenter) {
       target.group = Quorum::kNoGroup;
@@ -104,6 +105,11 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
   }
   if (!plan.quorum.is_available()) return std::unexpected(plan.quorum.describe_unavailability());
   return {};
+}
+
+void ReplicaDirectory::set_node_behind(NodeId node, bool is_behind) {
+  if (node >= is_node_behind_.size()) is_node_behind_.resize(node + 1);
+  is_node_behind_[node] = is_behind;
 }
 
 std::shared_ptr<const ReplicaMap> ReplicaDirectory::find_replica_map(TableId table_id) {

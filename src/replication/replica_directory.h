@@ -37,6 +37,8 @@ struct PlannedReplica {
   Quorum::GroupIndex group = 0;
   bool is_live = false;
   bool is_in_local_datacenter = false;
+  // The node lacks older writes of this core, so reading from it would need repairs.
+  bool is_behind = false;
   // Reads use the preferred replicas unless others are clearly faster. They are this node and its
   // successors in ring order, which spreads the load evenly.
   bool is_preferred = false;
@@ -58,6 +60,7 @@ class ReplicaDirectory {
 
   bool is_local_node_replica(const ReplicaMap& replica_map, Token token) const;
   CoreId get_local_owning_core(Token token) const;
+  void set_node_behind(NodeId node, bool is_behind);
   // Returns null if the table does not exist.
   std::shared_ptr<const ReplicaMap> find_replica_map(TableId table_id);
   // `node_id` must be in the current metadata.
@@ -79,6 +82,7 @@ class ReplicaDirectory {
   // Filled on demand for one metadata epoch.
   std::map<TableId, std::shared_ptr<const ReplicaMap>> replica_maps_by_table_;
   cluster::Epoch replica_maps_epoch_ = 0;
+  std::vector<uint8_t> is_node_behind_;
   Replica local_replica_;
   std::map<rpc::Endpoint, Replica> remote_replicas_;
 };

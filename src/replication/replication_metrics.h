@@ -10,6 +10,11 @@ struct ReplicationMetrics {
                             "Single-partition requests, by where they arrived.",
                             {{"route", route}});
   }
+  static Counter& register_protocol(const char* protocol) {
+    return register_counter("widecore_coordinator_reads_total",
+                            "Partition reads, by the protocol that decided them.",
+                            {{"protocol", protocol}});
+  }
   static Counter& register_failure(const char* reason) {
     return register_counter("widecore_coordinator_failures_total",
                             "Requests that did not reach their consistency level.",
@@ -25,12 +30,17 @@ struct ReplicationMetrics {
   Counter& other_core_requests = register_route("other_core");
   Counter& non_replica_requests = register_route("non_replica_node");
 
+  Counter& classic_reads = register_protocol("classic");
+  Counter& local_tracked_reads = register_protocol("tracked_local");
+  Counter& remote_tracked_reads = register_protocol("tracked_remote");
+
   Counter& unavailable_requests = register_failure("unavailable");
   Counter& timed_out_requests = register_failure("timeout");
   Counter& overloaded_requests = register_failure("overloaded");
   Counter& failed_requests = register_failure("replica_failure");
 
   Counter& replica_reads = register_replica_request("read");
+  Counter& replica_checks = register_replica_request("check");
   Counter& replica_writes = register_replica_request("write");
   Counter& replica_scans = register_replica_request("scan");
 

@@ -9,6 +9,9 @@ namespace widecore::replication {
 
 // The settings of one core.
 struct ReplicationOptions {
+  // If set, a quorum read needs the storage of only one replica unless a write of its partition is
+  // pending. Otherwise it compares the results of all the replicas that it counts.
+  bool uses_tracked_reads = true;
   // A read that is still incomplete after the 97th percentile of recent replica latency, within
   // these bounds, is also sent to a spare replica. The upper bound rises on a slower network.
   Duration min_hedge_delay = 200us;

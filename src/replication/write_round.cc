@@ -32,10 +32,9 @@ Result<WriteRound::Handle> WriteRound::start_round(CoordinatorContext& context,
       static_cast<size_t>(context.metrics.unfinished_write_bytes.get_value());
   const size_t limit = context.options.max_unfinished_write_bytes;
   if (unfinished_bytes != 0 && unfinished_bytes + charged_bytes > limit) {
-    return context.report_failure(
-        {ErrorCode::overloaded,
-         fmt::format("unfinished writes of {} bytes reach max_unfinished_write_bytes={}",
-                     unfinished_bytes, limit)});
+    return make_error(ErrorCode::overloaded,
+                      "unfinished writes of {} bytes reach max_unfinished_write_bytes={}",
+                      unfinished_bytes, limit);
   }
   Handle round(new WriteRound(context, plan, charged_bytes, deadline));
   round->send_to_replicas(mutation, stamp);
@@ -69,6 +68,7 @@ void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp&
     mark_attempt_started(attempts_[0]);
   } else {
     record_failure(attempts_[0], sequence.error());
+    if (quorum_.is_unreachable()) return;
   }
   write.metadata.is_own = false;
   for (size_t index = 1; index < attempts_.size(); ++index) {
@@ -102,10 +102,6 @@ void WriteRound::mark_attempt_started(Attempt& attempt) {
   attempt.is_in_flight = true;
   ++in_flight_count_;
   attempt.target.replica->unacknowledged_write_bytes += charged_bytes_;
-}
-
-std::unexpected<Error> WriteRound::report_failure() {
-  return context_.report_failure(quorum_.describe_failure(/*is_write=*/true));
 }
 
 Duration WriteRound::get_throttle_delay() const {

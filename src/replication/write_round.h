@@ -31,7 +31,9 @@ class WriteRound final : private storage::WriteListener {
   }
   bool has_succeeded() const { return quorum_.is_reached(); }
   // Returns the error for the client. Requires !has_succeeded().
-  std::unexpected<Error> report_failure();
+  Error describe_failure() const { return quorum_.describe_failure(/*is_write=*/true); }
+  // An error of one of the replicas that count.
+  const std::optional<Error>& get_failure_cause() const { return quorum_.get_failure_cause(); }
   // The time by which to delay the client, so that a lagging replica can keep up.
   Duration get_throttle_delay() const;
 

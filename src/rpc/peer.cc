@@ -17,6 +17,13 @@ Error Peer::describe_send_failure(SendStatus status) const {
           fmt::format("an internode message exceeds {} bytes", kMaxPayloadSize)};
 }
 
+void Peer::close_established_connections() {
+  for (Connection* connection : {outbound_, inbound_}) {
+    if (connection == nullptr || !connection->is_established()) continue;
+    connection->close_connection({ErrorCode::connection_failed, "closed on request"});
+  }
+}
+
 Task<> Peer::run_outbound_connection() {
   Connection connection(context_, *this);
   active_ = outbound_ = &connection;

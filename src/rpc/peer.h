@@ -45,6 +45,7 @@ class Peer {
                ? SendStatus::queued
                : SendStatus::too_large;
   }
+  void close_established_connections();
   // Describes a status other than `queued`.
   Error describe_send_failure(SendStatus status) const;
 

@@ -52,6 +52,12 @@ Peer& RpcService::get_peer(const Endpoint& endpoint, Lane lane) {
   return peers_.try_emplace({endpoint, lane}, context_, endpoint, lane).first->second;
 }
 
+void RpcService::close_connections(const SocketAddress& address, Lane lane) {
+  for (auto& [key, peer] : peers_) {
+    if (key.first.address == address && key.second == lane) peer.close_established_connections();
+  }
+}
+
 void RpcService::register_raw_handler(Verb verb, RawHandler handler) {
   WIDECORE_ASSERT(!context_.handlers[verb.id], "verb {} already has a handler", verb.id);
   context_.handlers[verb.id] = std::move(handler);

@@ -76,6 +76,8 @@ class RpcService {
 
   // A tree lookup: hot paths keep the reference.
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
+  // Discards what is in transit to and from all cores of a node on one lane.
+  void close_connections(const SocketAddress& address, Lane lane);
   // Each verb has at most one handler, for both calls and one-way messages.
   void register_raw_handler(Verb verb, RawHandler handler);
   // Bounds the memory of handlers that suspend. Returns an empty permit, after answering

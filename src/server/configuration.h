@@ -44,6 +44,8 @@ struct Configuration {
   std::chrono::seconds purge_margin_s{300};
   uint32_t max_connections = 30'000;
   ByteSize max_frame_size{16_MiB};
+  bool tracked_reads = true;
+  ByteSize max_backlog_size{16_GiB};
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
   ByteSize repair_bytes_per_second{16_MiB};
   LogLevel log_level = LogLevel::info;

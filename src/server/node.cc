@@ -211,8 +211,10 @@ Task<Result<>> Node::create_replica_services() {
     services.recovery_gate = std::make_unique<replication::RecoveryGate>(*services.purge_gate);
     services.coordinator = std::make_unique<replication::Coordinator>(
         *services.rpc, *services.cluster, *services.store,
-        replication::ReplicationOptions{.max_unfinished_write_bytes =
-                                            get_memory_share(kUnfinishedWriteMemoryFraction)});
+        replication::ReplicationOptions{
+            .uses_tracked_reads = configuration_.tracked_reads,
+            .max_unfinished_write_bytes = get_memory_share(kUnfinishedWriteMemoryFraction),
+            .max_backlog_bytes = configuration_.max_backlog_size.bytes});
     services.coordinator->set_purge_hooks(*services.purge_gate);
     services.coordinator->set_recovery_hooks(*services.recovery_gate);
     services.coordinator->get_catch_up().require_confirmations();

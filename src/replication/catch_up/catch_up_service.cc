@@ -65,6 +65,7 @@ void CatchUpService::rewind_cursor(NodeId peer, LogSequence last_sequence) {
   const LogSequence first_sequence = get_confirmed_cursor(peer);
   if (first_sequence > last_sequence) return;
   deliveries_.get_pending_writes().add_recovered_records(peer, first_sequence, last_sequence);
+  deliveries_.refresh_known_cursor(peer);
   start_replay(peer);
 }
 
@@ -103,6 +104,7 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
   CursorState state = loaded.value_or(CursorState());
   for (const NodeId peer : state.peers_needing_repair) deliveries_.mark_for_repair(peer);
 
+  bool has_streamed_rows = false;
   const auto cursor = context_.store.open_log_cursor(state.default_cursor);
   while (cursor->get_next_sequence() < end_sequence) {
     CO_ASSIGN_OR_RETURN(const auto batch, co_await cursor->read_next_batch());
@@ -111,12 +113,17 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
     for (storage::LogRecord record; records.read_next(record);) {
       if (record.sequence < state.default_cursor) continue;
       ByteReader origin(record.origin);
-      for (const NodeId peer : read_write_metadata(origin).peers) {
+      const WriteMetadata metadata = read_write_metadata(origin);
+      has_streamed_rows |= metadata.stamp.source == MutationSource::repair &&
+                           metadata.peers.empty() && !metadata.is_own &&
+                           !metadata.stamp.is_replayed;
+      for (const NodeId peer : metadata.peers) {
         state.lagging_cursors.try_emplace(peer, record.sequence);
       }
       co_await yield_if_needed();
     }
   }
+  if (has_streamed_rows) mark_all_peers_for_repair("the node stopped while it received a stream");
   if (cursor->get_missing_record_count() != 0) {
     context_.metrics.dropped_log_records.increment(cursor->get_missing_record_count());
     mark_all_peers_for_repair("records are missing from the commit log");
@@ -143,8 +150,10 @@ void CatchUpService::start_peer_tasks() {
   for (const NodeId peer : pending.list_peers()) {
     const bool is_up = context_.cluster.is_node_up(peer);
     pending.count_tick(peer, is_up);
+    context_.directory.set_node_behind(peer, get_cursor(peer) < previous_tick_sequence_);
     if (is_up) start_replay(peer);
   }
+  previous_tick_sequence_ = deliveries_.get_default_cursor();
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
     if (repair_with_peer_ && context_.cluster.is_node_up(peer) &&
         repairing_peers_.insert(peer).second) {

@@ -53,6 +53,8 @@ class CatchUpService {
   std::map<NodeId, LogSequence> confirmed_cursors_;
   // The default cursor of the last checkpoint, at which a new peer starts.
   LogSequence checkpoint_cursor_ = start_sequence_;
+  // The end of the log at the previous tick. A peer whose cursor is below it is behind.
+  LogSequence previous_tick_sequence_ = 0;
   std::set<NodeId> replaying_peers_;
   std::set<NodeId> repairing_peers_;
 };

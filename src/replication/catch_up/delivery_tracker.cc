@@ -11,7 +11,11 @@ StreamId draw_stream_id() { return (get_random()() | uint64_t{1} << 63) & ~uint6
 }  // namespace
 
 DeliveryTracker::DeliveryTracker(rpc::RpcService& rpc, const storage::Store& store)
-    : store_(store), own_stream_id_(draw_stream_id()), report_timer_([this] { send_reports(); }) {
+    : store_(store),
+      own_stream_id_(draw_stream_id()),
+      last_submitted_sequence_(store.get_durable_sequence()),
+      last_writes_(kLastWriteSlotCount, static_cast<uint32_t>(last_submitted_sequence_)),
+      report_timer_([this] { send_reports(); }) {
   rpc.register_raw_handler(kWatermarkVerb, [this](const rpc::Responder& /*responder*/,
                                                   Bytes payload) { handle_report(payload); });
 }
@@ -35,6 +39,12 @@ void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id
 void DeliveryTracker::mark_for_repair(NodeId peer) {
   ++repair_marks_[peer];
   interrupted_peers_.insert(peer);
+  refresh_known_cursor(peer);
+}
+
+LogSequence DeliveryTracker::refresh_known_cursor(NodeId peer) {
+  if (peer >= known_cursors_.size()) known_cursors_.resize(peer + 1);
+  return known_cursors_[peer] = needs_repair(peer) ? 0 : get_cursor(peer);
 }
 
 void DeliveryTracker::renew_streams() {

@@ -43,6 +43,29 @@ class DeliveryTracker {
   // Records from `sequence` on that an earlier process wrote are not in the pending set yet.
   void set_unrecovered_sequence(LogSequence sequence) { unrecovered_sequence_ = sequence; }
 
+  // Call for every record that is appended to the log.
+  void record_write(const PartitionKey& key, LogSequence sequence) {
+    last_submitted_sequence_ = sequence;
+    last_writes_[get_slot_index(key)] = static_cast<uint32_t>(sequence);
+  }
+  LogSequence get_last_submitted_sequence() const { return last_submitted_sequence_; }
+  // Returns a sequence that is at least that of the partition's last record, synced or not.
+  LogSequence get_last_write(const PartitionKey& key) const {
+    return last_submitted_sequence_ -
+           (static_cast<uint32_t>(last_submitted_sequence_) - last_writes_[get_slot_index(key)]);
+  }
+  void prefetch_last_write(const PartitionKey& key) const {
+    __builtin_prefetch(&last_writes_[get_slot_index(key)]);
+  }
+  // True if `peer` has synced all that it should have of this core's data up to `sequence`.
+  bool is_delivered(NodeId peer, LogSequence sequence) {
+    return (peer < known_cursors_.size() && sequence < known_cursors_[peer]) ||
+           sequence < refresh_known_cursor(peer);
+  }
+
+  // is_delivered() remembers the result, so this must be called when a cursor moves back.
+  LogSequence refresh_known_cursor(NodeId peer);
+
   // Records that `peer` may lack writes that will not be replayed.
   void mark_for_repair(NodeId peer);
   // Call periodically. No watermark may pass a dropped write, or the other holders would forget it
@@ -56,6 +79,14 @@ class DeliveryTracker {
   // Reports leave with other traffic on a busy core; the delay bounds their rate.
   static constexpr Duration kReportDelay = 2ms;
 
+  // Partitions that share a slot only cause needless classic reads: about 1% at 50,000 writes/s.
+  static constexpr size_t kLastWriteSlotCount = 16384;
+
+  // The low bits of a token select its preferred replica, and the high bits its core.
+  static size_t get_slot_index(const PartitionKey& key) {
+    return ((static_cast<uint64_t>(key.token) >> 16) + key.table_id) % kLastWriteSlotCount;
+  }
+
   LogSequence get_watermark(StreamId stream_id, NodeId peer) const;
   void send_reports();
   void send_report(Replica& receiver);
@@ -65,6 +96,11 @@ class DeliveryTracker {
   PendingWrites pending_writes_;
   StreamId own_stream_id_;
   LogSequence unrecovered_sequence_ = 0;
+  LogSequence last_submitted_sequence_;
+  // The low 32 bits of a sequence, by partition hash. A value that wraps around only appears newer.
+  std::vector<uint32_t> last_writes_;
+  // Lower bounds of the cursors, by node id; 0 for a peer that needs a repair.
+  std::vector<LogSequence> known_cursors_;
   std::map<NodeId, uint64_t> repair_marks_;
   std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
   std::vector<Replica*> recipients_;    // The replicas that have promised watermarks.

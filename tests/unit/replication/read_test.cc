@@ -39,7 +39,9 @@ class ReadTest : public testing::Test {
     return cluster.read_metric(node, "widecore_replica_requests_total", {{"operation", "read"}});
   }
 
-  ReplicaCluster cluster;
+  // Rows that are written directly to a store are not tracked.
+  ReplicaCluster cluster{
+      {{2}, {3}, {1}}, {.replication_factor = 3}, 1, {.uses_tracked_reads = false}};
 };
 
 TEST_F(ReadTest, MatchingReplicaSendsOnlyFrameHeader) {
@@ -98,6 +100,15 @@ TEST_F(ReadTest, BlockingRepairUsesSpareReplicaInsteadOfSlowDisk) {
     ASSERT_OK(cluster.read_rows(0, key));
     EXPECT_THAT(cluster.read_from_store(2, key), ElementsAre("value"));
   }
+}
+
+TEST_F(ReadTest, RepairsMoreThanLogSegmentHolds) {
+  cluster.get_machine(2).kill_process();
+  for (ColumnId column = 0; column < 8; ++column) {
+    cluster.write_to_store(0, kKey, make_row_write(1, 1, 10, std::string(40_KiB, 'x'), column));
+  }
+  ASSERT_OK(cluster.read_rows(0, kKey));
+  EXPECT_EQ(cluster.read_from_store(1, kKey).at(0).size(), 8 * 40_KiB);
 }
 
 TEST_F(ReadTest, PassesManyDeletedRowsInFewRounds) {

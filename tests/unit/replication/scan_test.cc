@@ -63,7 +63,8 @@ class ScanTest : public testing::Test {
     return table;
   }
 
-  ReplicaCluster cluster{{{2}, {3}, {1}, {4}, {2}}};
+  ReplicaCluster cluster{
+      {{2}, {3}, {1}, {4}, {2}}, {.replication_factor = 3}, 1, {.uses_tracked_reads = false}};
   Random random{1};
   std::map<std::pair<Token, std::string>, std::vector<std::string>> changes_by_partition;
 };
