@@ -8,6 +8,10 @@
 namespace widecore::replication {
 namespace {
 
+struct RecoveringHooks : RecoveryHooks {
+  bool can_serve_reads(TableId, Token, Token) const override { return false; }
+};
+
 using server::CoreServices;
 using storage::Change;
 using storage::encode_changes;
@@ -185,9 +189,11 @@ TEST_F(RepairTest, PullStreamsToSparseReplicaAndWritesNothingElsewhere) {
   write_to_nodes({0}, "large", encode_rows(1500, 1501, 2));
   write_to_nodes({0}, "local", encode_rows(0, 1));
   const NodeId source = get_node_id(1);
+  const RecoveringHooks hooks;
   for (CoreId core = 0; core < 2; ++core) {
-    ASSERT_OK(run_on_node(0, core,
-                          [&](CoreServices& node) { return node.repair->pull_from_peer(source); }));
+    ASSERT_OK(run_on_node(0, core, [&](CoreServices& node) {
+      node.coordinator->set_recovery_hooks(hooks);
+      return node.repair->pull_from_peer(source); }));
   }
   EXPECT_EQ(count_incomplete_copies(0), 0);
   EXPECT_EQ(count_incomplete_copies(1), 2);
@@ -241,9 +247,7 @@ TEST_F(RepairTest, FailedStepIsReportedAndDoesNotAdvancePurgeState) {
 TEST_F(RepairTest, RecoveringReplicaIsNoSourceOfRepair) {
   start_cluster();
   write_to_nodes({2}, "key", encode_rows(0, 1));
-  struct RecoveringHooks : RecoveryHooks {
-    bool can_serve_reads(TableId, Token, Token) const override { return false; }
-  } hooks;
+  const RecoveringHooks hooks;
   run_on_node(2, 0, [&](CoreServices& node) { node.coordinator->set_recovery_hooks(hooks); });
   EXPECT_EQ(get_error_code(synchronize_ring(0)), ErrorCode::not_ready);
   EXPECT_EQ(get_error_code(synchronize_ring(2)), ErrorCode::not_ready);
