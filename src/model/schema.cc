@@ -144,6 +144,9 @@ std::vector<SchemaEvent> diff_schemas(const Schema& old_schema, const Schema& ne
     diff_objects(events, Target::table, name, old_keyspace->tables, keyspace->tables,
                  has_equal_definition);
   }
+  std::erase_if(events, [](const SchemaEvent& event) {
+    return event.target == Target::table && event.name == kBatchLogTableName;
+  });
   return events;
 }
 

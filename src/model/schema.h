@@ -121,6 +121,9 @@ struct Schema {
                                                 std::string_view table) const;
 };
 
+// The table in which a keyspace stores unfinished logged batches. Clients cannot see or name it.
+inline constexpr std::string_view kBatchLogTableName = "widecore_batch_log";
+
 // Whether `keyspace` is reserved for system tables.
 bool is_system_keyspace(std::string_view keyspace);
 

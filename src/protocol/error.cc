@@ -152,6 +152,8 @@ void append_replica_details(ByteBuffer& output, WireCode code, const ReplicaCoun
     output.push_back(replicas.received > 0 ? 1 : 0);
   } else if (context.operation == OperationKind::write) {
     append_string(output, "SIMPLE");
+  } else if (context.operation == OperationKind::batch_log) {
+    append_string(output, "BATCH_LOG");
   } else {
     append_string(output,
                   context.operation == OperationKind::logged_batch ? "BATCH" : "UNLOGGED_BATCH");

@@ -12,7 +12,15 @@ namespace widecore::protocol {
 // The code that this server announces for its rate-limit error.
 constexpr int32_t kRateLimitErrorCode = 0xF000;
 
-enum class OperationKind : uint8_t { read, write, unlogged_batch, logged_batch, truncate, other };
+enum class OperationKind : uint8_t {
+  read,
+  write,
+  unlogged_batch,
+  batch_log,  // A logged batch before its record is stored.
+  logged_batch,
+  truncate,
+  other,
+};
 
 // What an ERROR message reports in addition to an Error. Whoever executes a request fills in the
 // members that apply to it.

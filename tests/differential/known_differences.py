@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from differential.client import Answer, Request, WireClient
+from differential.client import Answer, Request, Unset, WireClient
 from differential.schemas import Table, join_names
 
 # Server error, protocol error (for its own paging state), read failure and write failure.
@@ -76,11 +76,13 @@ def has_null_bound(difference: Difference) -> bool:
     )
 
 
-def has_multi_column_filter(difference: Difference) -> bool:
-    pattern = "Multi-?column .* filter"
-    return difference.actual.error_code is None and bool(
-        re.search(pattern, difference.expected.message)
-    )
+def has_needless_refusal(difference: Difference) -> bool:
+    """Covers multi-column filters, collections in descending key columns, and a false report."""
+    patterns = ["Multi-?column .* filter", r"argument c\d of type frozen", r"non-\w+ column c\d"]
+    if Unset.UNSET not in difference.request.values:
+        patterns.append("unset value")
+    is_known = re.search("|".join(patterns), difference.expected.message) is not None
+    return is_known and difference.actual.error_code is None
 
 
 def has_empty_key_token(difference: Difference) -> bool:
@@ -116,7 +118,7 @@ EXPLANATIONS: dict[str, Callable[[Difference], bool]] = {
     "equal, except for the routing indexes of a statement with several keys": has_other_routing,
     "Cassandra skips checks once an IN list or a slice is empty": has_skipped_check,
     "Cassandra ignores a null bound, or a null in an IN filter": has_null_bound,
-    "Cassandra refuses to filter by a multi-column relation": has_multi_column_filter,
+    "Cassandra refuses a valid statement": has_needless_refusal,
     "Cassandra reads the whole ring for the token of the empty key": has_empty_key_token,
     "Cassandra does not sort SELECT JSON * over several partitions": has_unsorted_json,
     "Cassandra's paged rows differ from its unpaged rows": depends_on_paging,

@@ -44,7 +44,8 @@ class StatementGenerator:
             text = self._draw_modification()
         else:
             statements = [self._draw_modification() for _ in range(self._random.randint(2, 4))]
-            text = f"BEGIN UNLOGGED BATCH {'; '.join(statements)} APPLY BATCH"
+            kind = self._random.choice(["BATCH", "UNLOGGED BATCH"])
+            text = f"BEGIN {kind} {'; '.join(statements)} APPLY BATCH"
         return Request(text, tuple(self._values), timestamp=self._timestamp)
 
     def draw_query(self) -> Request:

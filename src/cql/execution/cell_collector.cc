@@ -9,7 +9,19 @@
 
 namespace widecore::cql {
 
+namespace {
+
 using Kind = ColumnOperation::Kind;
+
+// As in Cassandra, this is ignored for a list or a set, and an error for a map.
+bool is_deletion_of_unset_element(const ColumnOperation& operation,
+                                  const EvaluationContext& context) {
+  return operation.value.kind == Term::Kind::null && operation.key.kind == Term::Kind::marker &&
+         context.bound_values[operation.key.index].is_unset() &&
+         operation.column->type.kind != TypeKind::map;
+}
+
+}  // namespace
 
 Bytes CellCollector::make_key_path(const ColumnSchema& column, Bytes key) {
   ByteBuffer path;
@@ -103,6 +115,7 @@ Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operat
   for (const ColumnOperation& operation : operations) {
     ASSIGN_OR_RETURN(const Value value, evaluate_term(operation.value, context));
     if (value.is_unset() && operation.kind != Kind::assign_list_element) continue;
+    if (is_deletion_of_unset_element(operation, context)) continue;
     if (!operation.column->type.is_multi_cell() || operation.kind == Kind::delete_column) {
       add_cell(*operation.column, {}, value);
     } else if (operation.needs_current_list()) {

@@ -1,15 +1,9 @@
 #pragma once
 
+#include "cql/execution/batch_log.h"
 #include "cql/execution/cell_collector.h"
 #include "cql/query_options.h"
 #include "model/schema.h"
-
-namespace widecore::cluster {
-class ClusterService;
-}
-namespace widecore::replication {
-class Coordinator;
-}
 
 namespace widecore::cql {
 
@@ -20,6 +14,7 @@ struct ExecutionServices {
   const QueryOptions options;
   const Schema system_schema;
   WriteClock write_clock;
+  BatchLog batch_log{cluster, coordinator, options};
 };
 
 inline int64_t get_wall_microseconds() { return get_wall_time().time_since_epoch().count(); }

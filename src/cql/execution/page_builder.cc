@@ -148,7 +148,8 @@ inline bool PageBuilder::count_partition_row() {
 
 void PageBuilder::open_group(Bytes position) {
   has_open_group_ = true;
-  group_prefix_.assign(get_prefix(position, plan_.group_column_count.value_or(0)));
+  group_position_.assign(position);
+  group_prefix_ = get_prefix(group_position_, plan_.group_column_count.value_or(0));
   group_inputs_.clear();
   for (const Value input : decoder_.get_inputs()) protocol::append_value(group_inputs_, input);
   accumulators_.clear();
@@ -170,7 +171,7 @@ bool PageBuilder::close_group() {
   }
   context_.inputs = inputs;
   context_.aggregate_results = results;
-  const bool has_space = emit_row(group_prefix_);
+  const bool has_space = emit_row(group_position_);
   context_.inputs = decoder_.get_inputs();
   context_.aggregate_results = {};
   set_boundary_past(group_prefix_);
@@ -178,8 +179,7 @@ bool PageBuilder::close_group() {
 }
 
 bool PageBuilder::aggregate_row(Bytes position) {
-  if (has_open_group_ && !position.starts_with(group_prefix_.view()) && !close_group())
-    return false;
+  if (has_open_group_ && !position.starts_with(group_prefix_) && !close_group()) return false;
   if (!has_open_group_) open_group(position);
   for (Accumulator& accumulator : accumulators_) {
     if (Result<> status = accumulator.add_row(context_); !status) {

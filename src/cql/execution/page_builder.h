@@ -103,8 +103,9 @@ class PageBuilder {
 
   // The open group of a query with aggregates.
   bool has_open_group_ = false;
-  ByteBuffer group_prefix_;
-  ByteBuffer group_inputs_;  // Those of its first row, as [value]s.
+  Bytes group_prefix_;
+  ByteBuffer group_position_;  // That of its first row.
+  ByteBuffer group_inputs_;    // Those of its first row, as [value]s.
   std::vector<Accumulator> accumulators_;
 
   std::vector<SortEntry> sort_entries_;

@@ -42,6 +42,9 @@ Result<> describe_objects(const ExecutionServices& services, const DescribeState
 Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,
                              const std::string& keyspace, Response& response) {
   QualifiedName target = get_statement_target(statement, keyspace);
+  if (target.name == kBatchLogTableName) {
+    co_return make_invalid_error("the name {} is reserved", kBatchLogTableName);
+  }
   response.error_context.keyspace = std::move(target.keyspace);
   response.error_context.table = std::move(target.name);
   if (std::holds_alternative<TruncateTable>(statement.change)) {

@@ -11,6 +11,8 @@
 namespace widecore::cql {
 namespace {
 
+using protocol::OperationKind;
+
 constexpr size_t kMaxConcurrentWrites = 256;
 // The versions of a partition that one call merges, which bounds the time between yields.
 constexpr size_t kMergeFanIn = 8;
@@ -48,33 +50,30 @@ class WriteSet {
   Result<> add_blind_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
   Task<Result<>> add_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
 
-  Task<Result<>> apply_mutations(bool is_logged) {
-    return mutations_.size() == 1 ? write_mutation(mutations_[0]) : apply_all_mutations(is_logged);
+  // `operation` is the request's kind, and is set to the step that fails.
+  Task<Result<>> apply_mutations(OperationKind& operation) {
+    return mutations_.size() == 1 ? write_mutation(mutations_[0]) : apply_all_mutations(operation);
   }
 
  private:
-  struct PendingMutation {
-    const ReplicaMap* replica_map = nullptr;
-    Mutation mutation;
-  };
-
   // Sets the timeout, and returns the timestamp.
   Result<Timestamp> apply_using_clause(const UsingPlan& using_plan);
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
     ASSIGN_OR_RETURN(const Timestamp timestamp, apply_using_clause(plan.using_plan));
     return modification.bind_values(timestamp);
   }
-  Result<> add_mutation(const ReplicaMap& replica_map, const Mutation& mutation);
+  Result<> add_mutation(const TableMutation& pending);
   Task<Result<ByteBuffer>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command);
   Task<> merge_mutations();
-  Task<Result<>> apply_all_mutations(bool is_logged);
+  Task<Result<>> apply_all_mutations(OperationKind& operation);
+  Task<Result<>> write_all_mutations();
 
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
             .deadline = start_time_ + timeout_,
             .creation_time = get_wall_seconds(context_)};
   }
-  Task<Result<>> write_mutation(const PendingMutation& pending) {
+  Task<Result<>> write_mutation(const TableMutation& pending) {
     return services_.coordinator.write(*pending.replica_map, pending.mutation,
                                        get_request_options());
   }
@@ -83,12 +82,12 @@ class WriteSet {
   ValueArena arena_;
   EvaluationContext context_;
   BoundValues bound_values_;
-  const ConsistencyLevel consistency_;
+  ConsistencyLevel consistency_;
   const MonotonicTime start_time_;
   Duration timeout_;
   size_t remaining_bytes_;
   Timestamp default_timestamp_;
-  absl::InlinedVector<PendingMutation, 1> mutations_;
+  absl::InlinedVector<TableMutation, 1> mutations_;
 };
 
 PartitionKey make_partition_key(const ModificationPlan& plan, Bytes key) {
@@ -112,7 +111,8 @@ Result<Timestamp> WriteSet::apply_using_clause(const UsingPlan& using_plan) {
   return timestamp;
 }
 
-Result<> WriteSet::add_mutation(const ReplicaMap& replica_map, const Mutation& mutation) {
+Result<> WriteSet::add_mutation(const TableMutation& pending) {
+  const Mutation& mutation = pending.mutation;
   const size_t size =
       kMutationOverheadBytes + mutation.key.bytes.size() + mutation.partition.size();
   if (size > remaining_bytes_) {
@@ -120,8 +120,7 @@ Result<> WriteSet::add_mutation(const ReplicaMap& replica_map, const Mutation& m
                               services_.options.max_write_bytes);
   }
   remaining_bytes_ -= size;
-  if (!parse_partition(mutation.partition).is_empty())
-    mutations_.push_back({&replica_map, mutation});
+  if (!parse_partition(mutation.partition).is_empty()) mutations_.push_back(pending);
   return {};
 }
 
@@ -131,7 +130,8 @@ Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
   RETURN_IF_ERROR(bind_modification(plan, modification));
   ASSIGN_OR_RETURN(const Bytes partition, modification.encode_partition(remaining_bytes_));
   for (const Bytes key : modification.get_partition_keys()) {
-    RETURN_IF_ERROR(add_mutation(replica_map, {make_partition_key(plan, key), partition}));
+    RETURN_IF_ERROR(
+        add_mutation({plan.table, &replica_map, {make_partition_key(plan, key), partition}}));
   }
   return {};
 }
@@ -149,7 +149,7 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
     CO_ASSIGN_OR_RETURN(const ByteBuffer current, co_await read_whole_slice(replica_map, command));
     CO_ASSIGN_OR_RETURN(const Bytes partition,
                         modification.encode_partition(remaining_bytes_, current));
-    CO_RETURN_IF_ERROR(add_mutation(replica_map, {command.key, partition}));
+    CO_RETURN_IF_ERROR(add_mutation({plan.table, &replica_map, {command.key, partition}}));
   }
   co_return Result<>();
 }
@@ -178,12 +178,12 @@ Task<Result<ByteBuffer>> WriteSet::read_whole_slice(const ReplicaMap& replica_ma
 // Leaves one mutation for each partition.
 Task<> WriteSet::merge_mutations() {
   std::ranges::sort(mutations_, {},
-                    [](const PendingMutation& pending) { return pending.mutation.key; });
+                    [](const TableMutation& pending) { return pending.mutation.key; });
   for (size_t previous_count = 0; previous_count != mutations_.size();) {
     previous_count = mutations_.size();
     size_t merged_count = 0;
     for (size_t index = 0; index < previous_count;) {
-      PendingMutation merged = mutations_[index];
+      TableMutation merged = mutations_[index];
       absl::InlinedVector<Bytes, kMergeFanIn> versions;
       while (index < previous_count && versions.size() < kMergeFanIn &&
              mutations_[index].mutation.key == merged.mutation.key) {
@@ -201,17 +201,30 @@ Task<> WriteSet::merge_mutations() {
   }
 }
 
-Task<Result<>> WriteSet::apply_all_mutations(bool is_logged) {
+Task<Result<>> WriteSet::apply_all_mutations(OperationKind& operation) {
   co_await merge_mutations();
-  if (is_logged && mutations_.size() > 1) {
-    co_return make_invalid_error(
-        "a LOGGED BATCH over {} partitions is not supported; use an UNLOGGED BATCH, which is "
-        "atomic for each partition",
-        mutations_.size());
+  if (operation != OperationKind::logged_batch || mutations_.size() < 2) {
+    co_return co_await write_all_mutations();
   }
+  consistency_ = BatchLog::raise_consistency(consistency_);
+  operation = OperationKind::batch_log;
+  CO_ASSIGN_OR_RETURN(BatchLog::Record record,
+                      co_await services_.batch_log.store_batch(mutations_, get_request_options()));
+  operation = OperationKind::logged_batch;
+  Result<> status = co_await write_all_mutations();
+  if (status) {
+    spawn(services_.batch_log.delete_record(std::move(record)));
+  } else {
+    // Only a timeout of type BATCH tells a client that the batch will be completed.
+    status.error().code = ErrorCode::timeout;
+  }
+  co_return status;
+}
+
+Task<Result<>> WriteSet::write_all_mutations() {
   bool may_be_applied = false;
   Result<> status;
-  for (std::span<const PendingMutation> rest = mutations_; !rest.empty() && status;) {
+  for (std::span<const TableMutation> rest = mutations_; !rest.empty() && status;) {
     std::vector<Task<Result<>>> writes;
     for (; !rest.empty() && writes.size() < kMaxConcurrentWrites; rest = rest.subspan(1)) {
       writes.push_back(write_mutation(rest[0]));
@@ -249,7 +262,7 @@ Task<Result<>> execute_modification(ExecutionServices& services, StatementPointe
     CO_RETURN_IF_ERROR(writes.add_blind_statement(plan, replica_map));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations(/*is_logged=*/false);
+  co_return co_await writes.apply_mutations(response.error_context.operation);
 }
 
 Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPointer statement,
@@ -265,7 +278,7 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPoi
         co_await writes.add_statement(plan.modifications[index], *statement->replica_maps[index]));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations(plan.is_logged);
+  co_return co_await writes.apply_mutations(response.error_context.operation);
 }
 
 Task<Result<>> execute_batch_request(ExecutionServices& services,
@@ -282,7 +295,7 @@ Task<Result<>> execute_batch_request(ExecutionServices& services,
     CO_RETURN_IF_ERROR(co_await writes.add_statement(*plan, *statement.replica_maps[0]));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations(request.type == protocol::BatchType::logged);
+  co_return co_await writes.apply_mutations(response.error_context.operation);
 }
 
 }  // namespace widecore::cql

@@ -9,7 +9,9 @@
 #include "runtime/task.h"
 
 // Executes writes, and stores a VOID result in `response.body`. The changes to one partition are
-// applied atomically. Errors: invalid_argument: nothing was applied; those of the Coordinator.
+// applied atomically. `response.error_context.operation` must hold the kind of the request, which
+// tells whether a batch is logged. Errors: invalid_argument: nothing was applied; those of the
+// Coordinator.
 namespace widecore::cql {
 
 // `statement` is an INSERT, UPDATE or DELETE.

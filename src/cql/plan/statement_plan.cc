@@ -72,7 +72,7 @@ class StatementCompiler {
     const KeyspaceSchema* keyspace = find_keyspace(keyspace_name);
     if (keyspace == nullptr) return make_invalid_error("keyspace {} does not exist", keyspace_name);
     const auto table = keyspace->tables.find(name.name);
-    if (table == keyspace->tables.end()) {
+    if (table == keyspace->tables.end() || name.name == kBatchLogTableName) {
       return make_invalid_error("table {}.{} does not exist", keyspace_name, name.name);
     }
     return TermCompiler(*keyspace, *plan_.tables.emplace_back(table->second), plan_.markers);

@@ -159,7 +159,9 @@ class Describer {
       if (statement_.subject == Subject::keyspaces) add_row(name, "keyspace", name);
       if (!context_.current_keyspace.empty() && name != context_.current_keyspace) continue;
       if (statement_.subject == Subject::tables) {
-        for (const auto& entry : keyspace->tables) add_row(name, "table", entry.first);
+        for (const auto& entry : keyspace->tables) {
+          if (entry.first != kBatchLogTableName) add_row(name, "table", entry.first);
+        }
       } else if (statement_.subject == Subject::types) {
         for (const auto& entry : keyspace->user_types) add_row(name, "type", entry.first);
       }
@@ -199,7 +201,9 @@ class Describer {
     std::set<std::string_view> added_names;
     for (const auto& entry : keyspace.user_types)
       add_nested_types(keyspace, entry.second, added_names);
-    for (const auto& entry : keyspace.tables) add_table(*entry.second);
+    for (const auto& entry : keyspace.tables) {
+      if (entry.first != kBatchLogTableName) add_table(*entry.second);
+    }
   }
 
   Result<void> add_definition_rows() {

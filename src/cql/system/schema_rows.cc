@@ -111,8 +111,9 @@ std::vector<SystemRow> list_schema_rows(const Schema& schema, const Schema& syst
                              [&](const CqlType& type) { write_type_row(writer, type); });
     } else if (table.name == "tables" || table.name == "columns") {
       const auto write_rows = table.name == "tables" ? write_table_row : write_column_rows;
-      visit_matching_entries(keyspace->tables, key_prefix, 1,
-                             [&](const auto& described) { write_rows(writer, *described); });
+      visit_matching_entries(keyspace->tables, key_prefix, 1, [&](const auto& described) {
+        if (described->name != kBatchLogTableName) write_rows(writer, *described);
+      });
     }
   }
   return writer.release_rows();

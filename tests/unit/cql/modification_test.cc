@@ -126,7 +126,7 @@ TEST_F(ModificationTest, RefusesInvalidWritesWithoutApplyingThem) {
       "UPDATE t SET v = v + 1 WHERE p = 1 AND c = 1",
       "DELETE v FROM t WHERE p = 1",
       "DELETE FROM t WHERE token(p) > 0",
-      "BEGIN BATCH UPDATE t SET s = 1 WHERE p IN (1, 2) APPLY BATCH",
+
       "BEGIN BATCH USING TTL 1 UPDATE t SET s = 1 WHERE p = 1 APPLY BATCH",
       "BEGIN BATCH USING TIMESTAMP 1 UPDATE t USING TIMESTAMP 1 SET s = 1 WHERE p = 1 APPLY BATCH",
       "BEGIN UNLOGGED BATCH UPDATE t SET s = 1 WHERE p = 1 DELETE FROM t WHERE p = null APPLY "
@@ -169,6 +169,8 @@ TEST_F(CollectionTest, ModifiesLists) {
   EXPECT_EQ(update_row("l = l - [7, 3]", "l"), "[6, 8, 1, 4]");
   EXPECT_EQ(update_row("l[1] = 0", "l"), "[6, 0, 1, 4]");
   execute_statements({"DELETE l[0] FROM t WHERE p = 1"});
+  ASSERT_OK(send_query("DELETE l[?], s[?] FROM t WHERE p = 1",
+                       {.values = {Value::make_unset(), Value::make_unset()}}));
   EXPECT_EQ(select_rows("SELECT l FROM t"), "[0, 1, 4]");
   expect_invalid({"UPDATE t SET l[3] = 1 WHERE p = 1", "UPDATE t SET l = [null] WHERE p = 1"});
   EXPECT_EQ(update_row("l = []", "l"), "");
