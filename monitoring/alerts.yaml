@@ -1,0 +1,64 @@
+# Prometheus alert rules. They expect the scrape job to be named "widecore".
+groups:
+  - name: widecore
+    rules:
+      - alert: WidecoreNodeUnreachable
+        expr: up{job="widecore"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Stop no other node until it is back."
+      - alert: WidecorePeersDown
+        expr: max by (instance) (widecore_nodes_down) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach {{ $value }} nodes."
+      - alert: WidecoreRequestsFailing
+        expr: sum by (instance, reason) (rate(widecore_coordinator_failures_total[1m])) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests through {{ $labels.instance }} fail with {{ $labels.reason }}."
+      - alert: WidecoreReadLatencyOverBudget
+        expr: >
+          histogram_quantile(0.99, sum by (instance, le)
+            (rate(widecore_cql_request_latency_seconds_bucket{operation="read"}[1m]))) > 0.002
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Read p99 on {{ $labels.instance }} is above 2 ms."
+      - alert: WidecoreCoreSaturated
+        expr: rate(widecore_core_busy_seconds_total[1m]) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Core {{ $labels.core }} of {{ $labels.instance }} is saturated; look for a hot key."
+      - alert: WidecoreWritesRejected
+        expr: sum by (instance) (rate(widecore_storage_rejected_writes_total[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes; its disk is full or too slow."
+      - alert: WidecoreDataDamaged
+        expr: sum by (instance) (increase(widecore_lsm_corruptions_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged block; check its disk."
+      - alert: WidecoreCompactionBehind
+        expr: sum by (instance) (rate(widecore_compaction_flush_waits_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Flushes on {{ $labels.instance }} wait for compaction."
+      - alert: WidecoreCatchUpIncomplete
+        expr: max by (instance) (widecore_catch_up_peers_needing_repair) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} dropped missed writes, and their repair has not completed."
+      - alert: WidecoreRepairOverdue
+        expr: max by (instance) (widecore_repair_oldest_range_age_seconds) > 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A range of {{ $labels.instance }} has had no repair for a week; tombstones accumulate."

@@ -1,0 +1,76 @@
+"""The dashboard and the alert rules, against a real Prometheus."""
+
+import json
+import re
+import subprocess
+import urllib.parse
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness.cluster import HTTP_OPENER, HTTP_PORT, REPOSITORY_ROOT, LocalCluster, wait_until
+from harness.load import create_records_table, find_wrong_keys, write_records
+
+PROMETHEUS = REPOSITORY_ROOT / "build/prometheus/usr/bin/prometheus"
+ALERT_RULES = REPOSITORY_ROOT / "monitoring/alerts.yaml"
+DASHBOARD = REPOSITORY_ROOT / "monitoring/dashboard.json"
+
+
+class Prometheus:
+    def __init__(self, address: str) -> None:
+        self.address = address
+
+    def fetch_data(self, endpoint: str, **parameters: str) -> Any:
+        url = f"http://{self.address}/api/v1/{endpoint}?{urllib.parse.urlencode(parameters)}"
+        with HTTP_OPENER.open(url) as response:
+            return json.load(response)["data"]
+
+    def count_series(self, expression: str) -> int:
+        return len(self.fetch_data("query", query=expression)["result"])
+
+
+@pytest.fixture
+def prometheus(cluster: LocalCluster, tmp_path: Path) -> Iterator[Prometheus]:
+    targets = [f"{node.address}:{HTTP_PORT}" for node in cluster.nodes]
+    configuration = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(ALERT_RULES)],
+        "scrape_configs": [{"job_name": "widecore", "static_configs": [{"targets": targets}]}],
+    }
+    (tmp_path / "prometheus.yaml").write_text(json.dumps(configuration))
+    address = f"{cluster.nodes[0].address}:9090"
+    flags = ["--config.file=prometheus.yaml", "--storage.tsdb.path=tsdb"]
+    command = [str(PROMETHEUS), *flags, f"--web.listen-address={address}"]
+    log_path = tmp_path / "prometheus.log"
+    with log_path.open("w") as log, subprocess.Popen(command, cwd=tmp_path, stderr=log) as process:
+        try:
+            wait_until(lambda: "Server is ready" in log_path.read_text(), "Prometheus is ready")
+            yield Prometheus(address)
+        finally:
+            process.kill()
+
+
+def test_panels_have_data_and_alerts_follow_a_failure(
+    cluster: LocalCluster, prometheus: Prometheus
+) -> None:
+    session = create_records_table(cluster.open_session())
+    write_records(session, range(100))
+    assert find_wrong_keys(session, range(100)) == []
+    wait_until(lambda: prometheus.count_series("sum_over_time(up[1m]) >= 3") == 3, "three scrapes")
+    for panel in json.loads(DASHBOARD.read_text())["panels"]:
+        expression = panel["targets"][0]["expr"].replace("$__rate_interval", "1m")
+        assert prometheus.count_series(expression) > 0, panel["title"]
+    for name in re.findall(r"widecore_\w+", ALERT_RULES.read_text()):
+        assert prometheus.count_series(name) > 0, name
+
+    def get_active_alerts() -> set[str]:
+        return {alert["labels"]["alertname"] for alert in prometheus.fetch_data("alerts")["alerts"]}
+
+    expected_alerts = {"WidecoreNodeUnreachable", "WidecorePeersDown"}
+    assert "WidecoreDataDamaged" not in get_active_alerts()
+    cluster.nodes[2].kill_process()
+    wait_until(lambda: expected_alerts <= get_active_alerts(), "the alerts are pending")
+    [group] = prometheus.fetch_data("rules")["groups"]
+    assert {rule["health"] for rule in group["rules"]} == {"ok"}
