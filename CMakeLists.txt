@@ -33,3 +33,5 @@ foreach(list_file IN LISTS module_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+
+include(cmake/packaging.cmake)

@@ -4,7 +4,7 @@ function(add_widecore_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(widecore_${name} STATIC ${sources})
-  target_include_directories(widecore_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(widecore_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(widecore_${name} PUBLIC ${ARGN})
 endfunction()
 

@@ -11,7 +11,7 @@ BUILD_PACKAGES=(
 )
 TEST_PACKAGES=(
   clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev
-  e2fsprogs iproute2 mount nftables python3 python3-venv strace
+  dpkg-dev e2fsprogs file iproute2 mount nftables openssl python3 python3-venv strace
 )
 PYTHON_ENVIRONMENT=build/python
 
@@ -48,6 +48,13 @@ install_test_packages() {
   /usr/bin/python3 -m venv $PYTHON_ENVIRONMENT
   $PYTHON_ENVIRONMENT/bin/pip install --quiet --requirement tests/requirements.txt
   cp tests/requirements.txt $installed_requirements
+}
+
+# Unpacks Prometheus into build/prometheus. Installing the package would also start a service.
+unpack_prometheus() {
+  [[ ! -x build/prometheus/usr/bin/prometheus ]] || return 0
+  mkdir -p build/prometheus
+  (cd build/prometheus && apt-get -qq download prometheus && dpkg-deb --extract prometheus_*.deb .)
 }
 
 # usage: configure_preset PRESET [CMAKE_OPTION...]

@@ -15,6 +15,7 @@ run_unit_tests() {
 }
 
 run_process_tests() {
+  [[ $1 != integration ]] || unpack_prometheus
   configure_preset dev
   cmake --build build/dev --target widecore --parallel "$(nproc)"
   # Each worker runs one cluster of six cores at a time.

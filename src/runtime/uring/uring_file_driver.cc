@@ -7,8 +7,10 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 
+#include "base/logging.h"
 #include "runtime/core/core.h"
 
 namespace widecore {
@@ -88,8 +90,15 @@ SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::
   RETURN_IF_ERROR(check_call(descriptor.get()));
   // A filesystem without direct I/O, such as tmpfs before Linux 6.6, uses the page cache. Only the
   // owner of a file may set O_NOATIME.
-  if (fcntl(descriptor.get(), F_SETFL, O_DIRECT | O_NOATIME) < 0) {
-    fcntl(descriptor.get(), F_SETFL, O_DIRECT);
+  if (fcntl(descriptor.get(), F_SETFL, O_DIRECT | O_NOATIME) < 0 &&
+      fcntl(descriptor.get(), F_SETFL, O_DIRECT) < 0) {
+    static std::atomic_flag has_warned;
+    if (!has_warned.test_and_set()) {
+      log_warning(
+          "the filesystem of {} does not support O_DIRECT, so data is cached twice and latency is "
+          "higher; put data_directory on ext4 or XFS",
+          path);
+    }
   }
   struct statx status{};
   RETURN_IF_ERROR(check_call(statx(descriptor.get(), "", AT_EMPTY_PATH,

@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Builds the Debian packages widecore and libwidecore-client-dev into build/packages.
+source "$(dirname "$0")/common.sh"
+
+install_packages dpkg-dev file
+scripts/build.sh
+cpack --config build/release/CPackConfig.cmake -B build/packages
