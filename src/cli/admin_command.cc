@@ -14,6 +14,8 @@ struct AdminInvocation {
   std::string host = "127.0.0.1";
   bool prints_json = false;
   server::AdminArguments arguments;
+  server::AdminClientOptions options{
+      .report_progress = [](std::string_view text) { fmt::print(stderr, "{}\n", text); }};
 };
 
 Result<std::string> format_result(const AdminCommand& command, const Json& result) {
@@ -28,10 +30,9 @@ Result<std::string> format_result(const AdminCommand& command, const Json& resul
 Task<Result<>> invoke_command(const AdminCommand& command, const AdminInvocation& invocation) {
   CO_ASSIGN_OR_RETURN(const SocketAddress address,
                       co_await resolve_address(invocation.host, server::Configuration().http_port));
-  const server::AdminClientOptions options{
-      .report_progress = [](std::string_view text) { fmt::print(stderr, "{}\n", text); }};
-  CO_ASSIGN_OR_RETURN(const Json result, co_await server::call_admin_command(
-                                             address, command.name, invocation.arguments, options));
+  CO_ASSIGN_OR_RETURN(const Json result,
+                      co_await server::call_admin_command(
+                          address, command.name, invocation.arguments, invocation.options));
   if (invocation.prints_json) {
     fmt::print("{}\n", server::format_json(result));
     co_return Result<>();
@@ -64,6 +65,10 @@ void add_admin_command(CLI::App& app, int& exit_code) {
   admin->require_subcommand(0, 1);
   admin->add_option("--host", invocation->host, "The node, as HOST or HOST:HTTP_PORT")
       ->capture_default_str();
+  server::AdminClientOptions& options = invocation->options;
+  admin->add_option("--username", options.username, "A superuser")->capture_default_str();
+  admin->add_option("--password-file", options.password_file, "Holds the superuser's password");
+  admin->add_option("--tls-ca-file", options.tls_ca_file, "Use TLS, and trust these authorities");
   admin->add_flag("--json", invocation->prints_json, "Print the result as one line of JSON");
   for (const AdminCommand& command : server::get_admin_commands()) {
     CLI::App* subcommand = admin->add_subcommand(command.name, command.description)->fallthrough();

@@ -1,1 +1,1 @@
-add_widecore_module(client widecore_protocol widecore_model widecore_runtime absl::strings)
+add_widecore_module(client widecore_protocol widecore_model widecore_runtime widecore_security absl::strings)

@@ -24,20 +24,20 @@ void PendingRequest::complete(Result<Response> outcome) {
 Connection::Connection(Socket socket)
     : socket_(std::move(socket)), address_(socket_.get_remote_address()) {}
 
-Task<Result<std::shared_ptr<Connection>>> Connection::open(SocketAddress address,
-                                                           ConnectOptions options) {
-  const MonotonicTime deadline = get_monotonic_time() + options.timeout;
-  CO_ASSIGN_OR_RETURN(Socket socket, co_await connect_to(address, options));
+Task<Result<std::shared_ptr<Connection>>> Connection::open(Socket socket,
+                                                           protocol::Credentials credentials,
+                                                           MonotonicTime deadline) {
   auto connection = std::make_shared<Connection>(std::move(socket));
   spawn(receive_responses(connection));
-  if (auto result = co_await connection->perform_handshake(deadline); !result) {
+  if (auto result = co_await connection->perform_handshake(credentials, deadline); !result) {
     connection->close();
     co_return std::unexpected(std::move(result.error()));
   }
   co_return connection;
 }
 
-Task<Result<>> Connection::perform_handshake(MonotonicTime deadline) {
+Task<Result<>> Connection::perform_handshake(const protocol::Credentials& credentials,
+                                             MonotonicTime deadline) {
   ByteBuffer frame;
   protocol::append_options_frame(frame, 0);
   CO_ASSIGN_OR_RETURN(Response response, co_await call(frame, deadline));
@@ -50,7 +50,13 @@ Task<Result<>> Connection::perform_handshake(MonotonicTime deadline) {
       {.accepts_rate_limit_error = supported.rate_limit_error_code == protocol::kRateLimitErrorCode,
        .driver_name = "widecore"});
   CO_ASSIGN_OR_RETURN(response, co_await call(frame, deadline));
-  if (response.opcode != protocol::Opcode::ready) {
+  if (response.opcode == protocol::Opcode::authenticate && !credentials.username.empty()) {
+    frame.clear();
+    protocol::append_auth_response_frame(frame, 0, credentials);
+    CO_ASSIGN_OR_RETURN(response, co_await call(frame, deadline));
+  }
+  if (response.opcode != protocol::Opcode::ready &&
+      response.opcode != protocol::Opcode::auth_success) {
     co_return make_error(ErrorCode::unauthorized, "{} requires authentication",
                          format_socket_address(address_));
   }
@@ -126,8 +132,8 @@ Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
       }
       needed_size += header.body_size;
       if (!status || input.size() < needed_size) break;
-      status = connection->dispatch_frame(header,
-                                          input.substr(protocol::kFrameHeaderSize, header.body_size));
+      status = connection->dispatch_frame(
+          header, input.substr(protocol::kFrameHeaderSize, header.body_size));
       input.remove_prefix(needed_size);
     }
     socket.consume_input(socket.get_input().size() - input.size());

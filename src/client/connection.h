@@ -46,9 +46,10 @@ class Connection {
  public:
   using EventHandler = std::function<void(const protocol::ServerEvent&)>;
 
-  // Connects and completes the handshake. The connection lives until it fails or is closed.
-  static Task<Result<std::shared_ptr<Connection>>> open(SocketAddress address,
-                                                        ConnectOptions options);
+  // Completes the handshake. The connection lives until it fails or is closed.
+  static Task<Result<std::shared_ptr<Connection>>> open(Socket socket,
+                                                        protocol::Credentials credentials,
+                                                        MonotonicTime deadline);
   explicit Connection(Socket socket);
 
   bool is_open() const { return socket_.is_open(); }
@@ -76,7 +77,8 @@ class Connection {
   };
 
   static Task<> receive_responses(std::shared_ptr<Connection> connection);
-  Task<Result<>> perform_handshake(MonotonicTime deadline);
+  Task<Result<>> perform_handshake(const protocol::Credentials& credentials,
+                                   MonotonicTime deadline);
   Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body);
 
   Socket socket_;

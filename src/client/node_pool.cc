@@ -50,7 +50,7 @@ Task<Result<>> NodePool::open_missing_connections() {
         sharding_.shard_aware_port != 0 && surplus.empty() && std::ranges::any_of(slots_, is_open);
     Result<std::shared_ptr<Connection>> connection = std::unexpected(Error());
     if (can_select_core) connection = co_await connect_to_core(index / connections_per_core_);
-    if (!connection) connection = co_await Connection::open(address_, {.timeout = connect_timeout_});
+    if (!connection) connection = co_await connector_->open_connection(address_);
     if (!connection) {
       result = std::unexpected(std::move(connection.error()));
       break;
@@ -68,8 +68,8 @@ Task<Result<std::shared_ptr<Connection>>> NodePool::connect_to_core(uint32_t cor
     const uint32_t port = kFirstSourcePort + get_random().draw_below(kSourcePortCount - core_count);
     const SocketAddress source{{.is_ipv6 = address_.ip.is_ipv6},
                                static_cast<uint16_t>(port - port % core_count + core)};
-    auto connection = co_await Connection::open({address_.ip, sharding_.shard_aware_port},
-                                                {.source = source, .timeout = connect_timeout_});
+    auto connection =
+        co_await connector_->open_connection({address_.ip, sharding_.shard_aware_port}, source);
     if (connection || connection.error().code != ErrorCode::already_exists ||
         attempt == kMaxBindAttempts) {
       co_return connection;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/connection.h"
+#include "client/connector.h"
 #include "model/token.h"
 
 namespace widecore::client {
@@ -11,10 +11,11 @@ namespace widecore::client {
 // The connections to one node: `connections_per_core` to each of its cores.
 class NodePool {
  public:
-  NodePool(SocketAddress address, uint32_t connections_per_core, Duration connect_timeout)
+  NodePool(SocketAddress address, uint32_t connections_per_core,
+           std::shared_ptr<Connector> connector)
       : address_(address),
         connections_per_core_(connections_per_core),
-        connect_timeout_(connect_timeout) {}
+        connector_(std::move(connector)) {}
   ~NodePool() { close(); }
 
   const SocketAddress& get_address() const { return address_; }
@@ -33,7 +34,7 @@ class NodePool {
 
   const SocketAddress address_;
   const uint32_t connections_per_core_;
-  const Duration connect_timeout_;
+  const std::shared_ptr<Connector> connector_;
   protocol::ShardingInfo sharding_;
   // By core, then by connection. Empty until the node's core count is known.
   std::vector<std::shared_ptr<Connection>> slots_;

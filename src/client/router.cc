@@ -17,8 +17,10 @@ Task<Result<>> Router::start() {
                          "hosts must not be empty and connections_per_core must not be 0");
   }
   for (const std::string& host : options_.hosts) {
-    CO_ASSIGN_OR_RETURN(contact_points_.emplace_back(), co_await resolve_address(host, options_.port));
+    CO_ASSIGN_OR_RETURN(contact_points_.emplace_back(),
+                        co_await resolve_address(host, options_.port));
   }
+  CO_ASSIGN_OR_RETURN(connector_, co_await Connector::create(options_));
   local_datacenter_ = options_.local_datacenter;
   CO_RETURN_IF_ERROR(co_await refresh_topology());
   std::vector<Task<Result<>>> connects;
@@ -48,7 +50,7 @@ Task<Result<>> Router::open_control_connection() {
   protocol::append_register_frame(frame, 0, {.topology_changes = true, .schema_changes = true});
   Error last_error;
   for (const SocketAddress& address : candidates) {
-    auto connection = co_await Connection::open(address, {.timeout = options_.connect_timeout});
+    auto connection = co_await connector_->open_connection(address);
     if (!connection) {
       last_error = std::move(connection.error());
       continue;
@@ -70,8 +72,9 @@ Task<Result<>> Router::refresh_topology() {
   if (!control_connection_ || !control_connection_->is_open()) {
     CO_RETURN_IF_ERROR(co_await open_control_connection());
   }
-  auto topology = co_await fetch_topology(control_connection_, control_connection_->get_address().port,
-                                          get_monotonic_time() + options_.connect_timeout);
+  auto topology =
+      co_await fetch_topology(control_connection_, control_connection_->get_address().port,
+                              get_monotonic_time() + options_.connect_timeout);
   if (!topology) {
     control_connection_->close();
     co_return std::unexpected(std::move(topology.error()));
@@ -85,10 +88,10 @@ Task<Result<>> Router::refresh_topology() {
   for (size_t node = 0; node < nodes.size(); ++node) {
     if (nodes[node].datacenter != local_datacenter_) continue;
     const SocketAddress& address = topology->addresses[node];
-    pools_[node] = old_pools.contains(address)
-                       ? old_pools[address]
-                       : std::make_shared<NodePool>(address, options_.connections_per_core,
-                                                    options_.connect_timeout);
+    pools_[node] =
+        old_pools.contains(address)
+            ? old_pools[address]
+            : std::make_shared<NodePool>(address, options_.connections_per_core, connector_);
   }
   topology_ = std::move(*topology);
   co_return {};
@@ -116,8 +119,9 @@ Route Router::select_route(std::string_view keyspace, Token token, Duration max_
   };
   if (const auto map = topology_.replica_maps.find(keyspace); map != topology_.replica_maps.end()) {
     const std::span<const NodeId> replicas = map->second.get_replicas(token);
-    size_t index = options_.prefers_one_replica ? get_preferred_replica_index(token, replicas.size())
-                                                : get_random().draw_below(replicas.size());
+    size_t index = options_.prefers_one_replica
+                       ? get_preferred_replica_index(token, replicas.size())
+                       : get_random().draw_below(replicas.size());
     for (size_t count = 0; count < replicas.size() && route.size() < kMaxRouteSize; ++count) {
       add_node(replicas[index]);
       if (++index == replicas.size()) index = 0;

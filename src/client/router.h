@@ -31,6 +31,7 @@ class Router {
   Task<> maintain_connections();
 
   const SessionOptions& options_;
+  std::shared_ptr<Connector> connector_;
   std::vector<SocketAddress> contact_points_;
   std::string local_datacenter_;
   Topology topology_;

@@ -14,6 +14,12 @@ struct SessionOptions {
   // Contact points, as "host" or "host:port". The other nodes are discovered.
   std::vector<std::string> hosts;
   uint16_t port = 9042;
+  // Sent if a node asks for authentication.
+  std::string username;
+  std::string password;
+  // If not empty, connections use TLS. Each node's certificate must come from an authority in this
+  // PEM file, and name the node's IP address.
+  std::string tls_ca_file;
   // Requests go to this datacenter only. The default is that of the first node that answers.
   std::string local_datacenter;
   uint32_t connections_per_core = 1;

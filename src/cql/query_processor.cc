@@ -1,5 +1,7 @@
 #include "cql/query_processor.h"
 
+#include "cluster/cluster_service.h"
+#include "cql/access/authorization.h"
 #include "cql/execution/select_execution.h"
 #include "cql/execution/utility_execution.h"
 #include "cql/execution/write_execution.h"
@@ -25,6 +27,12 @@ std::unexpected<Error> make_unprepared_error(Bytes id, Response& response) {
   return make_error(ErrorCode::unprepared,
                     "prepared statement {:.32} is unknown, or its table has changed",
                     format_hex(id));
+}
+
+Result<> authorize_session(const ExecutionServices& services, const Session& session,
+                           const StatementPlan& plan) {
+  if (!session.login) return {};
+  return authorize_statement(services.cluster.get_metadata()->get_schema(), *session.login, plan);
 }
 
 }  // namespace
@@ -54,6 +62,9 @@ void QueryProcessor::connect_cores(std::vector<QueryProcessor*> processors_by_co
 Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
                                                  const protocol::QueryParameters& parameters,
                                                  Response& response) {
+  if (Result<> result = authorize_session(*services_, session, *statement->plan); !result) {
+    return make_failed_task(std::move(result.error()));
+  }
   const auto& body = statement->plan->body;
   OperationKind& operation = response.error_context.operation;
   if (std::holds_alternative<SelectPlan>(body)) {
@@ -146,6 +157,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                           statements_->compile_text(entry.statement, session.keyspace));
       co_await yield_if_needed();
     }
+    CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements.back()->plan));
   }
   co_return co_await execute_batch_request(*services_, statements, request, response);
 }

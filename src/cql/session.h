@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,9 +9,17 @@
 
 namespace widecore::cql {
 
+// The role as which a client has logged in.
+struct RoleLogin {
+  std::string name;
+  uint64_t role_id = 0;
+};
+
 // The state of one client connection.
 struct Session {
   std::string keyspace;  // Set by USE.
+  // Absent if everything is permitted: without authentication, and for the built-in superuser.
+  std::optional<RoleLogin> login;
 };
 
 // The output of one request.

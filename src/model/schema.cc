@@ -101,6 +101,11 @@ const ColumnSchema* TableSchema::find_column(std::string_view column_name) const
   return column == columns.end() ? nullptr : &*column;
 }
 
+const Role* Schema::find_role(std::string_view name) const {
+  const auto entry = roles->find(name);
+  return entry == roles->end() ? nullptr : &entry->second;
+}
+
 const KeyspaceSchema* Schema::find_keyspace(std::string_view keyspace) const {
   const auto entry = keyspaces.find(keyspace);
   return entry == keyspaces.end() ? nullptr : entry->second.get();

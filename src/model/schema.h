@@ -15,6 +15,7 @@
 #include "model/cql_type.h"
 #include "model/ids.h"
 #include "model/placement.h"
+#include "model/roles.h"
 
 // The definitions of keyspaces, tables and user types. They are immutable: apply_schema_change() in
 // model/schema_change.h returns a new Schema that shares the unchanged parts with the old one.
@@ -113,9 +114,11 @@ struct Schema {
   uint64_t change_count = 0;
   // An id below this one that no table has belongs to a dropped or truncated table.
   TableId next_table_id = 1;
-  WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id)
+  std::shared_ptr<const RoleMap> roles = std::make_shared<RoleMap>();
+  WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles)
 
-  // Both return nullptr if the object does not exist.
+  // Each returns nullptr if the object does not exist.
+  const Role* find_role(std::string_view name) const;
   const KeyspaceSchema* find_keyspace(std::string_view keyspace) const;
   std::shared_ptr<const TableSchema> find_table(std::string_view keyspace,
                                                 std::string_view table) const;

@@ -88,6 +88,7 @@ class SchemaEditor {
   Result<void> apply_change(const DropKeyspace& change) {
     RETURN_IF_ERROR(open_keyspace(change.keyspace, ErrorCode::not_found));
     schema_.keyspaces.erase(change.keyspace);
+    remove_grants(open_roles(), change.keyspace, {});
     return {};
   }
 
@@ -112,6 +113,7 @@ class SchemaEditor {
   Result<void> apply_change(const DropTable& change) {
     RETURN_IF_ERROR(open_table(change.target));
     keyspace_->tables.erase(change.target.name);
+    remove_grants(open_roles(), change.target.keyspace, change.target.name);
     return {};
   }
 
@@ -164,7 +166,24 @@ class SchemaEditor {
     return {};
   }
 
+  Result<void> apply_change(const RoleChange& change) {
+    const Grant& grant = change.grant;
+    if (!grant.table.empty()) {
+      RETURN_IF_ERROR(open_table({grant.keyspace, grant.table}));
+    } else if (!grant.keyspace.empty()) {
+      RETURN_IF_ERROR(open_keyspace(grant.keyspace, ErrorCode::not_found));
+    }
+    return apply_role_change(open_roles(), change, schema_.change_count);
+  }
+
  private:
+  // Replaces the shared roles with a copy that may be changed.
+  RoleMap& open_roles() {
+    auto roles = std::make_shared<RoleMap>(*schema_.roles);
+    schema_.roles = roles;
+    return *roles;
+  }
+
   static Result<void> check_is_user_keyspace(std::string_view name) {
     if (!is_system_keyspace(name)) return {};
     return make_error(ErrorCode::unauthorized, "keyspace {} cannot be modified", name);

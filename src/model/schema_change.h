@@ -110,7 +110,7 @@ struct DropType {
 // The index is stored in the metadata log: append new alternatives at the end.
 using SchemaChange =
     std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
-                 TruncateTable, CreateType, AlterType, DropType>;
+                 TruncateTable, CreateType, AlterType, DropType, RoleChange>;
 
 // Returns `schema` with `change` applied. The result depends only on the arguments.
 // Errors: already_exists: the object to create exists.

@@ -52,7 +52,8 @@ WireCode get_wire_code(ErrorCode code, const ErrorContext& context) {
     case ErrorCode::unprepared:
       return WireCode::unprepared;
     case ErrorCode::unauthorized:
-      return WireCode::unauthorized;
+      return context.operation == OperationKind::login ? WireCode::bad_credentials
+                                                       : WireCode::unauthorized;
     case ErrorCode::unavailable:
       return WireCode::unavailable;
     case ErrorCode::overloaded:

@@ -19,6 +19,7 @@ enum class OperationKind : uint8_t {
   batch_log,  // A logged batch before its record is stored.
   logged_batch,
   truncate,
+  login,
   other,
 };
 

@@ -50,6 +50,9 @@ void append_supported_frame(ByteBuffer& output, int16_t stream, const SupportedO
     map["SCYLLA_SHARDING_ALGORITHM"] = {"biased-token-round-robin"};
     if (sharding->shard_aware_port != 0) {
       map[kShardAwarePortKey] = {std::to_string(sharding->shard_aware_port)};
+      // Both CQL ports use TLS or neither does, and a driver reads the key that matches its own
+      // use.
+      map["SCYLLA_SHARD_AWARE_PORT_SSL"] = map[kShardAwarePortKey];
     }
   }
   if (options.rate_limit_error_code) {
@@ -106,6 +109,36 @@ Result<StartupOptions> decode_startup(Bytes body) {
   return StartupOptions{.uses_lz4 = !compression.empty(),
                         .accepts_rate_limit_error = map.contains(kRateLimitErrorKey),
                         .driver_name = map[kDriverNameKey]};
+}
+
+void append_authenticate_frame(ByteBuffer& output, int16_t stream) {
+  const size_t offset = begin_response_frame(output, stream, Opcode::authenticate);
+  append_string(output, "org.apache.cassandra.auth.PasswordAuthenticator");
+  finish_frame(output, offset);
+}
+
+void append_auth_response_frame(ByteBuffer& output, int16_t stream,
+                                const Credentials& credentials) {
+  const size_t offset = begin_request_frame(output, stream, Opcode::auth_response);
+  append_value(output, Bytes('\0' + credentials.username + '\0' + credentials.password));
+  finish_frame(output, offset);
+}
+
+Result<Credentials> decode_auth_response(Bytes body) {
+  ByteReader reader(body);
+  const Bytes message = read_value(reader).get_bytes();
+  // An authorization identity, which is ignored, precedes the first separator.
+  const size_t first = message.find('\0');
+  const size_t second = message.find('\0', first + 1);
+  if (second == message.npos) return make_malformed_message_error("AUTH_RESPONSE");
+  return Credentials{std::string(message.substr(first + 1, second - first - 1)),
+                     std::string(message.substr(second + 1))};
+}
+
+void append_auth_success_frame(ByteBuffer& output, int16_t stream) {
+  const size_t offset = begin_response_frame(output, stream, Opcode::auth_success);
+  append_value(output, Value());
+  finish_frame(output, offset);
 }
 
 void append_register_frame(ByteBuffer& output, int16_t stream, EventSubscriptions subscriptions) {

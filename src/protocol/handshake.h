@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "protocol/notation.h"
 
-// OPTIONS, SUPPORTED, STARTUP and REGISTER, with the shard-aware extension.
+// OPTIONS, SUPPORTED, STARTUP, authentication and REGISTER, with the shard-aware extension.
 namespace widecore::protocol {
 
 constexpr std::string_view kCqlVersion = "3.4.5";
@@ -40,6 +40,17 @@ Result<SupportedOptions> decode_supported(Bytes body);
 
 void append_startup_frame(ByteBuffer& output, int16_t stream, const StartupOptions& options);
 Result<StartupOptions> decode_startup(Bytes body);
+
+struct Credentials {
+  std::string username;
+  std::string password;
+};
+
+// AUTHENTICATE names the PasswordAuthenticator, and AUTH_RESPONSE holds a SASL PLAIN message.
+void append_authenticate_frame(ByteBuffer& output, int16_t stream);
+void append_auth_response_frame(ByteBuffer& output, int16_t stream, const Credentials& credentials);
+Result<Credentials> decode_auth_response(Bytes body);
+void append_auth_success_frame(ByteBuffer& output, int16_t stream);
 
 struct EventSubscriptions {
   bool topology_changes = false;

@@ -1,1 +1,1 @@
-add_widecore_module(rpc widecore_base widecore_runtime)
+add_widecore_module(rpc widecore_base widecore_runtime widecore_security)

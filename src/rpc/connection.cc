@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "rpc/peer.h"
+#include "rpc/peer_authentication.h"
 
 namespace widecore::rpc {
 namespace {
@@ -27,19 +28,26 @@ Connection::~Connection() { context_.connection_count.add_value(-1); }
 Task<> Connection::run_outbound() {
   const RpcOptions& options = context_.options;
   const Endpoint& remote = peer_.get_endpoint();
-  append_preamble(early_output_, {.cluster_name_hash = compute_hash(options.cluster_name),
-                                  .source = context_.local_endpoint,
-                                  .instance_id = context_.instance_id,
-                                  .connection_id = id_,
-                                  .target_core = remote.core,
-                                  .lane = peer_.get_lane()});
+  const Preamble preamble{.cluster_name_hash = compute_hash(options.cluster_name),
+                          .source = context_.local_endpoint,
+                          .instance_id = context_.instance_id,
+                          .connection_id = id_,
+                          .target_core = remote.core,
+                          .lane = peer_.get_lane(),
+                          .security_mode = get_security_mode(options)};
   // connect_to() may fail without suspending, and the caller has not queued its frame yet.
   co_await yield_now();
   Result<Socket> socket = co_await connect_to(
       remote.address,
       {.source = SocketAddress{options.address.ip, 0}, .timeout = options.connect_timeout});
+  if (socket) {
+    append_preamble(socket->get_output(), preamble);
+    socket = co_await authenticate_outbound(options, std::move(*socket), preamble, remote.address);
+  } else {
+    socket.error().code = ErrorCode::connection_failed;
+  }
   if (!socket) {
-    close_connection({ErrorCode::connection_failed, std::move(socket.error().message)});
+    close_connection(std::move(socket.error()));
   } else if (!close_reason_) {
     socket_ = std::move(*socket);
     is_connected_ = true;

@@ -8,6 +8,10 @@
 #include "runtime/clock.h"
 #include "runtime/metrics.h"
 
+namespace widecore::security {
+class TlsContext;
+}
+
 namespace widecore::rpc {
 
 class Responder;
@@ -17,6 +21,10 @@ struct RpcOptions {
   std::string cluster_name;
   // The node's listener, as peers address it. Outgoing connections bind its IP address.
   SocketAddress address;
+  // If not empty, both sides of a connection prove that they know it.
+  std::string cluster_secret;
+  // If not null, connections use mutual TLS. It belongs to this core.
+  security::TlsContext* tls = nullptr;
   // A connection refuses new calls and messages while this many bytes are unsent.
   size_t max_unsent_bytes = 4_MiB;
   // A connection is closed if a reply is due and nothing arrives for this long.

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "base/logging.h"
+#include "rpc/peer_authentication.h"
 
 namespace widecore::rpc {
 namespace {
@@ -119,6 +120,10 @@ Result<> RpcService::validate_preamble(const Preamble& preamble) const {
                       preamble.min_version, preamble.max_version, kMinProtocolVersion,
                       kProtocolVersion);
   }
+  if (preamble.security_mode != get_security_mode(context_.options)) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "the nodes differ in their use of cluster_secret_file or internode_tls");
+  }
   if (preamble.cluster_name_hash != compute_hash(context_.options.cluster_name)) {
     return make_error(ErrorCode::invalid_configuration,
                       "the node belongs to another cluster, with cluster_name '{}'",
@@ -132,8 +137,14 @@ Result<> RpcService::validate_preamble(const Preamble& preamble) const {
 }
 
 Task<> RpcService::run_inbound_connection(Socket socket, Preamble preamble) {
+  Result<Socket> authenticated =
+      co_await authenticate_inbound(context_.options, std::move(socket), preamble);
+  if (!authenticated) {
+    log_debug("rejected a peer: {}", authenticated.error().message);
+    co_return context_.protocol_errors.increment();
+  }
   Connection connection(context_, get_peer(preamble.source, preamble.lane));
-  co_await connection.run_inbound(std::move(socket), preamble);
+  co_await connection.run_inbound(std::move(*authenticated), preamble);
 }
 
 }  // namespace widecore::rpc

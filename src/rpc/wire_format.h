@@ -15,6 +15,8 @@ inline constexpr size_t kPreambleSize = 128;
 inline constexpr size_t kFrameHeaderSize = 18;
 inline constexpr size_t kMaxPayloadSize = 128_MiB;
 
+enum class SecurityMode : uint8_t { none, secret, tls };
+
 // The first bytes that the connecting side sends.
 struct Preamble {
   uint16_t min_version = kMinProtocolVersion;
@@ -27,8 +29,9 @@ struct Preamble {
   uint64_t connection_id = 0;
   CoreId target_core = 0;
   Lane lane = Lane::foreground;
+  SecurityMode security_mode = SecurityMode::none;
   WIDECORE_FIELDS(min_version, max_version, cluster_name_hash, source, instance_id, connection_id,
-                  target_core, lane)
+                  target_core, lane, security_mode)
 };
 
 void append_preamble(ByteBuffer& output, const Preamble& preamble);
@@ -42,7 +45,18 @@ struct Acceptance {
   WIDECORE_FIELDS(version, instance_id)
 };
 
-enum class FrameKind : uint8_t { call, message, response, error, ping, pong, accept, reject };
+enum class FrameKind : uint8_t {
+  call,
+  message,
+  response,
+  error,
+  ping,
+  pong,
+  accept,
+  reject,
+  challenge,
+  proof
+};
 
 struct Frame {
   FrameKind kind;

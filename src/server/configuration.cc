@@ -41,7 +41,7 @@ std::vector<Setting> build_settings() {
   return {
       define_setting("cluster_name", &C::cluster_name, "Equal on all nodes of a cluster."),
       define_setting("data_directory", &C::data_directory,
-                     "Holds all persistent state. Its filesystem must support O_DIRECT."),
+                     "Holds all persistent state. Its filesystem should support O_DIRECT."),
       define_setting("datacenter", &C::datacenter, "The node's datacenter."),
       define_setting("rack", &C::rack, "The node's rack."),
       define_setting(
@@ -59,6 +59,19 @@ std::vector<Setting> build_settings() {
                      "The port for other nodes."),
       define_setting("http_port", &C::http_port, 1, UINT16_MAX,
                      "The port of /metrics and the admin API."),
+      define_setting("superuser_password_file", &C::superuser_password_file,
+                     "Holds the password of the role 'admin'. If set, clients must log in."),
+      define_setting("cluster_secret_file", &C::cluster_secret_file,
+                     "Holds the secret with which nodes prove their membership."),
+      define_setting("cql_tls", &C::cql_tls, "Whether the CQL ports use TLS."),
+      define_setting("http_tls", &C::http_tls, "Whether the HTTP port uses TLS."),
+      define_setting("internode_tls", &C::internode_tls,
+                     "Whether nodes use mutual TLS. Equal on all nodes."),
+      define_setting("tls_certificate_file", &C::tls_certificate_file,
+                     "The PEM certificate chain of this node, which names its IP address."),
+      define_setting("tls_key_file", &C::tls_key_file, "The PEM private key of this node."),
+      define_setting("tls_ca_file", &C::tls_ca_file,
+                     "The PEM authorities whose certificates identify nodes of this cluster."),
       define_setting("cores", &C::cores, 0, kMaxCoreCount,
                      "The number of cores. 0 selects one for each CPU."),
       define_setting("cpus", &C::cpus,
@@ -123,6 +136,32 @@ Result<YAML::Node> parse_yaml_mapping(const std::string& yaml) {
   }
 }
 
+bool is_loopback_address(const IpAddress& address) {
+  return address.is_ipv6 ? address == parse_ip_address("::1") : address.bytes[0] == 127;
+}
+
+Result<> validate_security(const Configuration& configuration) {
+  const auto make_missing_error = [](std::string_view names, std::string_view reason) {
+    return make_error(ErrorCode::invalid_configuration, "setting {} is required {}", names, reason);
+  };
+  if (!is_loopback_address(configuration.listen_address)) {
+    constexpr std::string_view kReason = "unless listen_address is a loopback address";
+    if (configuration.superuser_password_file.empty()) {
+      return make_missing_error("'superuser_password_file'", kReason);
+    }
+    if (configuration.cluster_secret_file.empty() && !configuration.internode_tls) {
+      return make_missing_error("'cluster_secret_file' or 'internode_tls'", kReason);
+    }
+  }
+  if (!configuration.uses_tls()) return {};
+  if (configuration.tls_certificate_file.empty()) {
+    return make_missing_error("'tls_certificate_file'", "for TLS");
+  }
+  if (configuration.tls_key_file.empty()) return make_missing_error("'tls_key_file'", "for TLS");
+  if (configuration.tls_ca_file.empty()) return make_missing_error("'tls_ca_file'", "for TLS");
+  return {};
+}
+
 }  // namespace
 
 std::span<const Setting> get_settings() {
@@ -170,9 +209,11 @@ Result<Configuration> load_configuration_file(const std::string& path) {
   if (const Result<> result = apply_yaml_settings(configuration, yaml); !result) {
     return make_error(ErrorCode::invalid_configuration, "{}: {}", path, result.error().message);
   }
-  if (!configuration.data_directory.empty()) {
-    configuration.data_directory =
-        std::filesystem::path(path).parent_path() / configuration.data_directory;
+  for (const auto member :
+       {&C::data_directory, &C::superuser_password_file, &C::cluster_secret_file,
+        &C::tls_certificate_file, &C::tls_key_file, &C::tls_ca_file}) {
+    std::string& value = configuration.*member;
+    if (!value.empty()) value = std::filesystem::path(path).parent_path() / value;
   }
   return configuration;
 }
@@ -213,7 +254,7 @@ Result<> validate_configuration(const Configuration& configuration) {
     return make_error(ErrorCode::invalid_configuration, "settings '{}' and '{}' both have port {}",
                       names_by_port[port], name, port);
   }
-  return {};
+  return validate_security(configuration);
 }
 
 RuntimeOptions make_runtime_options(const Configuration& configuration,

@@ -29,6 +29,15 @@ struct Configuration {
   uint16_t internode_port = 7000;
   uint16_t http_port = 9180;
 
+  std::string superuser_password_file;
+  std::string cluster_secret_file;
+  bool cql_tls = false;
+  bool http_tls = false;
+  bool internode_tls = false;
+  std::string tls_certificate_file;
+  std::string tls_key_file;
+  std::string tls_ca_file;
+
   uint32_t cores = 0;
   CpuList cpus;
   CpuList auxiliary_cpus;
@@ -49,6 +58,8 @@ struct Configuration {
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
   ByteSize repair_bytes_per_second{16_MiB};
   LogLevel log_level = LogLevel::info;
+
+  bool uses_tls() const { return cql_tls || http_tls || internode_tls; }
 };
 
 struct PortSetting {
@@ -78,7 +89,7 @@ std::span<const Setting> get_settings();
 Result<> apply_setting(Configuration& configuration, std::string_view name, std::string_view text);
 // `yaml` is a mapping from setting names to scalars, or to sequences for list settings.
 Result<> apply_yaml_settings(Configuration& configuration, const std::string& yaml);
-// Blocks. A relative data_directory is resolved against the directory of `path`.
+// Blocks. Relative paths are resolved against the directory of `path`.
 Result<Configuration> load_configuration_file(const std::string& path);
 // Returns YAML with every setting and its description.
 std::string format_configuration(const Configuration& configuration);

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
 #include "protocol/error.h"
 #include "protocol/request.h"
+#include "server/authenticator.h"
 
 namespace widecore::server {
 namespace {
@@ -13,7 +15,7 @@ using protocol::FrameHeader;
 using protocol::kFrameHeaderSize;
 using protocol::Opcode;
 
-// A larger body counts against CqlServer::large_frame_memory_, and is refused before STARTUP.
+// A larger body counts against CqlServer::large_frame_memory_, and is refused during the handshake.
 constexpr size_t kMaxSmallBodySize = 64_KiB;
 // The estimated memory of a request in the coordinator, apart from its body and its response.
 constexpr size_t kRequestOverheadBytes = 8_KiB;
@@ -24,7 +26,7 @@ constexpr size_t kMaxUnsentBytesForEvent = 16_MiB;
 // Smaller responses gain little from compression, and larger ones would exceed a time slice.
 constexpr size_t kMinCompressedSize = 1_KiB;
 constexpr size_t kMaxCompressedSize = 64_KiB;
-// Bounds the wait for STARTUP, for the remainder of a frame, and for a client to read.
+// Bounds the handshake, and the wait for the remainder of a frame or for a client to read.
 constexpr Duration kClientTimeout = 60s;
 
 MonotonicTime get_client_deadline() { return get_cached_time() + kClientTimeout; }
@@ -38,8 +40,9 @@ Task<> CqlConnection::serve_frames() {
 }
 
 Task<> CqlConnection::read_frames() {
-  while (co_await socket_.wait_for_input(kFrameHeaderSize,
-                                         is_started_ ? kNoDeadline : get_client_deadline())) {
+  const MonotonicTime handshake_deadline = get_client_deadline();
+  while (co_await socket_.wait_for_input(
+      kFrameHeaderSize, phase_ == Phase::ready ? kNoDeadline : handshake_deadline)) {
     const FrameHeader header = protocol::decode_frame_header(socket_.get_input());
     if (const Result<> validity = check_header(header); !validity) [[unlikely]] {
       co_return send_error(header.stream, validity.error());
@@ -74,8 +77,15 @@ Task<> CqlConnection::read_frames() {
       send_error(header.stream, result.error());
     }
     socket_.consume_input(frame_size);
+    if (pending_login_) [[unlikely]] {
+      if (!co_await complete_login()) co_return;
+    }
     co_await yield_if_needed();
   }
+}
+
+size_t CqlConnection::get_max_body_size() const {
+  return phase_ == Phase::ready ? server_.options_.max_frame_size : kMaxSmallBodySize;
 }
 
 Result<> CqlConnection::check_header(const FrameHeader& header) const {
@@ -84,7 +94,7 @@ Result<> CqlConnection::check_header(const FrameHeader& header) const {
     return make_error(ErrorCode::protocol_error, "Invalid or unsupported protocol version: {}",
                       header.version);
   }
-  const size_t max_size = is_started_ ? server_.options_.max_frame_size : kMaxSmallBodySize;
+  const size_t max_size = get_max_body_size();
   if (header.body_size > max_size) [[unlikely]] {
     return make_error(ErrorCode::protocol_error,
                       "frame body of {} bytes exceeds the limit of {} bytes", header.body_size,
@@ -107,7 +117,7 @@ Result<> CqlConnection::dispatch_frame(const FrameHeader& header, Bytes body,
   if (!(header.flags & protocol::kCompressedFlag)) {
     state->body.assign(body);
   } else if (startup_options_.uses_lz4) {
-    RETURN_IF_ERROR(protocol::decompress_body(body, server_.options_.max_frame_size, state->body));
+    RETURN_IF_ERROR(protocol::decompress_body(body, get_max_body_size(), state->body));
   } else {
     return make_error(ErrorCode::protocol_error,
                       "frame is compressed, but STARTUP selected no compression");
@@ -123,11 +133,8 @@ Result<> CqlConnection::dispatch_frame(const FrameHeader& header, Bytes body,
                                      {server_.options_.sharding, protocol::kRateLimitErrorCode});
     return {};
   }
-  if (!is_started_) [[unlikely]] {
-    if (header.opcode == Opcode::startup) return handle_startup(header.stream, message);
-    return make_error(ErrorCode::protocol_error, "expected STARTUP or OPTIONS, got opcode {:#04x}",
-                      std::to_underlying(header.opcode));
-  }
+  if (phase_ != Phase::ready) [[unlikely]]
+    return handle_handshake(header, message);
   if (server_.is_draining_) [[unlikely]] {
     return make_error(ErrorCode::not_ready, "the node is draining; send requests to another node");
   }
@@ -152,11 +159,42 @@ Result<> CqlConnection::dispatch_frame(const FrameHeader& header, Bytes body,
   }
 }
 
-Result<> CqlConnection::handle_startup(int16_t stream, Bytes message) {
+Result<> CqlConnection::handle_handshake(const FrameHeader& header, Bytes message) {
+  const bool needs_startup = phase_ == Phase::awaiting_startup;
+  if (header.opcode != (needs_startup ? Opcode::startup : Opcode::auth_response)) {
+    return make_error(ErrorCode::protocol_error, "expected {} or OPTIONS, got opcode {:#04x}",
+                      needs_startup ? "STARTUP" : "AUTH_RESPONSE",
+                      std::to_underlying(header.opcode));
+  }
+  if (!needs_startup) {
+    ASSIGN_OR_RETURN(protocol::Credentials credentials, protocol::decode_auth_response(message));
+    pending_login_ = PendingLogin{header.stream, std::move(credentials)};
+    return {};
+  }
   ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
-  is_started_ = true;
-  protocol::begin_response_frame(socket_.get_output(), stream, Opcode::ready);
+  if (server_.options_.authenticator != nullptr) {
+    phase_ = Phase::awaiting_credentials;
+    protocol::append_authenticate_frame(socket_.get_output(), header.stream);
+  } else {
+    phase_ = Phase::ready;
+    protocol::begin_response_frame(socket_.get_output(), header.stream, Opcode::ready);
+  }
   return {};
+}
+
+Task<bool> CqlConnection::complete_login() {
+  const PendingLogin login = *std::exchange(pending_login_, std::nullopt);
+  const std::string& name = login.credentials.username;
+  const Result<Role> role = co_await server_.options_.authenticator->authenticate_role(
+      server_.cluster_.get_metadata()->share_schema(), name, login.credentials.password);
+  if (!role) {
+    send_error(login.stream, role.error(), {.operation = protocol::OperationKind::login});
+    co_return false;
+  }
+  if (name != kBuiltInRoleName) session_.login = cql::RoleLogin{name, role->id};
+  phase_ = Phase::ready;
+  protocol::append_auth_success_frame(socket_.get_output(), login.stream);
+  co_return true;
 }
 
 Result<> CqlConnection::handle_register(int16_t stream, Bytes message) {

@@ -23,7 +23,14 @@ class CqlConnection {
  private:
   using RequestState = CqlServer::RequestState;
 
+  enum class Phase : uint8_t { awaiting_startup, awaiting_credentials, ready };
+  struct PendingLogin {
+    int16_t stream = 0;
+    protocol::Credentials credentials;
+  };
+
   Task<> read_frames();
+  size_t get_max_body_size() const;
   // Errors: protocol_error: the frame boundaries are unknown from here on.
   Result<> check_header(const protocol::FrameHeader& header) const;
   // The share of the server's request memory that a request with `body_size` bytes takes.
@@ -31,8 +38,10 @@ class CqlConnection {
   // Each of these either produces a response, now or later, or returns the error to respond with.
   Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body,
                           std::unique_ptr<RequestState> state);
-  Result<> handle_startup(int16_t stream, Bytes message);
+  Result<> handle_handshake(const protocol::FrameHeader& header, Bytes message);
   Result<> handle_register(int16_t stream, Bytes message);
+  // Responds to `pending_login_`, and returns whether it succeeded.
+  Task<bool> complete_login();
 
   template <typename Request>
   DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
@@ -43,7 +52,10 @@ class CqlConnection {
   CqlServer& server_;
   Socket socket_;
   cql::Session session_;
-  bool is_started_ = false;
+  Phase phase_ = Phase::awaiting_startup;
+  // Verified after its frame has released its request memory, so that logins cannot starve
+  // requests.
+  std::optional<PendingLogin> pending_login_;
   protocol::StartupOptions startup_options_;
   protocol::EventSubscriptions subscriptions_;
   WaitGroup requests_in_flight_;

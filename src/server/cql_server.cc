@@ -1,6 +1,7 @@
 #include "server/cql_server.h"
 
 #include "server/cql_connection.h"
+#include "server/node_security.h"
 
 namespace widecore::server {
 namespace {
@@ -27,8 +28,10 @@ CqlServer::Metrics::Metrics()
       admission_waits(register_counter("widecore_cql_admission_waits_total",
                                        "Times that a connection waited for request memory.")) {}
 
-CqlServer::CqlServer(cql::QueryProcessor& processor, CqlServerOptions options)
+CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
+                     CqlServerOptions options)
     : processor_(processor),
+      cluster_(cluster),
       options_(options),
       request_memory_(options.request_memory_bytes),
       large_frame_memory_(options.max_frame_size) {
@@ -39,8 +42,10 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, CqlServerOptions options)
 }
 
 Task<> CqlServer::serve_connection(AcceptedConnection accepted) {
-  if (is_draining_) co_return;
-  CqlConnection connection(*this, Socket(std::move(accepted)));
+  Result<Socket> socket = co_await open_server_socket(std::move(accepted), options_.tls);
+  if (!socket) metrics_.protocol_errors.increment();
+  if (!socket || is_draining_) co_return;
+  CqlConnection connection(*this, std::move(*socket));
   connection.index_in_server = connections_.size();
   connections_.push_back(&connection);
   co_await connection.serve_frames();

@@ -9,12 +9,19 @@
 #include "runtime/metrics.h"
 #include "runtime/socket.h"
 
+namespace widecore::security {
+class TlsContext;
+}
+namespace widecore::cluster {
+class ClusterService;
+}
 namespace widecore::cql {
 class QueryProcessor;
 }
 
 namespace widecore::server {
 
+class Authenticator;
 class CqlConnection;
 
 struct CqlServerOptions {
@@ -23,13 +30,16 @@ struct CqlServerOptions {
   size_t request_memory_bytes = 32_MiB;
   // The largest frame body, before and after decompression.
   size_t max_frame_size = 16_MiB;
+  Authenticator* authenticator = nullptr;  // Null: clients need not log in.
+  security::TlsContext* tls = nullptr;     // Null: plaintext.
 };
 
 // The CQL connections of one core, and the resources that they share.
 // Ownership: the constructing core, until the process ends.
 class CqlServer {
  public:
-  CqlServer(cql::QueryProcessor& processor, CqlServerOptions options);
+  CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
+            CqlServerOptions options);
 
   // Adopts `accepted` on this core, and completes when it is closed and its requests have ended.
   Task<> serve_connection(AcceptedConnection accepted);
@@ -69,6 +79,7 @@ class CqlServer {
   void release_request_state(std::unique_ptr<RequestState> state);
 
   cql::QueryProcessor& processor_;
+  const cluster::ClusterService& cluster_;
   const CqlServerOptions options_;
   Semaphore request_memory_;
   // Taken before a large body is received. It is separate from `request_memory_`, so that clients

@@ -16,6 +16,7 @@
 #include "server/data_directory.h"
 #include "server/event_publisher.h"
 #include "server/http/http_server.h"
+#include "server/node_security.h"
 #include "storage/store.h"
 
 namespace widecore::server {
@@ -58,6 +59,13 @@ template <typename Function>
 Task<Result<>> run_on_all_cores_until_error(Function function) {
   for (Result<>& result : co_await run_on_all_cores(function)) CO_RETURN_IF_ERROR(result);
   co_return Result<>();
+}
+
+rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreSecurity& security) {
+  return {.cluster_name = configuration.cluster_name,
+          .address = {configuration.listen_address, configuration.internode_port},
+          .cluster_secret = security.cluster_secret,
+          .tls = configuration.internode_tls ? security.tls.get() : nullptr};
 }
 
 Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& configuration) {
@@ -125,12 +133,14 @@ void create_client_services(CoreServices& services, const Configuration& configu
                         .statement_cache_bytes = get_memory_share(kStatementCacheMemoryFraction)});
   const size_t request_memory_bytes = get_memory_share(kRequestMemoryFraction);
   services.cql_server = std::make_unique<CqlServer>(
-      *services.query_processor,
+      *services.query_processor, cluster,
       CqlServerOptions{
           .sharding = {get_core_id(), get_core_count(), configuration.sharding_ignore_msb,
                        configuration.shard_aware_port},
           .request_memory_bytes = request_memory_bytes,
-          .max_frame_size = std::min(configuration.max_frame_size.bytes, request_memory_bytes)});
+          .max_frame_size = std::min(configuration.max_frame_size.bytes, request_memory_bytes),
+          .authenticator = services.security->authenticator.get(),
+          .tls = configuration.cql_tls ? services.security->tls.get() : nullptr});
   publish_cluster_events(cluster, *services.cql_server);
 }
 
@@ -166,6 +176,7 @@ Task<Result<>> Node::start() {
     return open_data_directory(configuration_.data_directory,
                                {get_core_count(), configuration_.sharding_ignore_msb});
   }));
+  CO_RETURN_IF_ERROR(co_await create_security_services());
   CO_RETURN_IF_ERROR(co_await check_ports_are_free());
   CO_ASSIGN_OR_RETURN(Listener http_listener, co_await open_listener(kHttpPort));
   spawn(serve_http(*this, std::move(http_listener)));
@@ -194,16 +205,22 @@ Task<Result<>> Node::check_ports_are_free() const {
   co_return Result<>();
 }
 
+Task<Result<>> Node::create_security_services() {
+  CO_ASSIGN_OR_RETURN(const SecurityMaterial material,
+                      co_await load_security_material(configuration_));
+  co_await run_on_all_cores(
+      [&] { get_services().security = std::make_unique<CoreSecurity>(material); });
+  co_return Result<>();
+}
+
 Task<Result<>> Node::create_replica_services() {
   CO_ASSIGN_OR_RETURN(const cluster::ClusterOptions cluster_options,
                       co_await make_cluster_options(configuration_));
-  const rpc::RpcOptions rpc_options{
-      .cluster_name = configuration_.cluster_name,
-      .address = {configuration_.listen_address, configuration_.internode_port}};
   CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {
     CoreServices& services = get_services();
     CO_ASSIGN_OR_RETURN(services.store, co_await open_store(configuration_));
-    services.rpc = std::make_unique<rpc::RpcService>(rpc_options);
+    services.rpc =
+        std::make_unique<rpc::RpcService>(make_rpc_options(configuration_, *services.security));
     services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
     services.purge_gate = std::make_unique<replication::PurgeGate>();
     services.store->set_purge_horizon(

@@ -33,9 +33,11 @@ namespace widecore::server {
 
 class CqlAcceptor;
 class CqlServer;
+struct CoreSecurity;
 
 // The services of one core, in the order of construction. Only that core may use them.
 struct CoreServices {
+  std::unique_ptr<CoreSecurity> security;
   std::unique_ptr<storage::Store> store;
   std::unique_ptr<rpc::RpcService> rpc;
   std::unique_ptr<cluster::ClusterService> cluster;
@@ -81,6 +83,7 @@ class Node {
  private:
   Task<Result<Listener>> open_listener(PortSetting port) const;
   Task<Result<>> check_ports_are_free() const;
+  Task<Result<>> create_security_services();
   Task<Result<>> create_replica_services();
   Task<Result<>> create_purge_service();
   Task<Result<>> create_recovery_service();

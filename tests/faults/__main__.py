@@ -1,6 +1,7 @@
 """Runs the workload and the checker against any cluster, while faults are injected from outside.
 
-All steps append to one history file, and must run on one machine. They need only Python.
+All steps append to one history file, and must run on one machine. They need only Python. If the
+cluster needs a login, set WIDECORE_PASSWORD_FILE to its superuser_password_file.
 """
 
 import argparse

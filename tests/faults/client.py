@@ -1,8 +1,10 @@
 """Executes operations on one node, without a driver, so that nothing is retried or rerouted."""
 
 import io
+import os
 import struct
 import time
+from pathlib import Path
 
 from faults.history import FEATURE_COUNT, Kind, Operation, Outcome, Row
 from harness.frames import Frame, Opcode, RawConnection, make_query_frame
@@ -20,9 +22,18 @@ OUTCOMES_BY_ERROR_CODE = {
 }
 
 
+def complete_handshake(connection: RawConnection) -> None:
+    """Logs in as the built-in superuser if WIDECORE_PASSWORD_FILE names a file."""
+    password_path = os.environ.get("WIDECORE_PASSWORD_FILE")
+    connection.send_startup(Opcode.AUTHENTICATE if password_path else Opcode.READY)
+    if password_path:
+        response = connection.send_credentials("admin", Path(password_path).read_text().rstrip())
+        assert response.opcode == Opcode.AUTH_SUCCESS, response
+
+
 def create_table(host: str, replication_factor: int) -> None:
     with RawConnection(host) as connection:
-        connection.send_startup()
+        complete_handshake(connection)
         for statement in (
             "CREATE KEYSPACE IF NOT EXISTS faults WITH replication ="
             f" {{'class': 'SimpleStrategy', 'replication_factor': {replication_factor}}}",
@@ -90,7 +101,7 @@ class NodeClient:
         try:
             if self._connection is None:
                 self._connection = RawConnection(self.host, timeout_s=self._timeout_s)
-                self._connection.send_startup()
+                complete_handshake(self._connection)
             operation.outcome = Outcome.UNKNOWN
             response = self._connection.exchange_frame(request)
         except OSError as error:

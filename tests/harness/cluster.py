@@ -198,11 +198,16 @@ def reserve_slot() -> Iterator[int]:
 
 
 @contextmanager
-def run_cluster(directory: Path, options: ClusterOptions) -> Iterator[LocalCluster]:
-    """Starts a cluster. On exit, kills its nodes, deletes their data and prints their logs."""
+def run_cluster(
+    directory: Path,
+    options: ClusterOptions,
+    prepare: Callable[[LocalCluster], None] = lambda _: None,
+) -> Iterator[LocalCluster]:
+    """Calls `prepare`, then starts the nodes. On exit, kills them and deletes their data."""
     with reserve_slot() as slot:
         cluster = LocalCluster(directory, slot, options)
         try:
+            prepare(cluster)
             cluster.start_all_nodes()
             yield cluster
         finally:

@@ -15,6 +15,7 @@ class Opcode(IntEnum):
     ERROR = 0x00
     STARTUP = 0x01
     READY = 0x02
+    AUTHENTICATE = 0x03
     OPTIONS = 0x05
     SUPPORTED = 0x06
     QUERY = 0x07
@@ -24,6 +25,8 @@ class Opcode(IntEnum):
     REGISTER = 0x0B
     EVENT = 0x0C
     BATCH = 0x0D
+    AUTH_RESPONSE = 0x0F
+    AUTH_SUCCESS = 0x10
 
 
 @dataclass(frozen=True)
@@ -76,11 +79,15 @@ class RawConnection:
         self.socket.sendall(frame.encode())
         return self.read_frame()
 
-    def send_startup(self, **options: str) -> None:
+    def send_startup(self, expected: Opcode = Opcode.READY, /, **options: str) -> None:
         entries = {"CQL_VERSION": "3.0.0", **options}
         body = struct.pack(">H", len(entries))
         body += b"".join(encode_string(key) + encode_string(entries[key]) for key in entries)
-        assert self.exchange_frame(Frame(Opcode.STARTUP, body)).opcode == Opcode.READY
+        assert self.exchange_frame(Frame(Opcode.STARTUP, body)).opcode == expected
+
+    def send_credentials(self, username: str, password: str) -> Frame:
+        token = f"\0{username}\0{password}".encode()
+        return self.exchange_frame(Frame(Opcode.AUTH_RESPONSE, len(token).to_bytes(4) + token))
 
     def is_closed_by_server(self) -> bool:
         return self._input.read(1) == b""

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "cli/bench/benchmark.h"
 #include "runtime/runtime.h"
+#include "security/secrets.h"
 #include "server/setting_values.h"
 
 namespace widecore::cli {
@@ -146,6 +147,16 @@ void add_client_options(CLI::App& command, BenchOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--port", session.port, "CQL port");
+  command.add_option("--username", session.username, "The role to log in as");
+  command.add_option_function<std::string>(
+      "--password-file",
+      [&session](const std::string& path) {
+        Result<std::string> password = security::read_secret_file(path);
+        if (!password) throw CLI::ValidationError("--password-file", password.error().message);
+        session.password = std::move(*password);
+      },
+      "Holds the role's password");
+  command.add_option("--tls-ca-file", session.tls_ca_file, "Use TLS, and trust these authorities");
   command.add_option("--metrics-port", options.metrics_port, "Port of the nodes' /metrics");
   command
       .add_option("--threads", options.thread_count, "Client threads; 0: 8, or half of the CPUs")

@@ -36,9 +36,11 @@ Result<fs::path> find_cluster_directory(const std::string& directory) {
 
 // Returns null if the node does not answer. Another cluster may answer at the same address.
 Task<Json> fetch_status(const Configuration& configuration) {
-  Result<Json> status =
-      co_await server::call_admin_command({configuration.listen_address, configuration.http_port},
-                                          "status", {}, {.idle_timeout = kStatusTimeout});
+  Result<Json> status = co_await server::call_admin_command(
+      {configuration.listen_address, configuration.http_port}, "status", {},
+      {.password_file = configuration.superuser_password_file,
+       .tls_ca_file = configuration.http_tls ? configuration.tls_ca_file : "",
+       .idle_timeout = kStatusTimeout});
   const bool is_this_node =
       status && status->is_object() && (*status)["data_directory"] == configuration.data_directory;
   co_return is_this_node ? std::move(*status) : Json();

@@ -197,8 +197,10 @@ QualifiedName get_statement_target(const SchemaStatement& statement,
       [](const auto& change) {
         if constexpr (requires { change.target; }) {
           return change.target;
-        } else {
+        } else if constexpr (requires { change.keyspace; }) {
           return QualifiedName{.keyspace = change.keyspace};
+        } else {
+          return QualifiedName();
         }
       },
       statement.change);

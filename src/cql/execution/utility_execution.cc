@@ -1,6 +1,7 @@
 #include "cql/execution/utility_execution.h"
 
 #include "cluster/cluster_service.h"
+#include "cql/access/role_execution.h"
 #include "cql/ddl/ddl.h"
 #include "cql/system/describe.h"
 
@@ -72,6 +73,13 @@ Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer sta
   }
   if (const auto* describe = std::get_if<DescribeStatement>(&plan.statement)) {
     co_return describe_objects(services, *describe, plan.keyspace, response);
+  }
+  if (const auto* role = std::get_if<RoleStatement>(&plan.statement)) {
+    co_return co_await execute_role_statement(services, *role, plan.keyspace, response);
+  }
+  if (const auto* list = std::get_if<ListStatement>(&plan.statement)) {
+    co_return execute_list_statement(services.cluster.get_metadata()->get_schema(), *list,
+                                     response);
   }
   co_return co_await change_schema(services, std::get<SchemaStatement>(plan.statement),
                                    plan.keyspace, response);

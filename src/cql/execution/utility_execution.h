@@ -7,7 +7,7 @@
 
 namespace widecore::cql {
 
-// Executes USE, DESCRIBE or a schema statement.
+// Executes USE, DESCRIBE, a role statement or a schema statement.
 // Errors: invalid_argument; those of execute_schema_statement().
 Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer statement,
                                Session& session, Response& response);

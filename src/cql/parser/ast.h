@@ -176,8 +176,22 @@ struct DescribeStatement {
   bool includes_internals = false;
 };
 
-using Statement = std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
-                               BatchStatement, UseStatement, SchemaStatement, DescribeStatement>;
+// CREATE ROLE, ALTER ROLE, DROP ROLE, GRANT or REVOKE. Executed by cql/access.
+struct RoleStatement {
+  RoleChange change;  // Without the password hash.
+  std::optional<std::string> password;
+  bool is_conditional = false;
+};
+
+// LIST ROLES, or LIST ... PERMISSIONS if `permissions` is set.
+struct ListStatement {
+  std::optional<PermissionSet> permissions;
+  std::optional<std::string> role;
+};
+
+using Statement =
+    std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement, BatchStatement,
+                 UseStatement, SchemaStatement, DescribeStatement, RoleStatement, ListStatement>;
 
 struct ParsedStatement {
   Statement statement;

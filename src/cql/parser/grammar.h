@@ -29,4 +29,7 @@ ColumnOrder parse_column_order(ParseCursor& cursor);
 // schema_grammar.cc; returns nullopt, and consumes nothing, at another kind of statement.
 std::optional<SchemaStatement> parse_schema_statement(ParseCursor& cursor);
 
+// role_grammar.cc; returns nullopt, and consumes nothing, at another kind of statement.
+std::optional<Statement> parse_role_statement(ParseCursor& cursor);
+
 }  // namespace widecore::cql

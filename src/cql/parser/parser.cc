@@ -59,13 +59,11 @@ DescribeStatement parse_describe(ParseCursor& cursor) {
 
 Statement parse_any_statement(ParseCursor& cursor) {
   if (auto statement = parse_data_statement(cursor)) return std::move(*statement);
+  if (auto statement = parse_role_statement(cursor)) return std::move(*statement);
   if (auto statement = parse_schema_statement(cursor)) return std::move(*statement);
   if (cursor.accept_syntax("use")) return UseStatement{cursor.expect_identifier("a keyspace name")};
   if (cursor.accept_syntax("describe") || cursor.accept_syntax("desc"))
     return parse_describe(cursor);
-  if (cursor.is_at("grant") || cursor.is_at("revoke") || cursor.is_at("list")) {
-    cursor.refuse_feature("roles and permissions");
-  }
   cursor.fail_expecting(
       "SELECT, INSERT, UPDATE, DELETE, BEGIN, USE, CREATE, ALTER, DROP, TRUNCATE or DESCRIBE");
   return {};

@@ -12,8 +12,7 @@ constexpr std::pair<std::string_view, std::string_view> kUnsupportedObjects[] = 
     {"or replace", "user-defined functions"},
     {"aggregate", "user-defined functions (aggregates)"},
     {"trigger", "triggers"},
-    {"role", "roles and permissions"},
-    {"user", "roles and permissions"},
+    {"user", "USER statements (use ROLE)"},
     {"service level", "service levels"},
     {"service_level", "service levels"},
 };

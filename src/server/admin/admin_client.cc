@@ -1,5 +1,10 @@
 #include "server/admin/admin_client.h"
 
+#include <absl/strings/escaping.h>
+
+#include "runtime/cross_core.h"
+#include "security/secrets.h"
+#include "security/tls.h"
 #include "server/http/http_message.h"
 
 namespace widecore::server {
@@ -21,17 +26,38 @@ Task<Result<std::string>> read_line(Socket& socket, Duration idle_timeout) {
   }
 }
 
+Task<Result<Socket>> open_socket(SocketAddress address, const AdminClientOptions& options) {
+  CO_ASSIGN_OR_RETURN(Socket socket, co_await connect_to(address));
+  if (options.tls_ca_file.empty()) co_return socket;
+  CO_ASSIGN_OR_RETURN(const security::TlsCredentials credentials,
+                      co_await security::load_tls_credentials({.ca_file = options.tls_ca_file}));
+  co_return co_await security::TlsContext(credentials)
+      .perform_handshake(std::move(socket), security::TlsRole::client,
+                         get_monotonic_time() + options.idle_timeout);
+}
+
+// Returns a header line, or an empty string.
+Result<std::string> format_authorization(const AdminClientOptions& options) {
+  if (options.password_file.empty()) return "";
+  ASSIGN_OR_RETURN(const std::string password, security::read_secret_file(options.password_file));
+  return fmt::format("Authorization: Basic {}\r\n",
+                     absl::Base64Escape(options.username + ':' + password));
+}
+
 }  // namespace
 
 Task<Result<Json>> call_admin_command(SocketAddress address, std::string name,
                                       AdminArguments arguments, AdminClientOptions options) {
-  CO_ASSIGN_OR_RETURN(Socket socket, co_await connect_to(address));
+  CO_ASSIGN_OR_RETURN(const std::string authorization, co_await run_on_auxiliary_thread([&] {
+                        return format_authorization(options);
+                      }));
+  CO_ASSIGN_OR_RETURN(Socket socket, co_await open_socket(address, options));
   const std::string host = format_socket_address(address);
   const std::string body = format_json(arguments);
   socket.get_output().append(
       fmt::format("POST /admin/{} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
-                  "Content-Length: {}\r\n\r\n{}",
-                  name, host, body.size(), body));
+                  "{}Content-Length: {}\r\n\r\n{}",
+                  name, host, authorization, body.size(), body));
   CO_ASSIGN_OR_RETURN(
       const HttpMessage head,
       co_await read_http_response_head(socket, get_monotonic_time() + options.idle_timeout));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/roles.h"
 #include "runtime/clock.h"
 #include "runtime/socket_address.h"
 #include "server/admin/admin_command.h"
@@ -7,6 +8,9 @@
 namespace widecore::server {
 
 struct AdminClientOptions {
+  std::string username{kBuiltInRoleName};
+  std::string password_file;  // Empty: no credentials are sent.
+  std::string tls_ca_file;    // Empty: plaintext.
   // How long the node may be silent. While a command runs, the node sends a line every second.
   Duration idle_timeout = 30s;
   std::function<void(std::string_view)> report_progress = [](std::string_view) {};

@@ -8,9 +8,15 @@ namespace widecore::server {
 
 std::span<const AdminCommand> get_admin_commands() {
   static const std::vector<AdminCommand> commands = {
-      make_status_command(),  make_drain_command(), make_accept_data_loss_command(),  make_flush_command(),
-      make_compact_command(), make_repair_command(), make_compare_replicas_command(),
+      make_status_command(),
+      make_drain_command(),
+      make_accept_data_loss_command(),
+      make_flush_command(),
+      make_compact_command(),
+      make_repair_command(),
+      make_compare_replicas_command(),
       make_scrub_command(),
+      make_reload_certificates_command(),
   };
   return commands;
 }

@@ -63,6 +63,7 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows);
 AdminCommand make_status_command();
 AdminCommand make_drain_command();
 AdminCommand make_accept_data_loss_command();
+AdminCommand make_reload_certificates_command();
 AdminCommand make_flush_command();
 AdminCommand make_compact_command();
 AdminCommand make_repair_command();

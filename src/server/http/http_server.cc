@@ -1,13 +1,17 @@
 #include "server/http/http_server.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "base/assert.h"
 #include "base/logging.h"
+#include "cluster/cluster_service.h"
 #include "runtime/metrics.h"
 #include "server/admin/admin_command.h"
 #include "server/http/http_message.h"
 #include "server/node.h"
+#include "server/node_security.h"
 
 namespace widecore::server {
 namespace {
@@ -25,6 +29,29 @@ bool may_come_from_browser(const HttpMessage& request) {
   const std::string_view content_type = request.get_header("content-type");
   return request.headers.contains("origin") || request.headers.contains("sec-fetch-site") ||
          content_type.substr(0, content_type.find(';')) != "application/json";
+}
+
+// Succeeds if the node needs no login, or `request` has the Basic credentials of a superuser.
+Task<Result<>> authenticate_operator(Node& node, const HttpMessage& request) {
+  constexpr std::string_view kScheme = "Basic ";
+  const CoreServices& services = node.get_services();
+  if (services.security->authenticator == nullptr) co_return Result<>();
+  const std::string header(request.get_header("authorization"));
+  std::string credentials;
+  if (!header.starts_with(kScheme) ||
+      !absl::Base64Unescape(header.substr(kScheme.size()), &credentials) ||
+      !credentials.contains(':')) {
+    co_return make_error(ErrorCode::unauthorized,
+                         "admin commands need the credentials of a superuser; use --password-file");
+  }
+  const size_t separator = credentials.find(':');
+  const bool has_metadata = services.cluster && services.cluster->get_metadata();
+  CO_ASSIGN_OR_RETURN(const Role role,
+                      co_await services.security->authenticator->authenticate_role(
+                          has_metadata ? services.cluster->get_metadata()->share_schema() : nullptr,
+                          credentials.substr(0, separator), credentials.substr(separator + 1)));
+  if (role.is_superuser) co_return Result<>();
+  co_return make_error(ErrorCode::unauthorized, "admin commands need a superuser");
 }
 
 Result<AdminArguments> parse_arguments(const AdminCommand& command, const std::string& body) {
@@ -95,6 +122,10 @@ Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& reques
   if (may_come_from_browser(request)) {
     co_return refuse(403, "admin commands need Content-Type: application/json and no Origin");
   }
+  if (const Result<> login = co_await authenticate_operator(node, request); !login) {
+    co_return refuse(login.error().code == ErrorCode::unauthorized ? 401 : 503,
+                     login.error().message);
+  }
   const std::string name = request.path.substr(kAdminPathPrefix.size());
   const auto command = std::ranges::find(get_admin_commands(), name, &AdminCommand::name);
   if (command == get_admin_commands().end()) co_return refuse(404, "unknown admin command");
@@ -106,7 +137,13 @@ Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& reques
   co_await run_admin_command(node, socket, *command, std::move(*arguments));
 }
 
-Task<> serve_connection(Node& node, Socket socket, Semaphore::Permit /*connection_permit*/) {
+Task<> serve_connection(Node& node, AcceptedConnection connection,
+                        Semaphore::Permit /*connection_permit*/) {
+  Result<Socket> opened = co_await open_server_socket(
+      std::move(connection),
+      node.get_configuration().http_tls ? node.get_services().security->tls.get() : nullptr);
+  if (!opened) co_return;
+  Socket& socket = *opened;
   const Result<HttpMessage> request =
       co_await read_http_request(socket, get_monotonic_time() + kTransferTimeout);
   if (!request) {
@@ -133,8 +170,7 @@ Task<> serve_http(Node& node, Listener listener) {
     Semaphore::Permit permit = co_await connection_limit.acquire();
     Result<AcceptedConnection> connection = co_await listener.accept_connection();
     WIDECORE_ASSERT(connection, "{}", connection.error().message);
-    spawn(SchedulingClass::scan,
-          serve_connection(node, Socket(std::move(*connection)), std::move(permit)));
+    spawn(SchedulingClass::scan, serve_connection(node, std::move(*connection), std::move(permit)));
   }
 }
 

@@ -1,0 +1,95 @@
+#include "cql/access/authorization.h"
+
+#include "cql/ddl/schema_plan.h"
+
+namespace widecore::cql {
+namespace {
+
+class Authorizer {
+ public:
+  Authorizer(const std::string& role_name, const Role& role) : role_name_(role_name), role_(role) {}
+
+  Result<> require_permission(Permission permission, std::string_view keyspace,
+                              std::string_view table = {}) const {
+    if (role_.has_permission(permission, keyspace, table)) return {};
+    return make_error(ErrorCode::unauthorized, "role {} has no {} permission on {}", role_name_,
+                      kPermissionNames[std::to_underlying(permission)],
+                      format_resource(keyspace, table));
+  }
+
+  Result<> check_utility(const UtilityPlan& plan) const {
+    if (const auto* statement = std::get_if<SchemaStatement>(&plan.statement)) {
+      const QualifiedName target = get_statement_target(*statement, plan.keyspace);
+      return std::visit([&](const auto& change) { return check_change(change, target); },
+                        statement->change);
+    }
+    bool is_allowed = std::holds_alternative<UseStatement>(plan.statement) ||
+                      std::holds_alternative<DescribeStatement>(plan.statement);
+    if (const auto* list = std::get_if<ListStatement>(&plan.statement)) {
+      is_allowed = list->role == role_name_;
+    } else if (const auto* statement = std::get_if<RoleStatement>(&plan.statement)) {
+      const RoleChange& change = statement->change;
+      is_allowed = change.kind == RoleChange::Kind::alter && change.role == role_name_ &&
+                   !change.can_login && !change.is_superuser;
+    }
+    return is_allowed ? Result<>() : make_superuser_error();
+  }
+
+ private:
+  template <typename Change, typename... Candidates>
+  static constexpr bool kIsOneOf = (std::is_same_v<Change, Candidates> || ...);
+
+  template <typename Change>
+  Result<> check_change(const Change& /*change*/, const QualifiedName& target) const {
+    using enum Permission;
+    if constexpr (kIsOneOf<Change, CreateKeyspace>) return require_permission(create, {});
+    if constexpr (kIsOneOf<Change, CreateTable, CreateType>) {
+      return require_permission(create, target.keyspace);
+    }
+    // A type is covered by the permissions on its keyspace.
+    const std::string_view table = kIsOneOf<Change, AlterType, DropType> ? Bytes() : target.name;
+    if constexpr (kIsOneOf<Change, AlterKeyspace, AlterTable, AlterType>) {
+      return require_permission(alter, target.keyspace, table);
+    }
+    if constexpr (kIsOneOf<Change, DropKeyspace, DropTable, DropType>) {
+      return require_permission(drop, target.keyspace, table);
+    }
+    if constexpr (kIsOneOf<Change, TruncateTable>) {
+      return require_permission(modify, target.keyspace, table);
+    }
+    return make_superuser_error();
+  }
+
+  std::unexpected<Error> make_superuser_error() const {
+    return make_error(ErrorCode::unauthorized,
+                      "this statement needs a superuser, and role {} is not one", role_name_);
+  }
+
+  const std::string& role_name_;
+  const Role& role_;
+};
+
+}  // namespace
+
+Result<> authorize_statement(const Schema& schema, const RoleLogin& login,
+                             const StatementPlan& plan) {
+  const Role* role = schema.find_role(login.name);
+  if (role == nullptr || role->id != login.role_id || !role->can_login) {
+    return make_error(ErrorCode::unauthorized, "role {} was dropped or may no longer log in",
+                      login.name);
+  }
+  if (role->is_superuser) return {};
+  const Authorizer authorizer(login.name, *role);
+  if (const auto* utility = std::get_if<UtilityPlan>(&plan.body)) {
+    return authorizer.check_utility(*utility);
+  }
+  const bool is_select = std::holds_alternative<SelectPlan>(plan.body);
+  for (const std::shared_ptr<const TableSchema>& table : plan.tables) {
+    if (is_select && is_system_keyspace(table->keyspace)) continue;
+    RETURN_IF_ERROR(authorizer.require_permission(
+        is_select ? Permission::select : Permission::modify, table->keyspace, table->name));
+  }
+  return {};
+}
+
+}  // namespace widecore::cql

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "rpc/context.h"
+#include "rpc/wire_format.h"
+#include "runtime/socket.h"
+
+// The exchange after the preamble in which both sides prove that they belong to the cluster. It is
+// empty if get_security_mode() is `none`. docs/internode-protocol.md specifies it.
+namespace widecore::rpc {
+
+SecurityMode get_security_mode(const RpcOptions& options);
+
+// Both return the socket for frames, after the preamble has been sent or received on `socket`.
+// Errors: unauthorized, connection_failed, timeout, and the reason for which the peer rejected.
+Task<Result<Socket>> authenticate_outbound(const RpcOptions& options, Socket socket,
+                                           Preamble preamble, SocketAddress target);
+Task<Result<Socket>> authenticate_inbound(const RpcOptions& options, Socket socket,
+                                          Preamble preamble);
+
+}  // namespace widecore::rpc

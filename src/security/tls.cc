@@ -1,0 +1,112 @@
+#include "security/tls.h"
+
+#include <openssl/err.h>
+
+#include "runtime/cross_core.h"
+#include "security/tls_stream.h"
+
+namespace widecore::security {
+namespace {
+
+// Returns the oldest entry of this thread's OpenSSL error queue, and clears the queue.
+std::string consume_openssl_error() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  const char* reason =
+      ERR_SYSTEM_ERROR(code) ? std::strerror(ERR_GET_REASON(code)) : ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "unknown error";
+}
+
+Result<> check_loaded(int status, std::string_view description, const std::string& path) {
+  if (status == 1) return {};
+  return make_error(ErrorCode::invalid_configuration, "cannot load the TLS {} from '{}': {}",
+                    description, path, consume_openssl_error());
+}
+
+Result<TlsCredentials> load_credentials(const TlsFiles& files) {
+  TlsCredentials credentials(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = credentials.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // Renegotiation would compute on a core, and session state would be shared between cores.
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  // An encrypted key fails instead of prompting on the terminal.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  if (!files.ca_file.empty()) {
+    RETURN_IF_ERROR(check_loaded(SSL_CTX_load_verify_file(context, files.ca_file.c_str()),
+                                 "authorities", files.ca_file));
+  }
+  if (!files.certificate_file.empty()) {
+    RETURN_IF_ERROR(
+        check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
+                     "certificate", files.certificate_file));
+    RETURN_IF_ERROR(
+        check_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
+                     "key", files.key_file));
+    RETURN_IF_ERROR(check_loaded(SSL_CTX_check_private_key(context), "key", files.key_file));
+  }
+  return credentials;
+}
+
+void configure_role(SSL* connection, TlsRole role, const IpAddress& remote_address) {
+  if (role == TlsRole::client) {
+    const Bytes address = remote_address.view();
+    X509_VERIFY_PARAM_set1_ip(SSL_get0_param(connection),
+                              reinterpret_cast<const unsigned char*>(address.data()),
+                              address.size());
+    SSL_set_connect_state(connection);
+  } else {
+    SSL_set_accept_state(connection);
+  }
+  if (role != TlsRole::server) {
+    SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+}
+
+// Returns whether the handshake is complete.
+Result<bool> advance_handshake(SSL* connection, const SocketAddress& remote_address) {
+  const int status = SSL_get_error(connection, SSL_do_handshake(connection));
+  if (status == SSL_ERROR_NONE || status == SSL_ERROR_WANT_READ) return status == SSL_ERROR_NONE;
+  std::string reason = consume_openssl_error();
+  if (const long verification = SSL_get_verify_result(connection); verification != X509_V_OK) {
+    reason += fmt::format(" ({})", X509_verify_cert_error_string(verification));
+  }
+  return make_error(ErrorCode::unauthorized, "TLS handshake with {}: {}",
+                    format_socket_address(remote_address), reason);
+}
+
+}  // namespace
+
+Task<Result<TlsCredentials>> load_tls_credentials(TlsFiles files) {
+  co_return co_await run_on_auxiliary_thread([&] { return load_credentials(files); });
+}
+
+Task<Result<Socket>> TlsContext::perform_handshake(Socket transport, TlsRole role,
+                                                   MonotonicTime deadline) {
+  const SocketAddress remote_address = transport.get_remote_address();
+  const TlsCredentials credentials = credentials_;
+  std::optional<TlsEngine> engine;
+  while (true) {
+    Semaphore::Permit permit = co_await computation_slots_.acquire(1, deadline);
+    if (!permit) co_return make_error(ErrorCode::timeout, "too many concurrent TLS handshakes");
+    const Result<bool> is_complete = co_await run_on_auxiliary_thread([&] {
+      if (!engine) configure_role(engine.emplace(credentials.get()).get(), role, remote_address.ip);
+      return advance_handshake(engine->get(), remote_address);
+    });
+    permit.release();
+    engine->export_ciphertext(transport);
+    if (!is_complete) {
+      co_await transport.drain_output(0, deadline);  // The alert tells the peer the reason.
+      co_return std::unexpected(is_complete.error());
+    }
+    if (*is_complete) co_return make_tls_socket(std::move(transport), std::move(*engine));
+    if (!co_await transport.wait_for_input(1, deadline)) {
+      co_return make_error(ErrorCode::connection_failed, "TLS handshake: {}",
+                           transport.get_error().message);
+    }
+    engine->import_ciphertext(transport);
+  }
+}
+
+}  // namespace widecore::security

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/socket.h"
+
+struct ssl_ctx_st;
+
+namespace widecore::security {
+
+// The paths of PEM files. A client without a certificate needs only `ca_file`.
+struct TlsFiles {
+  std::string certificate_file;  // The certificate, followed by any intermediate certificates.
+  std::string key_file;
+  std::string ca_file;  // The only authorities that are trusted.
+};
+
+// Immutable, so all cores may share it.
+using TlsCredentials = std::shared_ptr<ssl_ctx_st>;
+
+// Errors: invalid_configuration.
+Task<Result<TlsCredentials>> load_tls_credentials(TlsFiles files);
+
+enum class TlsRole : uint8_t {
+  client,         // The server's certificate must name the IP address that was connected to.
+  server,         // The client needs no certificate.
+  mutual_server,  // The client needs a certificate of a trusted authority.
+};
+
+// Adds TLS 1.2 or 1.3 to sockets. Handshakes compute on the auxiliary thread; records are encrypted
+// on the core.
+// Ownership: one core. It must outlive its handshakes, but not its sockets.
+class TlsContext {
+ public:
+  explicit TlsContext(TlsCredentials credentials) : credentials_(std::move(credentials)) {}
+
+  // Applies to later handshakes.
+  void replace_credentials(TlsCredentials credentials) { credentials_ = std::move(credentials); }
+
+  // Returns a socket that carries plaintext over `transport`.
+  // Errors: unauthorized: the handshake failed. connection_failed, timeout.
+  Task<Result<Socket>> perform_handshake(Socket transport, TlsRole role, MonotonicTime deadline);
+
+ private:
+  TlsCredentials credentials_;
+  // Keeps a burst of handshakes from queueing ahead of the auxiliary thread's other work.
+  Semaphore computation_slots_{2};
+};
+
+}  // namespace widecore::security

@@ -1,0 +1,130 @@
+#include "security/tls_stream.h"
+
+#include <openssl/err.h>
+
+#include <array>
+
+#include "base/assert.h"
+#include "runtime/core/core.h"
+
+namespace widecore::security {
+namespace {
+
+// The most bytes that are encrypted or decrypted without yielding: about 30 us.
+constexpr size_t kMaxStepBytes = 64_KiB;
+
+// A stream whose transport is another socket, so that plain sockets pay nothing for TLS.
+class TlsStream final : public SocketStream {
+ public:
+  TlsStream(Socket transport, TlsEngine engine)
+      : SocketStream(transport.get_local_address(), transport.get_remote_address()),
+        transport_(std::move(transport)),
+        engine_(std::move(engine)) {
+    tasks_.spawn(receive_records());
+  }
+
+ private:
+  void start_send(Bytes bytes) override {
+    tasks_.spawn(send_records(bytes.substr(0, kMaxStepBytes)));
+  }
+  void resume_receiving() override { input_capacity_.notify_all(); }
+  void close_transport() override {
+    transport_.close();
+    input_capacity_.notify_all();
+  }
+  void release_stream() override {
+    [](TlsStream* stream) -> DetachedTask {
+      co_await stream->tasks_.wait();
+      delete stream;
+    }(this);
+  }
+
+  Task<> send_records(Bytes plaintext) {
+    if (SSL_write(engine_.get(), plaintext.data(), plaintext.size()) <= 0)
+      co_return fail_protocol();
+    engine_.export_ciphertext(transport_);
+    // The bytes count as sent only once the kernel has them, or close() would discard them.
+    if (!co_await transport_.drain_output()) co_return handle_failure(ECONNRESET);
+    complete_send(plaintext.size());
+  }
+
+  Task<> receive_records() {
+    while (decrypt_input()) {
+      while (can_receive() && is_input_full()) co_await input_capacity_.wait();
+      co_await yield_if_needed();
+      // A peer that requests key updates and never reads must not grow the output.
+      if (transport_.get_unsent_bytes() > 2 * kMaxStepBytes) {
+        co_await transport_.drain_output(2 * kMaxStepBytes);
+      }
+      if (!can_receive() || !co_await transport_.wait_for_input()) break;
+      engine_.import_ciphertext(transport_);
+    }
+    handle_end_of_input();
+  }
+
+  // Returns false at the end of the stream.
+  bool decrypt_input() {
+    std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> plaintext;
+    int size = 0;
+    while ((size = SSL_read(engine_.get(), plaintext.data(), plaintext.size())) > 0) {
+      deliver_input({plaintext.data(), static_cast<size_t>(size)});
+    }
+    const int status = SSL_get_error(engine_.get(), size);
+    engine_.export_ciphertext(transport_);
+    if (status != SSL_ERROR_WANT_READ && status != SSL_ERROR_ZERO_RETURN) fail_protocol();
+    return status == SSL_ERROR_WANT_READ;
+  }
+
+  void fail_protocol() {
+    // An entry left in the thread's error queue would fail the next call for another connection.
+    ERR_clear_error();
+    handle_failure(EPROTO);
+  }
+
+  Socket transport_;
+  TlsEngine engine_;
+  ConditionVariable input_capacity_;
+  WaitGroup tasks_;
+};
+
+// Hands an existing stream of the current core to a Socket.
+class AttachedSocket final : public UnattachedSocket {
+ public:
+  explicit AttachedSocket(SocketStream* stream) : stream_(stream) {}
+
+  Task<SystemResult<>> read_exactly(std::span<char>, MonotonicTime) override {
+    co_return std::unexpected(EOPNOTSUPP);
+  }
+  SocketStream* attach_to_core() override { return stream_; }
+
+ private:
+  SocketStream* stream_;
+};
+
+}  // namespace
+
+TlsEngine::TlsEngine(SSL_CTX* context) : connection_(SSL_new(context), SSL_free) {
+  WIDECORE_ASSERT(connection_ != nullptr);
+  SSL_set_bio(get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+}
+
+void TlsEngine::import_ciphertext(Socket& transport) {
+  const Bytes input = transport.get_input().substr(0, kMaxStepBytes);
+  WIDECORE_ASSERT(BIO_write(SSL_get_rbio(get()), input.data(), input.size()) ==
+                  static_cast<int>(input.size()));
+  transport.consume_input(input.size());
+}
+
+void TlsEngine::export_ciphertext(Socket& transport) {
+  BIO* output = SSL_get_wbio(get());
+  if (const size_t size = BIO_ctrl_pending(output); size > 0) {
+    BIO_read(output, transport.get_output().extend(size), size);
+  }
+}
+
+Socket make_tls_socket(Socket transport, TlsEngine engine) {
+  return Socket(AcceptedConnection(
+      std::make_unique<AttachedSocket>(new TlsStream(std::move(transport), std::move(engine)))));
+}
+
+}  // namespace widecore::security

@@ -1,0 +1,56 @@
+#include "server/authenticator.h"
+
+#include "runtime/cross_core.h"
+#include "security/secrets.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr Duration kQueueTimeout = 10s;
+
+}  // namespace
+
+Authenticator::Authenticator(std::string built_in_role_hash)
+    : built_in_role_{.password_hash = std::move(built_in_role_hash),
+                     .can_login = true,
+                     .is_superuser = true},
+      fingerprint_key_(security::generate_random_bytes(security::kMacSize)),
+      verifications_(register_counter("widecore_password_verifications_total",
+                                      "Logins that computed a password hash.")),
+      failures_(
+          register_counter("widecore_failed_logins_total", "Logins with wrong credentials.")) {}
+
+bool Authenticator::is_verified(const std::string& name, Bytes fingerprint) const {
+  const auto entry = verified_fingerprints_.find(name);
+  return entry != verified_fingerprints_.end() &&
+         security::are_equal_in_constant_time(entry->second, fingerprint);
+}
+
+Task<Result<Role>> Authenticator::authenticate_role(std::shared_ptr<const Schema> schema,
+                                                    std::string name, std::string password) {
+  const Role* role = name == kBuiltInRoleName ? &built_in_role_
+                     : schema != nullptr      ? schema->find_role(name)
+                                              : nullptr;
+  const bool can_login = role != nullptr && role->can_login && !role->password_hash.empty();
+  // An unknown name takes as long as a wrong password.
+  const std::string& hash = (can_login ? *role : built_in_role_).password_hash;
+  password.resize(std::min(password.size(), security::kMaxPasswordSize + 1));
+  const std::string fingerprint = security::compute_mac(fingerprint_key_, hash + password);
+  if (can_login && is_verified(name, fingerprint)) co_return *role;
+
+  const Semaphore::Permit permit =
+      co_await verification_slot_.acquire(1, get_monotonic_time() + kQueueTimeout);
+  if (can_login && is_verified(name, fingerprint)) co_return *role;
+  if (!permit) co_return make_error(ErrorCode::overloaded, "too many logins await verification");
+  verifications_.increment();
+  const bool is_match =
+      co_await run_on_auxiliary_thread([&] { return security::verify_password(hash, password); });
+  if (!is_match || !can_login) {
+    failures_.increment();
+    co_return make_error(ErrorCode::unauthorized, "the role name or the password is incorrect");
+  }
+  verified_fingerprints_[name] = fingerprint;
+  co_return *role;
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,62 @@
+#include "server/node_security.h"
+
+#include "runtime/cross_core.h"
+#include "security/secrets.h"
+
+namespace widecore::server {
+namespace {
+
+// A recorded handshake allows offline guessing, so a short secret is no protection.
+constexpr size_t kMinClusterSecretSize = 16;
+constexpr Duration kHandshakeTimeout = 10s;
+
+Result<SecurityMaterial> read_secrets(const Configuration& configuration) {
+  SecurityMaterial material;
+  if (!configuration.superuser_password_file.empty()) {
+    ASSIGN_OR_RETURN(const std::string password,
+                     security::read_secret_file(configuration.superuser_password_file));
+    material.built_in_role_hash = security::hash_password(password);
+  }
+  if (!configuration.cluster_secret_file.empty()) {
+    ASSIGN_OR_RETURN(
+        material.cluster_secret,
+        security::read_secret_file(configuration.cluster_secret_file, kMinClusterSecretSize));
+  }
+  return material;
+}
+
+}  // namespace
+
+Task<Result<security::TlsCredentials>> load_node_tls_credentials(
+    const Configuration& configuration) {
+  return security::load_tls_credentials(
+      {configuration.tls_certificate_file, configuration.tls_key_file, configuration.tls_ca_file});
+}
+
+Task<Result<SecurityMaterial>> load_security_material(const Configuration& configuration) {
+  CO_ASSIGN_OR_RETURN(SecurityMaterial material, co_await run_on_auxiliary_thread(
+                                                     [&] { return read_secrets(configuration); }));
+  if (configuration.uses_tls()) {
+    CO_ASSIGN_OR_RETURN(material.tls_credentials,
+                        co_await load_node_tls_credentials(configuration));
+  }
+  co_return material;
+}
+
+CoreSecurity::CoreSecurity(const SecurityMaterial& material)
+    : cluster_secret(material.cluster_secret),
+      authenticator(material.built_in_role_hash.empty()
+                        ? nullptr
+                        : std::make_unique<Authenticator>(material.built_in_role_hash)),
+      tls(material.tls_credentials == nullptr
+              ? nullptr
+              : std::make_unique<security::TlsContext>(material.tls_credentials)) {}
+
+Task<Result<Socket>> open_server_socket(AcceptedConnection connection, security::TlsContext* tls) {
+  Socket socket(std::move(connection));
+  if (tls == nullptr) co_return socket;
+  co_return co_await tls->perform_handshake(std::move(socket), security::TlsRole::server,
+                                            get_monotonic_time() + kHandshakeTimeout);
+}
+
+}  // namespace widecore::server
