@@ -43,6 +43,16 @@ def substitute_text(source: str, bug: dict[str, str]) -> str:
     return result
 
 
+def load_bugs() -> dict[str, dict[str, str]]:
+    """Returns the changed source of each file of each bug."""
+    bugs: dict[str, dict[str, str]] = {}
+    for edit in tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())["bug"]:
+        sources = bugs.setdefault(edit["name"], {})
+        source = sources.get(edit["file"]) or (ROOT / edit["file"]).read_text()
+        sources[edit["file"]] = substitute_text(source, edit)
+    return bugs
+
+
 def find_failure(arguments: argparse.Namespace) -> str | None:
     """Builds the copy and returns the message of a failing seed, if there is one."""
     subprocess.run(
@@ -73,24 +83,24 @@ def main() -> int:
     parser.add_argument("--directory", type=Path, default=ROOT / "build" / "planted_bugs")
     arguments = parser.parse_args()
 
-    bugs = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())["bug"]
-    if unknown_names := set(arguments.names) - {bug["name"] for bug in bugs}:
+    bugs = load_bugs()
+    if unknown_names := set(arguments.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
-    bugs = [bug for bug in bugs if not arguments.names or bug["name"] in arguments.names]
-    changed_sources = [substitute_text((ROOT / bug["file"]).read_text(), bug) for bug in bugs]
 
     copy_source(arguments.directory)
     if failure := find_failure(arguments):
         sys.exit(f"the unchanged source fails: {failure}")
     missed_count = 0
-    for bug, changed_source in zip(bugs, changed_sources, strict=True):
-        path = arguments.directory / bug["file"]
-        original_source = path.read_text()
-        path.write_text(changed_source)
+    for name in arguments.names or bugs:
+        paths = {arguments.directory / file: source for file, source in bugs[name].items()}
+        original_sources = {path: path.read_text() for path in paths}
+        for path, source in paths.items():
+            path.write_text(source)
         failure = find_failure(arguments)
-        path.write_text(original_source)
+        for path, source in original_sources.items():
+            path.write_text(source)
         missed_count += failure is None
-        print(f"{bug['name']}: {'MISSED' if failure is None else failure[:160]}", flush=True)
+        print(f"{name}: {'MISSED' if failure is None else failure[:160]}", flush=True)
     return 1 if missed_count else 0
 
 

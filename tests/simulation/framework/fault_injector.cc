@@ -183,14 +183,22 @@ void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
 
 Result<> FaultInjector::lose_disk(FaultKind kind) {
   SimulatedMachine& machine = cluster_.get_machine(disk_loss_node_);
-  has_lost_disk_ = true;
+  const bool has_stalled_writes = kind == FaultKind::disk_wipe && random_.draw_bool(0.4);
+  if (has_stalled_writes) RETURN_IF_ERROR(start_stalled_writes());
+  last_loss_time_ = simulation_.get_elapsed_time();
   if (kind == FaultKind::disk_corruption) {
+    has_corrupted_disk_ = true;
     has_had_disk_errors_[disk_loss_node_] = true;
     corrupt_random_byte(machine.get_disk());
     if (random_.draw_bool(0.5)) return {};
   }
   machine.cut_power();
   if (kind == FaultKind::disk_wipe) machine.get_disk().wipe_contents();
+  if (has_stalled_writes) {
+    cluster_.start_node(disk_loss_node_);
+    simulation_.run_for(settings_.request_timeout);
+    return {};
+  }
   if (kind != FaultKind::disk_rollback) {
     keep_node_down(disk_loss_node_);
     return {};
@@ -209,6 +217,27 @@ Result<> FaultInjector::lose_disk(FaultKind kind) {
   simulation_.run_until(are_others_serving, kStartTimeout);
   cluster_.start_node(disk_loss_node_);
   simulation_.run_until([this] { return cluster_.is_serving(disk_loss_node_); }, kStartTimeout);
+  return {};
+}
+
+// Leaves writes that only the node about to lose its disk has synced. The other replicas complete
+// them just before the timeout, by when that node may have recovered.
+Result<> FaultInjector::start_stalled_writes() {
+  RETURN_IF_ERROR(end_all_faults());
+  simulation_.run_for(1s);
+  const auto set_disk_latency = [this](Duration min_latency, Duration max_latency) {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (node == disk_loss_node_) continue;
+      DiskOptions& options = cluster_.get_machine(node).get_disk().get_options();
+      options.min_latency = min_latency;
+      options.max_latency = max_latency;
+    }
+  };
+  const Duration window = settings_.network.max_latency + settings_.max_disk_latency;
+  set_disk_latency(settings_.request_timeout / 2, settings_.request_timeout);
+  simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(window); });
+  simulation_.run_for(5 * window);
+  set_disk_latency(DiskOptions().min_latency, settings_.max_disk_latency);
   return {};
 }
 

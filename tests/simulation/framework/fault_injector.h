@@ -20,7 +20,12 @@ class FaultInjector {
   Result<> advance_round();
   Result<> end_all_faults();
 
-  bool has_lost_disk() const { return has_lost_disk_; }
+  // False from a loss of data until its node reports that it has recovered. Corruption may stay
+  // unnoticed, so after it this is always false.
+  bool are_disks_complete() const {
+    return !has_corrupted_disk_ && (!last_loss_time_ || cluster_.has_recovered(disk_loss_node_));
+  }
+  std::optional<Duration> get_last_loss_time() const { return last_loss_time_; }
   size_t get_fault_count() const { return fault_count_; }
 
  private:
@@ -29,6 +34,7 @@ class FaultInjector {
   void rotate_partitions();
   void inject_disk_fault(FaultKind kind, size_t node);
   Result<> lose_disk(FaultKind kind);
+  Result<> start_stalled_writes();
   void corrupt_random_byte(SimulatedDisk& disk);
   void keep_node_down(size_t node);
   void schedule_recovery(std::function<void()> action);
@@ -46,7 +52,8 @@ class FaultInjector {
 
   const size_t disk_loss_node_;
   SimulatedDisk::Snapshot old_disk_;
-  bool has_lost_disk_ = false;
+  std::optional<Duration> last_loss_time_;
+  bool has_corrupted_disk_ = false;
 };
 
 }  // namespace widecore::simulation

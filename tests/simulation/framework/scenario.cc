@@ -69,13 +69,20 @@ class Scenario {
     RETURN_IF_ERROR(simulation_.run_task(
         cluster_.get_client_machine(), [this] { return workload_.set_up(cluster_.list_hosts()); }));
     inspector_.emplace(cluster_, settings_);
-    workload_.on_write_acknowledged = [this] {
-      if (snapshots_.size() < kMaxSnapshotCount && !faults_.has_lost_disk() &&
-          get_random().draw_bool(kSnapshotProbability)) {
-        snapshots_.push_back(inspector_->take_snapshot());
-      }
-    };
+    workload_.on_write_acknowledged = std::bind_front(&Scenario::sample_disks, this);
     return {};
+  }
+
+  // Called at the acknowledgement of a write. One that spans a disk loss is always sampled, because
+  // it may have counted the lost copy.
+  void sample_disks(MonotonicTime write_start_time) {
+    const bool spans_disk_loss =
+        faults_.get_last_loss_time() > write_start_time - kSimulationStartTime;
+    if (snapshots_.size() >= kMaxSnapshotCount * (spans_disk_loss ? 2 : 1)) return;
+    if (faults_.are_disks_complete() &&
+        (spans_disk_loss || get_random().draw_bool(kSnapshotProbability))) {
+      snapshots_.push_back(inspector_->take_snapshot());
+    }
   }
 
   // Each round injects its fault in the middle of a burst of requests.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/recovery/recovery_service.h"
+
 namespace widecore::simulation {
 namespace {
 
@@ -55,6 +57,7 @@ void TestCluster::start_node(size_t index) {
   member.machine->start_process([&member, configuration = make_configuration(index)]() -> Task<> {
     server::Node node(configuration);
     member.node = &node;
+    member.first_core = &node.get_services();
     co_await node.run_until_terminated();
   });
 }
@@ -69,11 +72,8 @@ bool TestCluster::is_serving(size_t index) const {
          member.node->get_state() == server::NodeState::serving;
 }
 
-bool TestCluster::are_all_nodes_serving() const {
-  for (size_t index = 0; index < members_.size(); ++index) {
-    if (!is_serving(index)) return false;
-  }
-  return true;
+bool TestCluster::has_recovered(size_t index) const {
+  return is_serving(index) && !members_[index].first_core->recovery->get_status().is_recovering();
 }
 
 void TestCluster::spawn_on_cores(size_t index,

@@ -25,7 +25,8 @@ class TestCluster {
   void start_node(size_t index);
   void start_all_nodes();
   bool is_serving(size_t index) const;
-  bool are_all_nodes_serving() const;
+  // Also requires that the node has verified its disk and has no range to copy.
+  bool has_recovered(size_t index) const;
   // Requires is_serving(). The node's functions must be called on its machine.
   server::Node& get_node(size_t index) { return *members_[index].node; }
   // Spawns `task` on every core of the node, if it is serving.
@@ -35,6 +36,7 @@ class TestCluster {
   struct Member {
     SimulatedMachine* machine = nullptr;
     server::Node* node = nullptr;  // Of the current process, once that has run.
+    const server::CoreServices* first_core = nullptr;
   };
 
   server::Configuration make_configuration(size_t index) const;

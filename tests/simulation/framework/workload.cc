@@ -102,7 +102,7 @@ Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel c
   // A repeated write with a TTL would expire later than the acknowledgement implies.
   options.is_idempotent = write.ttl == 0s && get_random().draw_bool(0.5);
   write.replica_count = count_replicas(consistency);
-  write.start_time = get_monotonic_time();
+  const MonotonicTime start_time = write.start_time = get_monotonic_time();
   log_debug("write {} starts: {}; timestamp {}; {} replicas", history_.get_write_count(),
             statement.description, write.timestamp, write.replica_count);
   const WriteId id = history_.start_write(std::move(write));
@@ -118,7 +118,7 @@ Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel c
   }
   history_.acknowledge_write(id, get_monotonic_time());
   ++statistics_.acknowledged_write_count;
-  if (on_write_acknowledged) on_write_acknowledged();
+  if (on_write_acknowledged) on_write_acknowledged(start_time);
   co_return true;
 }
 

@@ -38,7 +38,7 @@ class Workload {
   // The tables of change_schema() that must or must not exist.
   const std::map<std::string, bool>& get_expected_tables() const { return expected_tables_; }
 
-  std::function<void()> on_write_acknowledged;
+  std::function<void(MonotonicTime start_time)> on_write_acknowledged;
 
  private:
   struct Client {
