@@ -16,6 +16,7 @@ class RepairFixture : public testing::Test {
   explicit RepairFixture(uint64_t seed = 1) : simulation_(seed) {}
 
   void start_cluster(std::vector<uint32_t> core_counts = {2, 3, 1});
+  void start_node(size_t index);
   // Cuts the power if the node is running, and waits until all nodes see each other.
   void restart_node(size_t index);
 
@@ -45,7 +46,6 @@ class RepairFixture : public testing::Test {
   TableId table_id_ = 0;
 
  private:
-  void start_node(size_t index);
   void wait_until_serving();
   PartitionKey make_key(Bytes key) const { return {table_id_, compute_token(key), key}; }
   CoreId get_owning_core(size_t index, Bytes key);

@@ -1,0 +1,188 @@
+#include <gmock/gmock.h>
+
+#include "replication/recovery/recovery_service.h"
+#include "unit/repair/repair_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+using server::CoreServices;
+
+// Node 1 is the one whose disk fails.
+class RecoveryTest : public RepairFixture {
+ protected:
+  void SetUp() override { start_cluster({1, 1, 1}); }
+
+  SimulatedDisk& get_disk() { return machines_[1]->get_disk(); }
+  void restore_disk(const SimulatedDisk::Snapshot& snapshot) {
+    machines_[1]->cut_power();
+    get_disk().restore_snapshot(snapshot);
+  }
+
+  bool can_serve_key(Bytes key) {
+    const Token token = compute_token(key);
+    return run_on_node(1, 0, [&](CoreServices& node) {
+      return node.recovery_gate->can_serve_reads(table_id_, token, token);
+    });
+  }
+  RecoveryStatus get_status() {
+    return run_on_node(1, 0, [](CoreServices& node) { return node.recovery->get_status(); });
+  }
+  double count_disk_losses() { return read_metric(1, "widecore_recovery_disk_losses_total"); }
+
+  Result<> write_at_quorum(size_t coordinator, Bytes key) {
+    return run_on_node(coordinator, 0, [&](CoreServices& node) {
+      return node.coordinator->write(*node.cluster->get_metadata()->find_replica_map("ks"),
+                                     {{table_id_, compute_token(key), key}, row_},
+                                     {ConsistencyLevel::quorum, get_monotonic_time() + 2s});
+    });
+  }
+
+  // Restarts node 1, and checks that it has `key` whenever it would answer a read of it.
+  void restart_and_watch_key(Bytes key) {
+    start_node(1);
+    const Token token = compute_token(key);
+    simulation_.run_until([&] { return nodes_[1] != nullptr; }, 1s);
+    const auto wait_until_served = [&](CoreServices& node) -> Task<> {
+      while (!node.recovery_gate || !node.recovery_gate->can_serve_reads(table_id_, token, token)) {
+        co_await sleep_for(20us);
+      }
+    };
+    run_on_node(1, 0, wait_until_served);
+    EXPECT_EQ(read_from_store(1, key), row_);
+  }
+
+  const std::string row_{storage::encode_changes({{.position = storage::make_row_position(0, 0),
+                                                   .liveness = {1},
+                                                   .value = std::string(100, 'v')}})
+                             .view()};
+};
+
+TEST_F(RecoveryTest, IntactNodeServesOnceOneOtherReplicaHasVerifiedIt) {
+  ASSERT_OK(write_at_quorum(0, "key"));
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  restart_node(1);
+  EXPECT_FALSE(can_serve_key("key"));
+  restart_node(2);
+  EXPECT_TRUE(can_serve_key("key"));
+  EXPECT_EQ(count_disk_losses(), 0);
+}
+
+TEST_F(RecoveryTest, EmptyDiskIsRebuiltFromAllOtherReplicas) {
+  write_to_store(0, "first", row_);
+  write_to_store(2, "second", row_);
+  machines_[1]->cut_power();
+  get_disk().wipe_contents();
+  restart_and_watch_key("first");
+  simulation_.run_for(5s);
+  EXPECT_EQ(read_from_store(1, "second"), row_);
+  EXPECT_FALSE(get_status().is_recovering());
+}
+
+TEST_F(RecoveryTest, CopyFromTheSameBootIsDetectedAndWaitsForEveryReplica) {
+  const auto snapshot = get_disk().take_snapshot();
+  for (const size_t index : {1, 2}) write_to_store(index, "key", row_);
+  simulation_.run_for(2s);
+  machines_[2]->cut_power();
+  restore_disk(snapshot);
+  for (int restart = 0; restart < 2; ++restart) {
+    restart_node(1);
+    EXPECT_FALSE(can_serve_key("key"));
+    EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("10.0.0.3:7000 is down"));
+  }
+  restart_node(2);
+  EXPECT_TRUE(can_serve_key("key"));
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+}
+
+// No witness has observed the lost position, so only the replay can restore the write.
+TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
+  machines_[2]->cut_power();
+  for (const size_t coordinator : {0, 1}) {
+    for (const bool does_witness_crash : {false, true}) {
+      const std::string key = fmt::format("key {} {}", coordinator, does_witness_crash);
+      simulation_.run_for(5s);
+      const auto snapshot = get_disk().take_snapshot();
+      ASSERT_OK(write_at_quorum(coordinator, key));
+      simulation_.run_for(5ms);
+      restore_disk(snapshot);
+      if (does_witness_crash) restart_node(0);
+      restart_and_watch_key(key);
+      EXPECT_EQ(count_disk_losses(), 0);
+    }
+  }
+}
+
+TEST_F(RecoveryTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
+  machines_[2]->cut_power();
+  const auto snapshot = get_disk().take_snapshot();
+  for (const size_t index : {0, 1}) write_to_store(index, "key", row_);
+  simulation_.run_for(2s);
+  machines_[0]->cut_power();
+  restore_disk(snapshot);
+  restart_node(2);
+  restart_node(1);
+  EXPECT_EQ(count_disk_losses(), 0);
+  restart_node(0);
+  EXPECT_EQ(count_disk_losses(), 1);
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+}
+
+TEST_F(RecoveryTest, DiskFromBeforeThePurgeHorizonIsRebuiltNotMerged) {
+  write_to_store(1, "deleted", row_);
+  const auto snapshot = get_disk().take_snapshot();
+  // What remains of a deletion whose tombstone was purged.
+  ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->discard_span(); }));
+  write_to_store(0, "live", row_);
+  ASSERT_OK(synchronize_ring(0));
+  restore_disk(snapshot);
+  restart_node(1);
+  EXPECT_FALSE(get_status().is_recovering());
+  EXPECT_EQ(read_from_store(1, "deleted"), read_from_store(0, "deleted"));
+  EXPECT_EQ(read_from_store(1, "live"), row_);
+}
+
+TEST_F(RecoveryTest, BadBlockQuarantinesOnlyItsSpan) {
+  constexpr int kKeyCount = 500;
+  const auto count_served_keys = [&] {
+    int count = 0;
+    for (int key = 0; key < kKeyCount; ++key) count += can_serve_key(std::to_string(key));
+    return count;
+  };
+  for (int key = 0; key < kKeyCount; ++key) ASSERT_OK(write_at_quorum(1, std::to_string(key)));
+  ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->flush_memtables(); }));
+  machines_[2]->cut_power();
+  for (const std::string& path : get_disk().list_files("/data/core0/sstables")) {
+    if (path.ends_with(".sst")) get_disk().corrupt_byte(path, 10000);
+  }
+  ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->scrub_sstables(); }));
+  simulation_.run_for(5s);
+  EXPECT_THAT(count_served_keys(), testing::AllOf(testing::Gt(kKeyCount / 2), testing::Lt(kKeyCount)));
+  restart_node(2);
+  EXPECT_EQ(count_served_keys(), kKeyCount);
+  for (int key = 0; key < kKeyCount; ++key) ASSERT_EQ(read_from_store(1, std::to_string(key)), row_);
+}
+
+TEST_F(RecoveryTest, TableWithoutAnotherReplicaWaitsForTheOperator) {
+  const SchemaChange changes[] = {
+      {CreateKeyspace{"single", {.replication_factor = 1}}},
+      {CreateTable{{"single", "rows"}, {{"key", CqlType(TypeKind::blob)}}, {"key"}}}};
+  for (const SchemaChange& change : changes) {
+    ASSERT_OK(
+        run_on_node(0, 0, [&](CoreServices& node) { return node.cluster->change_schema(change); }));
+  }
+  machines_[1]->cut_power();
+  get_disk().wipe_contents();
+  restart_node(1);
+  EXPECT_TRUE(can_serve_key("key"));
+  EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
+  const size_t span_count = get_status().lost_span_count;
+  EXPECT_EQ(run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); })
+                .value_or(0),
+            span_count);
+  restart_node(1);
+  EXPECT_FALSE(get_status().is_recovering());
+}
+
+}  // namespace
+}  // namespace widecore::replication
