@@ -64,22 +64,27 @@ Task<ConsensusStatus> ClusterService::get_consensus_status() {
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   const size_t node_count = metadata_->get_nodes().size();
-  if (statuses_.size() < node_count) statuses_.resize(node_count);
+  statuses_.resize(node_count);
+  if (reported_statuses_.size() < node_count) reported_statuses_.resize(node_count);
   if (!previous) {
-    statuses_[metadata_->get_local_node_id()] = {Liveness::up, metadata_->get_schema().version};
+    const NodeId id = metadata_->get_local_node_id();
+    statuses_[id] = reported_statuses_[id] = {Liveness::up, metadata_->get_schema().version};
     return;
   }
   for (const MetadataListener& listener : metadata_listeners_) listener(*previous, *metadata_);
-  // Gossip about a new node may have arrived before the node itself.
-  for (size_t id = previous->get_nodes().size(); id < node_count; ++id) {
-    install_status(id, std::exchange(statuses_[id], {}));
-  }
+  for (size_t id = 0; id < node_count; ++id) refresh_status(id);
 }
 
 void ClusterService::install_status(NodeId id, const NodeStatus& status) {
-  if (id >= statuses_.size()) statuses_.resize(id + 1);
+  if (id >= reported_statuses_.size()) reported_statuses_.resize(id + 1);
+  reported_statuses_[id] = status;
+  if (id < statuses_.size()) refresh_status(id);
+}
+
+void ClusterService::refresh_status(NodeId id) {
+  const NodeStatus status = reported_statuses_[id];
   const Liveness old_liveness = std::exchange(statuses_[id], status).liveness;
-  if (old_liveness == status.liveness || id >= metadata_->get_nodes().size()) return;
+  if (old_liveness == status.liveness) return;
   for (const LivenessListener& listener : liveness_listeners_) {
     listener(id, old_liveness, status.liveness);
   }

@@ -88,11 +88,14 @@ class ClusterService {
 
   void install_metadata(std::shared_ptr<const ClusterMetadata> metadata);
   void install_status(NodeId id, const NodeStatus& status);
+  void refresh_status(NodeId id);
 
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;
-  std::vector<NodeStatus> statuses_;  // By NodeId.
+  std::vector<NodeStatus> statuses_;  // By NodeId, for the nodes of metadata_.
+  // By NodeId. Gossip about a new node may arrive before the node itself.
+  std::vector<NodeStatus> reported_statuses_;
   std::vector<MetadataListener> metadata_listeners_;
   std::vector<LivenessListener> liveness_listeners_;
 };
