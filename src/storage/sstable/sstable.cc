@@ -1,7 +1,5 @@
 #include "storage/sstable/sstable.h"
 
-#include <lz4.h>
-
 #include "base/checksum.h"
 #include "runtime/synchronization.h"
 
@@ -136,14 +134,7 @@ Result<Bytes> Extent::get_payload(BlockIndex block) const {
   const auto payload = verify_checksum(stored, sstable_->descriptor_.salt, index.get_offset(block));
   if (!payload) [[unlikely]]
     return report_corruption({block, block + 1}, "checksum mismatch");
-  if (!index.has_flag(block, kIsCompressed)) return *payload;
-  decompressed_blocks_.resize(blocks_.end - blocks_.first);
-  ByteBuffer& output = decompressed_blocks_[block - blocks_.first];
-  if (output.empty()) {
-    output.resize(load_little_endian<uint32_t>(payload->data()));
-    LZ4_decompress_safe(payload->data() + 4, output.data(), payload->size() - 4, output.size());
-  }
-  return output.view();
+  return *payload;
 }
 
 std::unexpected<Error> Extent::report_corruption(BlockSpan blocks, std::string_view reason) const {

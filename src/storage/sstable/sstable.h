@@ -136,7 +136,6 @@ class Extent {
   const SSTable* sstable_ = nullptr;
   BlockSpan blocks_;
   AlignedBuffer data_;
-  mutable std::vector<ByteBuffer> decompressed_blocks_;
 };
 
 // Loads those of `extents` that are not loaded yet, in one parallel round.

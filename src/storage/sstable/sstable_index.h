@@ -27,7 +27,6 @@ struct BlockSpan {
 enum BlockFlag : uint8_t {
   kIsRowBlock = 1,          // Entries of a large partition. Any other block holds records.
   kHasSeveralTokens = 2,    // The records have more than one token.
-  kIsCompressed = 8,  // The payload is its uncompressed size, as uint32, and an LZ4 block.
   kContinuesLastToken = 4,  // The previous block ends with this block's first token.
 };
 

@@ -1,9 +1,5 @@
 #include "storage/sstable/sstable_writer.h"
 
-#include <lz4.h>
-
-#include <cstdlib>
-
 #include "base/assert.h"
 #include "base/checksum.h"
 #include "model/merge.h"
@@ -13,9 +9,7 @@ namespace widecore::storage {
 namespace {
 
 // Records share a block up to these sizes. A resident block is copied and searched at each lookup.
-const char* const kBlockSizeText = std::getenv("WIDECORE_BLOCK_SIZE");
-const size_t kRecordBlockSize = kBlockSizeText ? std::strtoul(kBlockSizeText, nullptr, 10) : 4_KiB;
-const bool kUsesCompression = std::getenv("WIDECORE_LZ4") != nullptr;
+constexpr size_t kRecordBlockSize = 4_KiB;
 constexpr size_t kResidentRecordBlockSize = 1_KiB;
 
 // Row blocks grow with their boundaries, so that the index stays near 1% of the data.
@@ -165,7 +159,7 @@ void SSTableWriter::add_record(const PartitionKey& key, Bytes header, Bytes entr
 
   const size_t block_size = options_.is_resident ? kResidentRecordBlockSize : kRecordBlockSize;
   if (!open_block_offset_ || is_large ||
-      size_ - *open_block_offset_ + uncompressed_.size() + record_prefix_.size() + partition_size > block_size) {
+      size_ - *open_block_offset_ + record_prefix_.size() + partition_size > block_size) {
     open_block(key.token, 0);
   } else if (key.token != index_.last_token) {
     index_.offsets_and_flags.back() |= kHasSeveralTokens;
@@ -184,8 +178,6 @@ void SSTableWriter::open_block(Token token, uint8_t flags) {
   close_block();
   if (!is_empty() && token == index_.last_token) flags |= kContinuesLastToken;
   index_.first_tokens.push_back(token);
-  is_compressing_ = kUsesCompression && !options_.is_resident;
-  if (is_compressing_) flags |= kIsCompressed;
   index_.offsets_and_flags.push_back(size_ << SSTableIndex::kFlagBits | flags);
   open_block_offset_ = size_;
   checksum_ = get_checksum_seed(salt_, size_);
@@ -193,13 +185,6 @@ void SSTableWriter::open_block(Token token, uint8_t flags) {
 
 void SSTableWriter::close_block() {
   if (!std::exchange(open_block_offset_, std::nullopt)) return;
-  if (std::exchange(is_compressing_, false)) {
-    compressed_.resize(4 + LZ4_compressBound(uncompressed_.size()));
-    store_little_endian<uint32_t>(compressed_.data(), uncompressed_.size());
-    compressed_.resize(4 + LZ4_compress_default(uncompressed_.data(), compressed_.data() + 4, uncompressed_.size(), compressed_.size() - 4));
-    append_payload(compressed_);
-    uncompressed_.clear();
-  }
   char checksum[kChecksumSize];
   store_little_endian(checksum, checksum_);
   append_bytes({checksum, kChecksumSize});
@@ -207,7 +192,6 @@ void SSTableWriter::close_block() {
 
 void SSTableWriter::append_payload(Bytes bytes) {
   if (bytes.empty()) return;
-  if (is_compressing_) return uncompressed_.append(bytes);
   checksum_ = compute_crc32c(bytes, checksum_);
   append_bytes(bytes);
 }

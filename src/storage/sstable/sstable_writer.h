@@ -86,9 +86,6 @@ class SSTableWriter {
   OpenPartition partition_;
   size_t row_block_size_;
   ByteBuffer record_prefix_;
-  bool is_compressing_ = false;
-  ByteBuffer uncompressed_;
-  ByteBuffer compressed_;
 
   uint64_t size_ = 0;
   std::optional<uint64_t> open_block_offset_;
