@@ -22,7 +22,8 @@ CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_byte
                                   const LsmOptions& options);
 
 uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options);
-uint32_t get_compaction_shares(const CompactionBacklog& backlog, const LsmOptions& options);
+uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,
+                               const LsmOptions& options);
 // Returns the output rate of the rolling compaction, in bytes per second.
 double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& options);
 

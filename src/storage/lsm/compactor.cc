@@ -46,7 +46,8 @@ Compactor::Compactor(const LsmOptions& options, SSTableContext& context, Version
 void Compactor::handle_version_change() {
   resident_set_.select_runs(versions_.get_tables());
   backlog_ = measure_backlog(versions_.get_tables(), context_.resident_budget.used_bytes, options_);
-  set_scheduling_shares(SchedulingClass::compaction, get_compaction_shares(backlog_, options_));
+  set_scheduling_shares(SchedulingClass::compaction,
+                        get_compaction_shares(backlog_, has_recent_reads(), options_));
   wake_loop();
   has_progressed_.notify_all();
 }
@@ -237,16 +238,21 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
   co_return next_cursor;
 }
 
+bool Compactor::has_recent_reads() const {
+  return context_.last_foreground_read_time > get_monotonic_time() - kActivityWindow;
+}
+
 double Compactor::get_rate(StepKind kind) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
   if (is_run_count_urgent(backlog_.max_run_count, options_) || step_mutex_.has_waiters())
     return kUnlimited;
-  const MonotonicTime window_start = get_monotonic_time() - kActivityWindow;
-  const bool has_reads = context_.last_foreground_read_time > window_start;
+  const bool has_reads = has_recent_reads();
   if (kind == StepKind::tier || requested_job_count_ != 0) {
     return has_reads ? options_.max_compaction_bytes_per_second : kUnlimited;
   }
-  if (!has_reads && last_flush_time_ <= window_start && backlog_.fill_ratio > 1) return kUnlimited;
+  if (!has_reads && last_flush_time_ <= get_monotonic_time() - kActivityWindow &&
+      backlog_.fill_ratio > 1)
+    return kUnlimited;
   return get_rolling_rate(backlog_, options_);
 }
 

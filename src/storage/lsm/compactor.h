@@ -54,6 +54,7 @@ class Compactor {
   // Merges the start of `span` of `inputs` into the first of them. Returns the token after the
   // merged ones, which wraps.
   Task<Result<Token>> merge_span(TableId table_id, RunList inputs, TokenSpan span, StepKind kind);
+  bool has_recent_reads() const;
   double get_rate(StepKind kind) const;
   void wake_loop();
   Task<> run_garbage_loop();

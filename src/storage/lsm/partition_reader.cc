@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/merge.h"
+#include "storage/memory/allocation.h"
 
 namespace widecore::storage {
 namespace {
@@ -44,9 +45,16 @@ Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, Partition
   if (policy == LostSpanPolicy::fail) {
     CO_RETURN_IF_ERROR(snapshot_->check_span_is_intact({key.token, key.token}));
   }
+  // Each loop starts the memory loads of all runs before the next one needs any of them.
+  absl::InlinedVector<const SSTable*, 32> sstables;
   for (const auto& run : snapshot_->runs) {
-    if (const RunFile* file = run->find_file(key.token)) plan_lookup(*file->sstable, key);
+    if (const RunFile* file = run->find_file(key.token)) {
+      prefetch_bytes(&file->sstable->get_index(), sizeof(SSTableIndex));
+      sstables.push_back(file->sstable.get());
+    }
   }
+  for (const SSTable* sstable : sstables) sstable->get_index().prefetch_token(key.token);
+  for (const SSTable* sstable : sstables) plan_lookup(*sstable, key);
   if (extents_.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await load_extents({extents_.data(), extents_.size()}));
   CO_RETURN_IF_ERROR(add_loaded_records(key));

@@ -34,16 +34,25 @@ struct BloomFilter {
     });
     return missing_bits == 0;
   }
+  void prefetch_token(Token token) const {
+    const uint64_t* line = &words[get_first_word(mix_bits(token))];
+    __builtin_prefetch(line);
+    __builtin_prefetch(line + kWordsPerLine - 1);
+  }
 
  private:
+  size_t get_first_word(uint64_t line_hash) const {
+    const size_t line_count = words.size() / kWordsPerLine;
+    return static_cast<size_t>((static_cast<__uint128_t>(line_hash) * line_count) >> 64) *
+           kWordsPerLine;
+  }
   template <typename Visitor>
   void visit_bits(Token token, Visitor visit_bit) const {
     const uint64_t line_hash = mix_bits(token);
-    const size_t line =
-        (static_cast<__uint128_t>(line_hash) * (words.size() / kWordsPerLine)) >> 64;
+    const size_t first_word = get_first_word(line_hash);
     uint64_t bit_hash = mix_bits(line_hash);
     for (uint32_t probe = 0; probe < probe_count; ++probe, bit_hash /= kBitsPerLine) {
-      visit_bit(line * kWordsPerLine + bit_hash % kBitsPerLine / 64, uint64_t{1} << bit_hash % 64);
+      visit_bit(first_word + bit_hash % kBitsPerLine / 64, uint64_t{1} << bit_hash % 64);
     }
   }
 };

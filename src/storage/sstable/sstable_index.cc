@@ -42,15 +42,20 @@ BlockIndex find_partition_point(BlockIndex first, BlockIndex end, Predicate is_b
   return first;
 }
 
+// Interpolates the index of `token` among `count` tokens that are uniform over `span`.
+size_t estimate_index(Token token, TokenSpan span, size_t count) {
+  const double fraction = static_cast<double>(static_cast<uint64_t>(token) - span.first) /
+                          (static_cast<double>(static_cast<uint64_t>(span.last) - span.first) + 1);
+  return static_cast<size_t>(fraction * (count - 1));
+}
+
 // A lower_bound() for the nearly uniform `tokens`, which touches two or three cache lines.
 std::vector<Token>::const_iterator find_lower_bound(const std::vector<Token>& tokens,
                                                     TokenSpan span, Token token) {
   constexpr size_t kFirstStep = 8;
   if (token <= span.first) return tokens.begin();
   if (token > span.last) return tokens.end();
-  const double fraction = static_cast<double>(static_cast<uint64_t>(token) - span.first) /
-                          static_cast<double>(static_cast<uint64_t>(span.last) - span.first);
-  size_t low = static_cast<size_t>(fraction * (tokens.size() - 1));
+  size_t low = estimate_index(token, span, tokens.size());
   size_t high = low;
   for (size_t step = kFirstStep; tokens[low] >= token; step *= 2) {
     high = low;
@@ -76,6 +81,13 @@ size_t SSTableIndex::get_memory_size() const {
   size_t size = sizeof(*this);
   visit_arrays(*this, [&](const auto& array) { size += array.capacity() * sizeof(array[0]); });
   return size;
+}
+
+void SSTableIndex::prefetch_token(Token token) const {
+  filter.prefetch_token(token);
+  const size_t block = estimate_index(token, get_token_span(), get_block_count());
+  __builtin_prefetch(&first_tokens[block]);
+  __builtin_prefetch(&offsets_and_flags[block]);
 }
 
 BlockSpan SSTableIndex::find_blocks(TokenSpan span) const {
@@ -190,6 +202,7 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
     return make_error(ErrorCode::corruption, "SSTable index of {} bytes has inconsistent counts",
                       encoded.size());
   }
+  index.first_token = index.first_tokens.front();
   return index;
 }
 

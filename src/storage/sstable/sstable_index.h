@@ -44,6 +44,7 @@ struct SSTableIndex {
   static constexpr int kFlagBits = 8;
 
   TableId table_id = 0;
+  Token first_token = 0;  // Repeats first_tokens[0], which saves a lookup one cache miss.
   Token last_token = 0;
   uint64_t data_size = 0;
   std::vector<Token> first_tokens;          // One for each block; never empty.
@@ -63,11 +64,13 @@ struct SSTableIndex {
     return get_offset(blocks.end) - get_offset(blocks.first);
   }
   bool has_flag(BlockIndex block, BlockFlag flag) const { return offsets_and_flags[block] & flag; }
-  TokenSpan get_token_span() const { return {first_tokens.front(), last_token}; }
+  TokenSpan get_token_span() const { return {first_token, last_token}; }
   // Returns the tokens that `block` may hold.
   TokenSpan get_token_span(BlockIndex block) const;
   size_t get_memory_size() const;
 
+  // Starts to load the memory that a lookup of `token`, within get_token_span(), will use.
+  void prefetch_token(Token token) const;
   // Returns the blocks that may hold tokens of `span`. The first of them holds records.
   BlockSpan find_blocks(TokenSpan span) const;
   // Returns a lower bound, not below `token`, of the next stored token.

@@ -255,6 +255,7 @@ Task<> SSTableWriter::build_filter() {
 }
 
 Task<Result<>> SSTableWriter::append_index() {
+  index_.first_token = index_.first_tokens.front();
   index_.data_size = size_;
   index_.purge_statistics = purge_statistics_.build_statistics();
   co_await build_filter();
