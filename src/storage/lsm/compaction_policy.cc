@@ -70,15 +70,10 @@ uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,
                                const LsmOptions& options) {
   // The run count raises the shares between half of the limit and the limit.
   const double run_pressure = 2.0 * backlog.max_run_count / options.max_run_count - 1;
-<<<<<<< ours
-  const double fill_pressure =
-      is_rolling_active(backlog, options) ? std::min(backlog.fill_ratio, 1.0) - kStartFillRatio : 0;
-=======
   // Beyond the budget every lookup pays extra disk reads, which soon cost more than compaction.
   const double fill_ratio = has_reads ? backlog.fill_ratio : std::min(backlog.fill_ratio, 1.0);
   const double fill_pressure =
       is_rolling_active(backlog, options) ? fill_ratio - kStartFillRatio : 0;
->>>>>>> theirs
   return static_cast<uint32_t>(
       std::clamp(std::max(run_pressure * 1000, fill_pressure * 400), 50.0, 1000.0));
 }
