@@ -11,6 +11,7 @@
 #include "replication/repair/repair_scheduler.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
+#include "server/admin/health.h"
 #include "server/cql_acceptor.h"
 #include "server/cql_server.h"
 #include "server/data_directory.h"
@@ -187,6 +188,7 @@ Task<Result<>> Node::start() {
   co_await get_services().purge->start_service();
   CO_RETURN_IF_ERROR(co_await get_services().recovery->start_service());
   start_repair_scheduler();
+  register_health_handler(*this);
   co_return co_await start_serving_clients();
 }
 

@@ -45,7 +45,7 @@ struct CoreServices {
   std::unique_ptr<replication::RecoveryGate> recovery_gate;
   std::unique_ptr<replication::Coordinator> coordinator;
   std::unique_ptr<replication::RepairService> repair;
-  std::unique_ptr<replication::PurgeService> purge;  // On core 0 only.
+  std::unique_ptr<replication::PurgeService> purge;        // On core 0 only.
   std::unique_ptr<replication::RecoveryService> recovery;  // On core 0 only.
   std::unique_ptr<cql::QueryProcessor> query_processor;
   std::unique_ptr<CqlServer> cql_server;
@@ -79,6 +79,8 @@ class Node {
   // `starting`.
   CoreServices& get_services();
   replication::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
+  // Held while a snapshot is created.
+  Semaphore& get_snapshot_mutex() { return snapshot_mutex_; }
 
  private:
   Task<Result<Listener>> open_listener(PortSetting port) const;
@@ -99,6 +101,7 @@ class Node {
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<replication::RepairScheduler> repair_scheduler_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
+  Semaphore snapshot_mutex_{1};
   Event drain_completion_;
 };
 

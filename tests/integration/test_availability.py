@@ -32,7 +32,11 @@ def test_acknowledged_writes_survive_sigkill_of_all_nodes(cluster: LocalCluster)
 def test_quorum_needs_two_nodes_and_one_needs_one(cluster: LocalCluster) -> None:
     first, second, third = cluster.nodes
     session = create_records_table(cluster.open_session(first))
+    wait_until(lambda: first.run_admin_command("status")["is_safe_to_stop"], "three nodes vote")
     third.kill_process()
+    status = first.run_admin_command("status")
+    assert "QUORUM requests in keyspace ks" in status["stop_hazards"]
+    assert any(third.address in problem for problem in status["problems"])
     write_records(session, range(200))
     assert find_wrong_keys(session, range(200)) == []
 

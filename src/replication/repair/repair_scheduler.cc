@@ -14,6 +14,8 @@ constexpr Duration kMaxCheckInterval = 1min;
 constexpr size_t kConcurrentSpanCount = 32;
 // A peer that stops answering closes the connection long before this.
 constexpr Duration kDelegationTimeout = 12h;
+constexpr int kMaxReconnectCount = 3;
+constexpr Duration kReconnectDelay = 250ms;
 
 int64_t get_wall_microseconds() { return get_wall_time().time_since_epoch().count(); }
 
@@ -140,9 +142,18 @@ Task<Result<RepairSummary>> RepairScheduler::synchronize_ring(RingRepairRequest 
   const auto run_worker = [&]() -> Task<> {
     while (started_count < spans.size()) {
       const RepairScope scope{spans[started_count++], request.table_ids};
-      Result<RepairSummary> part =
-          co_await (is_whole_repair ? repair_whole_span(scope.span, 0)
-                                    : synchronize_span(request.mode, scope));
+      const auto run_attempt = [&] {
+        return is_whole_repair ? repair_whole_span(scope.span, 0)
+                               : synchronize_span(request.mode, scope);
+      };
+      Result<RepairSummary> part = co_await run_attempt();
+      // After a partition, a connection that the peer has closed fails when it is next used.
+      for (int retry = 0;
+           retry < kMaxReconnectCount && !part && part.error().code == ErrorCode::connection_failed;
+           ++retry) {
+        co_await sleep_for(kReconnectDelay);
+        part = co_await run_attempt();
+      }
       if (part) {
         summary.merge_from(*part);
       } else if (++failure_count == 1) {

@@ -64,6 +64,8 @@ AdminCommand make_status_command();
 AdminCommand make_drain_command();
 AdminCommand make_accept_data_loss_command();
 AdminCommand make_reload_certificates_command();
+AdminCommand make_snapshot_command();
+AdminCommand make_restore_command();
 AdminCommand make_flush_command();
 AdminCommand make_compact_command();
 AdminCommand make_repair_command();

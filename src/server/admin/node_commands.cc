@@ -1,9 +1,12 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
-#include "runtime/cross_core.h"
 #include "replication/recovery/recovery_service.h"
+#include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
+#include "server/admin/health.h"
 #include "server/node.h"
 #include "storage/store.h"
 
@@ -68,6 +71,10 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   status["recovery"] = {{"is_verified", recovery.is_verified},
                         {"lost_span_count", recovery.lost_span_count},
                         {"wait_reason", recovery.wait_reason}};
+  const HealthReport health = co_await assess_health(node);
+  status["problems"] = health.problems;
+  status["is_safe_to_stop"] = health.stop_hazards.empty();
+  status["stop_hazards"] = health.stop_hazards;
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
   co_return status;
@@ -77,7 +84,8 @@ std::string format_recovery(const Json& recovery) {
   const size_t span_count = recovery.at("lost_span_count");
   const std::string wait_reason = recovery.at("wait_reason");
   if (span_count == 0) {
-    return recovery.at("is_verified") ? "complete" : "waiting for another replica to verify the disk";
+    return recovery.at("is_verified") ? "complete"
+                                      : "waiting for another replica to verify the disk";
   }
   return fmt::format("recovering, {} spans left{}{}", span_count, wait_reason.empty() ? "" : ": ",
                      wait_reason);
@@ -98,6 +106,13 @@ std::string format_status(const Json& status) {
       {"Memory", fmt::format("{} in memtables, {} in the row cache", format_size("memtable_bytes"),
                              format_size("cache_bytes"))});
   summary.push_back({"Data", format_recovery(status.at("recovery"))});
+  const auto join_texts = [&](const char* key) {
+    return fmt::format("{}", fmt::join(status.at(key).get<std::vector<std::string>>(), "; "));
+  };
+  summary.push_back({"Problems", status.at("problems").empty() ? "none" : join_texts("problems")});
+  summary.push_back({"Safe to stop", status.at("is_safe_to_stop")
+                                         ? "yes"
+                                         : "NO, these would fail: " + join_texts("stop_hazards")});
   std::vector<std::vector<std::string>> members = {
       {"ADDRESS", "STATUS", "DATACENTER", "RACK", "CORES", "METADATA", "HOST ID"}};
   for (const Json& node : status.at("nodes")) {
@@ -130,13 +145,14 @@ AdminCommand make_status_command() {
 }
 
 AdminCommand make_accept_data_loss_command() {
-  return {.name = "accept-data-loss",
-          .description = "Serve lost ranges again, without what only a missing replica could supply",
-          .execute = execute_accept_data_loss,
-          .format_result = [](const Json& result) {
-            return fmt::format("{} spans are served again without a complete copy.\n",
-                               result.at("incomplete_span_count").get<size_t>());
-          }};
+  return {
+      .name = "accept-data-loss",
+      .description = "Serve lost ranges again, without what only a missing replica could supply",
+      .execute = execute_accept_data_loss,
+      .format_result = [](const Json& result) {
+        return fmt::format("{} spans are served again without a complete copy.\n",
+                           result.at("incomplete_span_count").get<size_t>());
+      }};
 }
 
 AdminCommand make_drain_command() {

@@ -1,0 +1,123 @@
+#include "server/admin/health.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/cluster_service.h"
+#include "replication/recovery/recovery_service.h"
+#include "rpc/rpc_service.h"
+#include "runtime/file.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+using cluster::ClusterMetadata;
+
+constexpr Duration kQueryTimeout = 500ms;
+constexpr uint64_t kMinFreeDiskPercent = 10;
+
+struct NodeHealth {
+  bool is_complete_replica = false;  // It answers for all of its ranges.
+  std::vector<std::string> problems;
+  WIDECORE_FIELDS(is_complete_replica, problems)
+};
+
+struct HealthQuery {
+  static constexpr rpc::Verb kVerb{240, rpc::Lane::control, SchedulingClass::system};
+  using Response = NodeHealth;
+  WIDECORE_FIELDS()
+};
+
+Task<NodeHealth> assess_local_health(Node& node) {
+  NodeHealth health;
+  if (node.get_state() != NodeState::serving) {
+    health.problems.push_back(fmt::format("is {}", get_node_state_name(node.get_state())));
+  } else if (node.get_services().recovery->get_status().is_recovering()) {
+    health.problems.emplace_back("is recovering data");
+  }
+  health.is_complete_replica = health.problems.empty();
+  const Result<DiskSpace> space = co_await get_disk_space(node.get_configuration().data_directory);
+  if (space && space->available_bytes < space->total_bytes / 100 * kMinFreeDiskPercent) {
+    health.problems.push_back(
+        fmt::format("has less than {}% free disk space", kMinFreeDiskPercent));
+  }
+  co_return health;
+}
+
+Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeId id) {
+  if (id == metadata.get_local_node_id()) co_return co_await assess_local_health(node);
+  CoreServices& services = node.get_services();
+  if (!services.cluster->is_node_up(id)) co_return NodeHealth{.problems = {"is down"}};
+  const Result<NodeHealth> health = co_await services.rpc->call(
+      {metadata.get_node(id).address, 0}, HealthQuery(), get_monotonic_time() + kQueryTimeout);
+  co_return health.value_or(NodeHealth{.problems = {"does not answer"}});
+}
+
+// The groups of nodes that include the local one and need a majority, by what depends on them.
+using QuorumGroups = std::map<std::string, std::set<std::vector<NodeId>>>;
+
+Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
+                                      const ClusterMetadata& metadata) {
+  QuorumGroups groups;
+  const auto add_group = [&](const std::string& subject, std::span<const NodeId> members) {
+    if (std::ranges::count(members, metadata.get_local_node_id()) == 0) return;
+    groups[subject].emplace(members.begin(), members.end());
+  };
+  add_group("schema and membership changes", (co_await cluster.get_consensus_status()).voters);
+  for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    const std::shared_ptr<const ReplicaMap> replica_map = metadata.find_replica_map(name);
+    const std::string subject = "QUORUM requests in keyspace " + name;
+    for (size_t range = 0; range < replica_map->get_ring().get_tokens().size(); ++range) {
+      add_group(subject, replica_map->get_range_replicas(range));
+      co_await yield_if_needed();
+    }
+  }
+  co_return groups;
+}
+
+}  // namespace
+
+void register_health_handler(Node& node) {
+  node.get_services().rpc->register_call_handler<HealthQuery>(
+      [&node](rpc::Endpoint, HealthQuery) -> Task<Result<NodeHealth>> {
+        co_return co_await assess_local_health(node);
+      });
+}
+
+Task<HealthReport> assess_health(Node& node) {
+  cluster::ClusterService& cluster = *node.get_services().cluster;
+  const std::shared_ptr<const ClusterMetadata> metadata = cluster.get_metadata();
+  const QuorumGroups groups = co_await list_quorum_groups(cluster, *metadata);
+  std::set<NodeId> ids = {metadata->get_local_node_id()};
+  for (const auto& [subject, subject_groups] : groups) {
+    for (const std::vector<NodeId>& group : subject_groups) ids.insert(group.begin(), group.end());
+  }
+  // A voter may have joined after `metadata` was taken.
+  std::erase_if(ids, [&](NodeId id) { return id >= metadata->get_nodes().size(); });
+  std::vector<Task<NodeHealth>> queries;
+  queries.reserve(ids.size());
+  for (const NodeId id : ids) queries.push_back(query_health(node, *metadata, id));
+
+  HealthReport report;
+  std::set<NodeId> remaining_ids;
+  auto id = ids.begin();
+  for (const NodeHealth& health : co_await when_all(std::move(queries))) {
+    if (health.is_complete_replica && *id != metadata->get_local_node_id())
+      remaining_ids.insert(*id);
+    const std::string address = format_ip_address(metadata->get_node(*id++).address.ip);
+    for (const std::string& problem : health.problems)
+      report.problems.push_back(address + ' ' + problem);
+  }
+  const auto loses_majority = [&](const std::vector<NodeId>& group) {
+    const size_t count =
+        std::ranges::count_if(group, [&](NodeId each) { return remaining_ids.contains(each); });
+    return count <= group.size() / 2;
+  };
+  for (const auto& [subject, subject_groups] : groups) {
+    if (std::ranges::any_of(subject_groups, loses_majority)) report.stop_hazards.push_back(subject);
+  }
+  co_return report;
+}
+
+}  // namespace widecore::server

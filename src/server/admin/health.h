@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/task.h"
+
+namespace widecore::server {
+
+class Node;
+
+struct HealthReport {
+  std::vector<std::string> problems;      // Of this node, and of those that share a range with it.
+  std::vector<std::string> stop_hazards;  // What stopping this node now would make unavailable.
+};
+
+// Both run on core 0. Call the first once, after the node has joined its cluster.
+void register_health_handler(Node& node);
+Task<HealthReport> assess_health(Node& node);
+
+}  // namespace widecore::server

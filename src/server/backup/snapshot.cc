@@ -1,0 +1,243 @@
+#include "server/backup/snapshot.h"
+
+#include "cluster/cluster_service.h"
+#include "cql/system/describe.h"
+#include "replication/coordinator.h"
+#include "replication/purge/purge_gate.h"
+#include "replication/recovery/recovery_service.h"
+#include "server/backup/partition_converter.h"
+#include "server/backup/snapshot_format.h"
+#include "server/node.h"
+#include "storage/store.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr size_t kRecordBytes = 128_KiB;
+constexpr size_t kMutationBytes = 16_KiB;
+constexpr size_t kMaxConcurrentWrites = 64;
+constexpr uint64_t kProgressStepBytes = 64_MiB;
+constexpr Duration kWriteTimeout = 10s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr int kMaxWriteAttempts = 10;
+
+std::vector<std::shared_ptr<const TableSchema>> list_tables(const Schema& schema) {
+  std::vector<std::shared_ptr<const TableSchema>> tables;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (name != kBatchLogTableName) tables.push_back(table);
+    }
+  }
+  return tables;
+}
+
+// Sums the progress of all cores on core 0.
+class ProgressCounter {
+ public:
+  explicit ProgressCounter(const SnapshotRequest& request) : request_(request) {}
+
+  Task<> add_bytes(uint64_t count) {
+    return run_on_core(0, [this, count] {
+      const uint64_t previous_step =
+          std::exchange(byte_count_, byte_count_ + count) / kProgressStepBytes;
+      if (byte_count_ / kProgressStepBytes > previous_step) request_.report_progress(byte_count_);
+    });
+  }
+  uint64_t get_byte_count() const { return byte_count_; }
+
+ private:
+  const SnapshotRequest& request_;
+  uint64_t byte_count_ = 0;
+};
+
+// Writes the current core's data, and returns the file's size.
+Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string& directory,
+                                       const std::vector<TableId>& table_ids,
+                                       ProgressCounter& progress) {
+  CO_ASSIGN_OR_RETURN(
+      File file,
+      co_await open_file(get_snapshot_data_path(directory, get_core_id()), OpenMode::create));
+  for (const TableId table_id : table_ids) {
+    std::optional<replication::DataBoundary> start = replication::DataBoundary();
+    while (start) {
+      CO_ASSIGN_OR_RETURN(replication::DataChunk chunk,
+                          co_await load_chunk(*services.store, *services.purge_gate,
+                                              {.table_id = table_id, .start = *start}, kRecordBytes,
+                                              storage::LostSpanPolicy::fail));
+      start = std::move(chunk.cut);
+      const uint64_t previous_size = file.get_size();
+      CO_RETURN_IF_ERROR(
+          co_await append_snapshot_record(file, {table_id, std::move(chunk.partitions)}));
+      co_await progress.add_bytes(file.get_size() - previous_size);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await file.sync_data());
+  co_return file.get_size();
+}
+
+Result<std::string> format_schema_script(const Schema& schema) {
+  ASSIGN_OR_RETURN(const cql::DescribeResult description,
+                   cql::execute_describe({cql::DescribeStatement::Subject::schema}, {schema, {}}));
+  std::string script;
+  for (const std::vector<std::string>& row : description.rows) script += row.back() + "\n\n";
+  return script;
+}
+
+// A table that is dropped or truncated, or a range that moves or is lost, leaves holes in the
+// files.
+Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMetadata& original) {
+  const cluster::ClusterMetadata& current = *services.cluster->get_metadata();
+  if (services.recovery->get_status().is_recovering()) {
+    return make_error(ErrorCode::not_ready, "the node is recovering data");
+  }
+  if (current.get_topology().epoch != original.get_topology().epoch) {
+    return make_error(ErrorCode::conflict, "the ring changed during the snapshot");
+  }
+  for (const auto& table : list_tables(original.get_schema())) {
+    const auto current_table = current.get_schema().find_table(table->keyspace, table->name);
+    if (current_table != nullptr && current_table->table_id == table->table_id) continue;
+    return make_error(ErrorCode::conflict,
+                      "table {}.{} was dropped or truncated during the snapshot", table->keyspace,
+                      table->name);
+  }
+  return {};
+}
+
+Task<Result<>> write_snapshot_files(Node& node, const std::string& directory,
+                                    ProgressCounter& progress) {
+  CoreServices& services = node.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  CO_RETURN_IF_ERROR(check_data_was_stable(services, *metadata));
+  SnapshotManifest manifest{metadata->get_schema()};
+  manifest.schema.roles =
+      std::make_shared<RoleMap>();  // Password hashes do not belong in a backup.
+  std::vector<TableId> table_ids;
+  for (const auto& table : list_tables(manifest.schema)) table_ids.push_back(table->table_id);
+
+  CO_RETURN_IF_ERROR(co_await create_directories(directory));
+  for (const Result<uint64_t>& size : co_await run_on_all_cores(
+           [&] { return write_data_file(node.get_services(), directory, table_ids, progress); })) {
+    CO_RETURN_IF_ERROR(size);
+    manifest.data_file_sizes.push_back(*size);
+  }
+  CO_RETURN_IF_ERROR(check_data_was_stable(services, *metadata));
+  CO_ASSIGN_OR_RETURN(const std::string script, format_schema_script(manifest.schema));
+  CO_RETURN_IF_ERROR(co_await replace_file(directory + "/schema.cql", script));
+  co_return co_await write_snapshot_manifest(directory, manifest);
+}
+
+struct RestoreTarget {
+  std::string keyspace;
+  TableId table_id = 0;
+  PartitionConverter converter;
+};
+using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
+
+Result<RestoreTargets> match_tables(const Schema& snapshot_schema, const Schema& schema) {
+  RestoreTargets targets;
+  for (const auto& source : list_tables(snapshot_schema)) {
+    const auto target = schema.find_table(source->keyspace, source->name);
+    if (target == nullptr) {
+      return make_error(ErrorCode::invalid_argument,
+                        "table {}.{} does not exist; first run the snapshot's schema.cql",
+                        source->keyspace, source->name);
+    }
+    ASSIGN_OR_RETURN(PartitionConverter converter, PartitionConverter::create(*source, *target));
+    targets[source->table_id] = {target->keyspace, target->table_id, std::move(converter)};
+  }
+  return targets;
+}
+
+Task<Result<>> restore_partition(CoreServices& services, const RestoreTarget& target,
+                                 PartitionKey key, ByteBuffer partition, Semaphore& write_slots) {
+  const Semaphore::Permit permit = co_await write_slots.acquire();
+  for (int attempt = 1;; ++attempt) {
+    co_await yield_if_needed();
+    const auto replica_map = services.cluster->get_metadata()->find_replica_map(target.keyspace);
+    if (replica_map == nullptr) {
+      co_return make_error(ErrorCode::conflict, "keyspace {} was dropped", target.keyspace);
+    }
+    const WallSeconds now = get_wall_time().time_since_epoch() / 1s;
+    const ByteBuffer converted = target.converter.convert_partition(partition, now);
+    Result<> result =
+        co_await services.coordinator->write(*replica_map, {key, converted},
+                                             {.consistency = ConsistencyLevel::all,
+                                              .deadline = get_monotonic_time() + kWriteTimeout,
+                                              .creation_time = now});
+    if (result || attempt == kMaxWriteAttempts) co_return result;
+    co_await sleep_for(attempt * kRetryDelay);
+  }
+}
+
+Task<Result<>> restore_data_file(CoreServices& services, std::string path, uint64_t expected_size,
+                                 const RestoreTargets& targets, ProgressCounter& progress) {
+  CO_ASSIGN_OR_RETURN(const File file, co_await open_file(path, OpenMode::read_only));
+  if (file.get_size() != expected_size) {
+    co_return make_error(ErrorCode::corruption, "{} has {} bytes, expected {}", path,
+                         file.get_size(), expected_size);
+  }
+  Semaphore write_slots(kMaxConcurrentWrites);
+  for (uint64_t offset = 0; offset < expected_size;) {
+    const uint64_t record_offset = offset;
+    CO_ASSIGN_OR_RETURN(const SnapshotRecord record, co_await read_snapshot_record(file, offset));
+    const auto target = targets.find(record.table_id);
+    if (target == targets.end()) {
+      co_return make_error(ErrorCode::corruption, "{} does not belong to its manifest", path);
+    }
+    std::vector<Task<Result<>>> writes;
+    for (const replication::ChunkPartition& partition : record.partitions) {
+      CO_RETURN_IF_ERROR(validate_partition(partition.data));
+      const PartitionKey key{target->second.table_id, compute_token(partition.key), partition.key};
+      for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
+        writes.push_back(
+            restore_partition(services, target->second, key, std::move(part), write_slots));
+      }
+      co_await yield_if_needed();
+    }
+    CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(writes)));
+    co_await progress.add_bytes(offset - record_offset);
+  }
+  co_return Result<>();
+}
+
+}  // namespace
+
+Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request) {
+  const Semaphore::Permit permit = co_await node.get_snapshot_mutex().acquire();
+  CO_ASSIGN_OR_RETURN(
+      const std::string directory,
+      get_snapshot_directory(node.get_configuration().data_directory, request.name));
+  CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
+  if (is_present) co_return make_error(ErrorCode::already_exists, "{} already exists", directory);
+  ProgressCounter progress(request);
+  if (Result<> result = co_await write_snapshot_files(node, directory, progress); !result) {
+    std::ignore = co_await remove_directory_tree(directory);
+    co_return std::unexpected(std::move(result.error()));
+  }
+  co_return SnapshotSummary{directory, progress.get_byte_count()};
+}
+
+Task<Result<SnapshotSummary>> restore_snapshot(Node& node, SnapshotRequest request) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string directory,
+      get_snapshot_directory(node.get_configuration().data_directory, request.name));
+  CO_ASSIGN_OR_RETURN(const SnapshotManifest manifest, co_await read_snapshot_manifest(directory));
+  CO_ASSIGN_OR_RETURN(
+      const RestoreTargets targets,
+      match_tables(manifest.schema, node.get_services().cluster->get_metadata()->get_schema()));
+  ProgressCounter progress(request);
+  const std::vector<uint64_t>& sizes = manifest.data_file_sizes;
+  for (const Result<>& result : co_await run_on_all_cores([&]() -> Task<Result<>> {
+         for (size_t index = get_core_id(); index < sizes.size(); index += get_core_count()) {
+           CO_RETURN_IF_ERROR(co_await restore_data_file(node.get_services(),
+                                                         get_snapshot_data_path(directory, index),
+                                                         sizes[index], targets, progress));
+         }
+         co_return Result<>();
+       })) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  co_return SnapshotSummary{directory, progress.get_byte_count()};
+}
+
+}  // namespace widecore::server
