@@ -34,4 +34,12 @@ void Waiter::wake() {
   if (handle_) core_->schedule_task({std::exchange(handle_, {}), scheduling_class_});
 }
 
+bool scheduler_detail::AdmissionTurn::await_ready() const {
+  return get_current_core().has_admission_turn();
+}
+
+void scheduler_detail::AdmissionTurn::await_suspend(std::coroutine_handle<> handle) const {
+  get_current_core().schedule_admission({handle, get_scheduling_class()});
+}
+
 }  // namespace widecore

@@ -75,6 +75,12 @@ struct Reschedule {
   void await_resume() const noexcept {}
 };
 
+struct AdmissionTurn {
+  bool await_ready() const;
+  void await_suspend(std::coroutine_handle<> handle) const;
+  void await_resume() const noexcept {}
+};
+
 template <typename T>
 DetachedTask run_detached(Task<T> task) {
   static_cast<void>(co_await task);
@@ -93,6 +99,11 @@ SchedulingClass exchange_scheduling_class(SchedulingClass scheduling_class);
 [[nodiscard]] inline scheduler_detail::Reschedule yield_if_needed() {
   return {!should_yield(), get_scheduling_class()};
 }
+
+// Awaitable, for a foreground task that is about to accept a new request: like yield_if_needed(),
+// but it also lets all other foreground tasks run first. An overloaded core then finishes the
+// requests that it has, its peers' among them, and leaves the excess unread.
+[[nodiscard]] inline scheduler_detail::AdmissionTurn wait_for_admission_turn() { return {}; }
 
 // Runs `task` in `scheduling_class` and continues in the caller's class.
 template <typename T>

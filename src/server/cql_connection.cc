@@ -43,6 +43,7 @@ Task<> CqlConnection::read_frames() {
   const MonotonicTime handshake_deadline = get_client_deadline();
   while (co_await socket_.wait_for_input(
       kFrameHeaderSize, phase_ == Phase::ready ? kNoDeadline : handshake_deadline)) {
+    co_await wait_for_admission_turn();
     const FrameHeader header = protocol::decode_frame_header(socket_.get_input());
     if (const Result<> validity = check_header(header); !validity) [[unlikely]] {
       co_return send_error(header.stream, validity.error());

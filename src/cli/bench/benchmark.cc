@@ -53,7 +53,8 @@ Task<Result<>> Benchmark::run_user_phase(std::string name, uint64_t user_count, 
   for (Result<>& result : results) {
     if (!result) co_return make_error(result.error().code, "{}: {}", name, result.error().message);
   }
-  log_info("{}: {} users in {:.1f} s", name, user_count, to_seconds(get_monotonic_time() - start_time));
+  log_info("{}: {} users in {:.1f} s", name, user_count,
+           to_seconds(get_monotonic_time() - start_time));
   co_return {};
 }
 
@@ -72,6 +73,24 @@ Task<Result<>> Benchmark::load_missing_users() {
   co_return co_await table.write_loaded_user_count(user_count);
 }
 
+Task<std::optional<ServerMetrics>> Benchmark::fetch_metrics() {
+  return fetch_server_metrics(generators_[0]->get_table().get_session().get_topology().addresses,
+                              options_.metrics_port);
+}
+
+// The closed-loop load outruns compaction, unlike production traffic. This forces nothing.
+Task<> Benchmark::wait_for_compaction() {
+  for (double previous_bytes = std::numeric_limits<double>::infinity();;) {
+    const std::optional<ServerMetrics> metrics = co_await fetch_metrics();
+    if (!metrics || metrics->max_backlog_ratio <= 1 || metrics->backlog_bytes >= previous_bytes)
+      break;
+    log_info("waiting for the load's compaction backlog of {:.0f} MB",
+             metrics->backlog_bytes / 1e6);
+    previous_bytes = metrics->backlog_bytes;
+    co_await sleep_for(kProgressInterval);
+  }
+}
+
 Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t duration_seconds) {
   const uint32_t interval_seconds = duration_seconds > 30 ? 10 : 2;
   for (uint32_t end = interval_seconds; end < duration_seconds; end += interval_seconds) {
@@ -79,7 +98,8 @@ Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t durati
     const auto counts = co_await run_on_all_cores([&] {
       SecondCounts sum;
       const auto& seconds = generators_[get_core_id()]->get_statistics().seconds;
-      for (uint32_t index = end - interval_seconds; index < end; ++index) sum.add_counts(seconds[index]);
+      for (uint32_t index = end - interval_seconds; index < end; ++index)
+        sum.add_counts(seconds[index]);
       return sum;
     });
     SecondCounts totals;
@@ -91,18 +111,18 @@ Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t durati
 }
 
 Task<RunResult> Benchmark::run_traffic(double rate, uint32_t duration_seconds, bool logs_progress) {
-  const auto nodes = generators_[0]->get_table().get_session().get_topology().addresses;
   RunResult run{.rate = rate, .seed = next_seed_++};
-  run.metrics_before = co_await fetch_server_metrics(nodes, options_.metrics_port);
+  run.metrics_before = co_await fetch_metrics();
   const TrafficPhase phase{rate / get_core_count(), get_monotonic_time() + kStartDelay,
                            duration_seconds, run.seed};
   WaitGroup progress;
   if (logs_progress) progress.spawn(log_traffic_progress(phase.start_time, duration_seconds));
   co_await run_on_all_cores([&] { return generators_[get_core_id()]->run_traffic(phase); });
   co_await progress.wait();
-  run.metrics_after = co_await fetch_server_metrics(nodes, options_.metrics_port);
+  run.metrics_after = co_await fetch_metrics();
   for (const auto& generator : generators_) run.statistics.merge_from(generator->get_statistics());
-  if (!run.statistics.first_error.empty()) log_warning("first error: {}", run.statistics.first_error);
+  if (!run.statistics.first_error.empty())
+    log_warning("first error: {}", run.statistics.first_error);
   if (run.statistics.wrong_answer_count != 0) {
     log_error("first wrong answer: {}", run.statistics.first_wrong_answer);
     has_wrong_answer_ = true;
@@ -158,6 +178,7 @@ Task<Result<BenchResult>> Benchmark::run_workload() {
     });
   };
   if (options_.has_loaded_rows) CO_RETURN_IF_ERROR(co_await load_missing_users());
+  co_await wait_for_compaction();
   if (options_.warms_cache) CO_RETURN_IF_ERROR(co_await verify_users(options_.dataset.user_count));
   if (options_.warmup_seconds != 0) {
     const RunResult warmup = co_await run_traffic(
@@ -175,9 +196,11 @@ Task<Result<BenchResult>> Benchmark::run_workload() {
       rate = std::round(rate * kConfirmationBackoff);
     }
   }
-  if (has_wrong_answer_) co_return make_error(ErrorCode::corruption, "the server gave a wrong answer");
+  if (has_wrong_answer_)
+    co_return make_error(ErrorCode::corruption, "the server gave a wrong answer");
   if (!options_.has_loaded_rows) {
-    CO_RETURN_IF_ERROR(co_await verify_users(std::min(kIngestSampleSize, options_.dataset.user_count)));
+    CO_RETURN_IF_ERROR(
+        co_await verify_users(std::min(kIngestSampleSize, options_.dataset.user_count)));
   }
   co_return std::move(result_);
 }

@@ -23,6 +23,8 @@ class Benchmark {
   Task<Result<>> connect_generators();
   Task<Result<>> run_user_phase(std::string name, uint64_t user_count, UserPhase phase);
   Task<Result<>> load_missing_users();
+  Task<std::optional<ServerMetrics>> fetch_metrics();
+  Task<> wait_for_compaction();
   Task<> log_traffic_progress(MonotonicTime start_time, uint32_t duration_seconds);
   Task<RunResult> run_traffic(double rate, uint32_t duration_seconds, bool logs_progress);
   Task<bool> run_search_step(double rate);

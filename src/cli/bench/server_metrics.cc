@@ -21,6 +21,8 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
     metrics.lookup_disk_read_count += value;
   } else if (name == "widecore_lsm_upper_bytes") {
     metrics.backlog_bytes += value;
+  } else if (name == "widecore_compaction_backlog_ratio") {
+    metrics.max_backlog_ratio = std::max(metrics.max_backlog_ratio, value);
   }
 }
 

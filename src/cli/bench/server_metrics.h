@@ -14,6 +14,7 @@ struct ServerMetrics {
   double busy_seconds = 0;
   double lookup_disk_read_count = 0;
   double backlog_bytes = 0;
+  double max_backlog_ratio = 0;  // Of any core. Above 1, lookups need extra disk reads.
 };
 
 // Returns nothing unless every node serves widecore's metrics on `port`.

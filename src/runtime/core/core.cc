@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kTimeSlice = 80us;
 // Foreground tasks run for at most this long before their output is sent and I/O is polled.
 constexpr Duration kMaxForegroundPhase = 200us;
+// A core whose other foreground work never ends still runs one admission slice this often.
+constexpr Duration kMaxAdmissionDelay = 500us;
 // Bounds an iteration also when the clock stands still, as it does in a simulation.
 constexpr size_t kMaxTasksPerPhase = 1024;
 constexpr Duration kMinChargedTime = 1us;
@@ -39,6 +41,11 @@ void Core::schedule_task(ReadyTask task) {
   ++background_task_count_;
 }
 
+void Core::schedule_admission(ReadyTask task) {
+  if (admission_tasks_.empty()) admission_deadline_ = cached_time_ + kMaxAdmissionDelay;
+  admission_tasks_.push_back(task);
+}
+
 void Core::schedule_flush(SocketStream& stream) {
   if (this != current_core) [[unlikely]]
     backend_.handle_external_wakeup();
@@ -46,7 +53,8 @@ void Core::schedule_flush(SocketStream& stream) {
 }
 
 bool Core::has_ready_work() const {
-  return !foreground_tasks_.empty() || background_task_count_ > 0 || !sockets_to_flush_.empty();
+  return !foreground_tasks_.empty() || !admission_tasks_.empty() || background_task_count_ > 0 ||
+         !sockets_to_flush_.empty();
 }
 
 void Core::run_task(ReadyTask task) {
@@ -69,11 +77,16 @@ size_t Core::run_foreground() {
 
   const MonotonicTime phase_deadline = cached_time_ + kMaxForegroundPhase;
   size_t task_count = 0;
-  while (!foreground_tasks_.empty() && !is_stopped_) {
-    const ReadyTask task = foreground_tasks_.front();
-    foreground_tasks_.pop_front();
+  while (!(foreground_tasks_.empty() && admission_tasks_.empty()) && !is_stopped_) {
+    is_admitting_ = !admission_tasks_.empty() &&
+                    (foreground_tasks_.empty() || cached_time_ >= admission_deadline_);
+    if (is_admitting_) admission_deadline_ = cached_time_ + kMaxAdmissionDelay;
+    std::deque<ReadyTask>& tasks = is_admitting_ ? admission_tasks_ : foreground_tasks_;
+    const ReadyTask task = tasks.front();
+    tasks.pop_front();
     slice_deadline_ = cached_time_ + kTimeSlice;
     run_task(task);
+    is_admitting_ = false;
     ++task_count;
     if (is_slice_expired_ || cached_time_ >= phase_deadline || task_count == kMaxTasksPerPhase) {
       break;

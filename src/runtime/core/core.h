@@ -51,6 +51,12 @@ class Core {
   bool is_stopped() const { return is_stopped_; }
 
   void schedule_task(ReadyTask task);
+  // See wait_for_admission_turn().
+  void schedule_admission(ReadyTask task);
+  bool has_admission_turn() {
+    return (is_admitting_ || (foreground_tasks_.empty() && admission_tasks_.empty())) &&
+           !should_yield();
+  }
   void schedule_flush(SocketStream& stream);
   void schedule_timer(Timer& timer) { timers_.insert_timer(timer); }
   bool should_yield() {
@@ -97,6 +103,9 @@ class Core {
   IntrusiveList<SocketStream> sockets_to_flush_;
 
   std::deque<ReadyTask> foreground_tasks_;
+  std::deque<ReadyTask> admission_tasks_;
+  MonotonicTime admission_deadline_;
+  bool is_admitting_ = false;
   std::array<BackgroundQueue, kSchedulingClassCount> background_queues_;
   size_t background_task_count_ = 0;
   Duration foreground_virtual_time_{};
