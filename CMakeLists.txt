@@ -11,7 +11,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers
                     -Wno-missing-field-initializers -Wno-deprecated-builtins)
-add_link_options(-fuse-ld=lld-19)
+add_link_options(-fuse-ld=lld-19 -Wl,--thinlto-cache-dir=${CMAKE_BINARY_DIR}/lto-cache)
 add_compile_definitions(WIDECORE_VERSION="${PROJECT_VERSION}"
                         $<$<BOOL:${WIDECORE_SANITIZE}>:WIDECORE_SANITIZE>)
 
