@@ -35,3 +35,4 @@ foreach(list_file IN LISTS module_lists test_lists)
 endforeach()
 
 include(cmake/packaging.cmake)
+add_subdirectory(examples)

@@ -4,12 +4,12 @@ source "$(dirname "$0")/common.sh"
 
 install_test_packages
 configure_preset dev
-find src tests \( -name '*.h' -o -name '*.cc' \) -print0 |
+find src tests examples \( -name '*.h' -o -name '*.cc' \) -print0 |
   xargs -0 clang-format-19 --dry-run --Werror
 $PYTHON_ENVIRONMENT/bin/ruff format --check --quiet
 $PYTHON_ENVIRONMENT/bin/ruff check --quiet
 $PYTHON_ENVIRONMENT/bin/mypy
 $PYTHON_ENVIRONMENT/bin/shellcheck --external-sources --source-path=scripts scripts/*.sh .ci/run
-find src tests -name '*.cc' -print0 |
+find src tests examples -name '*.cc' -print0 |
   xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build/dev --quiet --extra-arg=-fno-caret-diagnostics
 echo "Formatting and linters passed"

@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
 # Installs what the tests need, builds, and runs them.
-# usage: scripts/test.sh [dev] [sanitize] [integration] [differential] [faults]     (default: all)
+# usage: scripts/test.sh [dev] [sanitize] [integration] [differential] [faults] [drivers]
+# The default is all but drivers.
 #   dev, sanitize: the unit and simulation tests in that build
 #   integration:   the tests against real node processes of the dev build
 #   differential:  Apache Cassandra's recorded answers; with WIDECORE_DIFFERENTIAL_SEEDS=N also N
 #                  thousand random statements on both systems, for which it downloads Cassandra
 #   faults:        the same under load, with process, network and disk faults
+#   drivers:       the Python, Go, Rust and Java drivers and Feast; see scripts/build_drivers.sh
 source "$(dirname "$0")/common.sh"
 
 run_unit_tests() {
@@ -17,7 +19,7 @@ run_unit_tests() {
 run_process_tests() {
   [[ $1 != integration ]] || unpack_prometheus
   configure_preset dev
-  cmake --build build/dev --target widecore --parallel "$(nproc)"
+  cmake --build build/dev --target widecore bidder_example --parallel "$(nproc)"
   # Each worker runs one cluster of six cores at a time.
   local worker_count=$(($(nproc) / 6))
   local pytest=("$PYTHON_ENVIRONMENT/bin/pytest")
@@ -32,8 +34,12 @@ for suite in "$@"; do
   case $suite in
     dev | sanitize) run_unit_tests "$suite" ;;
     integration | differential | faults) run_process_tests "$suite" ;;
+    drivers)
+      scripts/build_drivers.sh
+      run_process_tests drivers
+      ;;
     *)
-      echo "error: unknown suite '$suite'; expected dev, sanitize, integration, differential or faults" >&2
+      echo "error: unknown suite '$suite'; see the usage at the top of $0" >&2
       exit 2
       ;;
   esac

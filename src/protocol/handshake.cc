@@ -97,9 +97,10 @@ Result<StartupOptions> decode_startup(Bytes body) {
   ByteReader reader(body);
   StringMap map = read_string_map(reader);
   if (reader.has_failed()) return make_malformed_message_error("STARTUP");
-  if (!map[kCqlVersionKey].starts_with("3.")) {
-    return make_error(ErrorCode::protocol_error, "STARTUP has CQL_VERSION '{}'; expected 3.x",
-                      map[kCqlVersionKey]);
+  // The Rust driver sends 4.0.0, whatever the server offers.
+  if (!map[kCqlVersionKey].starts_with("3.") && !map[kCqlVersionKey].starts_with("4.")) {
+    return make_error(ErrorCode::protocol_error,
+                      "STARTUP has CQL_VERSION '{}'; expected 3.x or 4.x", map[kCqlVersionKey]);
   }
   const std::string& compression = map[kCompressionKey];
   if (!compression.empty() && compression != "lz4") {

@@ -5,7 +5,21 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness.cluster import LocalCluster
+from harness.cluster import LocalCluster, create_keyspace
+
+
+def run_cqlsh(address: str, script: str, directory: Path) -> str:
+    result = subprocess.run(
+        [Path(sys.executable).with_name("cqlsh"), address],
+        input=script,
+        cwd=directory,
+        env={**os.environ, "HOME": str(directory)},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    return result.stdout
 
 
 def test_cqlsh_creates_describes_and_selects(shared_cluster: LocalCluster, tmp_path: Path) -> None:
@@ -19,14 +33,31 @@ def test_cqlsh_creates_describes_and_selects(shared_cluster: LocalCluster, tmp_p
         DESCRIBE KEYSPACES;
         DESCRIBE TABLE items;
     """
-    result = subprocess.run(
-        [Path(sys.executable).with_name("cqlsh"), shared_cluster.nodes[0].address],
-        input=script,
-        env={**os.environ, "HOME": str(tmp_path)},
-        capture_output=True,
-        text=True,
-        check=False,
-    )
-    assert (result.returncode, result.stderr) == (0, "")
+    output = run_cqlsh(shared_cluster.nodes[0].address, script, tmp_path)
     for expected_text in ["1 | teapot", "(1 rows)", "system_schema", "CREATE TABLE shop.items"]:
-        assert expected_text in result.stdout
+        assert expected_text in output
+
+
+def test_cqlsh_restores_a_described_schema_and_copied_rows(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    address = shared_cluster.nodes[0].address
+    session = shared_cluster.open_session()
+    create_keyspace(session, "dump")
+    session.execute("CREATE TYPE point (x int, y text)")
+    session.execute(
+        "CREATE TABLE t (p int, c text, m map<text, int>, u frozen<point>, PRIMARY KEY (p, c))"
+    )
+    insert = session.prepare("INSERT INTO t (p, c, m, u) VALUES (?, ?, ?, ?)")
+    for key in range(200):
+        session.execute(insert, (key // 4, f'a,"{key}"', {"k": key}, (key, "y")))
+    expected_rows = list(session.execute("SELECT JSON * FROM t"))
+
+    options = "WITH NUMPROCESSES = 2"
+    run_cqlsh(address, f"CONSISTENCY QUORUM; COPY dump.t TO 'rows.csv' {options};", tmp_path)
+    schema = run_cqlsh(address, "DESCRIBE KEYSPACE dump;", tmp_path)
+    session.execute("DROP KEYSPACE dump")
+    run_cqlsh(
+        address, f"{schema}\nCONSISTENCY QUORUM; COPY dump.t FROM 'rows.csv' {options};", tmp_path
+    )
+    assert list(session.execute("SELECT JSON * FROM dump.t")) == expected_rows

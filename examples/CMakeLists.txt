@@ -1,0 +1,2 @@
+add_executable(bidder_example bidder.cc)
+target_link_libraries(bidder_example PRIVATE widecore_client)
