@@ -24,24 +24,9 @@ ReadPath::ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree)
       shared_miss_count_(register_counter("widecore_cache_shared_misses_total",
                                           "Reads served by the load of another read.")) {}
 
-bool ReadPath::read_from_cache(const PackedPartition* partition, const ReadCommand& command,
-                               ReadResult& result, ByteBuffer* uncached_ranges) {
-  if (partition == nullptr) return false;
-  partition->prefetch_contents();
-  ResultBuilder builder(command, partition->get_header(), result);
-  if (partition->feed_builder(builder, command.slice.is_reversed)) return true;
-  if (uncached_ranges != nullptr) {
-    const ReadPoint point = get_read_point(builder, command.slice.is_reversed);
-    uncached_ranges->clear();
-    intersect_ranges(command.slice.ranges, get_unread_range(command.slice, point.boundary),
-                     *uncached_ranges);
-  }
-  return false;
-}
-
 bool ReadPath::try_read_cached(const ReadCommand& command, ReadResult& result) {
   if (command.bypass_cache ||
-      !read_from_cache(cache_.access_partition(cache_.hash_key(command.key)), command, result)) {
+      !cache_.read_partition(cache_.hash_key(command.key), command, result)) {
     return false;
   }
   hit_count_.increment();
@@ -56,7 +41,7 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   WIDECORE_ASSERT(policy == LostSpanPolicy::fail, "incomplete data must not be cached");
   const HashedKey key = cache_.hash_key(command.key);
   ByteBuffer uncached_ranges;
-  if (read_from_cache(cache_.access_partition(key), command, result, &uncached_ranges)) {
+  if (cache_.read_partition(key, command, result, &uncached_ranges)) {
     hit_count_.increment();
     co_return {};
   }
@@ -64,13 +49,14 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   if (const auto load = loads_.find(key.hash); load != loads_.end()) {
     co_await load->second->wait();
     uncached_ranges.clear();
-    if (read_from_cache(cache_.access_partition(key), command, result, &uncached_ranges)) {
+    if (cache_.read_partition(key, command, result, &uncached_ranges)) {
       shared_miss_count_.increment();
       co_return {};
     }
   }
 
   miss_count_.increment();
+  cache_.prefetch_insertion(key.hash);
   Slice prefetch_slice = command.slice;
   if (!uncached_ranges.empty()) prefetch_slice.ranges = uncached_ranges;
   Event is_loaded;
@@ -86,6 +72,7 @@ Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefet
   const MemtableSet::Pin pin(memtables_);
   const uint64_t removal_count = removal_count_;
   PartitionReader reader;
+  memtables_.prefetch_leaf(command.key);
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
                                                     command.key, prefetch_slice, policy));
   co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
@@ -119,7 +106,7 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
         cache_.remove_partition(key);
         cached = nullptr;
       }
-      if (builder.is_finished() || (cached && cached->feed_builder(builder, is_reversed))) {
+      if (builder.is_finished() || (cached && cached->feed_builder(builder, command.slice))) {
         co_return {};
       }
       if (!is_first_block && !retained_blocks) co_await yield_if_needed();

@@ -41,9 +41,6 @@ class ReadPath {
   uint32_t& get_write_count(uint64_t key_hash) {
     return write_counts_[key_hash % write_counts_.size()];
   }
-  // On failure, sets `*uncached_ranges` to the Slice::ranges that remain after the cached part.
-  bool read_from_cache(const PackedPartition* partition, const ReadCommand& command,
-                       ReadResult& result, ByteBuffer* uncached_ranges = nullptr);
   Task<Result<>> load_partition(const ReadCommand& command, Slice prefetch_slice,
                                 LostSpanPolicy policy, ReadResult& result);
   // `reader` is open at the partition, or null if no SSTable has it. `removal_count` is from the

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMinMemoryBytes = 1_MiB;
 constexpr double kMaxReservedFraction = 0.9;
 constexpr size_t kMinLogAlignment = 512;
+constexpr size_t kPrefetchGroupSize = 12;
 constexpr Duration kMaintenanceInterval = 1s;
 
 std::string get_log_directory(const std::string& directory) { return directory + "/log"; }
@@ -115,6 +116,7 @@ struct Store::Components {
 
   Result<LogSequence> append_to_log(const Mutation& mutation, Bytes origin,
                                     QueuedBatch::Completion completion);
+  void prefetch_records(std::span<const LogRecord> records) const;
   void apply_record(const LogRecord& record);
   Task<Result<>> replay_log();
   Task<> replay_batch(const LogBatch& batch);
@@ -160,13 +162,27 @@ Result<LogSequence> Store::Components::append_to_log(const Mutation& mutation, B
   return log.append_record(mutation, origin, completion);
 }
 
+// A write follows a chain of four cache misses. The chains of several writes advance together.
+void Store::Components::prefetch_records(std::span<const LogRecord> records) const {
+  std::array<uint64_t, kPrefetchGroupSize> hashes;
+  for (size_t index = 0; index < records.size(); ++index) {
+    hashes[index] = cache.hash_key(records[index].mutation.key).hash;
+    cache.prefetch_bucket(hashes[index]);
+  }
+  for (const LogRecord& record : records) memtables.prefetch_leaf(record.mutation.key);
+  for (size_t index = 0; index < records.size(); ++index) cache.prefetch_entry(hashes[index]);
+  for (size_t index = 0; index < records.size(); ++index) cache.prefetch_contents(hashes[index]);
+  for (size_t index = 0; index < records.size(); ++index) {
+    cache.prefetch_block(hashes[index], records[index].mutation.partition);
+  }
+}
+
 void Store::Components::apply_record(const LogRecord& record) {
   const Mutation& mutation = record.mutation;
   if (live_tables.is_dropped(mutation.key.table_id)) [[unlikely]] {
     return memtables.apply_record(record.sequence, nullptr);
   }
   const HashedKey key = cache.hash_key(mutation.key);
-  cache.prefetch_bucket(key.hash);
   memtables.apply_record(record.sequence, &mutation);
   cache.apply_change(key, mutation.partition);
   read_path.record_write(key.hash);
@@ -199,13 +215,19 @@ Task<> Store::Components::run_write_loop() {
     while (memtables.is_full()) co_await memtables.get_state_change().wait();
     const QueuedBatch& batch = *co_await log.commit_batch();
     LogRecordCursor cursor(batch.get_records());
-    LogRecord record;
-    for (const QueuedBatch::Completion& completion : batch.completions) {
-      cursor.read_next(record);
-      apply_record(record);
-      write_count.increment();
-      if (completion.listener) completion.listener->on_write_durable(completion.tag, record);
-      co_await yield_if_needed();
+    for (std::span completions(batch.completions); !completions.empty();) {
+      std::array<LogRecord, kPrefetchGroupSize> group;
+      const std::span records(group.data(), std::min(group.size(), completions.size()));
+      for (LogRecord& record : records) cursor.read_next(record);
+      prefetch_records(records);
+      for (const LogRecord& record : records) {
+        apply_record(record);
+        write_count.increment();
+        const auto [listener, tag] = completions.front();
+        completions = completions.subspan(1);
+        if (listener != nullptr) listener->on_write_durable(tag, record);
+        co_await yield_if_needed();
+      }
     }
     log.release_batch();
     if (log.count_segments_after(memtables.get_sealed_sequence()) >

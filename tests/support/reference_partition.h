@@ -60,7 +60,7 @@ std::string make_row_position(uint8_t group, uint16_t index);
 // Draws mutations and slices of all kinds.
 class WorkloadGenerator {
  public:
-  static constexpr WallSeconds kMaxNow = 100;
+  static constexpr WallSeconds kMaxNow = 2000;
 
   explicit WorkloadGenerator(uint64_t seed) : random_(seed) {}
 

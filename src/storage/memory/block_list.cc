@@ -10,18 +10,26 @@ namespace {
 
 // Above the target size, so that a block takes several appends between splits.
 constexpr size_t kMaxBlockSize = BlockList::kTargetBlockSize * 3 / 2;
-// A grouped read needs only the boundaries and the first row of a block.
-constexpr size_t kBlockPrefetchSize = 256;
+// A longer index costs less with the dependent loads of a binary search.
+constexpr size_t kMaxPrefetchedIndexSize = 4_KiB;
+// A read without groups loads blocks ahead, by an estimate from its row limit.
+constexpr size_t kEstimatedRowsPerBlock = 6;
+constexpr size_t kMaxPrefetchedBlockCount = 6;
+
+// Boundaries with different prefixes order as their prefixes do.
+__uint128_t get_boundary_prefix(Bytes boundary) {
+  char bytes[sizeof(__uint128_t)] = {};
+  boundary.copy(bytes, sizeof(bytes));
+  return __uint128_t{load_big_endian<uint64_t>(bytes)} << 64 | load_big_endian<uint64_t>(bytes + 8);
+}
 
 }  // namespace
 
 // One allocation: this header, the start and end boundaries, and the entries.
 class BlockList::Block {
  public:
-  Block(BlockView contents, size_t allocation_size)
-      : allocation_size_(allocation_size),
-        start_size_(contents.range.start.size()),
-        end_size_(contents.range.end.size()) {
+  explicit Block(BlockView contents)
+      : start_size_(contents.range.start.size()), end_size_(contents.range.end.size()) {
     std::ranges::copy(contents.range.end, std::ranges::copy(contents.range.start, get_data()).out);
     set_entries(contents.entries);
   }
@@ -31,47 +39,39 @@ class BlockList::Block {
            contents.entries.size();
   }
 
-  size_t get_allocation_size() const { return allocation_size_; }
   PositionRange get_range() const {
     return {{get_data(), start_size_}, {get_data() + start_size_, end_size_}};
   }
   Bytes get_entries() const { return {get_data() + start_size_ + end_size_, entries_size_}; }
   void set_entries(Bytes entries) {
-    std::ranges::copy(entries, get_data() + start_size_ + end_size_);
-    entries_size_ = entries.size();
+    entries_size_ = entries.copy(get_data() + start_size_ + end_size_, entries.size());
   }
-
-  bool is_used = false;
-  // How many blocks further the last read that skipped from this block continued. It spares a
-  // repeated grouped read the binary searches.
-  uint16_t skip_distance = 1;
 
  private:
   char* get_data() { return reinterpret_cast<char*>(this + 1); }
   const char* get_data() const { return reinterpret_cast<const char*>(this + 1); }
 
-  uint32_t allocation_size_;
   uint32_t start_size_;
   uint32_t end_size_;
   uint32_t entries_size_ = 0;
 };
 
-BlockList::BlockPointer BlockList::create_block(BlockView contents, bool is_used) {
+BlockList::Slot BlockList::create_block(BlockView contents, bool is_used) {
   const size_t size = get_allocation_size(Block::get_required_size(contents));
-  BlockPointer block(new (::operator new(size)) Block(contents, size));
-  block->is_used = is_used;
   block_bytes_ += size;
-  return block;
+  return {get_boundary_prefix(contents.range.end),
+          std::unique_ptr<Block, BlockDeleter>(new (::operator new(size)) Block(contents)),
+          static_cast<uint32_t>(size), is_used};
 }
 
 size_t BlockList::insert_split_blocks(size_t index, BlockView contents, bool is_used) {
-  absl::InlinedVector<BlockPointer, 8> parts;
+  absl::InlinedVector<Slot, 8> parts;
   split_block(contents.entries, contents.range, kTargetBlockSize,
               [&](PositionRange range, Bytes entries) {
                 parts.push_back(create_block({entries, range}, is_used));
               });
-  blocks_.insert(blocks_.begin() + index, std::make_move_iterator(parts.begin()),
-                 std::make_move_iterator(parts.end()));
+  slots_.insert(slots_.begin() + index, std::make_move_iterator(parts.begin()),
+                std::make_move_iterator(parts.end()));
   return parts.size();
 }
 
@@ -79,8 +79,8 @@ void BlockList::fill_gap(BlockView block, ReadPoint point) {
   const size_t index = find_index(point);
   if (is_block_at(index, point)) return;
   const PositionRange gap{
-      index == 0 ? kMinPosition : blocks_[index - 1]->get_range().end,
-      index == blocks_.size() ? kMaxPosition : blocks_[index]->get_range().start};
+      index == 0 ? kMinPosition : slots_[index - 1].block->get_range().end,
+      index == slots_.size() ? kMaxPosition : slots_[index].block->get_range().start};
   const PositionRange range = intersect_range(block.range, gap);
   ByteBuffer clipped;
   if (range != block.range) {
@@ -91,23 +91,21 @@ void BlockList::fill_gap(BlockView block, ReadPoint point) {
 }
 
 size_t BlockList::replace_entries(size_t index, Bytes entries) {
-  Block& block = *blocks_[index];
-  const BlockView contents{entries, block.get_range()};
-  if (entries.size() > kMaxBlockSize) {
-    const size_t count = insert_split_blocks(index + 1, contents, block.is_used);
-    block_bytes_ -= block.get_allocation_size();
-    blocks_.erase(blocks_.begin() + index);
-    return count;
+  Slot& slot = slots_[index];
+  const BlockView contents{entries, slot.block->get_range()};
+  if (entries.size() <= kMaxBlockSize &&
+      is_allocation_reusable(slot.allocation_size, Block::get_required_size(contents))) {
+    slot.block->set_entries(entries);
+    return 1;
   }
-  if (is_allocation_reusable(block.get_allocation_size(), Block::get_required_size(contents))) {
-    block.set_entries(entries);
-  } else {
-    BlockPointer replacement = create_block(contents, block.is_used);
-    replacement->skip_distance = block.skip_distance;
-    block_bytes_ -= block.get_allocation_size();
-    blocks_[index] = std::move(replacement);
+  block_bytes_ -= slot.allocation_size;
+  if (entries.size() <= kMaxBlockSize) {
+    slot = create_block(contents, slot.is_used);
+    return 1;
   }
-  return 1;
+  const size_t count = insert_split_blocks(index + 1, contents, slot.is_used);
+  slots_.erase(slots_.begin() + index);
+  return count;
 }
 
 void BlockList::merge_entries(Bytes entries, ByteBuffer& scratch) {
@@ -116,14 +114,14 @@ void BlockList::merge_entries(Bytes entries, ByteBuffer& scratch) {
   while (entry.is_valid()) {
     // A range tombstone covers the interval before its entry, so no block is skipped for it.
     if (!entry.get_range_tombstone()) index = find_index({entry.get_position()});
-    if (index == blocks_.size()) return;
-    const Block& block = *blocks_[index];
+    if (index == slots_.size()) return;
+    prefetch_blocks(index, 1);
+    const Block& block = *slots_[index].block;
     const PositionRange range = block.get_range();
     if (entry.get_position() <= range.start) {
       entry.advance_past(range.start);
       continue;
     }
-    prefetch_bytes(&block, block.get_allocation_size());
     const Bytes inputs[] = {block.get_entries(), entry.get_remaining()};
     scratch.clear();
     widecore::merge_entries(inputs, {.range = range}, scratch);
@@ -133,41 +131,54 @@ void BlockList::merge_entries(Bytes entries, ByteBuffer& scratch) {
 }
 
 size_t BlockList::find_index(ReadPoint point) const {
-  const auto is_before_point = [&](const BlockPointer& block) {
-    const int order = compare_positions(block->get_range().end, point.boundary);
+  const __uint128_t prefix = get_boundary_prefix(point.boundary);
+  const auto is_before_point = [&](const Slot& slot) {
+    if (slot.end_prefix != prefix) return slot.end_prefix < prefix;
+    const int order = compare_positions(slot.block->get_range().end, point.boundary);
     return point.is_reversed ? order < 0 : order <= 0;
   };
-  return std::ranges::partition_point(blocks_, is_before_point) - blocks_.begin();
+  return std::ranges::partition_point(slots_, is_before_point) - slots_.begin();
 }
 
 bool BlockList::is_block_at(size_t index, ReadPoint point) const {
-  if (index >= blocks_.size()) return false;
-  const PositionRange range = blocks_[index]->get_range();
+  if (index >= slots_.size()) return false;
+  const PositionRange range = slots_[index].block->get_range();
   const int start_order = compare_positions(range.start, point.boundary);
   const int end_order = compare_positions(point.boundary, range.end);
   return point.is_reversed ? start_order < 0 && end_order <= 0 : start_order <= 0 && end_order < 0;
 }
 
-bool BlockList::feed_builder(ResultBuilder& builder, bool is_reversed) {
-  Block* previous = nullptr;
-  size_t previous_index = 0;
-  while (!builder.is_finished()) {
-    const ReadPoint point = get_read_point(builder, is_reversed);
-    const bool is_skipping = previous && previous->get_range().end != point.boundary;
-    size_t index = previous_index + (is_skipping ? previous->skip_distance : previous != nullptr);
-    if (!is_block_at(index, point)) {
-      index = find_index(point);
+void BlockList::prefetch_index() const {
+  const size_t size = slots_.size() * sizeof(Slot);
+  if (size <= kMaxPrefetchedIndexSize) prefetch_bytes(slots_.data(), size);
+}
+
+void BlockList::prefetch_blocks(size_t first_index, size_t count) const {
+  for (size_t index = first_index; index < std::min(first_index + count, slots_.size()); ++index) {
+    prefetch_bytes(slots_[index].block.get(),
+                   std::min<size_t>(slots_[index].allocation_size, kMaxBlockSize));
+  }
+}
+
+bool BlockList::feed_builder(ResultBuilder& builder, const Slice& slice) {
+  const bool is_sequential = slice.group_component_count == 0 && !slice.is_reversed;
+  const size_t prefetch_count =
+      std::min(slice.row_limit / kEstimatedRowsPerBlock + 1, kMaxPrefetchedBlockCount);
+  if (!is_sequential || !slice.ranges.empty()) prefetch_index();
+  for (size_t index = 0, prefetch_end = 0; !builder.is_finished(); ++index) {
+    const ReadPoint point = get_read_point(builder, slice.is_reversed);
+    // A sequential read usually continues in the next block, which it has prefetched.
+    if (index >= prefetch_end || !is_block_at(index, point)) {
+      index = point.boundary.empty() ? 0 : find_index(point);
+      if (is_sequential) {
+        prefetch_blocks(index, prefetch_count);
+        prefetch_end = index + prefetch_count;
+      }
       if (!is_block_at(index, point)) return false;
-      if (is_skipping && !is_reversed) previous->skip_distance = index - previous_index;
     }
-    Block& block = *blocks_[index];
-    if (index + block.skip_distance < blocks_.size()) {
-      prefetch_bytes(blocks_[index + block.skip_distance].get(), kBlockPrefetchSize);
-    }
-    block.is_used = true;
-    builder.consume_block(block.get_entries(), block.get_range());
-    previous = &block;
-    previous_index = index;
+    Slot& slot = slots_[index];
+    slot.is_used = true;
+    builder.consume_block(slot.block->get_entries(), slot.block->get_range());
   }
   return true;
 }
@@ -175,20 +186,20 @@ bool BlockList::feed_builder(ResultBuilder& builder, bool is_reversed) {
 std::optional<BlockView> BlockList::find_block(ReadPoint point) const {
   const size_t index = find_index(point);
   if (!is_block_at(index, point)) return std::nullopt;
-  return BlockView{blocks_[index]->get_entries(), blocks_[index]->get_range()};
+  return BlockView{slots_[index].block->get_entries(), slots_[index].block->get_range()};
 }
 
 void BlockList::remove_unused_blocks() {
-  std::erase_if(blocks_, [&](const BlockPointer& block) {
-    if (std::exchange(block->is_used, false)) return false;
-    block_bytes_ -= block->get_allocation_size();
+  std::erase_if(slots_, [&](Slot& slot) {
+    if (std::exchange(slot.is_used, false)) return false;
+    block_bytes_ -= slot.allocation_size;
     return true;
   });
+  if (slots_.size() < slots_.capacity() / 4) slots_.shrink_to_fit();
 }
 
 size_t BlockList::get_memory_bytes() const {
-  return get_allocation_size(sizeof(BlockList)) +
-         get_allocation_size(blocks_.capacity() * sizeof(BlockPointer)) + block_bytes_;
+  return get_allocation_size(slots_.capacity() * sizeof(Slot)) + block_bytes_;
 }
 
 }  // namespace widecore::storage

@@ -38,13 +38,17 @@ class BlockList {
   void merge_entries(Bytes entries, ByteBuffer& scratch);
 
   // Passes blocks to `builder` until it is finished (true) or needs a gap (false).
-  bool feed_builder(ResultBuilder& builder, bool is_reversed);
+  bool feed_builder(ResultBuilder& builder, const Slice& slice);
   // Returns nothing if `point` lies in a gap.
   std::optional<BlockView> find_block(ReadPoint point) const;
 
+  // Each of these starts loading what the next step of an access needs.
+  void prefetch_index() const;
+  void prefetch_block(ReadPoint point) const { prefetch_blocks(find_index(point), 1); }
+
   // Removes the blocks that were neither inserted nor read since the previous call.
   void remove_unused_blocks();
-  size_t get_block_count() const { return blocks_.size(); }
+  size_t get_block_count() const { return slots_.size(); }
   size_t get_memory_bytes() const;
 
  private:
@@ -52,9 +56,16 @@ class BlockList {
   struct BlockDeleter {
     void operator()(Block* block) const { ::operator delete(block); }
   };
-  using BlockPointer = std::unique_ptr<Block, BlockDeleter>;
+  // Has what a search and a prefetch need, so that neither touches a block.
+  struct Slot {
+    __uint128_t end_prefix = 0;  // The first bytes of the end boundary, big-endian.
+    std::unique_ptr<Block, BlockDeleter> block;
+    uint32_t allocation_size = 0;
+    bool is_used = false;
+  };
 
-  BlockPointer create_block(BlockView contents, bool is_used);
+  Slot create_block(BlockView contents, bool is_used);
+  void prefetch_blocks(size_t first_index, size_t count) const;
   // Returns the number of blocks that were inserted before `index`.
   size_t insert_split_blocks(size_t index, BlockView contents, bool is_used);
   // Returns the number of blocks that now cover the range of the block at `index`.
@@ -63,7 +74,7 @@ class BlockList {
   size_t find_index(ReadPoint point) const;
   bool is_block_at(size_t index, ReadPoint point) const;
 
-  std::vector<BlockPointer> blocks_;
+  std::vector<Slot> slots_;
   size_t block_bytes_ = 0;
 };
 

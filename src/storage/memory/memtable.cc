@@ -1,65 +1,207 @@
 #include "storage/memory/memtable.h"
 
+#include <ranges>
+
+#include "model/merge.h"
+
 namespace widecore::storage {
 namespace {
 
 constexpr size_t kMaxBlocksPerVersion = 1024;
-// A slot's share of B-tree nodes that are about 70% full.
-constexpr size_t kSlotMemoryBytes = 40;
+// A write is merged with the key's earlier versions if it would exceed either limit.
+constexpr size_t kMaxVersionCount = 6;
+constexpr size_t kMaxUnmergedSize = 4_KiB;
+// How many slots ahead an iteration loads partitions, and how much of each.
+constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kPrefetchSize = 192;
+// Includes the unused capacity of the directory's vectors.
+constexpr size_t kDirectoryBytesPerLeaf = 48;
+
+uint16_t get_tag(Token token) { return static_cast<uint16_t>(token); }
 
 }  // namespace
+
+size_t Memtable::Leaf::count_tags(Token token) const {
+  uint16_t count = 0;
+  for (size_t index = 0; index < size; ++index) count += data->tags[index] == get_tag(token);
+  return count;
+}
+
+void Memtable::Leaf::append_slot(Slot slot) {
+  data->tags[size] = get_tag(slot.token);
+  data->slots[size++] = slot;
+  is_sorted = false;
+}
+
+void Memtable::Leaf::sort_slots() const {
+  if (std::exchange(is_sorted, true)) return;
+  prefetch_bytes(data.get(), sizeof(LeafData));
+  std::ranges::sort(get_slots(), {}, &Slot::token);
+  for (size_t index = 0; index < size; ++index)
+    data->tags[index] = get_tag(data->slots[index].token);
+}
+
+// Without branches, so that the searches for a batch of keys overlap their cache misses.
+size_t Memtable::Table::find_last_leaf(Token token) const {
+  size_t index = 0;
+  for (size_t count = first_tokens.size(); count > 1; count -= count / 2) {
+    index += first_tokens[index + count / 2] <= token ? count / 2 : 0;
+  }
+  return index;
+}
+
+size_t Memtable::Table::find_first_leaf(Token token) const {
+  return token == kMinToken ? 0 : find_last_leaf(token - 1);
+}
 
 Memtable::~Memtable() {
   while (free_partition()) continue;
 }
 
+void Memtable::prefetch_leaf(const PartitionKey& key) const {
+  const auto table = tables_.find(key.table_id);
+  if (table == tables_.end()) return;
+  const Leaf& leaf = table->second.leaves[table->second.find_last_leaf(key.token)];
+  prefetch_bytes(leaf.data.get(), sizeof(LeafData::tags));
+  __builtin_prefetch(leaf.data->slots.data() + leaf.size);
+}
+
+Memtable::Leaf& Memtable::insert_leaf(Table& table, size_t index, Token first_token) {
+  memory_bytes_ += get_allocation_size(sizeof(LeafData)) + kDirectoryBytesPerLeaf;
+  table.first_tokens.insert(table.first_tokens.begin() + index, first_token);
+  return *table.leaves.emplace(table.leaves.begin() + index);
+}
+
+Memtable::Leaf& Memtable::split_leaf(Table& table, size_t index, Token token) {
+  table.leaves[index].sort_slots();
+  const std::span<const Slot> moved = table.leaves[index].get_slots().subspan(kLeafCapacity / 2);
+  table.leaves[index].size = kLeafCapacity / 2;
+  Leaf& upper = insert_leaf(table, index + 1, moved.front().token);
+  for (const Slot& slot : moved) upper.append_slot(slot);
+  return token >= moved.front().token ? upper : table.leaves[index];
+}
+
 void Memtable::apply_mutation(const Mutation& mutation) {
   visit_items(parse_partition(mutation.partition),
               [this](DataItem item) { min_timestamp_ = std::min(min_timestamp_, item.timestamp); });
-  const PartitionKey& key = mutation.key;
-  const auto slot = slots_.lower_bound(key);
-  if (!has_key(slot, key) || slot->partition->get_block_count() >= kMaxBlocksPerVersion) {
-    auto* partition = PackedPartition::create<PackedPartition>(key, mutation.partition);
-    memory_bytes_ += kSlotMemoryBytes + partition->get_memory_bytes();
-    slots_.insert(slot, {key.table_id, key.token, partition});
-    return;
+  const Token token = mutation.key.token;
+  Table& table = tables_[mutation.key.table_id];
+  if (table.leaves.empty()) insert_leaf(table, 0, kMinToken);
+  const size_t index = table.find_last_leaf(token);
+  Leaf* leaf = &table.leaves[index];
+  const size_t version_limit = mutation.partition.size() > kMaxUnmergedSize ? 1 : kMaxVersionCount;
+  if (leaf->count_tags(token) >= version_limit && try_consolidate(*leaf, mutation)) return;
+  if (leaf->size == kLeafCapacity) leaf = &split_leaf(table, index, token);
+  auto* partition = PackedPartition::create<PackedPartition>(mutation.key, mutation.partition);
+  memory_bytes_ += partition->get_memory_bytes();
+  leaf->append_slot({token, partition});
+}
+
+bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation) {
+  prefetch_bytes(leaf.data->slots.data(), leaf.size * sizeof(Slot));
+  absl::InlinedVector<Slot*, kMaxVersionCount> versions;
+  for (Slot& slot : leaf.get_slots()) {
+    if (slot.token != mutation.key.token) continue;
+    prefetch_bytes(slot.partition, kPrefetchSize);
+    versions.push_back(&slot);
   }
-  PackedPartition*& partition = slot->partition;
+  const auto excluded = std::ranges::remove_if(versions, [&](const Slot* slot) {
+    return slot->partition->get_key().bytes != mutation.key.bytes ||
+           slot->partition->get_block_count() >= kMaxBlocksPerVersion;
+  });
+  versions.erase(excluded.begin(), excluded.end());
+  if (versions.empty()) return false;
+  Slot* target = std::ranges::max(
+      versions, {}, [](const Slot* slot) { return slot->partition->get_memory_bytes(); });
+  target->partition->prefetch_contents();
+  const auto is_absorbed = [&](const Slot* slot) {
+    return slot != target && slot->partition->get_blocks() == nullptr;
+  };
+  absl::InlinedVector<Bytes, kMaxVersionCount + 1> changes{mutation.partition};
+  for (const Slot* slot : versions) {
+    if (is_absorbed(slot)) changes.push_back(slot->partition->get_contents());
+  }
+  merged_changes_.clear();
+  merge_partitions(changes, merged_changes_);
+
+  PackedPartition*& partition = target->partition;
   memory_bytes_ -= partition->get_memory_bytes();
-  if (auto* replacement = PackedPartition::merge_change(*partition, mutation.partition, scratch_)) {
+  if (auto* replacement = PackedPartition::merge_change(*partition, merged_changes_, scratch_)) {
     PackedPartition::destroy(std::exchange(partition, replacement));
   }
   memory_bytes_ += partition->get_memory_bytes();
-}
-
-void Memtable::collect_versions(const PartitionKey& key, PartitionVersions& versions) const {
-  for (auto slot = slots_.lower_bound(key); has_key(slot, key); ++slot) {
-    versions.add_version(*slot->partition);
+  // From the back, so that the slot that fills a hole was already examined.
+  for (Slot* slot : std::views::reverse(versions)) {
+    if (!is_absorbed(slot)) continue;
+    memory_bytes_ -= slot->partition->get_memory_bytes();
+    PackedPartition::destroy(slot->partition);
+    *slot = leaf.data->slots[--leaf.size];
+    leaf.data->tags[slot - leaf.data->slots.data()] = get_tag(slot->token);
+    leaf.is_sorted = false;
   }
-}
-
-std::optional<PartitionKey> Memtable::find_next_key(const PartitionKey& key) const {
-  const auto slot = slots_.upper_bound(key);
-  if (slot == slots_.end()) return std::nullopt;
-  return slot->partition->get_key();
-}
-
-bool Memtable::free_partition() {
-  if (slots_.empty()) return false;
-  const auto slot = std::prev(slots_.end());
-  PackedPartition* partition = slot->partition;
-  slots_.erase(slot);
-  memory_bytes_ -= kSlotMemoryBytes + partition->get_memory_bytes();
-  PackedPartition::destroy(partition);
   return true;
 }
 
-bool Memtable::Cursor::read_next(PartitionKey& key, PartitionVersions& versions) {
-  if (slot_ == memtable_.slots_.end()) return false;
-  key = slot_->partition->get_key();
-  versions = {};
-  for (; memtable_.has_key(slot_, key); ++slot_) versions.add_version(*slot_->partition);
-  if (slot_ != memtable_.slots_.end()) prefetch_bytes(slot_->partition, 256);
+void Memtable::collect_versions(const PartitionKey& key, PartitionVersions& versions) const {
+  const auto found = tables_.find(key.table_id);
+  if (found == tables_.end()) return;
+  const Table& table = found->second;
+  for (size_t index = table.find_first_leaf(key.token);
+       index < table.leaves.size() && table.first_tokens[index] <= key.token; ++index) {
+    const Leaf& leaf = table.leaves[index];
+    for (size_t slot = 0, count = leaf.count_tags(key.token); count != 0; ++slot) {
+      if (leaf.data->tags[slot] != get_tag(key.token)) continue;
+      --count;
+      const PackedPartition& partition = *leaf.data->slots[slot].partition;
+      if (partition.get_key() == key) versions.add_version(partition);
+    }
+  }
+}
+
+Timestamp Memtable::find_min_timestamp(const PartitionKey& key) const {
+  PartitionVersions versions;
+  collect_versions(key, versions);
+  return versions.is_empty() ? kMaxTimestamp : min_timestamp_;
+}
+
+std::optional<PartitionKey> Memtable::find_next_key(const PartitionKey& key) const {
+  std::optional<PartitionKey> least_key;
+  for (auto found = tables_.lower_bound(key.table_id); found != tables_.end() && !least_key;
+       ++found) {
+    const Table& table = found->second;
+    const Token min_token = found->first == key.table_id ? key.token : kMinToken;
+    for (const Leaf& leaf : std::span(table.leaves).subspan(table.find_first_leaf(min_token))) {
+      leaf.sort_slots();
+      const std::span<const Slot> slots = leaf.get_slots();
+      for (auto slot = std::ranges::lower_bound(slots, min_token, {}, &Slot::token);
+           slot != slots.end(); ++slot) {
+        if (least_key && slot->token > least_key->token) return least_key;
+        if (slots.end() - slot > ptrdiff_t{kPrefetchDistance}) {
+          prefetch_bytes(slot[kPrefetchDistance].partition, kPrefetchSize);
+        }
+        const PartitionKey candidate = slot->partition->get_key();
+        if (candidate > key && (!least_key || candidate < *least_key)) least_key = candidate;
+      }
+    }
+  }
+  return least_key;
+}
+
+bool Memtable::free_partition() {
+  if (tables_.empty()) return false;
+  Table& table = tables_.begin()->second;
+  Leaf& leaf = table.leaves.back();
+  const std::span<const Slot> slots = leaf.get_slots();
+  if (slots.size() > kPrefetchDistance) {
+    __builtin_prefetch(slots[slots.size() - 1 - kPrefetchDistance].partition);
+  }
+  memory_bytes_ -= slots.back().partition->get_memory_bytes();
+  PackedPartition::destroy(slots.back().partition);
+  if (--leaf.size != 0) return true;
+  memory_bytes_ -= get_allocation_size(sizeof(LeafData)) + kDirectoryBytesPerLeaf;
+  table.leaves.pop_back();
+  table.first_tokens.pop_back();
+  if (table.leaves.empty()) tables_.erase(tables_.begin());
   return true;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
+#include <array>
+#include <map>
 #include <optional>
 
 #include "model/mutation.h"
@@ -10,73 +10,80 @@
 
 namespace widecore::storage {
 
-// The merge of consecutive log records, in key order. A partition that reaches a maximum number of
-// blocks continues in a further version, which bounds the time of one write or one deallocation.
-// Ownership: one core. Views are valid until the next apply_mutation().
+// The mutations of consecutive log records, readable in key order.
+//
+// A table is a sorted directory of leaves, each an unsorted array of partition versions. A write
+// appends a version to a leaf and reads no other partition. A leaf is sorted when it splits or is
+// iterated, and the versions of a key are merged when it has several. A version that reaches a
+// maximum number of blocks stays as it is, which bounds the time of a write or a deallocation.
+// Ownership: one core. The views of a key are valid until the next write of that key.
 class Memtable {
  public:
+  // Precedes all keys.
+  static constexpr PartitionKey kMinKey{0, kMinToken};
+
   Memtable() = default;
   Memtable(const Memtable&) = delete;
   Memtable& operator=(const Memtable&) = delete;
   ~Memtable();
 
+  // Starts loading what a write or a lookup of `key` touches.
+  void prefetch_leaf(const PartitionKey& key) const;
   void apply_mutation(const Mutation& mutation);
 
   void collect_versions(const PartitionKey& key, PartitionVersions& versions) const;
   // Returns the least timestamp of the whole memtable if it has `key`, or else kMaxTimestamp.
-  Timestamp find_min_timestamp(const PartitionKey& key) const {
-    return has_key(slots_.lower_bound(key), key) ? min_timestamp_ : kMaxTimestamp;
-  }
+  Timestamp find_min_timestamp(const PartitionKey& key) const;
   // Returns the least key that is greater than `key`.
   std::optional<PartitionKey> find_next_key(const PartitionKey& key) const;
-
-  // Reads a memtable that no longer changes, in key order.
-  class Cursor;
 
   // Frees one version of one partition. Returns false if the memtable was empty.
   bool free_partition();
   size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
-  // Repeats the table and the token, so that a search reads no partition.
+  static constexpr size_t kLeafCapacity = 128;
+
   struct Slot {
-    TableId table_id;
     Token token;
-    mutable PackedPartition* partition;
+    PackedPartition* partition;
   };
-  struct SlotOrder {
-    using is_transparent = void;
-    static Bytes get_key_bytes(const Slot& slot) { return slot.partition->get_key().bytes; }
-    static Bytes get_key_bytes(const PartitionKey& key) { return key.bytes; }
-    bool operator()(const auto& left, const auto& right) const {
-      if (left.table_id != right.table_id) return left.table_id < right.table_id;
-      if (left.token != right.token) return left.token < right.token;
-      return get_key_bytes(left) < get_key_bytes(right);
-    }
+  struct LeafData {
+    // The low bits of each slot's token, so that a lookup reads four cache lines.
+    std::array<uint16_t, kLeafCapacity> tags;
+    std::array<Slot, kLeafCapacity> slots;
   };
-  // The versions of a partition are adjacent, the newest first.
-  using SlotSet = absl::btree_multiset<Slot, SlotOrder>;
+  struct Leaf {
+    std::unique_ptr<LeafData> data = std::make_unique_for_overwrite<LeafData>();
+    uint32_t size = 0;
+    mutable bool is_sorted = true;
 
-  bool has_key(SlotSet::const_iterator slot, const PartitionKey& key) const {
-    return slot != slots_.end() && !SlotOrder()(key, *slot);
-  }
+    std::span<Slot> get_slots() const { return {data->slots.data(), size}; }
+    size_t count_tags(Token token) const;
+    void append_slot(Slot slot);
+    void sort_slots() const;
+  };
+  // Leaf i has tokens from first_tokens[i] up to and including first_tokens[i + 1].
+  struct Table {
+    std::vector<Token> first_tokens;
+    std::vector<Leaf> leaves;
 
-  SlotSet slots_;
+    // The first and the last leaf that may have `token`. The last one takes insertions.
+    size_t find_first_leaf(Token token) const;
+    size_t find_last_leaf(Token token) const;
+  };
+
+  Leaf& insert_leaf(Table& table, size_t index, Token first_token);
+  // Returns the half that takes insertions of `token`.
+  Leaf& split_leaf(Table& table, size_t index, Token token);
+  // Merges the mutation and the key's small versions in `leaf` into its largest one, if any.
+  bool try_consolidate(Leaf& leaf, const Mutation& mutation);
+
+  std::map<TableId, Table> tables_;
   size_t memory_bytes_ = 0;
   Timestamp min_timestamp_ = kMaxTimestamp;
+  ByteBuffer merged_changes_;
   ByteBuffer scratch_;
-};
-
-class Memtable::Cursor {
- public:
-  explicit Cursor(const Memtable& memtable) : memtable_(memtable), slot_(memtable.slots_.begin()) {}
-
-  // Overwrites both arguments with the next partition. Returns false at the end.
-  bool read_next(PartitionKey& key, PartitionVersions& versions);
-
- private:
-  const Memtable& memtable_;
-  SlotSet::const_iterator slot_;
 };
 
 }  // namespace widecore::storage

@@ -40,6 +40,7 @@ class MemtableSet {
 
   MemtableSet(size_t capacity_bytes, LogSequence flushed_sequence);
 
+  void prefetch_leaf(const PartitionKey& key) const { active_->memtable.prefetch_leaf(key); }
   // Sequences must ascend. A null `mutation` only advances the sequence.
   void apply_record(LogSequence sequence, const Mutation* mutation);
   // Does nothing if there was no record since the last call.

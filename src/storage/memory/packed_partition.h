@@ -1,83 +1,107 @@
 #pragma once
 
-#include <memory>
+#include <new>
 
 #include "storage/memory/allocation.h"
 #include "storage/memory/block_list.h"
 
 namespace widecore::storage {
 
-// A partition in a memtable or in the row cache. A small one is a single allocation: the object,
-// the key and the encoded partition. A large one has only its header there, and its entries in a
-// BlockList. `T` below is this class, or a class that has it as its first base.
+// A partition in a memtable or in the row cache, as one allocation: the object, the key and the
+// *contents*. For a small partition those are all of it. A large one has a BlockList after the
+// object, and its contents are the header, optionally followed by entries that the owner defines.
+// `T` below is this class, or a class that has it as its first base.
 class PackedPartition {
  public:
   static constexpr size_t kMaxInlineSize = 8_KiB;
 
-  // `contents` is a whole encoded partition, or with `blocks` its header.
+  PackedPartition() = default;
+  PackedPartition(const PackedPartition&) = delete;
+  ~PackedPartition() {
+    if (has_blocks_) get_blocks()->~BlockList();
+  }
+
+  // Moves from `blocks`, which is null for a small partition.
   template <typename T>
-  static T* create(const PartitionKey& key, Bytes contents, std::unique_ptr<BlockList> blocks) {
-    const size_t size = get_allocation_size(sizeof(T) + key.bytes.size() + contents.size());
+  static T* create(const PartitionKey& key, Bytes contents, BlockList* blocks) {
+    const size_t key_offset = sizeof(T) + (blocks != nullptr ? sizeof(BlockList) : 0);
+    const size_t size = get_allocation_size(key_offset + key.bytes.size() + contents.size());
     T* partition = new (::operator new(size)) T();
-    partition->initialize(sizeof(T), size, key, contents, std::move(blocks));
+    partition->initialize(key_offset, size, key, contents, blocks);
     return partition;
   }
   // Stores a whole encoded partition of any size.
   template <typename T>
   static T* create(const PartitionKey& key, Bytes partition) {
-    std::unique_ptr<BlockList> blocks = extract_blocks(partition);
-    return create<T>(key, partition, std::move(blocks));
+    if (partition.size() <= kMaxInlineSize) return create<T>(key, partition, nullptr);
+    const Bytes entries = parse_partition(partition).entries;
+    BlockList blocks;
+    blocks.fill_gap({entries});
+    return create<T>(key, partition.substr(0, partition.size() - entries.size()), &blocks);
   }
   template <typename T>
   static void destroy(T* partition) {
     partition->~T();
     ::operator delete(partition);
   }
-  // Merges the encoded partition `change` into `partition`. If that needs another allocation, it
-  // returns the replacement, and the caller destroys `partition`. Otherwise it returns null.
+
+  // If the next two need another allocation, they return the replacement, and the caller destroys
+  // `partition`. Otherwise they return null.
+  template <typename T>
+  static T* replace_contents(T& partition, Bytes contents) {
+    if (partition.try_set_contents(contents)) return nullptr;
+    return create<T>(partition.get_key(), contents, partition.get_blocks());
+  }
+  // Merges the encoded partition `change`. It alters the contents of a large partition only if
+  // `change` has a header, and they are then the header alone.
   template <typename T>
   static T* merge_change(T& partition, Bytes change, ByteBuffer& scratch) {
-    if (partition.try_merge_in_place(change, scratch)) return nullptr;
-    return create<T>(partition.get_key(), scratch, std::move(partition.blocks_));
+    if (!partition.merge_contents(change, scratch)) return nullptr;
+    if (partition.has_blocks_ || scratch.size() <= kMaxInlineSize) {
+      return replace_contents(partition, scratch);
+    }
+    return create<T>(partition.get_key(), scratch);
   }
 
   PartitionKey get_key() const { return {table_id_, token_, {get_data(), key_size_}}; }
-  // The encoded partition if it is small, and otherwise its header.
   Bytes get_contents() const { return {get_data() + key_size_, contents_size_}; }
   PartitionHeader get_header() const { return parse_partition(get_contents()).header; }
   // Null for a small partition.
-  BlockList* get_blocks() const { return blocks_.get(); }
-  size_t get_block_count() const { return blocks_ ? blocks_->get_block_count() : 0; }
+  BlockList* get_blocks() const {
+    if (!has_blocks_) return nullptr;
+    return std::launder(reinterpret_cast<BlockList*>(get_data() - sizeof(BlockList)));
+  }
+  size_t get_block_count() const { return has_blocks_ ? get_blocks()->get_block_count() : 0; }
   // `point` must not be in a gap.
   BlockView get_block(ReadPoint point) const {
-    return blocks_ ? *blocks_->find_block(point)
-                   : BlockView{parse_partition(get_contents()).entries};
+    return has_blocks_ ? *get_blocks()->find_block(point)
+                       : BlockView{parse_partition(get_contents()).entries};
   }
   // Passes blocks to `builder` until it is finished (true) or needs a gap (false).
-  bool feed_builder(ResultBuilder& builder, bool is_reversed) const;
+  bool feed_builder(ResultBuilder& builder, const Slice& slice) const;
   void prefetch_contents() const { prefetch_bytes(get_data(), key_size_ + contents_size_); }
   size_t get_memory_bytes() const {
-    return allocation_size_ + (blocks_ ? blocks_->get_memory_bytes() : 0);
+    return allocation_size_ + (has_blocks_ ? get_blocks()->get_memory_bytes() : 0);
   }
 
  private:
-  // If `partition` is large, returns its entries and reduces it to its header.
-  static std::unique_ptr<BlockList> extract_blocks(Bytes& partition);
-  void initialize(size_t object_size, size_t allocation_size, const PartitionKey& key,
-                  Bytes contents, std::unique_ptr<BlockList> blocks);
-  // On failure the new contents are in `scratch`.
-  bool try_merge_in_place(Bytes change, ByteBuffer& scratch);
-  char* get_data() { return reinterpret_cast<char*>(this) + object_size_; }
-  const char* get_data() const { return reinterpret_cast<const char*>(this) + object_size_; }
+  void initialize(size_t key_offset, size_t allocation_size, const PartitionKey& key,
+                  Bytes contents, BlockList* blocks);
+  // Updates the blocks. Returns true if the contents must change, with the new ones in `scratch`.
+  bool merge_contents(Bytes change, ByteBuffer& scratch);
+  bool try_set_contents(Bytes contents);
   void set_contents(Bytes contents);
+  char* get_data() const {
+    return reinterpret_cast<char*>(const_cast<PackedPartition*>(this)) + key_offset_;
+  }
 
   TableId table_id_ = 0;
   Token token_ = 0;
-  std::unique_ptr<BlockList> blocks_;
   uint32_t allocation_size_ = 0;
   uint32_t contents_size_ = 0;
   uint32_t key_size_ = 0;
-  uint8_t object_size_ = 0;
+  uint8_t key_offset_ = 0;
+  bool has_blocks_ = false;
 };
 
 }  // namespace widecore::storage

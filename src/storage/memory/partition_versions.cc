@@ -4,8 +4,20 @@
 
 namespace widecore::storage {
 
+std::optional<Bytes> PartitionVersions::merge_small_versions(ByteBuffer& buffer) const {
+  absl::InlinedVector<Bytes, 8> inputs;
+  for (const PackedPartition* version : versions_) {
+    if (version->get_blocks() != nullptr) return std::nullopt;
+    inputs.push_back(version->get_contents());
+  }
+  if (inputs.size() == 1) return inputs[0];
+  buffer.clear();
+  merge_partitions(inputs, buffer);
+  return buffer;
+}
+
 void PartitionVersions::merge_headers(const PartitionHeader& base, ByteBuffer& output) const {
-  absl::InlinedVector<PartitionHeader, 5> headers{base};
+  absl::InlinedVector<PartitionHeader, 8> headers{base};
   for (const PackedPartition* version : versions_) headers.push_back(version->get_header());
   output.clear();
   widecore::merge_headers(headers, output);
@@ -13,7 +25,7 @@ void PartitionVersions::merge_headers(const PartitionHeader& base, ByteBuffer& o
 
 BlockView PartitionVersions::merge_blocks(BlockView base, ReadPoint point,
                                           Tombstone partition_tombstone, ByteBuffer& buffer) const {
-  absl::InlinedVector<Bytes, 5> inputs;
+  absl::InlinedVector<Bytes, 8> inputs;
   PositionRange bounds;
   BlockView last_input;
   const auto add_input = [&](BlockView block) {

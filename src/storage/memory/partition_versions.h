@@ -7,16 +7,14 @@
 namespace widecore::storage {
 
 // The versions of one partition in one or more memtables, and their merge with data from disk.
-// It is valid until the next write to those memtables.
+// It is valid until the next write of the partition.
 class PartitionVersions {
  public:
   void add_version(const PackedPartition& version) { versions_.push_back(&version); }
 
-  // Returns the whole partition if there is one version, and that is small.
-  std::optional<Bytes> find_encoded_partition() const {
-    if (versions_.size() != 1 || versions_[0]->get_blocks() != nullptr) return std::nullopt;
-    return versions_[0]->get_contents();
-  }
+  bool is_empty() const { return versions_.empty(); }
+  // If all versions are small, returns their merge, which may be in `buffer`.
+  std::optional<Bytes> merge_small_versions(ByteBuffer& buffer) const;
 
   // Overwrites `output` with the encoded merge of `base` and the versions' headers.
   void merge_headers(const PartitionHeader& base, ByteBuffer& output) const;
@@ -28,7 +26,7 @@ class PartitionVersions {
                          ByteBuffer& buffer) const;
 
  private:
-  absl::InlinedVector<const PackedPartition*, 4> versions_;
+  absl::InlinedVector<const PackedPartition*, 8> versions_;
 };
 
 }  // namespace widecore::storage

@@ -13,6 +13,8 @@ constexpr uint8_t kMaxFrequency = 3;
 // partition is evicted whatever its frequency.
 constexpr size_t kMaxEvictionSteps = 64;
 constexpr size_t kMaxBlockCount = 2048;
+// The entry, the key and the start of the contents.
+constexpr size_t kEntryPrefetchSize = 256;
 
 void limit_block_count(const PackedPartition& partition) {
   while (partition.get_block_count() > kMaxBlockCount) {
@@ -37,17 +39,95 @@ RowCache::~RowCache() {
 
 RowCache::Entry*& RowCache::find_link(const HashedKey& key) {
   Entry** link = &buckets_[get_bucket(key.hash)];
-  while (*link != nullptr && ((*link)->hash_suffix != static_cast<uint32_t>(key.hash) ||
-                              (*link)->get_key() != key.key)) {
-    link = &(*link)->next_in_bucket;
+  for (; *link != nullptr; link = &(*link)->next_in_bucket) {
+    prefetch_bytes(*link, kEntryPrefetchSize);
+    if ((*link)->hash == key.hash && (*link)->get_key() == key.key) break;
   }
   return *link;
 }
 
-const PackedPartition* RowCache::access_partition(const HashedKey& key) {
-  Entry* entry = find_link(key);
-  if (entry != nullptr && entry->frequency < kMaxFrequency) ++entry->frequency;
+const RowCache::Entry* RowCache::find_entry_by_hash(uint64_t hash) const {
+  const Entry* entry = buckets_[get_bucket(hash)];
+  while (entry != nullptr && entry->hash != hash) entry = entry->next_in_bucket;
   return entry;
+}
+
+void RowCache::prefetch_entry(uint64_t hash) const {
+  if (const Entry* entry = buckets_[get_bucket(hash)]) prefetch_bytes(entry, kEntryPrefetchSize);
+}
+
+void RowCache::prefetch_contents(uint64_t hash) const {
+  const Entry* entry = find_entry_by_hash(hash);
+  if (entry == nullptr) return;
+  if (const BlockList* blocks = entry->get_blocks()) blocks->prefetch_index();
+  entry->prefetch_contents();
+}
+
+void RowCache::prefetch_block(uint64_t hash, Bytes change) const {
+  const Entry* entry = find_entry_by_hash(hash);
+  if (entry == nullptr || entry->get_blocks() == nullptr) return;
+  const EntryCursor first(parse_partition(change).entries);
+  if (first.is_valid()) entry->get_blocks()->prefetch_block({first.get_position()});
+}
+
+void RowCache::prefetch_insertion(uint64_t hash) const {
+  __builtin_prefetch(&ghosts_[get_ghost_index(hash)]);
+  if (small_.entries.empty()) return;
+  const uint64_t victim_hash = small_.entries.front().hash;
+  prefetch_bucket(victim_hash);
+  __builtin_prefetch(&ghosts_[get_ghost_index(victim_hash)]);
+}
+
+bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
+                              ByteBuffer* uncached_ranges) {
+  Entry*& entry = find_link(key);
+  if (entry == nullptr) return false;
+  if (entry->frequency < kMaxFrequency) ++entry->frequency;
+  const bool is_large = entry->get_blocks() != nullptr;
+  const bool suits_heads = is_large && GroupHeads::can_serve_slice(command.slice);
+  if (suits_heads && entry->heads.should_build(command)) {
+    get_queue(*entry).bytes -= entry->get_memory_bytes();
+    store_heads(entry, entry->heads.build_heads(*entry, command, heads_));
+    get_queue(*entry).bytes += entry->get_memory_bytes();
+  }
+  if (suits_heads && entry->heads.is_valid_for(command)) {
+    entry->prefetch_contents();
+    entry->heads.read_heads(command, entry->get_contents(), result);
+    return true;
+  }
+  if (!is_large) entry->prefetch_contents();
+  ResultBuilder builder(command, entry->get_header(), result);
+  if (entry->feed_builder(builder, command.slice)) return true;
+  if (uncached_ranges != nullptr) {
+    const ReadPoint point = get_read_point(builder, command.slice.is_reversed);
+    intersect_ranges(command.slice.ranges, get_unread_range(command.slice, point.boundary),
+                     *uncached_ranges);
+  }
+  return false;
+}
+
+void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
+  if (replacement == nullptr) return;
+  replacement->next_in_bucket = entry->next_in_bucket;
+  replacement->hash = entry->hash;
+  replacement->heads = entry->heads;
+  replacement->frequency = entry->frequency;
+  replacement->is_in_main_queue = entry->is_in_main_queue;
+  replacement->link_before(*entry);
+  PackedPartition::destroy(std::exchange(entry, replacement));
+}
+
+void RowCache::store_heads(Entry*& entry, bool are_valid) {
+  if (!are_valid) {
+    heads_.partition.clear();
+    append_header(heads_.partition, entry->get_header());
+  }
+  replace_entry(entry, PackedPartition::replace_contents(*entry, heads_.partition));
+}
+
+bool RowCache::admit_absent_partition(uint64_t hash) {
+  uint32_t& suffix = absent_hash_suffixes_[scale_hash(hash, absent_hash_suffixes_.size())];
+  return std::exchange(suffix, static_cast<uint32_t>(hash)) == static_cast<uint32_t>(hash);
 }
 
 RowCache::Entry* RowCache::create_entry(const PartitionKey& key, Bytes header, BlockView block) {
@@ -56,18 +136,21 @@ RowCache::Entry* RowCache::create_entry(const PartitionKey& key, Bytes header, B
     scratch_.append(block.entries);
     return PackedPartition::create<Entry>(key, scratch_);
   }
-  auto blocks = std::make_unique<BlockList>();
-  if (!block.range.is_empty()) blocks->fill_gap(block, {block.range.start});
-  return PackedPartition::create<Entry>(key, header, std::move(blocks));
+  BlockList blocks;
+  if (!block.range.is_empty()) blocks.fill_gap(block, {block.range.start});
+  return PackedPartition::create<Entry>(key, header, &blocks);
 }
 
 void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) {
+    const bool is_absent = block.entries.empty() && block.range == PositionRange() &&
+                           parse_partition(header).is_empty();
+    if (is_absent && !admit_absent_partition(key.hash)) return;
     entry = create_entry(key.key, header, block);
-    entry->hash_suffix = static_cast<uint32_t>(key.hash);
-    const Ghost& ghost = get_ghost(key.hash);
-    entry->is_in_main_queue = ghost.hash_suffix == entry->hash_suffix &&
+    entry->hash = key.hash;
+    const Ghost& ghost = ghosts_[get_ghost_index(key.hash)];
+    entry->is_in_main_queue = ghost.hash_suffix == static_cast<uint32_t>(key.hash) &&
                               ghost_count_ - ghost.eviction_number < entry_count_;
     get_queue(*entry).entries.push_back(*entry);
     ++entry_count_;
@@ -75,6 +158,7 @@ void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block,
     if (block.range.is_empty() || entry->get_blocks() == nullptr) return;
     get_queue(*entry).bytes -= entry->get_memory_bytes();
     entry->get_blocks()->fill_gap(block, point);
+    entry->heads.handle_gap_filled();
   }
   limit_block_count(*entry);
   get_queue(*entry).bytes += entry->get_memory_bytes();
@@ -92,14 +176,10 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
   if (entry == nullptr) return;
   Queue& queue = get_queue(*entry);
   queue.bytes -= entry->get_memory_bytes();
-  if (Entry* replacement = PackedPartition::merge_change(*entry, change, scratch_)) {
-    replacement->next_in_bucket = entry->next_in_bucket;
-    replacement->hash_suffix = entry->hash_suffix;
-    replacement->frequency = entry->frequency;
-    replacement->is_in_main_queue = entry->is_in_main_queue;
-    replacement->link_before(*entry);
-    PackedPartition::destroy(std::exchange(entry, replacement));
+  if (entry->heads.is_valid()) {
+    store_heads(entry, entry->heads.merge_change(entry->get_contents(), change, scratch_, heads_));
   }
+  replace_entry(entry, PackedPartition::merge_change(*entry, change, scratch_));
   limit_block_count(*entry);
   queue.bytes += entry->get_memory_bytes();
   enforce_capacity();
@@ -144,9 +224,12 @@ void RowCache::evict_partition() {
 }
 
 void RowCache::remove_entry(Entry& entry) {
-  const HashedKey key = hash_key(entry.get_key());
-  if (!entry.is_in_main_queue) get_ghost(key.hash) = {entry.hash_suffix, ++ghost_count_};
-  find_link(key) = entry.next_in_bucket;
+  if (!entry.is_in_main_queue) {
+    ghosts_[get_ghost_index(entry.hash)] = {static_cast<uint32_t>(entry.hash), ++ghost_count_};
+  }
+  Entry** link = &buckets_[get_bucket(entry.hash)];
+  while (*link != &entry) link = &(*link)->next_in_bucket;
+  *link = entry.next_in_bucket;
   get_queue(entry).bytes -= entry.get_memory_bytes();
   --entry_count_;
   PackedPartition::destroy(&entry);

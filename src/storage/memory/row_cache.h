@@ -1,12 +1,13 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/checksum.h"
 #include "model/mutation.h"
 #include "runtime/intrusive_list.h"
 #include "runtime/task.h"
-#include "storage/memory/packed_partition.h"
+#include "storage/memory/group_heads.h"
 #include "storage/sstable/token_span.h"
 
 namespace widecore::storage {
@@ -19,7 +20,7 @@ struct HashedKey {
 
 // Merged partitions, whole or in part, with S3-FIFO eviction. The caller inserts only current data
 // and applies every write, so a cached header or block always equals the merge of all memtables
-// and SSTables. An absent partition is cached as an empty one.
+// and SSTables. An absent partition is cached, as an empty one, only if it is read repeatedly.
 // Ownership: one core. A returned pointer is valid until the next call that adds or changes data.
 class RowCache {
  public:
@@ -32,11 +33,22 @@ class RowCache {
   HashedKey hash_key(const PartitionKey& key) const {
     return {key, compute_hash(key.bytes, hash_seed_ + key.table_id)};
   }
-  void prefetch_bucket(uint64_t hash) const { __builtin_prefetch(&buckets_[get_bucket(hash)]); }
 
-  // Returns null if the partition is not cached. Only access_partition() counts as a use.
+  // The stages of loading what apply_change() touches into the CPU cache. Each needs the previous
+  // one to have completed, so run a stage for several keys before the next.
+  void prefetch_bucket(uint64_t hash) const { __builtin_prefetch(&buckets_[get_bucket(hash)]); }
+  void prefetch_entry(uint64_t hash) const;
+  void prefetch_contents(uint64_t hash) const;
+  void prefetch_block(uint64_t hash, Bytes change) const;
+  // Starts loading what insert_block() and the eviction that it causes touch.
+  void prefetch_insertion(uint64_t hash) const;
+
+  // Serves `command`, or returns false. If it ends at a gap, `*uncached_ranges`, unless that is
+  // null, gets the Slice::ranges that remain. It counts as a use of the partition.
+  bool read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
+                      ByteBuffer* uncached_ranges = nullptr);
+  // Returns null if the partition is not cached.
   const PackedPartition* find_partition(const HashedKey& key) { return find_link(key); }
-  const PackedPartition* access_partition(const HashedKey& key);
 
   // Adds `block` of a partition with the encoded `header`, unless `point` is cached already. The
   // block's range includes `point`, or is empty to add only the header.
@@ -62,7 +74,9 @@ class RowCache {
  private:
   struct Entry : PackedPartition, ListNode {
     Entry* next_in_bucket = nullptr;
-    uint32_t hash_suffix = 0;
+    uint64_t hash = 0;
+    // If valid, they are the contents of a large partition.
+    GroupHeads heads;
     uint8_t frequency = 0;
     bool is_in_main_queue = false;
   };
@@ -80,10 +94,16 @@ class RowCache {
     return (static_cast<__uint128_t>(hash) * bound) >> 64;
   }
   size_t get_bucket(uint64_t hash) const { return scale_hash(hash, buckets_.size()); }
-  Ghost& get_ghost(uint64_t hash) { return ghosts_[scale_hash(hash, ghosts_.size())]; }
+  size_t get_ghost_index(uint64_t hash) const { return scale_hash(hash, ghosts_.size()); }
   Queue& get_queue(const Entry& entry) { return entry.is_in_main_queue ? main_ : small_; }
   // Returns the pointer that refers to the entry, or the null that ends its bucket.
   Entry*& find_link(const HashedKey& key);
+  const Entry* find_entry_by_hash(uint64_t hash) const;
+  // `replacement` may be null. The queue's size is the caller's to update.
+  static void replace_entry(Entry*& entry, Entry* replacement);
+  // Makes heads_ the contents of `entry` if `are_valid`, and otherwise just its header.
+  void store_heads(Entry*& entry, bool are_valid);
+  bool admit_absent_partition(uint64_t hash);
   Entry* create_entry(const PartitionKey& key, Bytes header, BlockView block);
   void move_to_main_queue(Entry& entry);
   void remove_entry(Entry& entry);
@@ -98,7 +118,10 @@ class RowCache {
   Queue main_;
   size_t entry_count_ = 0;
   uint32_t ghost_count_ = 0;
+  // The hashes of the absent partitions that were read last.
+  std::array<uint32_t, 2048> absent_hash_suffixes_{};
   ByteBuffer scratch_;
+  ReadResult heads_;
 };
 
 }  // namespace widecore::storage

@@ -19,6 +19,7 @@ constexpr int kLoadPassCount = 4;
 constexpr int kPeriodCount = 3;
 constexpr int kWritesPerRound = 48;
 constexpr int kReadsPerRound = 80;
+constexpr uint32_t kTtlSeconds = 2'592'000;
 constexpr uint32_t kMaxFeatureCount = 256;
 
 struct BenchmarkOptions {
@@ -85,7 +86,7 @@ class Benchmark {
     append_fixed_component(position_, {event_time, sizeof(event_time)}, true);
     position_.push_back(kRowSuffix);
     Cell cell{.column_id = 1,
-              .liveness = {timestamp_, 2, 3},
+              .liveness = {timestamp_, kTtlSeconds, kTtlSeconds},
               .value = Bytes(value).substr(0, random_.draw_between(16, 128))};
     writer.append_row(position_, cell.liveness, {&cell, 1});
   }

@@ -1,5 +1,6 @@
 #include "storage/memory/row_cache.h"
 
+#include "model/merge.h"
 #include "unit/storage/store_test_support.h"
 
 namespace widecore::storage {
@@ -12,17 +13,14 @@ class RowCacheTest : public testing::Test {
   // Returns whether the partition was cached, and caches it if not.
   bool access_partition(const std::string& key_bytes) {
     const HashedKey key = cache_.hash_key(make_key(key_bytes));
-    if (cache_.access_partition(key) != nullptr) return true;
+    if (read_cached(key, {})) return true;
     cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});
     EXPECT_LE(cache_.get_memory_bytes(), kCapacity);
     return false;
   }
   bool read_cached(const HashedKey& key, Slice slice) {
-    const PackedPartition* partition = cache_.access_partition(key);
-    if (partition == nullptr) return false;
     ReadResult result;
-    ResultBuilder builder({.slice = slice}, partition->get_header(), result);
-    return partition->feed_builder(builder, slice.is_reversed);
+    return cache_.read_partition(key, {.slice = slice}, result);
   }
 
   RowCache cache_{kCapacity, 1};
@@ -59,7 +57,7 @@ TEST_F(RowCacheTest, GhostAdmitsKeysWithLongReuseDistance) {
 
 TEST_F(RowCacheTest, AppendedPartitionKeepsOnlyBlocksThatAreRead) {
   const HashedKey key = cache_.hash_key(make_key("large"));
-  cache_.insert_block(key, Bytes("\0", 1), {}, {});
+  cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});
   Random random(1);
   for (uint16_t index = 0; index < 2000; ++index) {
     for (uint8_t group = 0; group < 16; ++group) cache_.apply_change(key, encode_row(group, index));
@@ -71,6 +69,45 @@ TEST_F(RowCacheTest, AppendedPartitionKeepsOnlyBlocksThatAreRead) {
   // The partition has 4 MB of rows.
   EXPECT_LT(cache_.find_partition(key)->get_memory_bytes(), 400_KiB);
   EXPECT_FALSE(read_cached(key, {}));
+}
+
+// Mostly appends, which update the heads in place, while the time passes many expiry times.
+TEST_F(RowCacheTest, GroupHeadsGiveSameResultAsWholePartition) {
+  const HashedKey key = cache_.hash_key(make_key("large"));
+  cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});
+  WorkloadGenerator generator(1);
+  Random random(1);
+  ByteBuffer whole(row_.view());
+  size_t heads_count = 0;
+  for (WallSeconds now = 1000; now < 4000; ++now) {
+    std::vector<Change> changes = generator.draw_changes(6, 20);
+    for (Change& change : changes) {
+      // For a while, only insertions that never expire.
+      if (now % 1000 > 700)
+        change = {.position = change.position, .liveness = {Timestamp{now} << 24}};
+      change.value.resize(std::min<size_t>(change.value.size(), 200));
+      if (change.liveness.ttl_seconds != 0) change.liveness.expiry = now + random.draw_below(900);
+    }
+    const ByteBuffer change = encode_changes(changes);
+    cache_.apply_change(key, change);
+    const ByteBuffer previous = std::move(whole);
+    whole = {};
+    merge_partitions(std::array<Bytes, 2>{previous, change}, whole);
+
+    const ReadCommand command{
+        .slice = {.row_limit = static_cast<uint32_t>(random.draw_between(1, 12)),
+                  .group_component_count = static_cast<uint8_t>(1 + random.draw_bool(0.05))},
+        .now = static_cast<WallSeconds>(now +
+                                        random.draw_between(-50, random.draw_bool(0.1) ? 700 : 0))};
+    ReadResult actual;
+    ReadResult expected;
+    ASSERT_TRUE(cache_.read_partition(key, command, actual));
+    select_from_partition(command, whole, expected);
+    ASSERT_EQ(serialize(actual).view(), serialize(expected).view()) << "now " << now;
+    const PackedPartition& cached = *cache_.find_partition(key);
+    heads_count += cached.get_blocks() && !parse_partition(cached.get_contents()).entries.empty();
+  }
+  EXPECT_GT(heads_count, 1000);
 }
 
 TEST_F(RowCacheTest, AccountingReturnsToEmptySize) {

@@ -24,13 +24,15 @@ class StoreTest : public StoreFixture {
   }
 };
 
-TEST_F(StoreTest, CachesAbsentPartitionAndWritesThrough) {
+TEST_F(StoreTest, CachesAbsentPartitionOnSecondMissAndWritesThrough) {
   const PartitionKey key = make_key("key");
+  EXPECT_EQ(count_rows(key), 0);
+  EXPECT_EQ(get_statistics().cached_partition_count, 0);
   EXPECT_EQ(count_rows(key), 0);
   EXPECT_EQ(count_rows(key), 0);
   append_rows(key, 4, 0, 100);
   EXPECT_EQ(count_rows(key), 400);
-  EXPECT_EQ(get_statistics().cache_miss_count, 1);
+  EXPECT_EQ(get_statistics().cache_miss_count, 2);
   EXPECT_EQ(get_statistics().cache_hit_count, 2);
 }
 

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "storage/memory/packed_partition.h"
+
+namespace widecore::storage {
+
+// The *group heads* of a partition are the result of a grouped read of all of it, at a time
+// slightly in the future. Until then, any grouped read of the heads equals that of the partition: a
+// row that is live then is live earlier, and everything before it in its group is included. They
+// are contiguous, so reading them costs one cache miss instead of one for each group.
+class GroupHeads {
+ public:
+  static bool can_serve_slice(const Slice& slice) {
+    return slice.group_component_count != 0 && slice.ranges.empty() && !slice.is_reversed;
+  }
+
+  bool is_valid_for(const ReadCommand& command) const {
+    return state_ == State::valid && is_intended_for(command);
+  }
+  // Tells whether build_heads() would not just repeat a failure or displace useful heads.
+  bool should_build(const ReadCommand& command) const {
+    return state_ == State::absent || command.now > valid_until_;
+  }
+  bool is_valid() const { return state_ == State::valid; }
+
+  // These return false if the partition now has no valid heads. Otherwise they are in `heads`.
+  bool build_heads(const PackedPartition& partition, const ReadCommand& command, ReadResult& heads);
+  bool merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch, ReadResult& heads);
+
+  // Requires is_valid_for(command).
+  void read_heads(const ReadCommand& command, Bytes heads, ReadResult& result) const;
+
+  // More of the partition is cached now, so a build that met a gap may succeed.
+  void handle_gap_filled() {
+    if (state_ == State::incomplete) state_ = State::absent;
+  }
+
+ private:
+  enum class State : uint8_t { absent, valid, incomplete, too_large };
+
+  bool is_intended_for(const ReadCommand& command) const {
+    return command.slice.group_component_count == group_component_count_ &&
+           command.now <= valid_until_;
+  }
+  ReadCommand make_command() const;
+  bool accept_heads(const ReadResult& heads);
+
+  WallSeconds valid_until_ = 0;
+  // The number of rows if all of them are live, and otherwise 0.
+  uint16_t live_row_count_ = 0;
+  uint8_t group_component_count_ = 0;
+  State state_ = State::absent;
+};
+
+}  // namespace widecore::storage
