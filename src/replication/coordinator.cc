@@ -90,6 +90,10 @@ Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,
                                      read_partition);
 }
 
+std::vector<PartitionRate> Coordinator::list_top_partitions() const {
+  return components_->context.hot_keys.list_top_partitions();
+}
+
 void Coordinator::set_recovery_hooks(const RecoveryHooks& hooks) {
   components_->context.local_replica.set_recovery_hooks(hooks);
 }

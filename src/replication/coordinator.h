@@ -7,6 +7,7 @@
 #include "model/mutation.h"
 #include "model/placement.h"
 #include "model/read_command.h"
+#include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/replica_hooks.h"
 #include "replication/replication_options.h"
 #include "runtime/task.h"
@@ -36,6 +37,7 @@ class CatchUpService;
 //   timeout           Too few replicas answered; a write may or may not be applied.
 //   replica_failure   Replicas reported errors; a write may or may not be applied.
 //   overloaded        A queue is full; a write may or may not be applied.
+//   rate_limited      The partition overloads its core; a write was applied nowhere.
 //   invalid_argument  The consistency level does not apply, or the mutation is too large.
 // The first three carry Error::replicas.
 class Coordinator {
@@ -61,6 +63,9 @@ class Coordinator {
   // have it for another reason, and the caller then continues that partition with read().
   Task<Result<ScanResult>> scan(const ReplicaMap& replica_map, const ScanCommand& command,
                                 RequestOptions options);
+
+  // The partitions that this core has recently coordinated most often, in descending order.
+  std::vector<PartitionRate> list_top_partitions() const;
 
   // The hooks must live as long as the core. Requests of other nodes are served from construction
   // on, so set them without suspending in between.
@@ -96,7 +101,6 @@ class Coordinator {
   // repair succeeds. The request is durable after the next checkpoint, within about 2 s.
   void request_repair(NodeId peer);
 
- 
   CatchUpService& get_catch_up();
 
  private:

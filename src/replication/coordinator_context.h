@@ -1,6 +1,8 @@
 #pragma once
 
 #include "replication/catch_up/delivery_tracker.h"
+#include "replication/hot_keys/hot_key_monitor.h"
+#include "replication/hot_keys/read_coalescer.h"
 #include "replication/local_replica.h"
 #include "replication/replica_directory.h"
 
@@ -48,6 +50,11 @@ struct CoordinatorContext {
   LocalReplica local_replica{rpc, store, deliveries, metrics};
   HedgePolicy hedge_policy{options};
   HedgePolicy forwarding_hedge_policy{options};
+  HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate), [this] {
+                           return static_cast<size_t>(metrics.unfinished_write_bytes.get_value()) >
+                                  options.max_unfinished_write_bytes / 8;
+                         }};
+  ReadCoalescer read_coalescer;
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
   uint64_t fence_count = 0;
 };

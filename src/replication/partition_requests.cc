@@ -90,10 +90,8 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
   co_return std::move(*result);
 }
 
-}  // namespace
-
-Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                Mutation mutation, RequestOptions options) {
+Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& replica_map,
+                             Mutation mutation, RequestOptions options) {
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(
       context.plan_request(replica_map, mutation.key.token, options, Operation::write, plan));
@@ -117,8 +115,8 @@ Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& r
   co_return {};
 }
 
-Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                         const ReadCommand& command, RequestOptions options) {
+Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                      const ReadCommand& command, RequestOptions options) {
   const PartitionKey& key = command.key;
   context.deliveries.prefetch_last_write(key);
   ReplicaPlan plan;
@@ -181,6 +179,35 @@ Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const Repl
     if (answers.data->empty()) co_return local_result;
     co_return deserialize<ReadResult>(*answers.data);
   }
+}
+
+template <typename T>
+Task<Result<T>> reject_request() {
+  co_return std::unexpected(
+      Error{ErrorCode::rate_limited, "the partition gets more requests than its core can serve"});
+}
+
+}  // namespace
+
+Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                Mutation mutation, RequestOptions options) {
+  if (context.hot_keys.classify_request(mutation.key, /*is_write=*/true) ==
+      HotKeyMonitor::Verdict::rejected) [[unlikely]] {
+    return reject_request<void>();
+  }
+  return execute_write(context, replica_map, mutation, options);
+}
+
+Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                         const ReadCommand& command, RequestOptions options) {
+  using enum HotKeyMonitor::Verdict;
+  const HotKeyMonitor::Verdict verdict =
+      context.hot_keys.classify_request(command.key, /*is_write=*/false);
+  if (verdict == ordinary) [[likely]]
+    return execute_read(context, replica_map, command, options);
+  if (verdict == rejected) return reject_request<ReadResult>();
+  return context.read_coalescer.read_coalesced(execute_read, context, replica_map, command,
+                                               options);
 }
 
 Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,

@@ -10,10 +10,10 @@
 
 namespace widecore::replication {
 
-// `unavailable` promises that a write was applied nowhere. Call this if an earlier attempt may
-// have.
+// `unavailable` and `rate_limited` promise that a write was applied nowhere. Call this if an
+// earlier attempt may have.
 inline void mark_outcome_unknown(Error& error) {
-  if (error.code != ErrorCode::unavailable) return;
+  if (error.code != ErrorCode::unavailable && error.code != ErrorCode::rate_limited) return;
   error.code = ErrorCode::timeout;
   error.replicas.received = 0;
 }

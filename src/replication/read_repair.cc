@@ -58,8 +58,7 @@ Result<MismatchResolver::ReplicaResults> MismatchResolver::decode_answers(
     const ByteBuffer* answer = round.find_answer(index);
     if (answer == nullptr) continue;
     if (answer->empty()) {
-      results[index] = {ByteBuffer(local_result.partition.view()), local_result.live_row_count,
-                        local_result.has_more, ByteBuffer(local_result.resume_position.view())};
+      results[index] = copy_result(local_result);
     } else {
       ASSIGN_OR_RETURN(results[index], deserialize<ReadResult>(*answer));
     }

@@ -95,6 +95,11 @@ ReadResult select_until(ReadCommand command, Bytes merged, const std::optional<s
 
 }  // namespace
 
+ReadResult copy_result(const ReadResult& result) {
+  return {ByteBuffer(result.partition.view()), result.live_row_count, result.has_more,
+          ByteBuffer(result.resume_position.view())};
+}
+
 bool are_results_equal(const ReadResult& left, const ReadResult& right) {
   return left.partition.view() == right.partition.view() && left.has_more == right.has_more &&
          left.resume_position.view() == right.resume_position.view();

@@ -7,6 +7,7 @@
 // Combines the differing results that replicas returned for one partition.
 namespace widecore::replication {
 
+ReadResult copy_result(const ReadResult& result);
 bool are_results_equal(const ReadResult& left, const ReadResult& right);
 
 // Merges `versions` and applies `command`. The result ends at the first position about which some

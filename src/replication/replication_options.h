@@ -12,6 +12,9 @@ struct ReplicationOptions {
   // If set, a quorum read needs the storage of only one replica unless a write of its partition is
   // pending. Otherwise it compares the results of all the replicas that it counts.
   bool uses_tracked_reads = true;
+  // The requests per second from which a partition's reads are coalesced, and it may be
+  // rate-limited.
+  uint32_t hot_key_rate = 4000;
   // A read that is still incomplete after the 97th percentile of recent replica latency, within
   // these bounds, is also sent to a spare replica. The upper bound rises on a slower network.
   Duration min_hedge_delay = 200us;

@@ -40,6 +40,8 @@ Task<> Connection::run_outbound() {
   Result<Socket> socket = co_await connect_to(
       remote.address,
       {.source = SocketAddress{options.address.ip, 0}, .timeout = options.connect_timeout});
+  peer_.has_connect_timed_out_ =
+      !socket && socket.error().code == ErrorCode::timeout && !peer_.is_connected();
   if (socket) {
     append_preamble(socket->get_output(), preamble);
     socket = co_await authenticate_outbound(options, std::move(*socket), preamble, remote.address);

@@ -22,6 +22,9 @@ class Peer {
   bool is_connected() const { return active_ != nullptr && active_->is_established(); }
   // True from a failed connection attempt until a connection is established.
   bool has_failed_to_connect() const { return reconnect_delay_ != Duration::zero(); }
+  // True if the last connection attempt got no answer at all, so that nothing was sent on it.
+  bool has_connect_timed_out() const { return has_connect_timed_out_; }
+  MonotonicTime get_reconnect_time() const { return reconnect_time_; }
   // True while sends return `unreachable`.
   bool is_backing_off() const { return active_ == nullptr && get_cached_time() < reconnect_time_; }
 
@@ -83,6 +86,7 @@ class Peer {
   Duration reconnect_delay_{};
   MonotonicTime reconnect_time_;
   Error connect_error_;
+  bool has_connect_timed_out_ = false;
 };
 
 // Answers one received call, at once or later; copy it to keep it. Sending does nothing if the

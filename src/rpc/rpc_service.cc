@@ -13,18 +13,23 @@ constexpr size_t kHandlerOverheadBytes = 4_KiB;
 
 class AwaitedCall final : public Call {
  public:
-  Event completed;
-  Result<ByteBuffer> result;
-
- private:
+  explicit AwaitedCall(const Peer& peer) : peer_(peer) {}
   void handle_response(Bytes payload) override {
     result = ByteBuffer(payload);
     completed.set();
   }
   void handle_failure(const Error& error) override {
     result = std::unexpected(error);
+    is_unsent = peer_.has_connect_timed_out();
     completed.set();
   }
+
+  Event completed;
+  Result<ByteBuffer> result;
+  bool is_unsent = false;
+
+ private:
+  const Peer& peer_;
 };
 
 Task<> reject_connection(Socket socket, Error reason) {
@@ -66,14 +71,18 @@ void RpcService::register_raw_handler(Verb verb, RawHandler handler) {
 
 Task<Result<ByteBuffer>> RpcService::call_raw(Endpoint endpoint, Verb verb, ByteBuffer payload,
                                               MonotonicTime deadline) {
-  if (get_monotonic_time() < deadline) {
-    Peer& peer = get_peer(endpoint, verb.lane);
-    AwaitedCall call;
+  Peer& peer = get_peer(endpoint, verb.lane);
+  // A connection attempt from before the end of a partition still times out, so bulk work, which is
+  // expensive to abort, gets a second one.
+  for (bool may_retry = verb.lane == Lane::bulk; get_monotonic_time() < deadline;
+       may_retry = false) {
+    AwaitedCall call(peer);
     const SendStatus status =
         peer.start_call(verb, call, [&](ByteBuffer& output) { output.append(payload); });
-    if (status != SendStatus::queued) co_return std::unexpected(peer.describe_send_failure(status));
-    payload = {};
-    if (co_await call.completed.wait_until(deadline)) co_return std::move(call.result);
+    if (status != SendStatus::queued) call.handle_failure(peer.describe_send_failure(status));
+    if (!co_await call.completed.wait_until(deadline)) break;
+    if (!may_retry || !call.is_unsent) co_return std::move(call.result);
+    co_await sleep_until(std::min(deadline, peer.get_reconnect_time()));
   }
   co_return make_error(ErrorCode::timeout, "{} did not answer verb {} before the deadline",
                        format_endpoint(endpoint), verb.id);

@@ -102,6 +102,9 @@ std::vector<Setting> build_settings() {
                      "The largest CQL request. At most 1/32 of memory_per_core takes effect."),
       define_setting("tracked_reads", &C::tracked_reads,
                      "Whether a quorum read may read the storage of only one replica."),
+      define_setting("hot_key_rate", &C::hot_key_rate,
+                     "The requests per second from which a partition's reads are coalesced, and it "
+                     "may be rate-limited."),
       define_setting("max_backlog_size", &C::max_backlog_size,
                      "The commit log that each core keeps for a replica that missed writes."),
       define_setting("repair_interval_s", &C::repair_interval_s, 0s, 8760h,

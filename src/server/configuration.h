@@ -54,6 +54,7 @@ struct Configuration {
   uint32_t max_connections = 30'000;
   ByteSize max_frame_size{16_MiB};
   bool tracked_reads = true;
+  uint32_t hot_key_rate = 4000;
   ByteSize max_backlog_size{16_GiB};
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
   ByteSize repair_bytes_per_second{16_MiB};

@@ -232,6 +232,7 @@ Task<Result<>> Node::create_replica_services() {
         *services.rpc, *services.cluster, *services.store,
         replication::ReplicationOptions{
             .uses_tracked_reads = configuration_.tracked_reads,
+            .hot_key_rate = configuration_.hot_key_rate,
             .max_unfinished_write_bytes = get_memory_share(kUnfinishedWriteMemoryFraction),
             .max_backlog_bytes = configuration_.max_backlog_size.bytes});
     services.coordinator->set_purge_hooks(*services.purge_gate);

@@ -91,6 +91,9 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   // A discard may also have dropped writes that were acknowledged since the first fence.
   CO_RETURN_IF_ERROR(co_await fence_sources(sources));
 
+  // The replicas that were left out still consider their writes delivered to this node.
+  if (!std::ranges::all_of(jobs, &Job::has_all_sources)) co_await request_repair_with_all_peers();
+
   std::vector<Task<Result<>>> core_tasks;
   core_tasks.reserve(context_.cores.size());
   for (uint32_t core = 0; core < context_.cores.size(); ++core) {
@@ -105,6 +108,15 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   CO_RETURN_IF_ERROR(co_await context_.save_state());
   CO_RETURN_IF_ERROR(outcome);
   co_return std::ranges::count(jobs, false, &Job::has_all_sources);
+}
+
+Task<> RangeRebuilder::request_repair_with_all_peers() {
+  const auto metadata = context_.get_metadata();
+  co_await context_.run_on_cores([&](const RecoveryCore& core) {
+    for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+      if (node.id != metadata->get_local_node_id()) core.coordinator->request_repair(node.id);
+    }
+  });
 }
 
 // The store refuses these reads itself until the gate does.
@@ -210,8 +222,9 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job) {
   const Loss& loss = job.loss;
   const RepairScope scope{loss.span, {loss.table_id}};
   for (const NodeId source : job.sources) {
-    CO_RETURN_IF_ERROR(co_await run_on_core(
-        loss.core, [&] { return context_.cores[loss.core].repair->pull_from_peer(source, scope); }));
+    CO_RETURN_IF_ERROR(co_await run_on_core(loss.core, [&] {
+      return context_.cores[loss.core].repair->pull_from_peer(source, scope);
+    }));
   }
   // If a purge round ended meanwhile, the next round discards the span and copies it again.
   if (needs_discard(loss)) co_return Result<>();

@@ -38,6 +38,7 @@ class RangeRebuilder {
   Task<Result<>> import_storage_losses();
   bool can_list_tables() const;
   std::vector<Job> plan_jobs(bool accepts_data_loss);
+  Task<> request_repair_with_all_peers();
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);
   bool needs_discard(const Loss& loss) const;
   Task<Result<>> discard_damaged_data(std::vector<Job>& jobs);

@@ -16,6 +16,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_repair_command(),
       make_compare_replicas_command(),
       make_scrub_command(),
+      make_top_partitions_command(),
       make_snapshot_command(),
       make_restore_command(),
       make_reload_certificates_command(),

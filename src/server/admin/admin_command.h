@@ -71,5 +71,6 @@ AdminCommand make_compact_command();
 AdminCommand make_repair_command();
 AdminCommand make_compare_replicas_command();
 AdminCommand make_scrub_command();
+AdminCommand make_top_partitions_command();
 
 }  // namespace widecore::server

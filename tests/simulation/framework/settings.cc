@@ -90,6 +90,8 @@ Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_fau
   if (std::ranges::count(settings.fault_kinds, FaultKind::clock_skew) == 0) {
     settings.max_clock_skew = {};
   }
+  settings.uses_tracked_reads = random.draw_bool(0.85);
+  settings.coalesces_reads = random.draw_bool(0.3);
   return settings;
 }
 

@@ -211,6 +211,14 @@ TEST_F(RpcTest, DetectsPartitionAndRecovers) {
   EXPECT_OK(call_server());
 }
 
+TEST_F(RpcTest, BulkCallSurvivesConnectTimeoutFromBeforeHealing) {
+  simulation.partition_machines(client.machine, server.machine);
+  EXPECT_EQ(get_error_code(client.call_peer(server.get_endpoint(), BulkEcho{})),
+            ErrorCode::connection_failed);
+  simulation.heal_network();
+  EXPECT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
+}
+
 TEST_F(RpcTest, ReplacesStaleConnectionWhenRestartedPeerConnects) {
   ASSERT_OK(call_server());
   server.machine.cut_power();

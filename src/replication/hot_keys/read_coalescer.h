@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "model/placement.h"
+#include "model/read_command.h"
+#include "replication/replication_options.h"
+#include "runtime/metrics.h"
+#include "runtime/synchronization.h"
+
+namespace widecore::replication {
+
+struct CoordinatorContext;
+
+// Lets identical reads share one execution. A read joins only a batch that has not started, so its
+// result is as fresh as if it had run alone. One instance per core.
+class ReadCoalescer {
+ public:
+  using ReadFunction = Task<Result<ReadResult>> (*)(CoordinatorContext&, const ReplicaMap&,
+                                                    const ReadCommand&, RequestOptions);
+
+  // Returns what `execute_read` returns for the other arguments.
+  Task<Result<ReadResult>> read_coalesced(ReadFunction execute_read, CoordinatorContext& context,
+                                          const ReplicaMap& replica_map, const ReadCommand& command,
+                                          RequestOptions options);
+
+ private:
+  struct Batch {
+    ByteBuffer identity;
+    bool has_started = false;
+    Event is_finished;
+    std::optional<ReadResult> result;  // Set if the read succeeded and others have joined.
+  };
+
+  // Returns the newest batch of `identity_`, or null.
+  std::shared_ptr<Batch> find_batch() const;
+
+  std::vector<std::shared_ptr<Batch>> batches_;  // The unfinished ones, oldest first.
+  ByteBuffer identity_;                          // Reused for each read.
+  Counter& coalesced_reads_ =
+      register_counter("widecore_coordinator_coalesced_reads_total",
+                       "Reads answered with the result of an identical read.");
+};
+
+}  // namespace widecore::replication

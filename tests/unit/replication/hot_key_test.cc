@@ -1,0 +1,113 @@
+#include <gmock/gmock.h>
+
+#include "replication/hot_keys/hot_key_monitor.h"
+#include "unit/replication/replica_cluster.h"
+
+namespace widecore::replication {
+namespace {
+
+using enum HotKeyMonitor::Verdict;
+
+constexpr Bytes kViralKey = "viral";
+
+struct RejectionCounts {
+  int viral = 0;
+  int other = 0;
+};
+
+// Offers 50,000 requests per second for one key, and `other_rate` for distinct keys, for one
+// second.
+Task<RejectionCounts> offer_requests(HotKeyMonitor& monitor, int other_rate) {
+  RejectionCounts counts;
+  for (int millisecond = 0; millisecond < 1000; ++millisecond) {
+    for (int index = 0; index < 50; ++index) {
+      counts.viral +=
+          monitor.classify_request(make_partition_key(kViralKey), index % 5 == 0) == rejected;
+    }
+    for (int index = 0; index < other_rate / 1000; ++index) {
+      const std::string key = std::to_string(get_random()());
+      counts.other += monitor.classify_request(make_partition_key(key), false) != ordinary;
+    }
+    co_await sleep_for(1ms);
+  }
+  co_return counts;
+}
+
+TEST(HotKeyMonitorTest, NamesHeavyHitterAndRejectsOnlyItDuringOverload) {
+  run_in_simulation([]() -> Task<> {
+    bool has_backlog = false;
+    HotKeyMonitor monitor(4000, [&] { return has_backlog; });
+    EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
+    const PartitionRate top = monitor.list_top_partitions().at(0);
+    EXPECT_EQ(top.key, kViralKey);
+    EXPECT_NEAR(top.reads_per_second, 40'000, 8000);
+    EXPECT_NEAR(top.writes_per_second, 10'000, 4000);
+
+    has_backlog = true;
+    const RejectionCounts counts = co_await offer_requests(monitor, 50'000);
+    EXPECT_THAT(counts.viral, testing::AllOf(testing::Gt(30'000), testing::Lt(45'000)));
+    EXPECT_EQ(counts.other, 0);
+    EXPECT_EQ(monitor.list_top_partitions().at(0).limit_per_second, 5000);
+
+    has_backlog = false;
+    co_await offer_requests(monitor, 50'000);
+    co_await offer_requests(monitor, 50'000);
+    EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
+    co_await sleep_for(1s);
+    EXPECT_THAT(monitor.list_top_partitions(), testing::IsEmpty());
+  });
+}
+
+TEST(HotKeyMonitorTest, RejectsNothingWithoutOtherTrafficOrDominantKey) {
+  for (const int other_rate : {0, 200'000}) {
+    run_in_simulation([&]() -> Task<> {
+      HotKeyMonitor monitor(4000, [] { return true; });
+      EXPECT_EQ((co_await offer_requests(monitor, other_rate)).viral, 0);
+    });
+  }
+}
+
+TEST(ReadCoalescerTest, SharedReadsAreFreshAndMatchTheirOwnCommand) {
+  ReplicaCluster cluster({{1}, {1}, {1}});
+  cluster.simulation.set_network_options({.spike_probability = 0.05, .max_spike = 3ms});
+  int64_t acknowledged_value = 0;
+  const auto write_value = [&](int64_t value) -> Task<> {
+    const std::string rows = merge_changes({make_row_write(1, 1, value, std::to_string(value)),
+                                            make_row_write(1, 2, value, "second")});
+    EXPECT_OK(co_await cluster.get_node(1).coordinators[0]->write(
+        cluster.get_replica_map(), {make_partition_key(kViralKey), rows},
+        ReplicaCluster::make_options(ConsistencyLevel::quorum)));
+    acknowledged_value = value;
+  };
+  const auto check_read = [&](uint32_t row_limit) -> Task<> {
+    const int64_t min_value = acknowledged_value;
+    const ReadCommand command{
+        make_partition_key(kViralKey), {.row_limit = row_limit}, kDefaultByteLimit, kNow};
+    CO_ASSERT_OK_AND_ASSIGN(const ReadResult result,
+                            co_await cluster.get_node(0).coordinators[0]->read(
+                                cluster.get_replica_map(), command,
+                                ReplicaCluster::make_options(ConsistencyLevel::quorum)));
+    EXPECT_EQ(result.live_row_count, row_limit);
+    EXPECT_GE(std::stoll(list_row_values({}, result).at(0)), min_value);
+  };
+  cluster.simulation.run_task(cluster.get_machine(1), [&] { return write_value(1); });
+  cluster.get_machine(1).spawn_task([&]() -> Task<> {
+    for (int64_t value = 2;; ++value) {
+      co_await write_value(value);
+      co_await sleep_for(5ms);
+    }
+  });
+  constexpr int kReadCount = 120'000;
+  cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+    WaitGroup reads;
+    for (int index = 0; index < kReadCount; ++index) {
+      reads.spawn(check_read(1 + index % 2));
+      if (index % 2 == 0) co_await sleep_for(30us);
+    }
+    co_await reads.wait();
+  });
+  EXPECT_GT(cluster.read_metric(0, "widecore_coordinator_coalesced_reads_total"), kReadCount / 2);
+}
+
+}  // namespace
+}  // namespace widecore::replication
