@@ -12,34 +12,16 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 COPIED_PATHS = ("CMakeLists.txt", "CMakePresets.json", "cmake", "src", "tests")
+# A planted bug may leave a variable unused.
+WARNING_SUPPRESSION = '#pragma clang diagnostic ignored "-Weverything"\n'
 
 
-def copy_source(directory: Path) -> None:
-    """Replaces the source in `directory` and keeps its build directory."""
-    directory.mkdir(parents=True, exist_ok=True)
-    for name in COPIED_PATHS:
-        if (ROOT / name).is_dir():
-            shutil.rmtree(directory / name, ignore_errors=True)
-            shutil.copytree(ROOT / name, directory / name, copy_function=shutil.copy)
-        else:
-            shutil.copy(ROOT / name, directory / name)
-    launcher = ["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"] if shutil.which("ccache") else []
-    # A planted bug may leave a variable unused.
-    flags = "-DCMAKE_CXX_FLAGS=-O1 -w"
-    subprocess.run(
-        ["cmake", "--preset", "dev", flags, *launcher],
-        cwd=directory,
-        check=True,
-        stdout=subprocess.DEVNULL,
-    )
-
-
-def substitute_text(source: str, bug: dict[str, str]) -> str:
-    """Replaces the one occurrence of bug["old"] in `source`, ignoring differences in whitespace."""
-    pattern = r"\s*".join(re.escape(token) for token in re.findall(r"\w+|\S", bug["old"]))
-    result, count = re.subn(pattern, lambda _: bug["new"], source)
+def substitute_text(source: str, edit: dict[str, str]) -> str:
+    """Replaces the one occurrence of edit["old"] in `source`, ignoring whitespace."""
+    pattern = r"\s*".join(re.escape(token) for token in re.findall(r"\w+|\S", edit["old"]))
+    result, count = re.subn(pattern, lambda _: edit["new"], source)
     if count != 1:
-        sys.exit(f"{bug['name']}: 'old' occurs {count} times in {bug['file']}, expected once")
+        sys.exit(f"{edit['name']}: 'old' occurs {count} times in {edit['file']}, expected once")
     return result
 
 
@@ -48,25 +30,48 @@ def load_bugs() -> dict[str, dict[str, str]]:
     bugs: dict[str, dict[str, str]] = {}
     for edit in tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())["bug"]:
         sources = bugs.setdefault(edit["name"], {})
-        source = sources.get(edit["file"]) or (ROOT / edit["file"]).read_text()
-        sources[edit["file"]] = substitute_text(source, edit)
+        file = edit["file"]
+        source = sources.get(file) or WARNING_SUPPRESSION + (ROOT / file).read_text()
+        sources[file] = substitute_text(source, edit)
     return bugs
 
 
-def find_failure(arguments: argparse.Namespace) -> str | None:
-    """Builds the copy and returns the message of a failing seed, if there is one."""
+def copy_source(directory: Path) -> None:
+    """Replaces the source in `directory` and configures its build."""
+    (directory / "programs").mkdir(parents=True, exist_ok=True)
+    for name in COPIED_PATHS:
+        if (ROOT / name).is_dir():
+            shutil.rmtree(directory / name, ignore_errors=True)
+            shutil.copytree(ROOT / name, directory / name, copy_function=shutil.copy)
+        else:
+            shutil.copy(ROOT / name, directory / name)
+    launcher = ["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"] if shutil.which("ccache") else []
     subprocess.run(
-        ["ninja", "--quiet", "-C", "build/dev", f"-j{arguments.jobs}", "widecore_simulation"],
-        cwd=arguments.directory,
+        ["cmake", "--preset", "dev", *launcher], cwd=directory, check=True, capture_output=True
+    )
+
+
+def build_program(directory: Path, name: str, sources: dict[str, str], job_count: int) -> Path:
+    """Builds the simulation with `sources` in place of the files that they name."""
+    original_sources = {file: (directory / file).read_text() for file in sources}
+    for file, source in sources.items():
+        (directory / file).write_text(source)
+    subprocess.run(
+        ["ninja", "--quiet", "-C", "build/dev", f"-j{job_count}", "widecore_simulation"],
+        cwd=directory,
         check=True,
     )
-    command = ["build/dev/bin/widecore_simulation", "--max-failures=1", f"--jobs={arguments.jobs}"]
-    command.append(f"--seeds=1-{arguments.seed_count}")
-    if arguments.without:
-        command.append(f"--without={arguments.without}")
+    for file, source in original_sources.items():
+        (directory / file).write_text(source)
+    program = directory / "programs" / name
+    shutil.copy(directory / "build/dev/bin/widecore_simulation", program)
+    return program
+
+
+def find_failure(program: Path, seeds: str, job_count: int) -> str | None:
+    """Returns the message of a failing seed, which starts with "seed N", if there is one."""
     simulation = subprocess.run(
-        command,
-        cwd=arguments.directory,
+        [program, "--max-failures=1", f"--jobs={job_count}", f"--seeds={seeds}"],
         capture_output=True,
         text=True,
         check=False,
@@ -77,28 +82,27 @@ def find_failure(arguments: argparse.Namespace) -> str | None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant (default: all)")
-    parser.add_argument("--seed-count", type=int, default=2000)
-    parser.add_argument("--without", help="fault kinds to leave out, separated by commas")
+    parser.add_argument("--seed-count", type=int, default=20_000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=ROOT / "build" / "planted_bugs")
+    parser.add_argument(
+        "--build-only", action="store_true", help="only leave the programs in DIRECTORY/programs"
+    )
     arguments = parser.parse_args()
-
     bugs = load_bugs()
     if unknown_names := set(arguments.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
 
     copy_source(arguments.directory)
-    if failure := find_failure(arguments):
-        sys.exit(f"the unchanged source fails: {failure}")
+    unchanged_program = build_program(arguments.directory, "unchanged", {}, arguments.jobs)
     missed_count = 0
     for name in arguments.names or bugs:
-        paths = {arguments.directory / file: source for file, source in bugs[name].items()}
-        original_sources = {path: path.read_text() for path in paths}
-        for path, source in paths.items():
-            path.write_text(source)
-        failure = find_failure(arguments)
-        for path, source in original_sources.items():
-            path.write_text(source)
+        program = build_program(arguments.directory, name, bugs[name], arguments.jobs)
+        if arguments.build_only:
+            continue
+        failure = find_failure(program, f"1-{arguments.seed_count}", arguments.jobs)
+        if failure and find_failure(unchanged_program, failure.split()[1], 1):
+            sys.exit(f"the unchanged source fails too: {failure}")
         missed_count += failure is None
         print(f"{name}: {'MISSED' if failure is None else failure[:160]}", flush=True)
     return 1 if missed_count else 0
