@@ -11,7 +11,7 @@ import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-COPIED_PATHS = ("CMakeLists.txt", "CMakePresets.json", "cmake", "src", "tests")
+COPIED_PATHS = ("CMakeLists.txt", "CMakePresets.json", "cmake", "examples", "src", "tests")
 # A planted bug may leave a variable unused.
 WARNING_SUPPRESSION = '#pragma clang diagnostic ignored "-Weverything"\n'
 
