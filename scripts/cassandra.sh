@@ -52,6 +52,7 @@ num_tokens: 1
 initial_token: $((((2 * $1 - 1 - options[nodes]) * ((1 << 62) / options[nodes])) * 2))
 auto_bootstrap: false
 auto_snapshot: false
+batch_size_fail_threshold: 16MiB
 listen_address: ${options[address-prefix]}$1
 rpc_address: ${options[address-prefix]}$1
 seed_provider:

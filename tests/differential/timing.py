@@ -14,7 +14,7 @@ from functools import partial
 from cassandra.cluster import Cluster, Session
 from cassandra.query import BatchStatement, BatchType
 
-WARMUP_COUNT = 30
+WARMUP_COUNT = 20
 RUN_COUNT = 15
 Operation = Callable[[], object]
 

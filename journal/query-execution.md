@@ -1,0 +1,65 @@
+# Query execution
+
+## Problem
+
+The whole budget of a QUORUM read is about 10 us of CPU. A typical lookup returns 16 to 32 rows, so
+the CQL layer may spend about 50 ns on a row. It must also serve all of CQL, without a second
+implementation for the common case.
+
+## Design
+
+Everything that does not depend on values is decided when a statement is compiled: the key and slice
+conditions, a table from column id to result slot, and the encoded result metadata. Execution is one
+coroutine. `RowDecoder` turns an encoded row into views, and `PageBuilder` copies them to the
+response; neither allocates for a row of plain columns. Both are synchronous, so the fuzzer and the
+microbenchmark drive them without a cluster.
+
+`GROUP BY` without aggregates and filters is pushed down as "the first live row of each group". A
+replica knows no schema, so it also counts a row that only a dropped column keeps live. The first
+plan was to turn push-down off for a table that ever dropped a column. That would have slowed the
+main query for ever; instead the coordinator reads again after such a row.
+
+System tables are encoded as partitions and go through the same code, which gave them paging,
+filtering and functions at no cost.
+
+## Measurements
+
+`cql_benchmark`, release build, a page of 20 rows of `feature, event_time, value`.
+
+The machine was busy, and identical runs differed by a factor of two. Each figure is the fastest of
+25 short repetitions, in three alternating rounds.
+
+| Version | ns per page |
+|---|---|
+| One append per value | 1,461; 1,217; 733 |
+| One reservation per row, word copies of short values, and the row loop inlined | 589; 624; 583 |
+
+The three changes were measured only together. In three later rounds of single runs the second
+version took 971, 597 and 1,187 ns against 1,244, 1,229 and 715, so the gain is not certain. Encoding
+an `INSERT` takes 220 to 430 ns, and compiling the lookup 3.4 to 5.1 us.
+
+On three real nodes running `bid-lookup-cached` (40,000 users, 90,000 operations/s), the functions of
+`src/cql` had 2.7% of a node's samples, without the library functions that they call. That is 1.8 us
+of the 52 us of CPU per operation, and 1.0 us of it is the two row loops. Nothing else in the layer
+exceeded 0.2 us, so it was not tuned further.
+
+In the timings of `docs/cql.md`, the worst gap to Cassandra is a small logged batch, 16.5 ms against
+9.3, because the record and the mutations are synced one after the other. Atomicity needs that order.
+
+## Comparison with Cassandra
+
+Comparing the bytes of rows and metadata, rather than a driver's decoded values, found these defects
+in widecore:
+
+- Protocol v4 has no type id for `duration`; it is a custom type there.
+- Groups of several partitions were ordered by their prefix, not by their first row.
+- An unset key in `DELETE c[?]` was refused, and an unset value hid a list index out of range.
+- Missing refusals: clustering restrictions with only static columns selected, `DISTINCT` with a
+  sort, `CONTAINS` beside a slice, a string as a duration.
+- The names of set element markers and of identity casts.
+
+The guess that most differences would be ours was wrong. Cassandra 5.0.6 failed 0.7% of the
+statements with an internal error, mostly grouped or paged reads over range tombstones, and gave the
+wrong answers that `docs/cql.md` lists. Those were not copied.
+
+The stock drivers found one more: the Rust driver sends `CQL_VERSION` 4.0.0, which was refused.
