@@ -1,0 +1,73 @@
+# Compaction: one run on disk, the rest in memory
+
+## Problem
+
+All local nodes share a disk of about 120,000 reads/s. Writes are Zipf 0.5 appends, so nearly every
+run of any size holds a part of nearly every user: Bloom filters do not help, and each run on disk
+costs each cache miss one read. Writes are few and small, so write amplification is affordable.
+
+## Design
+
+The last-write-wins merge does not depend on order, so runs need no levels or ages. One operation
+does everything: merge a token span of some runs into the largest of them, and cut that span out of
+the others. New runs stay in memory, and a rolling merge sweeps them into the base run in token
+order. Its rate is an exponential function of how full the resident budget is, so it settles where
+it keeps up, with no estimate of the write rate. Tier merges bound the run count when ingest is faster.
+
+## Measurements
+
+Three nodes of 2 cores, 128 MiB per core and 275,000 users (1/8 of `bid-lookup`), classic reads,
+24,000 operations/s. The machine had a load average of 60 to 140, so latencies varied tenfold between
+equal runs, and only counters are given. Each row is one run unless it lists several.
+
+| | Rolling | Tiered |
+|---|---|---|
+| Disk reads per cache miss (10% of lookups are unknown users) | 0.82, 0.83 | 1.80 |
+| Bytes per read | 5,400 | 3,500 |
+| Compaction output for the 4.5 GB load, until idle | 11.4 GB, 10.2 GB | 8.7 GB |
+| Compaction output over flushed bytes, during lookups | 9.5, 7.4 | none within the run |
+| `ingest` at 150,000 writes/s for 50 s, 256 MiB per core: output over flushed bytes | 4.4 | 1.1 |
+| The same: disk reads per checking read | 1.00 | 7.07 |
+
+Rolling is the default. `tiered_compaction` remains for data that is rarely read. The tiered figure
+for lookups is a favourable one: it was taken just after a large merge, and rises as runs accumulate.
+
+With 1,170,000 users (17 times memory, 19 GB) there were 0.86 reads per miss, 34 s after a load of
+78 s. That run was too short for a steady state. The rolling rate should settle at about
+`flush rate x base size / (1.5 x resident budget)`, which for 15,000 operations/s per core at this
+density is an estimated 150 MB/s per core.
+
+## What went wrong
+
+- **Tier merges first, always.** After a load, large tier merges ran for a whole pass, and the rolling
+  merge then rewrote their output. Lookups meanwhile paid 2.5 reads. A tier of more than a fifth of
+  the table now waits for the rolling merge, unless the run count is near its limit. The same commit
+  (10747be) overlapped reads and writes with merging, and the two were not timed apart. The bytes show
+  the first change, and the rate shows the second:
+
+  | | Before | After |
+  |---|---|---|
+  | Data outside the base runs when the load ends | 55% | 36%, 54% |
+  | Compaction output after the load | 6.1 GB | 3.3 GB, 3.6 GB |
+  | Time until the upper runs are resident | 9 s | 4 s, 6 s |
+
+- **Shares do not help an overloaded core.** A loop iteration runs one background slice of 100 us.
+  When lookups began at 60,000 operations/s right after the load, requests queued for 2 s and
+  compaction fell to 15 MB/s, so the extra reads that caused the overload remained. Shares now rise to
+  their maximum while reads pay for a backlog, which helps only below saturation, and was not measured
+  by itself. Let `widecore_compaction_backlog_ratio` fall below 1 before sending peak traffic.
+- **Resident chunks of 128 KiB.** With 4 KiB alignment mimalloc gave each 192 KiB, 50% more than the
+  budget counted. Chunks of 124 KiB occupy 128 KiB.
+- **Backlog in live bytes.** Memory is released by chunk, so with a small budget memory ran out while
+  the backlog looked low, and lookups took up to 1.10 reads. The larger of the two now counts.
+
+## Purging
+
+The usual rule, "purge only if no other run or memtable has the key", never purges a user who is
+written continually, and those users hold most expired rows. The rule here compares timestamps
+instead. It needs each file's least timestamp, so the writer parses every row: 4.5% of a node's CPU
+time during a load, before equal expiry times were added together.
+
+A cached large partition keeps rows that its partition tombstone covers. A read that took its header
+from the purged SSTables and its blocks from the cache would have resurrected them, so a read drops a
+cache entry whose tombstone differs from its own.
