@@ -17,7 +17,7 @@ struct ReplicationOptions {
   uint32_t hot_key_rate = 4000;
   // A read that is still incomplete after the 97th percentile of recent replica latency, within
   // these bounds, is also sent to a spare replica. The upper bound rises on a slower network.
-  Duration min_hedge_delay = 200us;
+  Duration min_hedge_delay = 400us;
   Duration max_hedge_delay = 800us;
   // The long-term limit of hedges per read. Hedges around a silent replica are exempt.
   double max_hedge_ratio = 0.1;

@@ -58,7 +58,7 @@ class Connection {
   bool is_established() const { return remote_instance_id_.has_value(); }
   std::optional<uint64_t> get_remote_instance_id() const { return remote_instance_id_; }
   size_t get_unsent_bytes() const {
-    return is_connected_ ? socket_.get_unsent_bytes() : early_output_.size();
+    return held_output_.size() + (is_connected_ ? socket_.get_unsent_bytes() : 0);
   }
 
   // Returns false if the payload is too large.
@@ -66,8 +66,7 @@ class Connection {
   bool send_frame(const Frame& header, Serializer&& append_payload) {
     context_.sent_frames.increment();
     is_reply_due_ |= header.kind != FrameKind::pong;
-    return append_frame(is_connected_ ? socket_.get_output() : early_output_, header,
-                        append_payload);
+    return append_frame(select_output(), header, append_payload);
   }
 
   // Makes `call` pending and returns its id.
@@ -95,6 +94,9 @@ class Connection {
     uint32_t generation = 0;  // Distinguishes a late response from one to the slot's next call.
   };
 
+  ByteBuffer& select_output();
+  void send_held_output();
+  void schedule_next_send();
   Task<> receive_frames();
   void dispatch_frame(const Frame& frame);
   void dispatch_request(const Frame& frame);
@@ -111,7 +113,10 @@ class Connection {
   const uint64_t id_;
   Socket socket_;
   bool is_connected_ = false;
-  ByteBuffer early_output_;  // Frames queued before the socket is connected.
+  // Frames that wait for the socket to connect, or for `send_timer_`.
+  ByteBuffer held_output_;
+  MonotonicTime next_send_time_;
+  Timer send_timer_;
   std::optional<uint64_t> remote_instance_id_;
   std::optional<Error> close_reason_;
   std::vector<CallSlot> slots_;

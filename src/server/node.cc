@@ -66,7 +66,8 @@ rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreS
   return {.cluster_name = configuration.cluster_name,
           .address = {configuration.listen_address, configuration.internode_port},
           .cluster_secret = security.cluster_secret,
-          .tls = configuration.internode_tls ? security.tls.get() : nullptr};
+          .tls = configuration.internode_tls ? security.tls.get() : nullptr,
+          .max_send_interval = configuration.internode_send_interval_us * 1us};
 }
 
 Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& configuration) {
