@@ -93,6 +93,7 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
       co_await storage::Store::open({
           .directory = directory,
           .memory_bytes = get_memory_share(configuration.storage_memory_percent / 100.0),
+          .min_sync_interval = configuration.min_sync_interval_us,
           .retains_log_at_open = true,
           .compaction_strategy = configuration.tiered_compaction
                                      ? storage::CompactionStrategy::tiered

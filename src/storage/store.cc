@@ -5,6 +5,7 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "runtime/cross_core.h"
+#include "storage/cache_warmer.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
 #include "storage/read_path.h"
@@ -16,6 +17,10 @@ constexpr size_t kMinMemoryBytes = 1_MiB;
 constexpr double kMaxReservedFraction = 0.9;
 constexpr size_t kMinLogAlignment = 512;
 constexpr size_t kPrefetchGroupSize = 12;
+// A batch of this many records shows that writes arrive faster than syncs complete.
+constexpr size_t kBusyBatchRecordCount = 4;
+constexpr size_t kMaxHotKeyFileBytes = 1_MiB;
+constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
 
 std::string get_log_directory(const std::string& directory) { return directory + "/log"; }
@@ -140,6 +145,9 @@ struct Store::Components {
   RowCache cache;
   ReadPath read_path;
   Flusher flusher;
+  Store own_store{*this};  // Unlike the one that open() returns, it is never destroyed.
+  CacheWarmer cache_warmer{own_store, cache, options.directory + "/hot_keys",
+                           std::min(options.memory_bytes / 1024, kMaxHotKeyFileBytes)};
   Event needs_maintenance;
   std::optional<Error> disk_space_error;
   Counter& write_count =
@@ -209,11 +217,17 @@ Task<> Store::Components::replay_batch(const LogBatch& batch) {
 }
 
 Task<> Store::Components::run_write_loop() {
+  MonotonicTime next_sync_time;
   while (true) {
     co_await log.wait_for_records();
+    if (get_cached_time() < next_sync_time && !log.has_full_batch())
+      co_await sleep_until(next_sync_time);
     write_stall_count.increment(memtables.is_full());
     while (memtables.is_full()) co_await memtables.get_state_change().wait();
+    next_sync_time = get_cached_time();
     const QueuedBatch& batch = *co_await log.commit_batch();
+    if (batch.completions.size() >= kBusyBatchRecordCount)
+      next_sync_time += options.min_sync_interval;
     LogRecordCursor cursor(batch.get_records());
     for (std::span completions(batch.completions); !completions.empty();) {
       std::array<LogRecord, kPrefetchGroupSize> group;
@@ -315,6 +329,7 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
   components.register_metrics();
   spawn(SchedulingClass::write, components.run_write_loop());
   spawn(SchedulingClass::flush, components.run_maintenance_loop());
+  spawn(SchedulingClass::scan, components.cache_warmer.run_loop(kHotKeySaveInterval));
   co_return std::unique_ptr<Store>(new Store(components));
 }
 

@@ -76,6 +76,7 @@ class CommitLog {
   // One task calls these three in a loop. commit_batch() returns the oldest batch when it is
   // durable, and ends the process if the write fails.
   ConditionVariable::Awaiter wait_for_records() { return has_records_.wait(); }
+  bool has_full_batch() const { return queue_.size() > 1; }
   Task<const QueuedBatch*> commit_batch();
   void release_batch();
 

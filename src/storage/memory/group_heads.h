@@ -21,6 +21,7 @@ class GroupHeads {
   bool should_build(const ReadCommand& command) const {
     return state_ == State::absent || command.now > valid_until_;
   }
+  uint8_t get_group_component_count() const { return group_component_count_; }
   bool is_valid() const { return state_ == State::valid; }
 
   // These return false if the partition now has no valid heads. Otherwise they are in `heads`.

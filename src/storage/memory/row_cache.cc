@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kCapacityPerBucket = 512;
 constexpr size_t kCapacityPerGhost = 1_KiB;
 constexpr size_t kSmallQueueDivisor = 10;
-constexpr uint8_t kMaxFrequency = 3;
 // These two bound the time of one eviction. After kMaxEvictionSteps reinsertions, the next
 // partition is evicted whatever its frequency.
 constexpr size_t kMaxEvictionSteps = 64;
@@ -183,6 +182,25 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
   limit_block_count(*entry);
   queue.bytes += entry->get_memory_bytes();
   enforce_capacity();
+}
+
+Task<> RowCache::visit_partitions(
+    absl::FunctionRef<void(const PartitionUse&)> visit_partition) const {
+  constexpr size_t kBucketsPerStep = 128;
+  for (size_t first = 0; first < buckets_.size(); first += kBucketsPerStep) {
+    const auto step =
+        std::span(buckets_).subspan(first, std::min(kBucketsPerStep, buckets_.size() - first));
+    for (const Entry* entry : step) {
+      if (entry != nullptr) prefetch_bytes(entry, sizeof(Entry));
+    }
+    for (const Entry* entry : step) {
+      for (; entry != nullptr; entry = entry->next_in_bucket) {
+        visit_partition(
+            {entry->get_key(), entry->frequency, entry->heads.get_group_component_count()});
+      }
+    }
+    co_await yield_if_needed();
+  }
 }
 
 void RowCache::remove_partition(const HashedKey& key) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <vector>
 
@@ -24,6 +26,14 @@ struct HashedKey {
 // Ownership: one core. A returned pointer is valid until the next call that adds or changes data.
 class RowCache {
  public:
+  static constexpr uint8_t kMaxFrequency = 3;
+
+  struct PartitionUse {
+    PartitionKey key;
+    uint8_t frequency = 0;
+    uint8_t group_component_count = 0;  // Not 0 if it is large and has grouped reads.
+  };
+
   // The hash table is sized once, for `max_capacity_bytes`, which is also the first capacity.
   RowCache(size_t max_capacity_bytes, uint64_t hash_seed);
   RowCache(const RowCache&) = delete;
@@ -36,7 +46,9 @@ class RowCache {
 
   // The stages of loading what apply_change() touches into the CPU cache. Each needs the previous
   // one to have completed, so run a stage for several keys before the next.
-  void prefetch_bucket(uint64_t hash) const { __builtin_prefetch(&buckets_[get_bucket(hash)]); }
+  void prefetch_bucket(uint64_t hash) const {
+    __builtin_prefetch(static_cast<const void*>(&buckets_[get_bucket(hash)]));
+  }
   void prefetch_entry(uint64_t hash) const;
   void prefetch_contents(uint64_t hash) const;
   void prefetch_block(uint64_t hash, Bytes change) const;
@@ -55,6 +67,9 @@ class RowCache {
   void insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point);
   // Merges the encoded partition `change` into what is cached of the partition.
   void apply_change(const HashedKey& key, Bytes change);
+
+  // Yields, and may omit the partitions that are added meanwhile.
+  Task<> visit_partitions(absl::FunctionRef<void(const PartitionUse&)> visit_partition) const;
 
   void remove_partition(const HashedKey& key);
   // Removes the partitions of `span`, in all tables, that were cached at the call.

@@ -54,6 +54,42 @@ TEST_F(StoreTest, ConcurrentMissesShareOneDiskRead) {
   EXPECT_EQ(get_statistics().shared_miss_count, 9);
 }
 
+TEST_F(StoreTest, RestartReloadsCacheUnlessKeyFileIsDamaged) {
+  const auto read_partitions = [&] {
+    EXPECT_EQ(count_rows(make_key("small")), 8);
+    EXPECT_EQ(count_rows(make_key("large"), {.group_component_count = 1}), 8);
+  };
+  append_rows(make_key("small"), 4, 0, 2);
+  append_rows(make_key("large"), 8, 0, 300);
+  ASSERT_OK(flush_memtables());
+  read_partitions();
+  read_partitions();
+  simulation_.run_for(3min);
+  for (const bool is_damaged : {false, true}) {
+    if (is_damaged) machine_.get_disk().corrupt_byte("/data/hot_keys", 20);
+    ASSERT_OK(reopen_store());
+    simulation_.run_for(1s);
+    read_partitions();
+    EXPECT_EQ(get_statistics().cache_hit_count, is_damaged ? 0 : 2);
+  }
+}
+
+TEST_F(StoreTest, MinSyncIntervalDelaysOnlyQueuedWrites) {
+  options_.min_sync_interval = 10ms;
+  ASSERT_OK(reopen_store());
+  const Duration start_time = simulation_.get_elapsed_time();
+  append_rows(make_key("key"), 1, 0, 10);
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 10ms);
+  const ByteBuffer row = encode_row(0, 0);
+  run_task([&]() -> Task<> {
+    for (int count = 0; count < 1000; ++count) {
+      EXPECT_OK(store_->submit_write({make_key("key"), row}, {}, nullptr));
+      if (count % 5 == 4) co_await sleep_for(500us);
+    }
+  });
+  EXPECT_LE(get_statistics().log_sync_count, 10 + 12);
+}
+
 TEST_F(StoreTest, GroupedReadCachesOnlyPartOfLargePartition) {
   const PartitionKey key = make_key("key");
   append_rows(key, 16, 0, 500);

@@ -1,0 +1,37 @@
+# Commit log
+
+## Telling a torn tail from damage
+
+Recovery has to discard a torn write silently, and must never discard synced data silently.
+
+| Option | Verdict |
+|---|---|
+| A header for each segment, rewritten on reuse | One more sync for each segment, and a damaged header hides all of it |
+| Several writes in flight | Lower latency, but a valid batch may then follow a torn one, so a gap proves nothing |
+| One write in flight, and consecutive record numbers in each batch | Chosen |
+
+With consecutive numbers, old batches in a reused segment need no erasure, since their numbers are
+lower, and a missing file, a truncated one and a flipped bit all appear as the same gap. Each batch
+carries the segment's random id, so a stored value cannot imitate one.
+
+After SIGKILL, the last write may be readable and not yet durable. Replaying it and appending after it
+would turn a later power loss into a false gap, so recovery syncs each segment that it replays.
+
+## How long to batch syncs
+
+Without a timer, each core syncs about 3,000 times a second at moderate load, which on the standard
+cluster is 18,000 of the disk's 120,000 operations. `bid-lookup-cached`, 50,000 users, 120,000
+operations/s, runs of 7 s on new clusters, with the first two settings alternating:
+
+| `min_sync_interval_us` | Syncs/s per core | CPU per operation, us | Late reads, % | Write p99, ms |
+|---|---|---|---|---|
+| 0 | 3,010, 2,950, 3,280 | 43.1, 42.7, 42.5 | 0.04, 0.02, 0.01 | 6.6, 7.1, 5.8 |
+| 1,000 | 840, 810, 830 | 41.8, 39.9, 39.0 | 0.08, 0.81, 0.07 | 8.9, 58.7, 7.9 |
+| 500 (one run) | 2,020 | 38.9 | 0.05 | 10.2 |
+| 2,000 (one run) | 460 | 39.4 | 0.15 | 17.3 |
+
+The disk was shared with compilers, so the tails are noisy. Batching costs reads too: replicas show a
+write at more different times, and read mismatches rose from about 140 to about 290 per run at 1,000 us.
+The gain in CPU is 3 to 8%. The default is 500 us, as a compromise that rests on one run, whose write
+p99 was just over the 10 ms budget. The effect on `bid-lookup`, where the disk operations matter most,
+was not measured.

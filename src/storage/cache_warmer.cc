@@ -1,0 +1,77 @@
+#include "storage/cache_warmer.h"
+
+#include "base/logging.h"
+#include "base/sealed_record.h"
+#include "runtime/file.h"
+#include "runtime/synchronization.h"
+#include "storage/store.h"
+
+namespace widecore::storage {
+namespace {
+
+// The value is a string of items: a partition key, and the group component count of its reads.
+constexpr RecordFormat kFileFormat{"WCHOTKEY", 1};
+constexpr size_t kConcurrentLoadCount = 4;
+// Of a large partition, only the start or the group heads are loaded.
+constexpr uint32_t kLoadByteLimit = 16_KiB;
+
+}  // namespace
+
+Task<> CacheWarmer::run_loop(Duration save_interval) {
+  co_await load_saved_keys();
+  for (uint64_t saved_read_count = 0;;) {
+    co_await sleep_for(save_interval);
+    const uint64_t read_count = store_.get_statistics().cache_hit_count;
+    if (std::exchange(saved_read_count, read_count) != read_count) co_await save_keys();
+  }
+}
+
+Task<> CacheWarmer::load_saved_keys() {
+  const Result<ByteBuffer> contents = co_await read_whole_file(path_);
+  if (!contents) co_return;
+  const Result<Bytes> items = unseal_record<Bytes>(kFileFormat, *contents, path_);
+  if (!items) {
+    log_warning("starting with an empty row cache: {}", items.error().message);
+    co_return;
+  }
+  ByteReader keys(*items);
+  WaitGroup loads;
+  for (size_t count = 0; count < kConcurrentLoadCount; ++count) loads.spawn(load_partitions(keys));
+  co_await loads.wait();
+}
+
+Task<> CacheWarmer::load_partitions(ByteReader& keys) {
+  ReadResult result;
+  while (!keys.is_at_end()) {
+    const ReadCommand command{
+        .key = read_partition_key(keys),
+        .slice = {.group_component_count = keys.read_byte()},
+        .byte_limit = kLoadByteLimit,
+        .now = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s)};
+    if (keys.has_failed() || !store_.owns_token(command.key.token)) continue;
+    // A client's read of the partition would report the same error.
+    static_cast<void>(co_await store_.read_partition(command, result));
+    co_await yield_if_needed();
+  }
+}
+
+Task<> CacheWarmer::save_keys() {
+  std::array<ByteBuffer, RowCache::kMaxFrequency + 1> items_by_frequency;
+  co_await cache_.visit_partitions([&](const RowCache::PartitionUse& use) {
+    ByteBuffer& items = items_by_frequency[use.frequency];
+    if (items.size() >= max_file_bytes_) return;
+    append_partition_key(items, use.key);
+    items.push_back(static_cast<char>(use.group_component_count));
+  });
+  // The last item may be cut off, which the reader tolerates.
+  ByteBuffer items;
+  for (const ByteBuffer& part : std::views::reverse(items_by_frequency)) {
+    items.append(part.view().substr(0, max_file_bytes_ - items.size()));
+    co_await yield_if_needed();
+  }
+  const ByteBuffer contents = seal_record(kFileFormat, items);
+  const Result<> saved = co_await replace_file(path_, contents);
+  if (!saved) log_warning("cannot save the keys of the row cache: {}", saved.error().message);
+}
+
+}  // namespace widecore::storage
