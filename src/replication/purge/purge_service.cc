@@ -13,6 +13,9 @@ namespace {
 
 constexpr RecordFormat kStateFormat{"WCPURGES", 1};
 constexpr Duration kCallTimeout = 10s;
+// The time for older read repairs to finish before a fence would refuse them. Safety does not
+// depend on it.
+constexpr Duration kMaxFenceDelay = 2s;
 constexpr Duration kRecoveryRetryInterval = 500ms;
 
 WallSeconds subtract_saturating(WallSeconds time, Duration duration) {
@@ -127,7 +130,7 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   for (const auto& [node, probe] : probes) state.epoch = std::max(state.epoch, probe.max_epoch + 1);
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
-  co_await sleep_for(options_.fence_delay);
+  co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
   state.min_copy_epoch = state.epoch;
   state.min_replay_time = round.min_write_time;
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));

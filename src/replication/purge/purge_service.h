@@ -16,9 +16,6 @@ struct PurgeOptions {
   std::string state_path;  // The file of the node's PurgeState.
   // The clock skew plus delay that a client's write may have and never be refused.
   Duration margin = 5min;
-  // The time for older read repairs to finish before a fence would refuse them. Safety does not
-  // depend on it.
-  Duration fence_delay = 2s;
 };
 
 // What PurgeService needs from one core. It uses the members only on that core.

@@ -7,6 +7,19 @@
 #include <bit>
 
 namespace widecore::simulation {
+namespace {
+
+// A write that reaches its coordinator after a newer deletion was purged is legitimately visible;
+// gc_grace_seconds exists for that case. A request that waits at a replica is harmless, because
+// purge rounds wait for that node too.
+bool can_delay_requests_past_purge(const Settings& settings) {
+  const bool has_non_replicas = std::ssize(settings.core_counts) > settings.replication_factor;
+  return std::ranges::any_of(settings.fault_kinds, [&](FaultKind kind) {
+    return kind == FaultKind::client_partition || (kind == FaultKind::pause && has_non_replicas);
+  });
+}
+
+}  // namespace
 
 std::string_view get_fault_name(FaultKind kind) {
   constexpr std::array<std::string_view, kFaultKindCount> kNames = {"kill",
@@ -92,6 +105,7 @@ Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_fau
   }
   settings.uses_tracked_reads = random.draw_bool(0.85);
   settings.coalesces_reads = random.draw_bool(0.3);
+  settings.has_fast_purging = random.draw_bool(0.5) && !can_delay_requests_past_purge(settings);
   return settings;
 }
 
@@ -99,10 +113,10 @@ std::string format_settings(const Settings& settings) {
   std::string faults;
   for (const FaultKind kind : settings.fault_kinds)
     faults += fmt::format(" {}", get_fault_name(kind));
-  return fmt::format("cores={} rf={} partitions={} max_value_bytes={} rounds={} faults:{}",
-                     fmt::join(settings.core_counts, ","), settings.replication_factor,
-                     settings.partition_count, settings.max_value_bytes, settings.round_count,
-                     faults);
+  return fmt::format(
+      "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} faults:{}",
+      fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
+      settings.max_value_bytes, settings.round_count, settings.has_fast_purging, faults);
 }
 
 }  // namespace widecore::simulation

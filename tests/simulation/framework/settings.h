@@ -54,6 +54,8 @@ struct Settings {
   Duration max_disk_latency{};
   Duration request_timeout{};
   Duration max_clock_skew{};
+  // Automatic repair runs constantly, and tombstones are purged after seconds.
+  bool has_fast_purging = false;
 
   int partition_count = 1;
   bool has_descending_items = false;

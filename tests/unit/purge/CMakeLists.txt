@@ -1,1 +1,1 @@
-add_widecore_test(purge widecore_client widecore_server)
+add_widecore_test(purge widecore_simulation_framework)

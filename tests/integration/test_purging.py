@@ -1,0 +1,52 @@
+"""Expired data leaves the disk without any operator action."""
+
+import itertools
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from cassandra.concurrent import execute_concurrent_with_args
+
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+
+VALUE_BYTES = 4096
+ROWS_PER_SECOND = 250
+DURATION_S = 60
+
+
+def measure_directory(directory: Path) -> int:
+    size = 0
+    for path in directory.rglob("*"):
+        with suppress(FileNotFoundError):
+            size += path.stat().st_size
+    return size
+
+
+def test_disk_use_levels_off_under_steady_ttl_load(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    settings = {"purge_margin_s": 1, "repair_interval_s": 2, "storage_memory_percent": 4}
+    cluster = start_cluster(ClusterOptions(cores_per_node=1, settings=settings))
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    session.execute(
+        "CREATE TABLE events (key int PRIMARY KEY, value blob) "
+        "WITH default_time_to_live = 2 AND gc_grace_seconds = 0"
+    )
+    session.execute("INSERT INTO events (key, value) VALUES (-1, 0x01) USING TTL 0")
+    insert = session.prepare("INSERT INTO events (key, value) VALUES (?, ?)")
+    keys = itertools.count()
+    sizes = []
+    for _ in range(DURATION_S):
+        next_second = time.monotonic() + 1
+        rows = [(next(keys), os.urandom(VALUE_BYTES)) for _ in range(ROWS_PER_SECOND)]
+        execute_concurrent_with_args(session, insert, rows)
+        sizes.append(max(measure_directory(node.directory / "data") for node in cluster.nodes))
+        time.sleep(max(0, next_second - time.monotonic()))
+
+    written_bytes = DURATION_S * ROWS_PER_SECOND * VALUE_BYTES
+    print(f"MB on disk each second: {[round(size / 1e6) for size in sizes]}")
+    assert max(sizes[DURATION_S * 2 // 3 :]) < written_bytes / 2
+    assert select_rows(session, "SELECT value FROM events WHERE key = -1") == [(b"\x01",)]
