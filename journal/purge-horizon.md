@@ -38,3 +38,13 @@ None of the rejected options was built; each fell to a counterexample or a cost 
 
 The protocol needs no grace period. The default stays at 10 days because purging also ends
 last-write-wins for later writes with older timestamps, which backfills rely on.
+
+## What the tests showed
+
+- The first recovery code and the repair stamp each read the state at one token of a ring range. A
+  test whose round covers only part of a range, as after ranges are joined, resurrected a row from an
+  old disk and left repair refused by the fence. Both now examine every token of the range.
+- The random simulation catches purging without a repair (planted bug `purge_without_repair`, seed
+  89). It missed a removed time fence in 600 seeds: a seed lasts about 9 virtual seconds, and the
+  fence matters only if a write is delayed across a whole round and a compaction. The directed tests
+  in `tests/unit/purge` cover the fences.

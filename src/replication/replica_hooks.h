@@ -47,6 +47,9 @@ class PurgeHooks {
   virtual ~PurgeHooks() = default;
 
   virtual uint64_t get_purge_epoch(TableId /*table_id*/, Token /*token*/) const { return 0; }
+  // One epoch for all rows of the inclusive range, which must lie in one range of the ring. Its
+  // tokens have different epochs if ring ranges were joined after the last purge round.
+  virtual uint64_t get_range_purge_epoch(Token /*first*/, Token /*last*/) const { return 0; }
   // Called for every mutation, in the same task slice that appends it to the commit log.
   virtual Result<> admit_mutation(const PartitionKey& /*key*/,
                                   const MutationStamp& /*stamp*/) const {

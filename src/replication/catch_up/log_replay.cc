@@ -103,6 +103,10 @@ class BacklogSender {
           {range->last, range->first + kMaxBatchSpan, context_.store.get_durable_sequence()});
       if (last < range->first) break;
       metadata_ = context_.cluster.get_metadata();
+      if (peer_ >= metadata_->get_nodes().size()) {
+        co_return make_error(ErrorCode::not_ready, "node {} is not in the local metadata yet",
+                             peer_);
+      }
       stream_id_ = context_.deliveries.get_replay_stream_id();
       reader_.seek_to(range->first);
       CO_RETURN_IF_ERROR(co_await fill_batches(last, range->is_own));

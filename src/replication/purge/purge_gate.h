@@ -19,6 +19,10 @@ namespace widecore::replication {
 class PurgeGate final : public PurgeHooks {
  public:
   uint64_t get_purge_epoch(TableId table_id, Token token) const override;
+  // The greatest is valid for all tokens, because a round chooses an epoch above all in its range.
+  uint64_t get_range_purge_epoch(Token first, Token last) const override {
+    return state_.get_max_epoch(first, last);
+  }
 
   // Errors: conflict: the mutation is too old; a copy may be read again and resent.
   //         not_ready: the node is recovering its purge state.

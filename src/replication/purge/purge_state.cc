@@ -19,10 +19,23 @@ const RangePurgeState& PurgeState::get_range_state(Token token) const {
 
 uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
   uint64_t epoch = get_range_state(first).epoch;
-  for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last; ++entry) {
+  for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;
+       ++entry) {
     epoch = std::max(epoch, entry->second.epoch);
   }
   return epoch;
+}
+
+bool PurgeState::matches_any_token(const PurgeState& other, Token first, Token last,
+                                   RangePredicate predicate) const {
+  const auto matches_token = [&](Token token) {
+    return predicate(get_range_state(token), other.get_range_state(token));
+  };
+  const auto matches_boundary = [&](const PurgeState& state) {
+    return std::any_of(state.ranges_.upper_bound(first), state.ranges_.upper_bound(last),
+                       [&](const auto& entry) { return matches_token(entry.first); });
+  };
+  return matches_token(first) || matches_boundary(*this) || matches_boundary(other);
 }
 
 void PurgeState::raise_min_write_time(WallSeconds time) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "base/serialization.h"
@@ -43,6 +45,10 @@ class PurgeState {
   uint64_t get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.
   bool has_fenced_range(Token first, Token last) const { return get_max_epoch(first, last) != 0; }
+  // Whether `predicate(range_state, other_range_state)` holds for any of these tokens.
+  using RangePredicate = absl::FunctionRef<bool(const RangePurgeState&, const RangePurgeState&)>;
+  bool matches_any_token(const PurgeState& other, Token first, Token last,
+                         RangePredicate predicate) const;
 
   void raise_min_write_time(WallSeconds time);
   // Raises the state of the tokens from `first` through `last`.

@@ -78,7 +78,7 @@ Task<bool> DiskVerifier::hear_witnesses() {
   }
   co_await requests.wait();
   // Newer metadata may have brought further witnesses.
-  co_return is_complete && std::ranges::includes(witnesses, list_unheard_witnesses());
+  co_return is_complete&& std::ranges::includes(witnesses, list_unheard_witnesses());
 }
 
 // After a total loss everything is copied anyway.
@@ -124,15 +124,20 @@ TableSpans DiskVerifier::compute_unverified_spans() const {
   return spans;
 }
 
-// Every replica raises its epoch before any raises the horizon. A disk that lacks the epoch is from
-// before the round, so it may hold rows whose tombstones no longer exist.
+// Every replica raises its epoch before any raises the fence. A disk that lacks the epoch is from
+// before the round, so it may hold rows whose tombstones no longer exist. After a known rollback
+// the peer's epoch is enough: the round's remaining steps may still reach the peer during the pull.
 Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& peer_state) {
   if (context_.state.is_rebuilding || !context_.is_purge_state_known()) co_return Result<>();
   bool is_behind = false;
   for (const ReplicatedSpan& part : list_replicated_spans(*context_.get_metadata())) {
-    const RangePurgeState& range = peer_state.get_range_state(part.span.last);
-    if (part.table_id >= range.horizon.table_id_limit ||
-        range.min_copy_epoch <= context_.purge.get_state().get_range_state(part.span.last).epoch) {
+    const auto has_missed_round = [&](const RangePurgeState& local, const RangePurgeState& remote) {
+      if (context_.has_total_loss()) return remote.epoch > local.epoch;
+      // This node need not have taken part in rounds from before the table existed.
+      return part.table_id < remote.horizon.table_id_limit && remote.min_copy_epoch > local.epoch;
+    };
+    if (!context_.purge.get_state().matches_any_token(peer_state, part.span.first, part.span.last,
+                                                      has_missed_round)) {
       continue;
     }
     is_behind = true;

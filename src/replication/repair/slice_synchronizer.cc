@@ -66,7 +66,7 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
       .selection = {bounds_, 2 * chunk_bytes, get_random()(), is_pull},
       .stamp = {.source = MutationSource::repair,
                 .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s),
-                .purge_epoch = purge_hooks.get_purge_epoch(job_.table_id, bounds_.start.token)}};
+                .purge_epoch = purge_hooks.get_range_purge_epoch(job_.span.first, job_.span.last)}};
   const uint32_t local_limit = is_streaming_ ? chunk_bytes / kStreamingChunkDivisor : chunk_bytes;
   // The destination of a pull is no source, whatever its state.
   CO_ASSIGN_OR_RETURN(DataChunk chunk,

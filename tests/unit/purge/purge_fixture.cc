@@ -59,7 +59,9 @@ void PurgeFixture::set_clock_error(size_t node, Duration error) {
 
 void PurgeFixture::start_nodes() {
   cluster.start_all_nodes();
-  ASSERT_TRUE(simulation.run_until([&] { return cluster.are_all_nodes_serving(); }, 5min));
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(node); }, 5min));
+  }
   simulation.run_for(10s);
 }
 

@@ -29,6 +29,14 @@ TEST(PurgeStateTest, MatchesModelInAnyMergeOrder) {
       max_epoch = std::max(max_epoch, expected[index].epoch);
       ASSERT_EQ(state.get_max_epoch(kMinToken, tokens[index]), max_epoch);
     }
+    const auto is_behind = [](const RangePurgeState& local, const RangePurgeState& remote) {
+      return remote.min_copy_epoch > local.epoch;
+    };
+    ASSERT_EQ(halves[0].matches_any_token(halves[1], kMinToken, kMaxToken, is_behind),
+              std::ranges::any_of(tokens, [&](Token token) {
+                return is_behind(halves[0].get_range_state(token),
+                                 halves[1].get_range_state(token));
+              }));
     halves[1].merge_from(halves[0]);
     ASSERT_EQ(halves[1], state);
   }
