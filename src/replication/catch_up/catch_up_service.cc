@@ -58,9 +58,12 @@ std::map<NodeId, LogSequence> CatchUpService::list_cursors() const {
 void CatchUpService::confirm_cursor(NodeId peer, LogSequence cursor) {
   LogSequence& confirmed_cursor = get_confirmed_cursor(peer);
   confirmed_cursor = std::max(confirmed_cursor, cursor);
+  const auto drop = unconfirmed_drops_.find(peer);
+  if (drop != unconfirmed_drops_.end() && cursor >= drop->second) unconfirmed_drops_.erase(drop);
 }
 
 void CatchUpService::rewind_cursor(NodeId peer, LogSequence last_sequence) {
+  if (unconfirmed_drops_.contains(peer)) deliveries_.mark_for_repair(peer);
   if (!list_cursors().contains(peer)) return;
   const LogSequence first_sequence = get_confirmed_cursor(peer);
   if (first_sequence > last_sequence) return;
@@ -224,6 +227,7 @@ Task<> CatchUpService::enforce_quota() {
     deliveries_.get_pending_writes().drop_backlogs(peer);
     deliveries_.mark_for_repair(peer);
     confirm_cursor(peer, get_cursor(peer));
+    unconfirmed_drops_[peer] = get_cursor(peer);
     context_.metrics.dropped_log_records.increment(deliveries_.get_cursor(peer) - cursor);
   }
 }

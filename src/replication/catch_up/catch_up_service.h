@@ -29,6 +29,8 @@ class CatchUpService {
   void confirm_cursor(NodeId peer, LogSequence cursor);
   // Replays the records from the confirmed cursor through `last_sequence`, ahead of all others.
   void rewind_cursor(NodeId peer, LogSequence last_sequence);
+  // Whether `peer` may lack writes that no replay will deliver.
+  bool needs_repair(NodeId peer) const { return deliveries_.get_repair_marks().contains(peer); }
 
  private:
   LogSequence& get_confirmed_cursor(NodeId peer);
@@ -51,6 +53,8 @@ class CatchUpService {
   Coordinator::RepairFunction repair_with_peer_;
   bool requires_confirmations_ = false;
   std::map<NodeId, LogSequence> confirmed_cursors_;
+  // The cursors up to which records were dropped for the quota without having been confirmed.
+  std::map<NodeId, LogSequence> unconfirmed_drops_;
   // The default cursor of the last checkpoint, at which a new peer starts.
   LogSequence checkpoint_cursor_ = start_sequence_;
   // The end of the log at the previous tick. A peer whose cursor is below it is behind.

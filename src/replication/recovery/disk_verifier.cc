@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "replication/purge/purge_service.h"
+#include "replication/repair/repair_service.h"
 
 namespace widecore::replication {
 namespace {
@@ -84,8 +85,32 @@ Task<bool> DiskVerifier::hear_witnesses() {
 // After a total loss everything is copied anyway.
 Task<Result<>> DiskVerifier::request_replay(NodeId peer) {
   if (context_.has_total_loss()) co_return Result<>();
-  CO_RETURN_IF_ERROR(co_await context_.call_node(peer, ReplayWaitRequest{}, kFenceTimeout));
+  CO_ASSIGN_OR_RETURN(const ReplayWaitResponse response,
+                      co_await context_.call_node(peer, ReplayWaitRequest{}, kFenceTimeout));
+  if (response.needs_pull && context_.pending_pull_sources.insert(peer).second) {
+    co_await context_.publish_restrictions();
+    spawn(pull_dropped_writes(peer));
+  }
   co_return Result<>();
+}
+
+// Like every witness, one that is down is not waited for. A witness that has just answered may not
+// be marked up yet, so the first attempts do not depend on that.
+Task<> DiskVerifier::pull_dropped_writes(NodeId peer) {
+  log_info("reads wait for a copy of the writes that {} has dropped from its backlog",
+           context_.format_node(peer));
+  const auto pull = [peer](const RecoveryCore& core) { return core.repair->pull_from_peer(peer); };
+  const MonotonicTime first_attempts_end = get_monotonic_time() + kPeerStartTimeout;
+  while (context_.get_cluster().is_node_up(peer) || get_monotonic_time() < first_attempts_end) {
+    if (co_await context_.purge.learn_from_peer(peer) &&
+        std::ranges::all_of(co_await context_.run_on_cores(pull),
+                            &Result<RepairSummary>::has_value)) {
+      break;
+    }
+    co_await sleep_for(kMaxRetryDelay);
+  }
+  context_.pending_pull_sources.erase(peer);
+  co_await context_.publish_restrictions();
 }
 
 // Without neighbors, any peer can tell whether the local schema lacks tables.

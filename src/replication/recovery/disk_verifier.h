@@ -25,6 +25,7 @@ class DiskVerifier {
   // Returns false if a reachable witness has not been heard yet.
   Task<bool> hear_witnesses();
   Task<Result<>> request_replay(NodeId peer);
+  Task<> pull_dropped_writes(NodeId peer);
   std::set<NodeId> list_unheard_witnesses() const;
   bool is_reachable(NodeId peer, const Error& error) const;
   TableSpans compute_unverified_spans() const;

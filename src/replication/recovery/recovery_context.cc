@@ -60,6 +60,9 @@ Task<Result<>> RecoveryContext::save_state() {
 Task<> RecoveryContext::publish_restrictions() {
   const Semaphore::Permit permit = co_await publication_mutex_.acquire();
   std::vector<Restrictions> restrictions(cores.size(), {.unverified = unverified});
+  for (Restrictions& core_restrictions : restrictions) {
+    if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
+  }
   for (const Loss& loss : state.losses) {
     restrictions[loss.core].lost.add_span(loss.table_id, loss.span);
     if (loss.is_damaged) restrictions[loss.core].damaged.add_span(loss.table_id, loss.span);

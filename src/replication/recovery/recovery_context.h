@@ -80,6 +80,9 @@ class RecoveryContext {
   PurgeService& purge;
   RecoveryState state;
   TableSpans unverified;
+  // Witnesses that cannot replay what this node may have acknowledged last. Until it has pulled
+  // from them it serves no reads, but it does serve pulls, so that two such nodes do not deadlock.
+  std::set<NodeId> pending_pull_sources;
   // The greatest epoch of a witness. Until the local metadata has it, tables may be unknown here.
   cluster::Epoch witness_epoch = 0;
   bool has_heard_witness = false;
@@ -91,8 +94,8 @@ class RecoveryContext {
   Semaphore publication_mutex_{1};
   ByteBuffer saved_contents_;
   bool has_total_loss_ = false;
-  Counter& total_losses_ = register_counter(
-      "widecore_recovery_disk_losses_total", "Times that the disk was found empty, old or damaged.");
+  Counter& total_losses_ = register_counter("widecore_recovery_disk_losses_total",
+                                            "Times that the disk was found empty, old or damaged.");
 };
 
 }  // namespace widecore::replication

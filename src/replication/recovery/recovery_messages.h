@@ -10,8 +10,8 @@
 // The messages of recovery. All travel between the cores 0 of two nodes.
 namespace widecore::replication {
 
-// From a witness. The receiver durably records a loss if it lacks `last_position`, and responds with
-// its present position.
+// From a witness. The receiver durably records a loss if it lacks `last_position`, and responds
+// with its present position.
 struct ObservationRequest {
   static constexpr rpc::Verb kVerb{112, rpc::Lane::control, SchedulingClass::system};
   using Response = DiskPosition;
@@ -39,11 +39,17 @@ struct FenceRequest {
   WIDECORE_FIELDS(cluster_id, node)
 };
 
+struct ReplayWaitResponse {
+  // Set if the witness has dropped writes from its backlog, so that the replay may be incomplete.
+  bool needs_pull = false;
+  WIDECORE_FIELDS(needs_pull)
+};
+
 // To a witness, after a FenceRequest. It completes when the witness has sent again the writes that
 // the sender may have acknowledged after it was last observed.
 struct ReplayWaitRequest {
   static constexpr rpc::Verb kVerb{114, rpc::Lane::control, SchedulingClass::system};
-  using Response = std::monostate;
+  using Response = ReplayWaitResponse;
 
   Uuid cluster_id;
   NodeId node = 0;

@@ -26,8 +26,8 @@ Task<Result<>> RecoveryService::start_service() {
 }
 
 RecoveryStatus RecoveryService::get_status() const {
-  return {context_.unverified.is_empty(), context_.state.losses.size(),
-          rebuilder_.get_wait_reason()};
+  return {context_.unverified.is_empty() && context_.pending_pull_sources.empty(),
+          context_.state.losses.size(), rebuilder_.get_wait_reason()};
 }
 
 }  // namespace widecore::replication

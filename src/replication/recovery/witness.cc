@@ -70,8 +70,8 @@ Task<> Witness::observe_in_background(NodeId peer, std::shared_ptr<const Cursors
   peers_[peer].is_being_observed = false;
 }
 
-// The peer had every write below `cursors` when it reported its position. So while its disk includes
-// that position, it needs no earlier write again.
+// The peer had every write below `cursors` when it reported its position. So while its disk
+// includes that position, it needs no earlier write again.
 Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors) {
   std::map<NodeId, DiskPosition>& positions = context_.state.witnessed_positions;
   PeerState& state = peers_[peer];
@@ -80,11 +80,10 @@ Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors>
       positions.contains(peer) ? std::optional(positions[peer]) : std::nullopt;
   CO_ASSIGN_OR_RETURN(
       const DiskPosition position,
-      co_await context_.call_node(
-          peer,
-          ObservationRequest{.epoch = context_.get_metadata()->get_epoch(),
-                             .last_position = last_position},
-          kObservationTimeout));
+      co_await context_.call_node(peer,
+                                  ObservationRequest{.epoch = context_.get_metadata()->get_epoch(),
+                                                     .last_position = last_position},
+                                  kObservationTimeout));
   const bool has_restarted =
       last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
   const std::optional<LogPositions> outage_positions = std::exchange(state.outage_positions, {});
@@ -136,7 +135,7 @@ Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
 
 // A write that another replica completed just before its fence may have arrived here after the
 // rewind at the restart, so the first request rewinds again.
-Task<Result<std::monostate>> Witness::handle_replay_wait(ReplayWaitRequest request) {
+Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
   const MonotonicTime deadline = get_monotonic_time() + kReplayWaitTimeout;
   PeerState& state = peers_[request.node];
@@ -155,7 +154,10 @@ Task<Result<std::monostate>> Witness::handle_replay_wait(ReplayWaitRequest reque
     }
     co_await sleep_for(kReplayPollPeriod);
   }
-  co_return std::monostate();
+  const auto needs_repair = [&](const RecoveryCore& core) -> uint8_t {
+    return core.coordinator->get_catch_up().needs_repair(request.node);
+  };
+  co_return ReplayWaitResponse{std::ranges::max(co_await context_.run_on_cores(needs_repair)) != 0};
 }
 
 }  // namespace widecore::replication

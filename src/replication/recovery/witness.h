@@ -46,7 +46,7 @@ class Witness {
   Task<LogPositions> rewind_cursors(NodeId peer, std::optional<LogPositions> last_positions);
 
   Task<Result<FenceResponse>> handle_fence(FenceRequest request);
-  Task<Result<std::monostate>> handle_replay_wait(ReplayWaitRequest request);
+  Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
 
   RecoveryContext& context_;
   std::map<NodeId, PeerState> peers_;

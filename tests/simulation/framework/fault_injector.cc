@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kFaultProbability = 0.6;
 constexpr Duration kStartTimeout = 60s;
+constexpr Duration kDrainStartDelay = 1ms;
 
 }  // namespace
 
@@ -199,25 +200,38 @@ Result<> FaultInjector::lose_disk(FaultKind kind) {
     simulation_.run_for(settings_.request_timeout);
     return {};
   }
-  if (kind != FaultKind::disk_rollback) {
-    keep_node_down(disk_loss_node_);
+  if (kind == FaultKind::disk_rollback) return restart_from_old_disk();
+  keep_node_down(disk_loss_node_);
+  return {};
+}
+
+// A rollback cannot be detected while every witness of the lost writes is unreachable, so the
+// cluster is healthy from the node's start to its verification.
+Result<> FaultInjector::restart_from_old_disk() {
+  SimulatedMachine& machine = cluster_.get_machine(disk_loss_node_);
+  const Duration deadline = simulation_.get_elapsed_time() + kStartTimeout;
+  RETURN_IF_ERROR(end_all_faults());
+  for (bool are_others_serving = false; !are_others_serving;) {
+    // A node that was told to drain stops only now.
+    RETURN_IF_ERROR(restart_exited_nodes());
+    machine.cut_power();
+    simulation_.run_for(kDrainStartDelay + 2 * settings_.max_disk_latency);
+    are_others_serving = true;
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      are_others_serving &= node == disk_loss_node_ || cluster_.is_serving(node);
+    }
+    if (simulation_.get_elapsed_time() > deadline) {
+      return make_error(ErrorCode::internal, "a node does not serve after the faults ended");
+    }
+  }
+  machine.get_disk().restore_snapshot(old_disk_);
+  cluster_.start_node(disk_loss_node_);
+  if (simulation_.run_until([this] { return cluster_.is_verified(disk_loss_node_); },
+                            kStartTimeout)) {
     return {};
   }
-  // A rollback cannot be detected while every witness of the lost writes is unreachable, so the
-  // node restarts into a healthy cluster.
-  machine.get_disk().restore_snapshot(old_disk_);
-  const auto are_others_serving = [this] {
-    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
-      if (node != disk_loss_node_ && !cluster_.is_serving(node)) return false;
-    }
-    return true;
-  };
-  RETURN_IF_ERROR(end_all_faults());
-  machine.cut_power();
-  simulation_.run_until(are_others_serving, kStartTimeout);
-  cluster_.start_node(disk_loss_node_);
-  simulation_.run_until([this] { return cluster_.is_serving(disk_loss_node_); }, kStartTimeout);
-  return {};
+  return make_error(ErrorCode::internal, "node{} is not verified after a rollback",
+                    disk_loss_node_);
 }
 
 // Leaves writes that only the node about to lose its disk has synced. The other replicas complete

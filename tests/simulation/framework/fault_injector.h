@@ -34,6 +34,7 @@ class FaultInjector {
   void rotate_partitions();
   void inject_disk_fault(FaultKind kind, size_t node);
   Result<> lose_disk(FaultKind kind);
+  Result<> restart_from_old_disk();
   Result<> start_stalled_writes();
   void corrupt_random_byte(SimulatedDisk& disk);
   void keep_node_down(size_t node);

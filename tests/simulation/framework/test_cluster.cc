@@ -79,6 +79,10 @@ bool TestCluster::is_serving(size_t index) const {
          member.node->get_state() == server::NodeState::serving;
 }
 
+bool TestCluster::is_verified(size_t index) const {
+  return is_serving(index) && members_[index].first_core->recovery->get_status().is_verified;
+}
+
 bool TestCluster::has_recovered(size_t index) const {
   return is_serving(index) && !members_[index].first_core->recovery->get_status().is_recovering();
 }

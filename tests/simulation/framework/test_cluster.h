@@ -25,7 +25,9 @@ class TestCluster {
   void start_node(size_t index);
   void start_all_nodes();
   bool is_serving(size_t index) const;
-  // Also requires that the node has verified its disk and has no range to copy.
+  // Serving, and verified by its witnesses.
+  bool is_verified(size_t index) const;
+  // Verified, and without a range to copy.
   bool has_recovered(size_t index) const;
   // Requires is_serving(). The node's functions must be called on its machine.
   server::Node& get_node(size_t index) { return *members_[index].node; }

@@ -1,0 +1,97 @@
+#include "simulation/framework/replica_inspector.h"
+#include "simulation/framework/workload.h"
+#include "storage/store.h"
+#include "support/coroutine_test.h"
+
+// Failures that only one seed in thousands found, reduced to the steps that they need.
+namespace widecore::simulation {
+namespace {
+
+class RegressionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(3s);
+    ASSERT_OK(simulation.run_task(client, [&] { return workload.set_up(cluster.list_hosts()); }));
+  }
+  void TearDown() override { EXPECT_OK(workload.get_verdict()); }
+
+  bool access_all_partitions(ConsistencyLevel consistency) {
+    return simulation.run_task(client, [&] { return workload.access_all_partitions(consistency); });
+  }
+
+  // Fills several log segments of node 0, without touching the test table.
+  Task<> write_other_table(client::Session& session) {
+    const std::string value(20_KiB, 'x');
+    for (int32_t id = 0; id < 12; ++id) {
+      const client::IntegerValue key(id);
+      const std::array<client::Value, 2> values = {key, Bytes(value)};
+      EXPECT_OK(
+          co_await session.execute_query("INSERT INTO simulation.other (id, value) VALUES (?, ?)",
+                                         values, {.consistency = ConsistencyLevel::one}));
+    }
+  }
+
+  Simulation simulation{1};
+  const Settings settings{.core_counts = {1, 1, 1},
+                          .storage_memory_percent = 2,
+                          .max_disk_latency = 100us,
+                          .request_timeout = 500ms,
+                          .max_value_bytes = 16};
+  History history{{}};
+  TestCluster cluster{simulation, settings};
+  SimulatedMachine& client = cluster.get_client_machine();
+  Workload& workload = *new Workload(settings, history);  // Abandoned with the client process.
+};
+
+TEST_F(RegressionTest, ShortRollbackIsRepairedAlthoughTheWitnessDroppedItsBacklog) {
+  ReplicaInspector inspector(cluster, settings);
+  client::Session& session = *simulation.run_task(client, [&]() -> Task<client::Session*> {
+    auto connected = (co_await client::Session::connect({.hosts = cluster.list_hosts()})).value();
+    EXPECT_OK(co_await connected->execute_query(
+        "CREATE TABLE simulation.other (id int PRIMARY KEY, value blob)"));
+    co_return connected.release();
+  });
+  cluster.get_machine(2).kill_process();
+  simulation.run_for(5s);
+
+  // No witness observes node 1 between the copy of its disk and its power loss.
+  SimulatedMachine& rolled_back = cluster.get_machine(1);
+  const SimulatedDisk::Snapshot old_disk = rolled_back.get_disk().take_snapshot();
+  ASSERT_TRUE(access_all_partitions(ConsistencyLevel::quorum));
+  rolled_back.kill_process();
+  rolled_back.get_disk().restore_snapshot(old_disk);
+  simulation.run_for(5s);
+
+  simulation.run_task(client, [&] { return write_other_table(session); });
+  SimulatedDisk& witness_disk = cluster.get_machine(0).get_disk();
+  witness_disk.get_options().capacity_bytes = witness_disk.get_used_bytes() + 16_KiB;
+  simulation.run_for(5s);
+  witness_disk.get_options().capacity_bytes = DiskOptions().capacity_bytes;
+  simulation.run_for(5s);
+
+  cluster.start_node(1);
+  ASSERT_TRUE(simulation.run_until([&] { return cluster.has_recovered(1); }, 1min));
+  const ClusterSnapshot snapshot =
+      simulation.run_task(client, [&] { return inspector.take_snapshot(); });
+  EXPECT_OK(
+      history.check_durability(0, snapshot.time, inspector.read_snapshot(snapshot).value()[0]));
+}
+
+TEST_F(RegressionTest, FounderRecoversFromCorruptionWithoutARestart) {
+  ASSERT_TRUE(access_all_partitions(ConsistencyLevel::all));
+  SimulatedMachine& founder = cluster.get_machine(0);
+  const auto get_store = [&]() -> auto& { return *cluster.get_node(0).get_services().store; };
+  ASSERT_OK(simulation.run_task(founder, [&] { return get_store().compact_sstables(); }));
+  for (const std::string& path : founder.get_disk().list_files()) {
+    if (path.ends_with(".sst")) founder.get_disk().corrupt_byte(path, 10);
+  }
+  simulation.run_task(founder,
+                      [&]() -> Task<> { EXPECT_OK(co_await get_store().scrub_sstables()); });
+  ASSERT_TRUE(simulation.run_until([&] { return !cluster.has_recovered(0); }, 1s));
+  EXPECT_TRUE(simulation.run_until([&] { return cluster.has_recovered(0); }, 1min));
+  EXPECT_TRUE(access_all_partitions(ConsistencyLevel::all));
+}
+
+}  // namespace
+}  // namespace widecore::simulation
