@@ -98,10 +98,11 @@ Result<NodeId> ClusterController::find_local_node_id(const Topology& topology,
   }
   const NodeInfo* member = topology.find_node_by_address(local_node.address);
   if (member == nullptr) {
-    return make_error(ErrorCode::invalid_configuration,
-                      "{} belongs to a cluster that has no node at {}, and a node's address cannot "
-                      "be changed",
-                      options_.directory, format_socket_address(local_node.address));
+    return make_error(
+        ErrorCode::invalid_configuration,
+        "{} belongs to a cluster that has no member at {}: the node has been removed, "
+        "or its address has changed",
+        options_.directory, format_socket_address(local_node.address));
   }
   RETURN_IF_ERROR(check_settings_unchanged(*member, local_node));
   return member->id;
@@ -112,7 +113,7 @@ Task<> ClusterController::wait_for_voters() {
   const MonotonicTime deadline = get_monotonic_time() + kVoterWaitTimeout;
   MetadataReplica& replica = member_->replica;
   while (get_consensus_status().voters.size() <
-         get_target_voter_count(replica.get_topology().nodes.size())) {
+         get_target_voter_count(replica.get_topology().count_participants())) {
     if (!co_await replica.wait_until_published(replica.get_epoch() + 1, deadline)) break;
   }
 }

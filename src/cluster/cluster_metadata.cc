@@ -13,16 +13,27 @@ std::shared_ptr<const ReplicaMap> find_map_by_settings(
   return nullptr;
 }
 
+template <typename T>
+const NodeInfo* find_member(const std::vector<NodeInfo>& nodes, T NodeInfo::* field,
+                            const T& value) {
+  const auto member = std::ranges::find_if(nodes, [&](const NodeInfo& node) {
+    return node.*field == value && node.state != MemberState::removed;
+  });
+  return member == nodes.end() ? nullptr : &*member;
+}
+
 }  // namespace
 
+size_t Topology::count_participants() const {
+  return std::ranges::count_if(nodes, &NodeInfo::is_participant);
+}
+
 const NodeInfo* Topology::find_node_by_address(const SocketAddress& address) const {
-  const auto node = std::ranges::find(nodes, address, &NodeInfo::address);
-  return node == nodes.end() ? nullptr : &*node;
+  return find_member(nodes, &NodeInfo::address, address);
 }
 
 const NodeInfo* Topology::find_node_by_incarnation(uint64_t incarnation) const {
-  const auto node = std::ranges::find(nodes, incarnation, &NodeInfo::incarnation);
-  return node == nodes.end() ? nullptr : &*node;
+  return find_member(nodes, &NodeInfo::incarnation, incarnation);
 }
 
 std::vector<RingNode> Topology::list_ring_nodes() const {
@@ -31,6 +42,32 @@ std::vector<RingNode> Topology::list_ring_nodes() const {
   for (const NodeInfo& node : nodes)
     ring_nodes.push_back({node.datacenter, node.rack, node.tokens});
   return ring_nodes;
+}
+
+std::shared_ptr<const ReplicaMap> Topology::place_replicas(
+    const std::shared_ptr<const TokenRing>& ring, const KeyspaceSchema& keyspace) const {
+  ReplicaMapOptions options{.version = epoch};
+  if (!is_moving_data()) return std::make_shared<ReplicaMap>(ring, keyspace.replication, options);
+  ReplicaMapOptions next_options = options;
+  for (const NodeInfo& node : nodes) {
+    if (node.tokens.empty()) continue;
+    if (!node.is_in_current_ring()) options.excluded_nodes.push_back(node.id);
+    if (!node.is_in_next_ring()) next_options.excluded_nodes.push_back(node.id);
+  }
+  ReplicationSettings next_settings = keyspace.replication;
+  const auto old_entry = transition->old_replication.find(keyspace.name);
+  ReplicationSettings settings =
+      old_entry == transition->old_replication.end() ? next_settings : old_entry->second;
+  // Both list the same datacenters, so that their quorum groups correspond.
+  for (const auto& [name, factor] : settings.datacenter_factors) {
+    next_settings.datacenter_factors.try_emplace(name, 0);
+  }
+  for (const auto& [name, factor] : next_settings.datacenter_factors) {
+    settings.datacenter_factors.try_emplace(name, 0);
+  }
+  options.next_placement = std::make_shared<ReplicaMap>(ring, next_settings, next_options);
+  options.are_reads_joint = transition->stage == TransitionStage::handover;
+  return std::make_shared<ReplicaMap>(ring, settings, options);
 }
 
 ClusterMetadata::ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> schema,
@@ -44,11 +81,14 @@ ClusterMetadata::ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> sche
   ring_ = has_same_ring ? previous->ring_
                         : std::make_shared<const TokenRing>(topology_->list_ring_nodes());
   for (const auto& [name, keyspace] : schema_->keyspaces) {
-    auto map = find_map_by_settings(replica_maps_, keyspace->replication);
-    if (!map && has_same_ring) {
-      map = find_map_by_settings(previous->replica_maps_, keyspace->replication);
+    std::shared_ptr<const ReplicaMap> map;
+    if (!topology_->transition || topology_->transition->old_replication.empty()) {
+      map = find_map_by_settings(replica_maps_, keyspace->replication);
+      if (!map && has_same_ring) {
+        map = find_map_by_settings(previous->replica_maps_, keyspace->replication);
+      }
     }
-    if (!map) map = std::make_shared<const ReplicaMap>(ring_, keyspace->replication);
+    if (!map) map = topology_->place_replicas(ring_, *keyspace);
     replica_maps_.emplace(name, std::move(map));
   }
   for (const NodeInfo& node : get_nodes()) {

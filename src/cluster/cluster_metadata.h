@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,6 +15,14 @@ namespace widecore::cluster {
 
 // The index of an entry of the metadata log.
 using Epoch = uint64_t;
+
+enum class MemberState : uint8_t {
+  normal,
+  joining,
+  leaving,   // Alive, and a source for the nodes that gain its ranges.
+  removing,  // Dead.
+  removed,   // The id stays reserved; the address may be used again.
+};
 
 struct NodeInfo {
   NodeId id = 0;
@@ -29,8 +38,31 @@ struct NodeInfo {
   std::vector<Token> tokens;
   // Whether the node has ever returned without its metadata, as it does with an empty disk.
   bool has_rejoined = false;
+  MemberState state = MemberState::normal;
   WIDECORE_FIELDS(id, host_id, incarnation, address, client_address, core_count, datacenter, rack,
-                  tokens, has_rejoined)
+                  tokens, has_rejoined, state)
+
+  // Whether the node is expected to run.
+  bool is_participant() const { return state < MemberState::removing; }
+  // Drivers see the current ring. It differs from the next only while ranges are moving.
+  bool is_in_current_ring() const { return !tokens.empty() && state != MemberState::joining; }
+  bool is_in_next_ring() const { return !tokens.empty() && state <= MemberState::joining; }
+};
+
+enum class TransitionStage : uint8_t {
+  copy,      // Writes use the current and the next placement; the gaining nodes copy their ranges.
+  handover,  // Reads use both as well.
+  cleanup,   // Only one placement remains; nodes discard the ranges that they no longer have.
+};
+
+// A join, a decommission, a removal, a replacement or a change of replication factor.
+struct Transition {
+  Epoch start_epoch = 0;
+  Epoch stage_epoch = 0;
+  TransitionStage stage = TransitionStage::copy;
+  // The current settings of a keyspace whose schema already has the next ones.
+  NameMap<ReplicationSettings> old_replication;
+  WIDECORE_FIELDS(start_epoch, stage_epoch, stage, old_replication)
 };
 
 // The nodes, and the settings that are fixed when the cluster is founded.
@@ -41,12 +73,21 @@ struct Topology {
   uint32_t ignore_msb = 0;
   uint32_t tokens_per_node = 0;
   std::vector<NodeInfo> nodes;  // Indexed by NodeId.
-  WIDECORE_FIELDS(epoch, cluster_id, cluster_name, ignore_msb, tokens_per_node, nodes)
+  std::optional<Transition> transition;
+  WIDECORE_FIELDS(epoch, cluster_id, cluster_name, ignore_msb, tokens_per_node, nodes, transition)
 
-  // Both search linearly, and return nullptr if there is no such node.
+  bool is_moving_data() const {
+    return transition && transition->stage != TransitionStage::cleanup;
+  }
+  size_t count_participants() const;
+
+  // Both search linearly, and return nullptr if there is no such node or it is removed.
   const NodeInfo* find_node_by_address(const SocketAddress& address) const;
   const NodeInfo* find_node_by_incarnation(uint64_t incarnation) const;
   std::vector<RingNode> list_ring_nodes() const;
+  // `ring` is made of list_ring_nodes().
+  std::shared_ptr<const ReplicaMap> place_replicas(const std::shared_ptr<const TokenRing>& ring,
+                                                   const KeyspaceSchema& keyspace) const;
 };
 
 // The schema and the ring at one epoch. It is immutable, and belongs to one core.
@@ -66,7 +107,7 @@ class ClusterMetadata {
   const std::string& get_cluster_name() const { return topology_->cluster_name; }
   uint32_t get_ignore_msb() const { return topology_->ignore_msb; }
 
-  // Indexed by NodeId. Ids are the same on all nodes and never change.
+  // Indexed by NodeId. Ids are the same on all nodes and never change, so removed nodes remain.
   std::span<const NodeInfo> get_nodes() const { return topology_->nodes; }
   const NodeInfo& get_node(NodeId id) const { return topology_->nodes[id]; }
   NodeId get_local_node_id() const { return local_node_id_; }

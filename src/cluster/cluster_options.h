@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,8 @@ struct ClusterOptions {
   // empty list stands for the node's own address.
   std::vector<SocketAddress> seeds;
   SocketAddress client_address;
+  // When the node first joins, it takes over the tokens of the dead node with this address.
+  std::optional<SocketAddress> replaced_address;
   std::string datacenter = "datacenter1";
   std::string rack = "rack1";
 

@@ -47,6 +47,11 @@ Task<Result<>> ClusterService::change_schema(SchemaChange change) {
       [&] { return controller_->get_log_client().change_schema(change); });
 }
 
+Task<Result<>> ClusterService::change_topology(TopologyChange change) {
+  co_return co_await run_on_controller_core(
+      [&] { return controller_->get_log_client().change_topology(change); });
+}
+
 Task<Result<>> ClusterService::catch_up_with_log() {
   return run_on_controller_core(
       [this] { return controller_->get_log_client().catch_up_with_log(); });
@@ -82,7 +87,9 @@ void ClusterService::install_status(NodeId id, const NodeStatus& status) {
 }
 
 void ClusterService::refresh_status(NodeId id) {
-  const NodeStatus status = reported_statuses_[id];
+  const bool is_member =
+      metadata_->get_node(id).is_participant() || id == metadata_->get_local_node_id();
+  const NodeStatus status = is_member ? reported_statuses_[id] : NodeStatus();
   const Liveness old_liveness = std::exchange(statuses_[id], status).liveness;
   if (old_liveness == status.liveness) return;
   for (const LivenessListener& listener : liveness_listeners_) {

@@ -8,7 +8,7 @@
 #include "cluster/cluster_metadata.h"
 #include "cluster/cluster_options.h"
 #include "cluster/node_status.h"
-#include "model/schema_change.h"
+#include "cluster/topology_change.h"
 #include "runtime/task.h"
 
 namespace widecore::rpc {
@@ -44,7 +44,7 @@ class ClusterService {
   // The current snapshot. Copy the pointer to use it after a suspension.
   const std::shared_ptr<const ClusterMetadata>& get_metadata() const { return metadata_; }
 
-  // The local node is always up.
+  // The local node is always up, and any other that is not a participant is down.
   bool is_node_up(NodeId id) const { return get_liveness(id) != Liveness::down; }
   Liveness get_liveness(NodeId id) const {
     return id < statuses_.size() ? statuses_[id].liveness : Liveness::down;
@@ -67,11 +67,15 @@ class ClusterService {
   // only when all local cores have applied the log up to it, and the live peers have too or
   // schema_agreement_timeout has expired.
   // Errors: those of apply_schema_change(), unchanged.
-  //         invalid_configuration: a replication change would have to move data.
+  //         invalid_configuration: see apply_schema_change() in cluster/topology_change.h.
   //         unavailable: nothing was applied. There is no metadata quorum, or a replica of the
   //         table to truncate is down. timeout: the change may or may not be applied, or a replica
   //         did not confirm a truncation.
   Task<Result<>> change_schema(SchemaChange change);
+
+  // Applies `change` exactly once, and completes when all local cores have it.
+  // Errors: those of apply_topology_change(); unavailable and timeout as above.
+  Task<Result<>> change_topology(TopologyChange change);
 
   // Completes when all local cores have every change that was committed before the call.
   // Errors: unavailable: there is no metadata quorum.

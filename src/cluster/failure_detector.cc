@@ -36,7 +36,8 @@ FailureDetector::FailureDetector(const FailureDetectorOptions& options, NodeId l
 void FailureDetector::start() {
   register_metric_function("widecore_nodes_down", "Nodes that this node considers down.", [this] {
     return static_cast<double>(std::ranges::count_if(
-        replica_.get_topology().nodes, [&](const NodeInfo& node) { return !is_node_up(node.id); }));
+        replica_.get_topology().nodes,
+        [&](const NodeInfo& node) { return node.is_participant() && !is_node_up(node.id); }));
   });
   transport_.register_message_handler<GossipMessage>(
       [this](const SocketAddress& source, GossipMessage gossip) { merge_gossip(source, gossip); });
@@ -105,7 +106,7 @@ Task<> FailureDetector::run_probe_loop() {
     // A probe of a random node, if it is down, finds the other side of a healed partition. A node
     // that is down is probed about once per period by the cluster as a whole.
     const NodeId candidate = get_random().draw_below(replica_.get_topology().nodes.size());
-    if (!is_node_up(candidate)) spawn(exchange_entries(candidate));
+    if (!is_node_up(candidate) && !is_removed(candidate)) spawn(exchange_entries(candidate));
   }
 }
 
@@ -233,12 +234,16 @@ std::vector<NodeId> FailureDetector::list_neighbors(bool skips_down_nodes) const
   std::vector<NodeId> neighbors;
   for (size_t distance = 1; distance < node_count && neighbors.size() < kNeighborCount;) {
     const NodeId id = (local_node_id_ + distance++) % node_count;
-    if (skips_down_nodes && !is_node_up(id)) continue;
+    if (is_removed(id) || (skips_down_nodes && !is_node_up(id))) continue;
     neighbors.push_back(id);
     const double exponent = static_cast<double>(neighbors.size()) / kNeighborCount;
     distance = std::max<size_t>(distance, std::pow(node_count, exponent));
   }
   return neighbors;
+}
+
+bool FailureDetector::is_removed(NodeId id) const {
+  return replica_.get_topology().nodes[id].state == MemberState::removed;
 }
 
 const SocketAddress& FailureDetector::get_address(NodeId id) const {

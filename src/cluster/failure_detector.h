@@ -59,6 +59,7 @@ class FailureDetector {
   std::vector<GossipEntry> list_entries() const;
   // With `skips_down_nodes`, the next node that is up stands in for a neighbor that is down.
   std::vector<NodeId> list_neighbors(bool skips_down_nodes) const;
+  bool is_removed(NodeId id) const;
   const SocketAddress& get_address(NodeId id) const;
 
   const FailureDetectorOptions options_;

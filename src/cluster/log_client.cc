@@ -6,8 +6,7 @@ namespace {
 constexpr Duration kLeaderRetryDelay = 50ms;
 
 std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
-  return make_error(ErrorCode::timeout, "the schema change may or may not have been applied: {}",
-                    reason);
+  return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
 }
 
 }  // namespace
@@ -25,7 +24,7 @@ void LogClient::start() {
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_ASSIGN_OR_RETURN(const SchemaOutcome outcome, co_await decide_change(change, deadline));
+  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome, co_await decide_change(change, deadline));
   const std::set<NodeId> confirming_nodes = co_await wait_for_agreement(outcome.epoch);
   const Result<> publication = co_await replica_.wait_until_published(outcome.epoch, deadline);
   if (!publication) co_return make_unknown_outcome_error(publication.error().message);
@@ -38,6 +37,13 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
                          format_socket_address(replica_.get_topology().nodes[id].address));
   }
   co_return Result<>();
+}
+
+Task<Result<>> LogClient::change_topology(const TopologyChange& change) {
+  const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
+  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome, co_await decide_change(change, deadline));
+  CO_RETURN_IF_ERROR(co_await replica_.wait_until_published(outcome.epoch, deadline));
+  co_return outcome.get_result();
 }
 
 Task<Result<>> LogClient::catch_up_with_log() {
@@ -92,12 +98,13 @@ Task<> LogClient::run_registration_loop() {
     co_await raft_.wait_for_activity();
     const std::optional<raft::ServerId> incarnation = raft_.find_unregistered_incarnation();
     if (!incarnation) continue;
-    const NodeInfo& node =
-        *replica_.get_topology().find_node_by_address(transport_.get_local_address());
-    static_cast<void>(co_await call_leader(
-        ProposalRequest{
-            .command = encode_command(IncarnationCommand{node.id, node.incarnation, *incarnation})},
-        get_monotonic_time() + options_.metadata_timeout));
+    const NodeInfo* node =
+        replica_.get_topology().find_node_by_address(transport_.get_local_address());
+    if (node == nullptr) continue;
+    static_cast<void>(
+        co_await call_leader(ProposalRequest{.command = encode_command(IncarnationCommand{
+                                                 node->id, node->incarnation, *incarnation})},
+                             get_monotonic_time() + options_.metadata_timeout));
   }
 }
 
@@ -105,8 +112,8 @@ Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
   return call_leader(BarrierRequest{}, deadline);
 }
 
-Task<Result<SchemaOutcome>> LogClient::decide_change(const SchemaChange& change,
-                                                     MonotonicTime deadline) {
+template <typename Change>
+Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, MonotonicTime deadline) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire(1, deadline);
   if (!permit) {
     co_return make_error(ErrorCode::unavailable, "earlier schema changes are still waiting");
@@ -114,19 +121,19 @@ Task<Result<SchemaOutcome>> LogClient::decide_change(const SchemaChange& change,
   CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
   const MetadataState& state = replica_.get_state();
   // The barrier makes a rejection linearizable without an entry.
-  if (Result<Schema> schema = state.evaluate_change(change); !schema) {
-    co_return SchemaOutcome{{}, state.epoch, schema.error().code, schema.error().message};
+  if (const auto version = state.evaluate_change(change, state.epoch + 1); !version) {
+    co_return ChangeOutcome{{}, state.epoch, version.error().code, version.error().message};
   }
   for (const NodeId id : list_required_nodes(change)) {
     if (failure_detector_.is_node_up(id)) continue;
     co_return make_error(ErrorCode::unavailable, "cannot truncate the table: replica {} is down",
                          format_socket_address(state.topology->nodes[id].address));
   }
-  const SchemaCommand command{generate_uuid(get_random()), state.epoch, change};
+  const ChangeCommand<Change> command{generate_uuid(get_random()), state.epoch, change};
   const ProposalRequest request{.command = encode_command(command)};
   while (true) {
     const Result<> proposal = co_await call_leader(request, deadline);
-    if (const SchemaOutcome* outcome = state.find_outcome(command.request_id)) co_return *outcome;
+    if (const ChangeOutcome* outcome = state.find_outcome(command.request_id)) co_return *outcome;
     if (!proposal) co_return make_unknown_outcome_error(proposal.error().message);
     if (command.base_epoch < state.evicted_epoch) {
       co_return make_unknown_outcome_error("too many changes ran concurrently");
@@ -146,7 +153,7 @@ Task<std::set<NodeId>> LogClient::wait_for_agreement(Epoch epoch) {
   WaitGroup requests;
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   for (const NodeInfo& node : topology->nodes) {
-    if (!failure_detector_.is_node_up(node.id)) continue;
+    if (!failure_detector_.is_node_up(node.id) || !node.is_participant()) continue;
     requests.spawn(request_agreement(node.id, node.address));
     co_await yield_if_needed();
   }
@@ -162,7 +169,8 @@ std::vector<NodeId> LogClient::list_required_nodes(const SchemaChange& change) c
   if (keyspace == nullptr) return {};
   std::vector<NodeId> nodes;
   for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (keyspace->replication.get_datacenter_factor(node.datacenter) > 0) nodes.push_back(node.id);
+    if (node.is_participant() && keyspace->replication.get_datacenter_factor(node.datacenter) > 0)
+      nodes.push_back(node.id);
   }
   return nodes;
 }

@@ -25,6 +25,7 @@ class LogClient {
 
   // See ClusterService.
   Task<Result<>> change_schema(const SchemaChange& change);
+  Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> catch_up_with_log();
 
   // The voters, with the probable leader first and those that are down last.
@@ -36,11 +37,13 @@ class LogClient {
   Task<Result<>> call_leader(Request request, MonotonicTime deadline);
   Task<> run_registration_loop();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
-  Task<Result<SchemaOutcome>> decide_change(const SchemaChange& change, MonotonicTime deadline);
+  template <typename Change>
+  Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline);
   // Returns the peers that confirmed `epoch`.
   Task<std::set<NodeId>> wait_for_agreement(Epoch epoch);
   // The nodes that must confirm `change`: the replicas of a table that it truncates.
   std::vector<NodeId> list_required_nodes(const SchemaChange& change) const;
+  static std::vector<NodeId> list_required_nodes(const TopologyChange&) { return {}; }
 
   const ClusterOptions& options_;
   Transport& transport_;

@@ -18,39 +18,45 @@ std::string describe_settings(const NodeInfo& node) {
                      node.rack);
 }
 
-Result<> check_admissible(const MetadataState& state, const NodeInfo& node) {
-  const NodeInfo* member = state.topology->find_node_by_address(node.address);
-  const std::string address = format_socket_address(node.address);
-  if (node.core_count == 0 || node.incarnation == raft::kNoServer) {
-    return make_error(ErrorCode::invalid_configuration, "{} has no cores or no identity", address);
-  }
-  if (member != nullptr) return check_settings_unchanged(*member, node);
-  if (!state.has_tables()) return {};
-  return make_error(ErrorCode::invalid_configuration,
-                    "{} cannot join a cluster that already has tables: moving token ranges to a "
-                    "new node is not supported",
-                    address);
-}
-
-// A node at a member's address has lost its disk, and takes that member's id and tokens.
-AdmissionCommand plan_admission(const Topology& topology, std::vector<NodeInfo> nodes) {
+// A node at a member's address has lost its disk, and takes that member's id and tokens. New nodes
+// wait while a transition runs.
+AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinRequest> requests) {
   AdmissionCommand command{topology.epoch};
   std::vector<RingNode> ring_nodes = topology.list_ring_nodes();
-  for (NodeInfo& node : nodes) {
-    if (const NodeInfo* member = topology.find_node_by_address(node.address)) {
-      node.id = member->id;
-      node.host_id = member->host_id;
+  for (auto& [node, replaced_address] : requests) {
+    const NodeInfo* predecessor = topology.find_node_by_address(node.address);
+    if (predecessor != nullptr) {
+      node.id = predecessor->id;
+      node.host_id = predecessor->host_id;
+      node.state = predecessor->state;
       node.has_rejoined = true;
-    } else if (ring_nodes.size() < kMaxNodeCount) {
+    } else if (ring_nodes.size() < kMaxNodeCount && !topology.transition) {
       node.id = ring_nodes.size();
       ring_nodes.push_back({node.datacenter, node.rack});
+      if (replaced_address) predecessor = topology.find_node_by_address(*replaced_address);
+      if (predecessor != nullptr) {
+        command.replaced_nodes.push_back(predecessor->id);
+        std::swap(ring_nodes[predecessor->id].tokens, ring_nodes[node.id].tokens);
+      }
     } else {
       continue;
     }
+    if (predecessor != nullptr) node.tokens = predecessor->tokens;
     command.nodes.push_back(std::move(node));
   }
-  allocate_tokens(ring_nodes, topology.tokens_per_node);
-  for (NodeInfo& node : command.nodes) node.tokens = ring_nodes[node.id].tokens;
+  // Nodes that have left the ring must not get tokens again.
+  std::vector<NodeId> ring_ids;
+  std::vector<RingNode> members;
+  for (size_t id = 0; id < ring_nodes.size(); ++id) {
+    if (id < topology.nodes.size() && ring_nodes[id].tokens.empty()) continue;
+    ring_ids.push_back(id);
+    members.push_back(std::move(ring_nodes[id]));
+  }
+  allocate_tokens(members, topology.tokens_per_node);
+  for (NodeInfo& node : command.nodes) {
+    if (node.id < topology.nodes.size()) continue;
+    node.tokens = members[std::ranges::find(ring_ids, node.id) - ring_ids.begin()].tokens;
+  }
   return command;
 }
 
@@ -65,18 +71,51 @@ Result<> check_settings_unchanged(const NodeInfo& member, const NodeInfo& node) 
 
 void MembershipManager::start() {
   transport_.register_call_handler<JoinRequest>(
-      [this](SocketAddress, JoinRequest request) { return admit_node(std::move(request.node)); });
+      [this](SocketAddress, JoinRequest request) { return admit_node(std::move(request)); });
   spawn(SchedulingClass::system, run_voter_loop());
 }
 
-Task<Result<MetadataState>> MembershipManager::admit_node(NodeInfo node) {
+Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
+  const MetadataState& state = replica_.get_state();
+  NodeInfo node = request.node;
+  const std::string address = format_socket_address(node.address);
+  const auto refuse_node = [&](std::string_view reason) {
+    return make_error(ErrorCode::invalid_configuration, "{} cannot join: {}", address, reason);
+  };
+  if (node.core_count == 0 || node.incarnation == raft::kNoServer) {
+    return refuse_node("it has no cores or no identity");
+  }
+  if (std::ranges::count(state.topology->nodes, node.incarnation, &NodeInfo::incarnation) != 0) {
+    return refuse_node("it has been removed; start it with an empty data directory");
+  }
+  const NodeInfo* member = state.topology->find_node_by_address(node.address);
+  if (member != nullptr && member->is_participant()) return check_settings_unchanged(*member, node);
+  if (state.topology->transition) {
+    return make_error(ErrorCode::not_ready, "another topology change is in progress");
+  }
+  if (!request.replaced_address) return {};
+  const NodeInfo* replaced = state.topology->find_node_by_address(*request.replaced_address);
+  if (replaced == nullptr) return refuse_node("the node to replace is not a member");
+  if (failure_detector_.is_node_up(replaced->id)) return refuse_node("the node to replace is up");
+  if (replaced->datacenter != node.datacenter || replaced->rack != node.rack) {
+    return refuse_node("the node to replace is in another datacenter or rack");
+  }
+  node.id = state.topology->nodes.size();
+  node.tokens = replaced->tokens;
+  const Result<MetadataVersion> version =
+      apply_admission({state.schema, state.topology}, {node}, {replaced->id}, state.epoch + 1);
+  return version ? Result<>() : refuse_node(version.error().message);
+}
+
+Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
+  const NodeInfo& node = request.node;
   const auto is_member = [&] {
     return replica_.get_topology().find_node_by_incarnation(node.incarnation) != nullptr;
   };
   CO_RETURN_IF_ERROR(co_await raft_.confirm_read());
   if (is_member()) co_return replica_.get_state();
-  CO_RETURN_IF_ERROR(check_admissible(replica_.get_state(), node));
-  waiting_nodes_[node.address] = node;
+  CO_RETURN_IF_ERROR(check_admissible(request));
+  waiting_nodes_[node.address] = request;
   const Semaphore::Permit permit = co_await admission_mutex_.acquire();
   if (!is_member()) CO_RETURN_IF_ERROR(co_await admit_waiting_nodes());
   if (is_member()) co_return replica_.get_state();
@@ -86,11 +125,11 @@ Task<Result<MetadataState>> MembershipManager::admit_node(NodeInfo node) {
 
 Task<Result<>> MembershipManager::admit_waiting_nodes() {
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
-  std::vector<NodeInfo> nodes;
-  for (auto& [address, node] : std::exchange(waiting_nodes_, {})) {
-    if (topology->find_node_by_incarnation(node.incarnation)) continue;
+  std::vector<JoinRequest> nodes;
+  for (auto& [address, request] : std::exchange(waiting_nodes_, {})) {
+    if (!check_admissible(request)) continue;
     log_info("admitting node {}", format_socket_address(address));
-    nodes.push_back(std::move(node));
+    nodes.push_back(std::move(request));
   }
   if (nodes.empty()) co_return Result<>();
   co_return co_await raft_.commit_command(co_await run_on_auxiliary_thread(

@@ -22,7 +22,8 @@ class MembershipManager {
   void start();
 
  private:
-  Task<Result<MetadataState>> admit_node(NodeInfo node);
+  Task<Result<MetadataState>> admit_node(JoinRequest request);
+  Result<> check_admissible(const JoinRequest& request) const;
   Task<Result<>> admit_waiting_nodes();
   Task<> run_voter_loop();
 
@@ -32,7 +33,7 @@ class MembershipManager {
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
   // The nodes that asked to join while an admission was running. They share the next entry.
-  std::map<SocketAddress, NodeInfo> waiting_nodes_;
+  std::map<SocketAddress, JoinRequest> waiting_nodes_;
   Semaphore admission_mutex_{1};
 };
 

@@ -94,7 +94,8 @@ struct JoinRequest {
   using Response = MetadataState;
 
   NodeInfo node;
-  WIDECORE_FIELDS(node)
+  std::optional<SocketAddress> replaced_address;
+  WIDECORE_FIELDS(node, replaced_address)
 };
 
 // A claim about one node. Of two entries for a node, the greater wins. Only the node itself

@@ -7,27 +7,16 @@
 namespace widecore::cluster {
 namespace {
 
-Result<> check_replicas_unchanged(const Topology& topology, const KeyspaceSchema& keyspace,
-                                  const ReplicationSettings& new_settings) {
-  if (keyspace.tables.empty() || keyspace.replication == new_settings) return {};
-  const auto ring = std::make_shared<const TokenRing>(topology.list_ring_nodes());
-  if (ReplicaMap(ring, keyspace.replication).has_same_replicas(ReplicaMap(ring, new_settings))) {
-    return {};
-  }
-  return make_error(ErrorCode::invalid_configuration,
-                    "the new replication settings of keyspace {} would move the data of its tables "
-                    "to other replicas, which is not supported",
-                    keyspace.name);
-}
-
-void apply_command(MetadataState& state, const SchemaCommand& command) {
+template <typename Change>
+void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
   if (command.base_epoch < state.evicted_epoch || state.find_outcome(command.request_id)) return;
-  SchemaOutcome outcome{command.request_id, state.epoch};
-  if (Result<Schema> schema = state.evaluate_change(command.change)) {
-    state.schema = std::make_shared<const Schema>(std::move(*schema));
+  ChangeOutcome outcome{command.request_id, state.epoch};
+  if (Result<MetadataVersion> version = state.evaluate_change(command.change, state.epoch)) {
+    state.schema = std::move(version->schema);
+    state.topology = std::move(version->topology);
   } else {
-    outcome.error_code = schema.error().code;
-    outcome.error_message = std::move(schema.error().message);
+    outcome.error_code = version.error().code;
+    outcome.error_message = std::move(version.error().message);
   }
   state.outcomes.push_back(std::move(outcome));
   if (state.outcomes.size() > MetadataState::kMaxOutcomeCount) {
@@ -38,14 +27,9 @@ void apply_command(MetadataState& state, const SchemaCommand& command) {
 
 void apply_command(MetadataState& state, const AdmissionCommand& command) {
   if (command.topology_epoch != state.topology->epoch) return;
-  auto topology = std::make_shared<Topology>(*state.topology);
-  topology->epoch = state.epoch;
-  for (const NodeInfo& node : command.nodes) {
-    if (node.id >= state.topology->nodes.size() && state.has_tables()) return;
-    topology->nodes.resize(std::max<size_t>(topology->nodes.size(), node.id + 1));
-    topology->nodes[node.id] = node;
-  }
-  state.topology = std::move(topology);
+  const Result<MetadataVersion> version = apply_admission(
+      {state.schema, state.topology}, command.nodes, command.replaced_nodes, state.epoch);
+  if (version) state.topology = version->topology;
 }
 
 void apply_command(MetadataState& state, const IncarnationCommand& command) {
@@ -59,7 +43,7 @@ void apply_command(MetadataState& state, const IncarnationCommand& command) {
 
 }  // namespace
 
-Result<> SchemaOutcome::get_result() const {
+Result<> ChangeOutcome::get_result() const {
   if (!error_code) return {};
   return std::unexpected(Error{*error_code, error_message});
 }
@@ -76,24 +60,19 @@ Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {
   return {};
 }
 
-const SchemaOutcome* MetadataState::find_outcome(const Uuid& request_id) const {
-  const auto outcome = std::ranges::find(outcomes, request_id, &SchemaOutcome::request_id);
+const ChangeOutcome* MetadataState::find_outcome(const Uuid& request_id) const {
+  const auto outcome = std::ranges::find(outcomes, request_id, &ChangeOutcome::request_id);
   return outcome == outcomes.end() ? nullptr : &*outcome;
 }
 
-bool MetadataState::has_tables() const {
-  return std::ranges::any_of(schema->keyspaces,
-                             [](const auto& entry) { return !entry.second->tables.empty(); });
+Result<MetadataVersion> MetadataState::evaluate_change(const SchemaChange& change,
+                                                       Epoch entry_epoch) const {
+  return apply_schema_change(MetadataVersion{schema, topology}, change, entry_epoch);
 }
 
-Result<Schema> MetadataState::evaluate_change(const SchemaChange& change) const {
-  ASSIGN_OR_RETURN(Schema result, apply_schema_change(*schema, change));
-  if (const auto* alteration = std::get_if<AlterKeyspace>(&change)) {
-    RETURN_IF_ERROR(
-        check_replicas_unchanged(*topology, *schema->find_keyspace(alteration->keyspace),
-                                 result.find_keyspace(alteration->keyspace)->replication));
-  }
-  return result;
+Result<MetadataVersion> MetadataState::evaluate_change(const TopologyChange& change,
+                                                       Epoch entry_epoch) const {
+  return apply_topology_change({schema, topology}, change, entry_epoch);
 }
 
 }  // namespace widecore::cluster

@@ -4,27 +4,30 @@
 #include <optional>
 #include <variant>
 
-#include "cluster/cluster_metadata.h"
-#include "model/schema_change.h"
+#include "cluster/topology_change.h"
 #include "raft/types.h"
 
 // The replicated state machine of the metadata log.
 namespace widecore::cluster {
 
 // The log may hold several copies of one command. Only the first has an effect.
-struct SchemaCommand {
+template <typename Change>
+struct ChangeCommand {
   Uuid request_id;
   Epoch base_epoch = 0;  // Before every copy of this command.
-  SchemaChange change;
+  Change change;
   WIDECORE_FIELDS(request_id, base_epoch, change)
 };
 
+using SchemaCommand = ChangeCommand<SchemaChange>;
+
 // Adds nodes, or replaces those with the same ids. It has no effect if the topology has changed
-// since `topology_epoch`, or if it adds a node while a table exists.
+// since `topology_epoch`, or if apply_admission() fails.
 struct AdmissionCommand {
   Epoch topology_epoch = 0;
   std::vector<NodeInfo> nodes;
-  WIDECORE_FIELDS(topology_epoch, nodes)
+  std::vector<NodeId> replaced_nodes;  // Dead nodes whose tokens the new ones take.
+  WIDECORE_FIELDS(topology_epoch, nodes, replaced_nodes)
 };
 
 // Gives `node` a new Raft server id, unless it no longer has `old_incarnation`.
@@ -36,13 +39,14 @@ struct IncarnationCommand {
 };
 
 // The index is stored in the log: append new alternatives at the end.
-using Command = std::variant<SchemaCommand, AdmissionCommand, IncarnationCommand>;
+using Command = std::variant<SchemaCommand, AdmissionCommand, IncarnationCommand,
+                             ChangeCommand<TopologyChange>>;
 
 inline std::string encode_command(const Command& command) {
   return std::string(serialize(command).view());
 }
 
-struct SchemaOutcome {
+struct ChangeOutcome {
   Uuid request_id;
   Epoch epoch = 0;
   std::optional<ErrorCode> error_code;
@@ -59,7 +63,7 @@ struct MetadataState {
   std::shared_ptr<const Topology> topology;
   std::shared_ptr<const Schema> schema;
   std::vector<raft::ServerId> voters;
-  std::deque<SchemaOutcome> outcomes;
+  std::deque<ChangeOutcome> outcomes;
   // The epoch of the newest evicted outcome. A command with an older base_epoch may have been
   // applied already, so it is ignored.
   Epoch evicted_epoch = 0;
@@ -69,12 +73,10 @@ struct MetadataState {
   // Errors: corruption: the command cannot be decoded. The state is unchanged.
   Result<> apply_entry(const raft::LogEntry& entry);
 
-  const SchemaOutcome* find_outcome(const Uuid& request_id) const;
-  bool has_tables() const;
-  // The schema after `change`.
-  // Errors: those of apply_schema_change().
-  //         invalid_configuration: a keyspace that has tables would get other replicas.
-  Result<Schema> evaluate_change(const SchemaChange& change) const;
+  const ChangeOutcome* find_outcome(const Uuid& request_id) const;
+  // The result of `change` as the entry `entry_epoch`. Errors: see cluster/topology_change.h.
+  Result<MetadataVersion> evaluate_change(const SchemaChange& change, Epoch entry_epoch) const;
+  Result<MetadataVersion> evaluate_change(const TopologyChange& change, Epoch entry_epoch) const;
 };
 
 }  // namespace widecore::cluster

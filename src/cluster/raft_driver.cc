@@ -159,7 +159,8 @@ Result<> RaftDriver::check_active() const {
 }
 
 bool RaftDriver::is_registered() const {
-  return replica_.get_topology().nodes[local_node_id_].incarnation == record_.incarnation;
+  const NodeInfo& node = replica_.get_topology().nodes[local_node_id_];
+  return node.incarnation == record_.incarnation || node.state == MemberState::removed;
 }
 
 // Nothing can be sent during a save, so a long one must not let responses accumulate.

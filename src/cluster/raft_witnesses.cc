@@ -42,7 +42,7 @@ Task<uint64_t> fetch_witnessed_version(raft::ServerId server, Transport& transpo
     // A disk from when the node was the only voter is exposed by the nodes that joined first.
     if (witnesses.empty()) {
       for (const NodeInfo& node : replica.get_topology().nodes) {
-        if (node.address == transport.get_local_address()) continue;
+        if (node.address == transport.get_local_address() || !node.is_participant()) continue;
         if (witnesses.size() < kMaxNonVoterWitnessCount) witnesses.push_back(node.id);
       }
     }

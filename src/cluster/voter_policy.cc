@@ -11,7 +11,9 @@ const NodeInfo* choose_learner(const Topology& topology, const std::vector<const
   const NodeInfo* best_node = nullptr;
   std::pair<size_t, size_t> best_counts;
   for (const NodeInfo& node : topology.nodes) {
-    if (get_health(node.id) != NodeHealth::up || std::ranges::count(voters, &node) != 0) continue;
+    if (!node.is_in_next_ring() || get_health(node.id) != NodeHealth::up ||
+        std::ranges::count(voters, &node) != 0)
+      continue;
     std::pair<size_t, size_t> counts;
     for (const NodeInfo* voter : voters) {
       if (voter->datacenter != node.datacenter) continue;
@@ -26,13 +28,7 @@ const NodeInfo* choose_learner(const Topology& topology, const std::vector<const
   return best_node;
 }
 
-}  // namespace
-
-size_t get_target_voter_count(size_t node_count) {
-  return node_count >= kMaxVoterCount ? kMaxVoterCount : std::min<size_t>(node_count, 3);
-}
-
-std::optional<raft::Configuration> plan_configuration_change(
+std::optional<raft::Configuration> plan_next_step(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
     absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
@@ -40,18 +36,23 @@ std::optional<raft::Configuration> plan_configuration_change(
   raft::ServerId failed_voter = raft::kNoServer;
   for (const raft::ServerId voter : std::vector(configuration.voters)) {
     const NodeInfo* node = topology.find_node_by_incarnation(voter);
-    if (node == nullptr) {
+    if (node == nullptr && configuration.voters.size() > 1) {
       std::erase(configuration.voters, voter);
       return configuration;
     }
-    if (get_health(node->id) == NodeHealth::failed) {
+    if (node == nullptr || !node->is_in_next_ring() || get_health(node->id) == NodeHealth::failed) {
       failed_voter = voter;
     } else {
       healthy_voters.push_back(node);
     }
   }
-  const size_t target_count = get_target_voter_count(topology.nodes.size());
+  const size_t target_count = get_target_voter_count(topology.count_participants());
   const bool needs_voter = healthy_voters.size() < target_count;
+  if (configuration.voters.size() > target_count && failed_voter != raft::kNoServer &&
+      !needs_voter) {
+    std::erase(configuration.voters, failed_voter);
+    return configuration;
+  }
   if (configuration.learners.empty()) {
     const NodeInfo* node =
         needs_voter ? choose_learner(topology, healthy_voters, get_health) : nullptr;
@@ -65,13 +66,32 @@ std::optional<raft::Configuration> plan_configuration_change(
     configuration.learners.pop_back();
   } else if (!is_caught_up(learner)) {
     return std::nullopt;
-  } else if (configuration.voters.size() >= target_count) {
+  } else if (configuration.voters.size() >= kMaxVoterCount) {
     std::erase(configuration.voters, failed_voter);
   } else {
     configuration.learners.pop_back();
     configuration.voters.push_back(learner);
   }
   return configuration;
+}
+
+}  // namespace
+
+size_t get_target_voter_count(size_t node_count) {
+  return node_count >= kMaxVoterCount ? kMaxVoterCount : std::min<size_t>(node_count, 3);
+}
+
+// A configuration takes effect before it is committed, so one without a live majority could never
+// be undone. A node that is up is not enough: it may have lost the Raft state of its vote.
+std::optional<raft::Configuration> plan_configuration_change(
+    const Topology& topology, raft::Configuration configuration,
+    absl::FunctionRef<NodeHealth(NodeId)> get_health,
+    absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
+  auto next = plan_next_step(topology, std::move(configuration), get_health, is_caught_up);
+  if (next && 2 * std::ranges::count_if(next->voters, is_caught_up) <= std::ssize(next->voters)) {
+    next.reset();
+  }
+  return next;
 }
 
 }  // namespace widecore::cluster

@@ -11,13 +11,15 @@ class SubRing {
  public:
   // Without `datacenter`, the sub-ring has all nodes and ignores racks.
   SubRing(const TokenRing& ring, std::optional<std::string_view> datacenter,
-          uint32_t replication_factor)
+          uint32_t replication_factor, std::span<const NodeId> excluded_nodes)
       : replication_factor_(replication_factor) {
     std::map<std::string_view, uint32_t> rack_indexes;
     std::vector<std::optional<uint32_t>> node_racks;
     for (const RingNode& node : ring.get_nodes()) {
+      const bool is_excluded = std::ranges::count(excluded_nodes, node_racks.size()) != 0;
       std::optional<uint32_t>& rack_index = node_racks.emplace_back();
-      if (node.tokens.empty() || (datacenter && node.datacenter != *datacenter)) continue;
+      if (is_excluded || node.tokens.empty() || (datacenter && node.datacenter != *datacenter))
+        continue;
       const std::string_view rack = datacenter ? node.rack : std::string_view();
       rack_index = rack_indexes.emplace(rack, rack_indexes.size()).first->second;
       ++node_count_;
@@ -95,14 +97,16 @@ double TokenRing::get_range_fraction(size_t range_index) const {
   return static_cast<double>(size) * 0x1p-64;
 }
 
-ReplicaMap::ReplicaMap(std::shared_ptr<const TokenRing> ring, ReplicationSettings settings)
-    : ring_(std::move(ring)), settings_(std::move(settings)) {
+ReplicaMap::ReplicaMap(std::shared_ptr<const TokenRing> ring, ReplicationSettings settings,
+                       ReplicaMapOptions options)
+    : ring_(std::move(ring)), settings_(std::move(settings)), options_(std::move(options)) {
   std::vector<SubRing> sub_rings;
   if (settings_.strategy == ReplicationStrategy::simple) {
-    sub_rings.emplace_back(*ring_, std::nullopt, settings_.replication_factor);
+    sub_rings.emplace_back(*ring_, std::nullopt, settings_.replication_factor,
+                           options_.excluded_nodes);
   } else {
     for (const auto& [datacenter, factor] : settings_.datacenter_factors) {
-      sub_rings.emplace_back(*ring_, datacenter, factor);
+      sub_rings.emplace_back(*ring_, datacenter, factor, options_.excluded_nodes);
     }
   }
   for (const SubRing& sub_ring : sub_rings) replica_count_ += sub_ring.get_replica_count();
@@ -111,6 +115,16 @@ ReplicaMap::ReplicaMap(std::shared_ptr<const TokenRing> ring, ReplicationSetting
   for (size_t range_index = 0; range_index < range_count; ++range_index) {
     for (SubRing& sub_ring : sub_rings) sub_ring.append_replicas(range_index, replicas_);
   }
+}
+
+absl::InlinedVector<NodeId, 8> ReplicaMap::list_joint_replicas(Token token) const {
+  const std::span<const NodeId> replicas = get_replicas(token);
+  absl::InlinedVector<NodeId, 8> nodes(replicas.begin(), replicas.end());
+  if (get_next_placement() == nullptr) return nodes;
+  for (const NodeId node : get_next_placement()->get_replicas(token)) {
+    if (std::ranges::count(replicas, node) == 0) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 std::vector<double> ReplicaMap::compute_ownership() const {

@@ -107,10 +107,22 @@ class TokenRing {
   std::vector<uint32_t> bucket_starts_;
 };
 
+class ReplicaMap;
+
+// What distinguishes the server's maps from a driver's.
+struct ReplicaMapOptions {
+  uint64_t version = 0;                // The epoch of the topology.
+  std::vector<NodeId> excluded_nodes;  // Their tokens only divide ranges.
+  // The placement to which ranges are moving, on the same ring. Writes need a quorum in both.
+  std::shared_ptr<const ReplicaMap> next_placement;
+  bool are_reads_joint = false;  // So do reads.
+};
+
 // The precomputed replicas of every range of a ring.
 class ReplicaMap {
  public:
-  ReplicaMap(std::shared_ptr<const TokenRing> ring, ReplicationSettings settings);
+  ReplicaMap(std::shared_ptr<const TokenRing> ring, ReplicationSettings settings,
+             ReplicaMapOptions options = {});
 
   // Replicas are grouped by datacenter and in ring order within each. All ranges have equally many.
   std::span<const NodeId> get_range_replicas(size_t range_index) const {
@@ -121,6 +133,12 @@ class ReplicaMap {
   }
   const TokenRing& get_ring() const { return *ring_; }
   const ReplicationSettings& get_settings() const { return settings_; }
+  uint64_t get_version() const { return options_.version; }
+  // Null unless ranges are moving.
+  const ReplicaMap* get_next_placement() const { return options_.next_placement.get(); }
+  bool are_reads_joint() const { return options_.are_reads_joint; }
+  // The replicas of `token`, followed by those that only the next placement has.
+  absl::InlinedVector<NodeId, 8> list_joint_replicas(Token token) const;
 
   // Returns, by node id, the fraction of the ring of which the node is a replica.
   std::vector<double> compute_ownership() const;
@@ -130,6 +148,7 @@ class ReplicaMap {
  private:
   std::shared_ptr<const TokenRing> ring_;
   ReplicationSettings settings_;
+  ReplicaMapOptions options_;
   size_t replica_count_ = 0;
   std::vector<NodeId> replicas_;
 };

@@ -66,7 +66,9 @@ bool RaftServer::can_change_configuration() const {
 
 bool RaftServer::is_caught_up(ServerId server) const {
   const auto progress = progress_.find(server);
-  return progress != progress_.end() && progress->second.match_index >= commit_index_;
+  if (progress == progress_.end()) return is_leader() && server == id_;
+  return progress->second.match_index >= commit_index_ &&
+         progress->second.ticks_since_response <= options_.election_timeout_ticks;
 }
 
 void RaftServer::become_leader() {

@@ -64,7 +64,7 @@ class RaftServer {
   bool is_leader() const { return role_ == Role::leader; }
   // True on a leader that has committed an entry of its term and its newest configuration.
   bool can_change_configuration() const;
-  // True on a leader if `server` has acknowledged every committed entry.
+  // True on a leader if `server` is responsive and has every committed entry.
   bool is_caught_up(ServerId server) const;
   ServerId get_leader() const { return leader_; }
   Term get_term() const { return term_; }

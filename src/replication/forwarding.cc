@@ -83,13 +83,16 @@ Task<> serve_request(CoordinatorContext& context, rpc::Responder responder, Byte
 
 // Returns a plan in which one answer suffices, from any replica that counts in `plan`. The key's
 // preferred replica is asked first, as a token-aware client would.
-ReplicaPlan make_forwarding_plan(const ReplicaPlan& plan, Token token) {
+ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPlan& plan,
+                                 Token token) {
   ReplicaPlan targets;
   targets.quorum.add_group(1);
   const size_t first = get_preferred_replica_index(token, plan.replicas.size());
   for (size_t offset = 0; offset < plan.replicas.size(); ++offset) {
     PlannedReplica target = plan.replicas[(first + offset) % plan.replicas.size()];
     if (target.group == Quorum::kNoGroup) continue;
+    // A node that is only gaining the range, as this one may be, does not coordinate yet.
+    if (std::ranges::count(replica_map.get_replicas(token), target.node) == 0) continue;
     target.group = 0;
     target.is_preferred = targets.quorum.add_member(0, target.is_live);
     targets.replicas.push_back(target);
@@ -103,7 +106,7 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
                                          RequestOptions options) {
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(context.plan_request(replica_map, token, options, operation, plan));
-  const ReplicaPlan targets = make_forwarding_plan(plan, token);
+  const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
   const bool is_write = operation == Operation::write;
 
   size_t send_count = 0;

@@ -1,5 +1,6 @@
 #include "replication/partition_requests.h"
 
+#include "replication/forwarding.h"
 #include "replication/read_repair.h"
 #include "replication/write_round.h"
 
@@ -90,6 +91,22 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
   co_return std::move(*result);
 }
 
+// The topology changed during the write, so a node that gains its range may have copied it already.
+Task<Result<>> repeat_write(CoordinatorContext& context, Mutation mutation,
+                            RequestOptions options) {
+  const std::shared_ptr<const ReplicaMap> map =
+      context.directory.find_replica_map(mutation.key.table_id);
+  if (map == nullptr) co_return {};  // The table was dropped or truncated meanwhile.
+  Result<> outcome = co_await (context.directory.is_local_node_replica(*map, mutation.key.token)
+                                   ? coordinate_write(context, *map, mutation, options)
+                                   : forward_write(context, *map, mutation, options));
+  if (outcome) co_return outcome;
+  // Both `unavailable` and `rate_limited` would deny that the first attempt was applied.
+  if (outcome.error().code == ErrorCode::rate_limited) outcome.error().code = ErrorCode::timeout;
+  mark_outcome_unknown(outcome.error());
+  co_return outcome;
+}
+
 Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& replica_map,
                              Mutation mutation, RequestOptions options) {
   ReplicaPlan plan;
@@ -107,6 +124,9 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
     round = std::move(*started);
     co_await round->wait_for_outcome();
     if (!round->has_succeeded()) co_return context.report_failure(round->describe_failure());
+  }
+  if (!context.directory.is_current(replica_map)) [[unlikely]] {
+    co_return co_await repeat_write(context, mutation, options);
   }
   if (const Duration delay = round->get_throttle_delay(); delay != Duration::zero()) {
     context.metrics.throttled_writes.increment();

@@ -33,6 +33,9 @@ class Quorum {
   void add_group(uint32_t required_count) {
     groups_.push_back({.required = static_cast<uint8_t>(std::min(required_count, 255U))});
   }
+  void raise_required_count(GroupIndex group, uint32_t required_count) {
+    groups_[group].required = std::clamp<uint32_t>(required_count, groups_[group].required, 255);
+  }
   // Returns whether the group needed this member to reach its required count.
   bool add_member(GroupIndex group, bool is_live) {
     if (group == kNoGroup) return false;

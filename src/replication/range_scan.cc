@@ -15,7 +15,7 @@ constexpr Duration kScanHedgeDelay = 200ms;
 Token find_span_end(const ReplicaMap& replica_map, Token first_token, Token last_token) {
   const std::span<const NodeId> replicas = replica_map.get_replicas(first_token);
   Token end = replica_map.get_ring().find_range_end(first_token);
-  while (end < last_token &&
+  while (end < last_token && !replica_map.are_reads_joint() &&
          std::ranges::is_permutation(replicas, replica_map.get_replicas(end + 1))) {
     end = replica_map.get_ring().find_range_end(end + 1);
   }

@@ -54,7 +54,49 @@ Result<Scope> add_groups(const ReplicationSettings& settings, std::string_view l
   return make_error(ErrorCode::invalid_argument, "consistency level ANY applies only to writes");
 }
 
+Quorum::GroupIndex find_group(const cluster::ClusterMetadata& metadata,
+                              const ReplicationSettings& settings, Scope scope, NodeId node) {
+  if (scope == Scope::all_datacenters) return 0;
+  if (scope == Scope::local_datacenter) {
+    return metadata.is_in_local_datacenter(node) ? 0 : Quorum::kNoGroup;
+  }
+  return std::distance(settings.datacenter_factors.begin(),
+                       settings.datacenter_factors.find(metadata.get_node(node).datacenter));
+}
+
+// Raises the required counts so that any sufficient subset of `nodes`, the replicas of both
+// placements, satisfies `consistency` in each placement.
+Result<> require_joint_quorum(const cluster::ClusterMetadata& metadata,
+                              const ReplicaMap& replica_map, Token token,
+                              std::span<const NodeId> nodes, ConsistencyLevel consistency,
+                              Operation operation, Quorum& quorum) {
+  if (!nodes.empty() && std::ranges::max(nodes) >= metadata.get_nodes().size()) {
+    return make_error(ErrorCode::unavailable, "this core does not know a joining node yet");
+  }
+  for (const ReplicaMap* placement : {&replica_map, replica_map.get_next_placement()}) {
+    const ReplicationSettings& settings = placement->get_settings();
+    Quorum part;
+    ASSIGN_OR_RETURN(const Scope scope, add_groups(settings, metadata.get_local_node().datacenter,
+                                                   consistency, operation, part));
+    for (const NodeId node : nodes) {
+      const Quorum::GroupIndex group = find_group(metadata, settings, scope, node);
+      if (group == Quorum::kNoGroup ||
+          std::ranges::count(placement->get_replicas(token), node) != 0)
+        continue;
+      part.raise_required_count(group, part.get_missing_count(group) + 1);
+    }
+    for (Quorum::GroupIndex group = 0; group < part.get_group_count(); ++group) {
+      quorum.raise_required_count(group, part.get_missing_count(group));
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+bool ReplicaDirectory::is_current(const ReplicaMap& replica_map) const {
+  return replica_map.get_version() >= cluster_.get_metadata()->get_topology().epoch;
+}
 
 bool ReplicaDirectory::is_local_node_replica(const ReplicaMap& replica_map, Token token) const {
   const std::span<const NodeId> nodes = replica_map.get_replicas(token);
@@ -73,7 +115,15 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
   ASSIGN_OR_RETURN(const Scope scope, add_groups(settings, metadata.get_local_node().datacenter,
                                                  consistency, operation, plan.quorum));
 
-  const std::span<const NodeId> nodes = replica_map.get_replicas(token);
+  std::span<const NodeId> nodes = replica_map.get_replicas(token);
+  absl::InlinedVector<NodeId, 8> joint_nodes;
+  if (replica_map.get_next_placement() != nullptr &&
+      (operation == Operation::write || replica_map.are_reads_joint())) [[unlikely]] {
+    joint_nodes = replica_map.list_joint_replicas(token);
+    nodes = joint_nodes;
+    RETURN_IF_ERROR(require_joint_quorum(metadata, replica_map, token, nodes, consistency,
+                                         operation, plan.quorum));
+  }
   size_t index = std::ranges::find(nodes, metadata.get_local_node_id()) - nodes.begin();
   for (size_t count = 0; count < nodes.size(); ++count, ++index) {
     if (index == nodes.size()) index = 0;
@@ -95,12 +145,7 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
     target.is_live = is_replica_live(node_id, *target.replica);
     target.is_behind = node_id < is_node_behind_.size() && is_node_behind_[node_id] != 0;
     target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
-    if (scope == Scope::local_datacenter && !target.is_in_local_datacenter) {
-      target.group = Quorum::kNoGroup;
-    } else if (scope == Scope::each_datacenter) {
-      target.group = std::distance(settings.datacenter_factors.begin(),
-                                   settings.datacenter_factors.find(node.datacenter));
-    }
+    target.group = find_group(metadata, settings, scope, node_id);
     target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
   }
   if (!plan.quorum.is_available()) return std::unexpected(plan.quorum.describe_unavailability());

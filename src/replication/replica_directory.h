@@ -61,6 +61,8 @@ class ReplicaDirectory {
   bool is_local_node_replica(const ReplicaMap& replica_map, Token token) const;
   CoreId get_local_owning_core(Token token) const;
   void set_node_behind(NodeId node, bool is_behind);
+  // False if the topology has changed since `replica_map` was made.
+  bool is_current(const ReplicaMap& replica_map) const;
   // Returns null if the table does not exist.
   std::shared_ptr<const ReplicaMap> find_replica_map(TableId table_id);
   // `node_id` must be in the current metadata.

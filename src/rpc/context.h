@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <set>
 #include <string>
 
 #include "rpc/endpoint.h"
@@ -47,6 +48,7 @@ struct Context {
   const RpcOptions options;
   const Endpoint local_endpoint{options.address, get_core_id()};
   const uint64_t instance_id = get_random()();
+  std::set<SocketAddress> banned_addresses;
   uint64_t last_connection_id = 0;
   std::array<RawHandler, 256> handlers;
 

@@ -14,10 +14,16 @@ enum class SendStatus : uint8_t { queued, unreachable, congested, too_large };
 class Peer {
  public:
   Peer(Context& context, const Endpoint& endpoint, Lane lane)
-      : context_(context), endpoint_(endpoint), lane_(lane) {}
+      : context_(context), endpoint_(endpoint), lane_(lane) {
+    refresh_ban();
+  }
 
   const Endpoint& get_endpoint() const { return endpoint_; }
   Lane get_lane() const { return lane_; }
+  // Call after Context::banned_addresses has changed.
+  void refresh_ban() {
+    is_banned_ = lane_ != Lane::control && context_.banned_addresses.contains(endpoint_.address);
+  }
   // True if the remote process has answered on a connection that is still open.
   bool is_connected() const { return active_ != nullptr && active_->is_established(); }
   // True from a failed connection attempt until a connection is established.
@@ -78,6 +84,7 @@ class Peer {
   Context& context_;
   const Endpoint endpoint_;
   const Lane lane_;
+  bool is_banned_ = false;
   // Both exist if the two sides connected at the same time. The unused one then expires as idle.
   Connection* outbound_ = nullptr;
   Connection* inbound_ = nullptr;

@@ -64,6 +64,11 @@ void RpcService::close_connections(const SocketAddress& address, Lane lane) {
   }
 }
 
+void RpcService::set_banned_addresses(std::set<SocketAddress> addresses) {
+  context_.banned_addresses = std::move(addresses);
+  for (auto& [key, peer] : peers_) peer.refresh_ban();
+}
+
 void RpcService::register_raw_handler(Verb verb, RawHandler handler) {
   WIDECORE_ASSERT(!context_.handlers[verb.id], "verb {} already has a handler", verb.id);
   context_.handlers[verb.id] = std::move(handler);

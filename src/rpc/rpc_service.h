@@ -74,6 +74,9 @@ class RpcService {
     });
   }
 
+  // Refuses the calls and messages of these nodes, except on the control lane.
+  void set_banned_addresses(std::set<SocketAddress> addresses);
+
   // A tree lookup: hot paths keep the reference.
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
   // Discards what is in transit to and from all cores of a node on one lane.

@@ -21,6 +21,7 @@ struct Configuration {
   std::string datacenter = "datacenter1";
   std::string rack = "rack1";
   std::vector<std::string> seeds;
+  std::string replace_address;
   uint32_t sharding_ignore_msb = 20;
 
   IpAddress listen_address = make_ipv4_address(127, 0, 0, 1);

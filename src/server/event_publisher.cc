@@ -14,12 +14,14 @@ protocol::NodeChange make_node_change(NodeChangeType type, const cluster::NodeIn
   return {type, std::string(node.client_address.ip.view()), node.client_address.port};
 }
 
-// Publishes `type` for each client address that is in `metadata` but not in `other`.
+// Publishes `type` for each client address that is in the ring of `metadata` but not in that of
+// `other`.
 void publish_node_differences(CqlServer& server, NodeChangeType type,
                               const ClusterMetadata& metadata, const ClusterMetadata& other) {
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
-    const bool is_in_other = node.id < other.get_nodes().size() &&
-                             other.get_node(node.id).client_address == node.client_address;
+    if (!node.is_in_current_ring()) continue;
+    const bool is_in_other =
+        node.id < other.get_nodes().size() && other.get_node(node.id).is_in_current_ring();
     if (!is_in_other) server.publish_event(make_node_change(type, node));
   }
 }

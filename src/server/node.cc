@@ -9,6 +9,7 @@
 #include "replication/purge/purge_service.h"
 #include "replication/recovery/recovery_service.h"
 #include "replication/repair/repair_scheduler.h"
+#include "replication/topology/topology_service.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
 #include "server/admin/health.h"
@@ -82,6 +83,11 @@ Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& 
     CO_ASSIGN_OR_RETURN(const SocketAddress address,
                         co_await resolve_address(seed, configuration.internode_port));
     options.seeds.push_back(address);
+  }
+  if (!configuration.replace_address.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        options.replaced_address,
+        co_await resolve_address(configuration.replace_address, configuration.internode_port));
   }
   co_return options;
 }
@@ -189,9 +195,12 @@ Task<Result<>> Node::start() {
   CO_RETURN_IF_ERROR(co_await join_cluster());
   co_await get_services().purge->start_service();
   CO_RETURN_IF_ERROR(co_await get_services().recovery->start_service());
+  CO_RETURN_IF_ERROR(co_await join_ring());
   start_repair_scheduler();
   register_health_handler(*this);
-  co_return co_await start_serving_clients();
+  CO_RETURN_IF_ERROR(co_await start_serving_clients());
+  spawn(drain_after_removal());
+  co_return Result<>();
 }
 
 Task<Result<Listener>> Node::open_listener(PortSetting port) const {
@@ -268,7 +277,8 @@ Task<Result<>> Node::create_recovery_service() {
   cores.reserve(services_by_core_.size());
   for (const CoreServices& core : services_by_core_) {
     cores.push_back({core.store.get(), core.cluster.get(), core.coordinator.get(),
-                     core.repair.get(), core.recovery_gate.get(), core.purge_gate.get()});
+                     core.repair.get(), core.recovery_gate.get(), core.purge_gate.get(),
+                     core.rpc.get()});
   }
   CoreServices& services = get_services();
   services.recovery = std::make_unique<replication::RecoveryService>(
@@ -286,6 +296,19 @@ Task<Result<>> Node::join_cluster() {
   co_return make_error(ErrorCode::invalid_configuration,
                        "setting 'sharding_ignore_msb' is {}, but the cluster uses {}",
                        configuration_.sharding_ignore_msb, cluster_ignore_msb);
+}
+
+Task<Result<>> Node::join_ring() {
+  CoreServices& services = get_services();
+  services.topology =
+      std::make_unique<replication::TopologyService>(services.recovery->get_context());
+  return services.topology->start_service();
+}
+
+Task<> Node::drain_after_removal() {
+  co_await get_services().topology->wait_until_removed();
+  log_info("this node has left the cluster and can be stopped");
+  co_await drain();
 }
 
 void Node::start_repair_scheduler() {

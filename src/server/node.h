@@ -24,6 +24,7 @@ class PurgeGate;
 class PurgeService;
 class RecoveryGate;
 class RecoveryService;
+class TopologyService;
 }  // namespace widecore::replication
 namespace widecore::cql {
 class QueryProcessor;
@@ -47,6 +48,7 @@ struct CoreServices {
   std::unique_ptr<replication::RepairService> repair;
   std::unique_ptr<replication::PurgeService> purge;        // On core 0 only.
   std::unique_ptr<replication::RecoveryService> recovery;  // On core 0 only.
+  std::unique_ptr<replication::TopologyService> topology;  // On core 0 only.
   std::unique_ptr<cql::QueryProcessor> query_processor;
   std::unique_ptr<CqlServer> cql_server;
 };
@@ -91,6 +93,8 @@ class Node {
   Task<Result<>> create_recovery_service();
   Task<Result<>> join_cluster();
   void start_repair_scheduler();
+  Task<Result<>> join_ring();
+  Task<> drain_after_removal();
   Task<Result<>> start_serving_clients();
   // Returns one service of every core, indexed by core.
   template <typename Service>

@@ -11,7 +11,7 @@ Task<Result<SchemaStatementResult>> execute_schema_statement(cluster::ClusterSer
   }
   NameMap<uint32_t> node_counts;
   for (const cluster::NodeInfo& node : cluster.get_metadata()->get_nodes()) {
-    ++node_counts[node.datacenter];
+    if (node.is_in_next_ring()) ++node_counts[node.datacenter];
   }
   CO_ASSIGN_OR_RETURN(SchemaPlan plan,
                       plan_schema_statement(std::move(statement), current_keyspace, node_counts));

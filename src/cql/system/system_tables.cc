@@ -47,8 +47,7 @@ void write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& clu
   std::map<Bytes, const cluster::NodeInfo*> peers;
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
     const Bytes address = node.address.ip.view();
-    // Drivers reject the row of a node without tokens.
-    if (node.id == metadata.get_local_node_id() || node.tokens.empty()) continue;
+    if (node.id == metadata.get_local_node_id() || !node.is_in_current_ring()) continue;
     if (key_prefix.empty() || key_prefix[0] == address) peers[address] = &node;
   }
   for (const auto& [address, node] : peers) {

@@ -144,7 +144,18 @@ void CatchUpService::mark_all_peers_for_repair(std::string_view reason) {
               reason);
   const cluster::ClusterMetadata& metadata = *context_.cluster.get_metadata();
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
-    if (node.id != metadata.get_local_node_id()) deliveries_.mark_for_repair(node.id);
+    if (node.id != metadata.get_local_node_id() && node.is_participant())
+      deliveries_.mark_for_repair(node.id);
+  }
+}
+
+// The nodes that gained the ranges of a removed node have copied them from this one.
+void CatchUpService::forget_removed_peers() {
+  for (const cluster::NodeInfo& node : context_.cluster.get_metadata()->get_nodes()) {
+    if (node.state != cluster::MemberState::removed) continue;
+    deliveries_.get_pending_writes().drop_backlogs(node.id);
+    deliveries_.get_repair_marks().erase(node.id);
+    confirm_cursor(node.id, storage::kRetainNothing);
   }
 }
 
@@ -194,6 +205,7 @@ Task<> CatchUpService::run_repair(NodeId peer) {
 Task<> CatchUpService::run_checkpoint_loop() {
   std::optional<CursorState> saved_state;
   while (true) {
+    forget_removed_peers();
     co_await enforce_quota();
     const CursorState state = capture_state();
     checkpoint_cursor_ = state.default_cursor;

@@ -38,6 +38,7 @@ class CatchUpService {
   Task<> run_service();
   Task<Result<>> recover_pending_writes(LogSequence end_sequence);
   void mark_all_peers_for_repair(std::string_view reason);
+  void forget_removed_peers();
   void start_peer_tasks();
   Task<> run_replay(NodeId peer);
   Task<> run_repair(NodeId peer);

@@ -164,6 +164,9 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
   if (!cores_[0].gate->is_state_known()) {
     co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
   }
+  if (get_metadata() && get_metadata()->get_topology().transition) {
+    co_return make_error(ErrorCode::conflict, "a topology change is in progress");
+  }
   co_return PurgeProbeResponse{process_id_, get_wall_seconds(),
                                get_state().get_max_epoch(request.first_token, request.last_token)};
 }

@@ -17,6 +17,7 @@ constexpr Duration kPeerStartTimeout = 5s;
 
 void DiskVerifier::start() {
   start_time_ = get_monotonic_time();
+  context_.is_schema_confirmed = context_.get_metadata()->get_topology().count_participants() == 1;
   context_.rpc.register_call_handler<ObservationRequest>(
       std::bind_front(&DiskVerifier::handle_observation, this));
   spawn(SchedulingClass::system, run_verification());
@@ -30,7 +31,7 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
     co_return make_error(ErrorCode::not_ready, "the local metadata is before epoch {}",
                          response.epoch);
   }
-  context_.has_heard_witness = true;
+  context_.is_schema_confirmed = true;
   co_return co_await compare_purge_state(peer, response.purge_state);
 }
 
@@ -79,7 +80,8 @@ Task<bool> DiskVerifier::hear_witnesses() {
   }
   co_await requests.wait();
   // Newer metadata may have brought further witnesses.
-  co_return is_complete&& std::ranges::includes(witnesses, list_unheard_witnesses());
+  if (!is_complete) co_return false;
+  co_return std::ranges::includes(witnesses, list_unheard_witnesses());
 }
 
 // After a total loss everything is copied anyway.
@@ -137,7 +139,7 @@ bool DiskVerifier::is_reachable(NodeId peer, const Error& error) const {
 TableSpans DiskVerifier::compute_unverified_spans() const {
   const auto metadata = context_.get_metadata();
   TableSpans spans;
-  if (heard_peers_.empty() && metadata->get_nodes().size() > 1) {
+  if (heard_peers_.empty() && metadata->get_topology().count_participants() > 1) {
     spans.add_tables_from(metadata->get_schema().next_table_id);
   }
   const auto is_heard = [&](NodeId peer) { return heard_peers_.contains(peer); };
@@ -156,6 +158,7 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
   if (context_.state.is_rebuilding || !context_.is_purge_state_known()) co_return Result<>();
   bool is_behind = false;
   for (const ReplicatedSpan& part : list_replicated_spans(*context_.get_metadata())) {
+    if (part.is_gained) continue;
     const auto has_missed_round = [&](const RangePurgeState& local, const RangePurgeState& remote) {
       if (context_.has_total_loss()) return remote.epoch > local.epoch;
       // This node need not have taken part in rounds from before the table existed.

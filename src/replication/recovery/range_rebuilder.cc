@@ -71,11 +71,6 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   const Semaphore::Permit permit = co_await round_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await import_storage_losses());
   if (context_.state.losses.empty()) co_return 0;
-  // The founder of a cluster was verified before it had any witness.
-  for (const NodeId peer : list_replica_neighbors(*context_.get_metadata())) {
-    if (context_.has_heard_witness || !context_.get_cluster().is_node_up(peer)) continue;
-    CO_RETURN_IF_ERROR(co_await verifier_.request_fence(peer));
-  }
   if (!accepts_data_loss && !can_list_tables()) {
     co_return make_error(ErrorCode::not_ready, "no peer has confirmed the local schema yet");
   }
@@ -149,10 +144,8 @@ Task<Result<>> RangeRebuilder::import_storage_losses() {
 
 // An old disk may also have an old schema.
 bool RangeRebuilder::can_list_tables() const {
-  const auto metadata = context_.get_metadata();
-  return metadata->get_nodes().size() == 1 ||
-         (verifier_.get_first_round_completion().is_set() && context_.has_heard_witness &&
-          metadata->get_epoch() >= context_.witness_epoch);
+  return verifier_.get_first_round_completion().is_set() && context_.is_schema_confirmed &&
+         context_.get_metadata()->get_epoch() >= context_.witness_epoch;
 }
 
 // Also rewrites the losses so that each lies in one replicated range of an existing table.

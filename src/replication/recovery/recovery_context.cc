@@ -59,7 +59,8 @@ Task<Result<>> RecoveryContext::save_state() {
 
 Task<> RecoveryContext::publish_restrictions() {
   const Semaphore::Permit permit = co_await publication_mutex_.acquire();
-  std::vector<Restrictions> restrictions(cores.size(), {.unverified = unverified});
+  std::vector<Restrictions> restrictions(cores.size(),
+                                         {.unverified = unverified, .lost = released});
   for (Restrictions& core_restrictions : restrictions) {
     if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
   }

@@ -25,9 +25,10 @@ struct RecoveryCore {
   RepairService* repair = nullptr;
   RecoveryGate* gate = nullptr;
   const PurgeGate* purge_gate = nullptr;
+  rpc::RpcService* rpc = nullptr;
 };
 
-// The state that the parts of recovery share, on core 0.
+// The state that the parts of recovery and of topology changes share, on core 0.
 class RecoveryContext {
  public:
   RecoveryContext(rpc::RpcService& rpc_service, std::vector<RecoveryCore> recovery_cores,
@@ -37,7 +38,8 @@ class RecoveryContext {
   Task<Result<>> load_state();
   // Completes when the state as of the call is durable. Concurrent calls share writes.
   Task<Result<>> save_state();
-  // Completes when every core's gate reflects `unverified` and the losses as of the call.
+  // Completes when every core's gate reflects `unverified`, `released` and the losses as of the
+  // call.
   Task<> publish_restrictions();
 
   // Publishes and saves the losses that were added to the state, and wakes the rebuilder.
@@ -83,9 +85,12 @@ class RecoveryContext {
   // Witnesses that cannot replay what this node may have acknowledged last. Until it has pulled
   // from them it serves no reads, but it does serve pulls, so that two such nodes do not deadlock.
   std::set<NodeId> pending_pull_sources;
+  // Given to other nodes. A read that was planned earlier must not find them empty.
+  TableSpans released;
   // The greatest epoch of a witness. Until the local metadata has it, tables may be unknown here.
   cluster::Epoch witness_epoch = 0;
-  bool has_heard_witness = false;
+  // Set once a peer has reported its epoch, or the node has found that it has no peers.
+  bool is_schema_confirmed = false;
   Event has_new_losses;
 
  private:

@@ -33,9 +33,10 @@ class RecoveryService {
   Task<Result<>> start_service();
 
   RecoveryStatus get_status() const;
+  RecoveryContext& get_context() { return context_; }
 
-  // Serves the lost ranges again after copying what the replicas that are up still have. Returns the
-  // number of spans for which a replica was missing. Errors: those of the copy.
+  // Serves the lost ranges again after copying what the replicas that are up still have. Returns
+  // the number of spans for which a replica was missing. Errors: those of the copy.
   Task<Result<size_t>> accept_data_loss() { return rebuilder_.accept_data_loss(); }
 
  private:

@@ -59,7 +59,10 @@ struct RecoveryState {
   bool is_rebuilding = false;
   // The last position at which each peer was observed.
   std::map<NodeId, DiskPosition> witnessed_positions;
-  WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions)
+  // The start epoch of the last transition whose gained ranges were added to `losses`.
+  uint64_t copying_transition_epoch = 0;
+  WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
+                  copying_transition_epoch)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);

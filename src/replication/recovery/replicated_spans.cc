@@ -13,12 +13,24 @@ std::vector<ReplicatedSpan> list_keyspace_spans(const cluster::ClusterMetadata& 
                                                 const KeyspaceSchema& keyspace) {
   if (keyspace.tables.empty()) return {};
   const auto replica_map = metadata.find_replica_map(keyspace.name);
+  const NodeId local_id = metadata.get_local_node_id();
   std::vector<ReplicatedSpan> spans;
   for (const TokenSpan span : split_at_ring_ranges({}, metadata.get_ring())) {
-    const std::span<const NodeId> replicas = replica_map->get_replicas(span.last);
-    if (std::ranges::count(replicas, metadata.get_local_node_id()) == 0) continue;
-    spans.push_back({0, span, {replicas.begin(), replicas.end()}});
-    std::erase(spans.back().other_replicas, metadata.get_local_node_id());
+    const auto replicas = replica_map->list_joint_replicas(span.last);
+    if (std::ranges::count(replicas, local_id) == 0) continue;
+    const std::span<const NodeId> current = replica_map->get_replicas(span.last);
+    const ReplicaMap* next = replica_map->get_next_placement();
+    ReplicatedSpan& part = spans.emplace_back(ReplicatedSpan{.span = span});
+    part.is_moving = next && !std::ranges::is_permutation(current, next->get_replicas(span.last));
+    for (const NodeId id : replicas) {
+      const bool is_gaining = std::ranges::count(current, id) == 0;
+      if (id == local_id) {
+        part.is_gained = is_gaining;
+      } else if (metadata.get_node(id).is_participant()) {
+        part.other_replicas.push_back(id);
+        if (is_gaining) part.gaining_replicas.push_back(id);
+      }
+    }
   }
   return spans;
 }
@@ -38,7 +50,7 @@ std::vector<ReplicatedSpan> list_replicated_spans(const cluster::ClusterMetadata
   for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
     for (const ReplicatedSpan& part : list_keyspace_spans(metadata, *keyspace)) {
       for (const auto& [table_name, table] : keyspace->tables) {
-        spans.push_back({table->table_id, part.span, part.other_replicas});
+        spans.emplace_back(part).table_id = table->table_id;
       }
     }
   }

@@ -9,11 +9,15 @@
 
 namespace widecore::replication {
 
-// Tokens of one table and one ring range that the local node replicates.
+// Tokens of one table and one ring range that the local node replicates, in the current placement
+// or the next.
 struct ReplicatedSpan {
   TableId table_id = 0;
   TokenSpan span;
-  std::vector<NodeId> other_replicas;
+  std::vector<NodeId> other_replicas;    // Without dead nodes that are being removed.
+  std::vector<NodeId> gaining_replicas;  // Those of them that only the next placement has.
+  bool is_gained = false;                // Only the next placement has the local node.
+  bool is_moving = false;                // The two placements differ.
 };
 
 // Ordered by table id, then by token.

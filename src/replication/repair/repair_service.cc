@@ -101,7 +101,7 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
     for (const TokenSpan span : split_at_ring_ranges(scope.span, metadata->get_ring())) {
       co_await yield_if_needed();
       const std::vector<NodeId> peers =
-          select_peers(replica_map->get_replicas(span.last), local_node, only_peer);
+          select_peers(replica_map->list_joint_replicas(span.last), local_node, only_peer);
       for (const NodeId peer : peers) {
         if (only_peer || cluster_.is_node_up(peer)) continue;
         co_return make_error(ErrorCode::unavailable, "replica {} of keyspace {} is down",

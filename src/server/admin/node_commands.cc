@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_service.h"
 #include "replication/recovery/recovery_service.h"
+#include "replication/topology/topology_service.h"
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
@@ -16,11 +17,14 @@ namespace {
 using cluster::Liveness;
 using storage::StoreStatistics;
 
+constexpr std::string_view kRingStateNames[] = {"normal", "joining", "leaving", "removing"};
+
 Task<Json> describe_members(cluster::ClusterService& cluster) {
   const cluster::ConsensusStatus consensus = co_await cluster.get_consensus_status();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = cluster.get_metadata();
   Json members = Json::array();
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (node.state == cluster::MemberState::removed) continue;
     const bool is_voter = std::ranges::count(consensus.voters, node.id) > 0;
     members.push_back({{"address", format_ip_address(node.address.ip)},
                        {"host_id", format_uuid(node.host_id)},
@@ -28,6 +32,7 @@ Task<Json> describe_members(cluster::ClusterService& cluster) {
                        {"rack", node.rack},
                        {"core_count", node.core_count},
                        {"token_count", node.tokens.size()},
+                       {"ring_state", kRingStateNames[std::to_underlying(node.state)]},
                        {"is_up", cluster.is_node_up(node.id)},
                        {"is_serving", cluster.get_liveness(node.id) == Liveness::serving},
                        {"metadata_role", consensus.leader == node.id ? "leader"
@@ -75,6 +80,7 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   status["problems"] = health.problems;
   status["is_safe_to_stop"] = health.stop_hazards.empty();
   status["stop_hazards"] = health.stop_hazards;
+  status["topology_change"] = node.get_services().topology->describe_transition();
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
   co_return status;
@@ -113,12 +119,15 @@ std::string format_status(const Json& status) {
   summary.push_back({"Safe to stop", status.at("is_safe_to_stop")
                                          ? "yes"
                                          : "NO, these would fail: " + join_texts("stop_hazards")});
+  if (status.at("topology_change") != "")
+    summary.push_back({"Topology", status.at("topology_change")});
   std::vector<std::vector<std::string>> members = {
-      {"ADDRESS", "STATUS", "DATACENTER", "RACK", "CORES", "METADATA", "HOST ID"}};
+      {"ADDRESS", "STATUS", "RING", "DATACENTER", "RACK", "CORES", "METADATA", "HOST ID"}};
   for (const Json& node : status.at("nodes")) {
     const char* liveness = node.at("is_serving") ? "up" : node.at("is_up") ? "starting" : "DOWN";
-    members.push_back({node.at("address"), liveness, node.at("datacenter"), node.at("rack"),
-                       node.at("core_count").dump(), node.at("metadata_role"), node.at("host_id")});
+    members.push_back({node.at("address"), liveness, node.at("ring_state"), node.at("datacenter"),
+                       node.at("rack"), node.at("core_count").dump(), node.at("metadata_role"),
+                       node.at("host_id")});
   }
   return format_table(summary) + '\n' + format_table(members);
 }

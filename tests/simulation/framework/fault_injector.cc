@@ -18,7 +18,6 @@ FaultInjector::FaultInjector(TestCluster& cluster, Workload& workload, const Set
       settings_(settings),
       simulation_(cluster.get_simulation()),
       random_(simulation_.get_random()),
-      has_had_disk_errors_(cluster.get_node_count()),
       disk_loss_node_(random_.draw_below(cluster.get_node_count())) {}
 
 Result<> FaultInjector::advance_round() {
@@ -26,8 +25,9 @@ Result<> FaultInjector::advance_round() {
   while (!recoveries_.empty() && recoveries_.begin()->first <= round_) {
     recoveries_.extract(recoveries_.begin()).mapped()();
   }
+  if (settings_.has_topology_changes()) topology_operator_.continue_operations();
   RETURN_IF_ERROR(restart_exited_nodes());
-  if (settings_.may_lose_disk() && (!old_disk_ || random_.draw_bool(0.15))) {
+  if (settings_.has_disk_loss_faults() && (!old_disk_ || random_.draw_bool(0.15))) {
     old_disk_ = cluster_.get_machine(disk_loss_node_).get_disk().take_snapshot();
   }
   if (settings_.fault_kinds.empty() || !random_.draw_bool(kFaultProbability)) return {};
@@ -51,7 +51,8 @@ Result<> FaultInjector::restart_exited_nodes() {
   for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
     const std::optional<int> exit_status = cluster_.get_machine(node).get_exit_status();
     if (!exit_status) continue;
-    if (exit_status != 0 && !has_had_disk_errors_[node]) {
+    // A node is refused if it has been removed, or if the node that it replaces still seems up.
+    if (exit_status != 0 && !has_had_disk_errors_[node] && !settings_.has_topology_changes()) {
       return make_error(ErrorCode::internal, "node{} exited with status {}", node, *exit_status);
     }
     cluster_.start_node(node);
@@ -109,6 +110,8 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
       return rotate_partitions();
     case FaultKind::schema_change:
       return cluster_.get_client_machine().spawn_task([this] { return workload_.change_schema(); });
+    case FaultKind::topology_change:
+      return topology_operator_.start_operation();
     case FaultKind::slow_disk:
     case FaultKind::disk_full:
     case FaultKind::io_error:
@@ -217,10 +220,12 @@ Result<> FaultInjector::restart_from_old_disk() {
     machine.cut_power();
     simulation_.run_for(kDrainStartDelay + 2 * settings_.max_disk_latency);
     are_others_serving = true;
-    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+    for (const size_t node : cluster_.list_active_nodes()) {
       are_others_serving &= node == disk_loss_node_ || cluster_.is_serving(node);
     }
     if (simulation_.get_elapsed_time() > deadline) {
+      // A joining or leaving node is a witness, but does not serve while another node is down.
+      if (settings_.has_topology_changes()) break;
       return make_error(ErrorCode::internal, "a node does not serve after the faults ended");
     }
   }
@@ -230,6 +235,8 @@ Result<> FaultInjector::restart_from_old_disk() {
                             kStartTimeout)) {
     return {};
   }
+  // The node may have left the cluster.
+  if (settings_.has_topology_changes()) return {};
   return make_error(ErrorCode::internal, "node{} is not verified after a rollback",
                     disk_loss_node_);
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "simulation/framework/test_cluster.h"
+#include "simulation/framework/topology_operator.h"
 #include "simulation/framework/workload.h"
 
 namespace widecore::simulation {
@@ -19,6 +20,7 @@ class FaultInjector {
   // Errors: internal: a node ended without a cause, or did not recover.
   Result<> advance_round();
   Result<> end_all_faults();
+  Result<> finish_topology_changes() { return topology_operator_.finish_operations(); }
 
   // False from a loss of data until its node reports that it has recovered. Corruption may stay
   // unnoticed, so after it this is always false.
@@ -49,7 +51,8 @@ class FaultInjector {
   int round_ = 0;
   size_t fault_count_ = 0;
   std::multimap<int, std::function<void()>> recoveries_;  // By round.
-  std::vector<bool> has_had_disk_errors_;                 // By node; such a node may exit.
+  std::map<size_t, bool> has_had_disk_errors_;            // By node; such a node may exit.
+  TopologyOperator topology_operator_{cluster_, settings_};
 
   const size_t disk_loss_node_;
   SimulatedDisk::Snapshot old_disk_;

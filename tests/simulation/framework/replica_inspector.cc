@@ -56,7 +56,7 @@ Result<ClusterContents> ReplicaInspector::read_running_nodes() {
   Simulation& simulation = cluster_.get_simulation();
   const WallSeconds now = simulation.run_task(cluster_.get_client_machine(), get_wall_seconds);
   ClusterContents contents(settings_.partition_count);
-  for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+  for (const size_t index : cluster_.list_active_nodes()) {
     RETURN_IF_ERROR(find_first_error(simulation.run_task(cluster_.get_machine(index), [&] {
       return run_on_all_cores([&] {
         return read_store(*cluster_.get_node(index).get_services().store, index, now, contents);

@@ -56,7 +56,7 @@ class Scenario {
   }
 
   Result<> check_nodes_serve() {
-    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+    for (const size_t node : cluster_.list_active_nodes()) {
       if (!cluster_.is_serving(node))
         return make_error(ErrorCode::internal, "node{} does not serve", node);
     }
@@ -69,7 +69,10 @@ class Scenario {
     RETURN_IF_ERROR(simulation_.run_task(
         cluster_.get_client_machine(), [this] { return workload_.set_up(cluster_.list_hosts()); }));
     inspector_.emplace(cluster_, settings_);
-    workload_.on_write_acknowledged = std::bind_front(&Scenario::sample_disks, this);
+    // The inspector knows one placement.
+    if (!settings_.has_topology_changes()) {
+      workload_.on_write_acknowledged = std::bind_front(&Scenario::sample_disks, this);
+    }
     return {};
   }
 
@@ -104,6 +107,7 @@ class Scenario {
       RETURN_IF_ERROR(faults_.end_all_faults());
       // A node that was told to drain while it was paused still serves for a moment.
       simulation_.run_for(10ms);
+      if (settings_.has_topology_changes()) RETURN_IF_ERROR(faults_.finish_topology_changes());
       return check_nodes_serve();
     }));
     if (simulation_.run_until([this] { return workload_.get_pending_count() == 0; },
@@ -120,6 +124,7 @@ class Scenario {
     RETURN_IF_ERROR(retry_until_success("convergence", [&]() -> Result<> {
       RETURN_IF_ERROR(faults_.end_all_faults());
       RETURN_IF_ERROR(check_nodes_serve());
+      if (settings_.has_topology_changes()) inspector_.emplace(cluster_, settings_);
       read.start_time = get_time();
       ASSIGN_OR_RETURN(contents, inspector_->read_running_nodes());
       return compare_replicas(contents);
@@ -153,7 +158,7 @@ class Scenario {
   Result<> check_schema() {
     RETURN_IF_ERROR(check_nodes_serve());
     std::optional<Uuid> version;
-    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+    for (const size_t node : cluster_.list_active_nodes()) {
       const Schema schema = simulation_.run_task(cluster_.get_machine(node), [&] {
         return cluster_.get_node(node).get_services().cluster->get_metadata()->get_schema();
       });
@@ -196,7 +201,8 @@ class Scenario {
   Simulation simulation_;
   const Settings settings_;
   History history_{{settings_.partition_count, settings_.replication_factor,
-                    settings_.max_clock_skew, settings_.may_lose_disk()}};
+                    settings_.max_clock_skew,
+                    settings_.has_disk_loss_faults() || settings_.has_topology_changes()}};
   TestCluster cluster_{simulation_, settings_};
   // Abandoned with the client process, because its sessions are never closed.
   Workload& workload_ = *new Workload(settings_, history_);

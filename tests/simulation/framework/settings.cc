@@ -41,6 +41,7 @@ std::string_view get_fault_name(FaultKind kind) {
                                                                     "schema_change",
                                                                     "disk_full",
                                                                     "io_error",
+                                                                    "topology_change",
                                                                     "disk_wipe",
                                                                     "disk_rollback",
                                                                     "disk_corruption"};
@@ -54,7 +55,13 @@ std::vector<FaultKind> list_fault_kinds() {
   return kinds;
 }
 
-bool Settings::may_lose_disk() const { return std::ranges::any_of(fault_kinds, is_disk_loss); }
+bool Settings::has_topology_changes() const {
+  return std::ranges::count(fault_kinds, FaultKind::topology_change) != 0;
+}
+
+bool Settings::has_disk_loss_faults() const {
+  return std::ranges::any_of(fault_kinds, is_disk_loss);
+}
 
 Duration draw_duration(Random& random, Duration low, Duration high) {
   // Integer arithmetic gives the same result with every math library.

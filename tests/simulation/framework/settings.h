@@ -28,12 +28,13 @@ enum class FaultKind : uint8_t {
   schema_change,
   disk_full,
   io_error,
+  topology_change,
   // The remaining kinds lose data, and strike only one node of a cluster.
   disk_wipe,
   disk_rollback,
   disk_corruption,
 };
-inline constexpr size_t kFaultKindCount = 22;
+inline constexpr size_t kFaultKindCount = 23;
 
 inline constexpr size_t kMemoryBytesPerCore = 64_MiB;
 
@@ -70,7 +71,8 @@ struct Settings {
   Duration max_round_gap{};
   std::vector<FaultKind> fault_kinds;
 
-  bool may_lose_disk() const;
+  bool has_disk_loss_faults() const;
+  bool has_topology_changes() const;
 };
 
 // Draws only fault kinds that are in `allowed_faults`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "replication/recovery/recovery_service.h"
 
 namespace widecore::simulation {
@@ -17,16 +18,41 @@ TestCluster::TestCluster(Simulation& simulation, const Settings& settings)
       client_machine_(
           simulation.add_machine({.name = "client", .address = make_ipv4_address(10, 0, 1, 1)})) {
   simulation.set_network_options(settings.network);
-  for (const uint32_t core_count : settings.core_counts) {
-    members_.push_back({&simulation.add_machine({
-        .name = fmt::format("node{}", members_.size()),
-        .address = make_ipv4_address(10, 0, 2, members_.size()),
-        .core_count = core_count,
-        .memory_bytes_per_core = kMemoryBytesPerCore,
-        .disk = {.max_latency = settings.max_disk_latency},
-    })});
-  }
+  for (const uint32_t core_count : settings.core_counts) add_machine(core_count);
   client_machine_.start_process();
+}
+
+void TestCluster::add_machine(uint32_t core_count) {
+  members_.push_back({&simulation_.add_machine({
+      .name = fmt::format("node{}", members_.size()),
+      .address = make_ipv4_address(10, 0, 2, members_.size()),
+      .core_count = core_count,
+      .memory_bytes_per_core = kMemoryBytesPerCore,
+      .disk = {.max_latency = settings_.max_disk_latency},
+  })});
+}
+
+size_t TestCluster::add_node(std::optional<size_t> replaced_node) {
+  const size_t index = members_.size();
+  log_info("adding node{}", index);
+  add_machine(simulation_.get_random().draw_between(1, 2));
+  members_[index].replaced_node = replaced_node;
+  start_node(index);
+  return index;
+}
+
+void TestCluster::retire_node(size_t index) {
+  if (std::exchange(members_[index].is_retired, true)) return;
+  log_info("retiring node{}", index);
+  get_machine(index).cut_power();
+}
+
+std::vector<size_t> TestCluster::list_active_nodes() const {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (is_active(index)) indexes.push_back(index);
+  }
+  return indexes;
 }
 
 std::vector<std::string> TestCluster::list_hosts() const {
@@ -41,6 +67,9 @@ server::Configuration TestCluster::make_configuration(size_t index) const {
   server::Configuration configuration;
   configuration.data_directory = kDataDirectory;
   configuration.seeds = list_hosts();
+  if (const std::optional<size_t> replaced_node = members_[index].replaced_node) {
+    configuration.replace_address = configuration.seeds[*replaced_node];
+  }
   configuration.seeds.resize(std::min(kSeedNodeCount, members_.size()));
   configuration.listen_address = members_[index].machine->get_address();
   configuration.storage_memory_percent = settings_.storage_memory_percent;
@@ -59,7 +88,7 @@ server::Configuration TestCluster::make_configuration(size_t index) const {
 
 void TestCluster::start_node(size_t index) {
   Member& member = members_[index];
-  if (member.machine->is_running()) return;
+  if (member.machine->is_running() || member.is_retired) return;
   member.node = nullptr;
   member.machine->start_process([&member, configuration = make_configuration(index)]() -> Task<> {
     server::Node node(configuration);
@@ -90,7 +119,7 @@ bool TestCluster::has_recovered(size_t index) const {
 void TestCluster::spawn_on_cores(size_t index,
                                  const std::function<Task<>(server::CoreServices&)>& task) {
   if (!is_serving(index)) return;
-  for (CoreId core = 0; core < settings_.core_counts[index]; ++core) {
+  for (CoreId core = 0; core < get_machine(index).get_options().core_count; ++core) {
     get_machine(index).spawn_task(
         [task, &node = get_node(index)]() -> Task<> { co_await task(node.get_services()); }, core);
   }

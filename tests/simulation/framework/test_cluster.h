@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "server/node.h"
@@ -21,7 +23,14 @@ class TestCluster {
   SimulatedMachine& get_client_machine() { return client_machine_; }
   std::vector<std::string> list_hosts() const;
 
-  // Does nothing if the node's process runs.
+  // Adds and starts a node, and returns its index.
+  size_t add_node(std::optional<size_t> replaced_node);
+  // Stops the node for good.
+  void retire_node(size_t index);
+  bool is_active(size_t index) const { return !members_[index].is_retired; }
+  std::vector<size_t> list_active_nodes() const;
+
+  // Does nothing if the node's process runs or the node is retired.
   void start_node(size_t index);
   void start_all_nodes();
   bool is_serving(size_t index) const;
@@ -31,6 +40,9 @@ class TestCluster {
   bool has_recovered(size_t index) const;
   // Requires is_serving(). The node's functions must be called on its machine.
   server::Node& get_node(size_t index) { return *members_[index].node; }
+  const server::CoreServices& get_first_core(size_t index) const {
+    return *members_[index].first_core;
+  }
   // Spawns `task` on every core of the node, if it is serving.
   void spawn_on_cores(size_t index, const std::function<Task<>(server::CoreServices&)>& task);
 
@@ -39,13 +51,16 @@ class TestCluster {
     SimulatedMachine* machine = nullptr;
     server::Node* node = nullptr;  // Of the current process, once that has run.
     const server::CoreServices* first_core = nullptr;
+    std::optional<size_t> replaced_node;
+    bool is_retired = false;
   };
 
+  void add_machine(uint32_t core_count);
   server::Configuration make_configuration(size_t index) const;
 
   Simulation& simulation_;
   const Settings& settings_;
-  std::vector<Member> members_;
+  std::deque<Member> members_;
   SimulatedMachine& client_machine_;
 };
 

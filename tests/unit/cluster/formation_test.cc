@@ -85,16 +85,20 @@ TEST(FormationTest, FirstSeedWithEmptyDiskRejoinsAndNeverFounds) {
   EXPECT_EQ(cluster.get_consensus_status(founder).voters.size(), 3);
 }
 
-TEST(FormationTest, RefusesNewNodeOnceTablesExist) {
+TEST(FormationTest, NewNodeNeedsATransitionOnceTablesExist) {
   TestCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
   cluster.add_node(3);
   ASSERT_TRUE(cluster.start_all_nodes());
   ASSERT_OK(cluster.change_schema(cluster.nodes[3], make_table("features", "users")));
-  expect_refusal(cluster, cluster.add_node(), ErrorCode::invalid_configuration,
-                 "already has tables");
-  EXPECT_EQ(cluster.nodes[0].get_metadata().get_nodes().size(), 4);
+  EXPECT_FALSE(cluster.nodes[0].get_metadata().get_topology().transition);
+  const TestNode& joiner = cluster.add_node();
+  ASSERT_TRUE(cluster.start_all_nodes());
+  EXPECT_EQ(joiner.get_metadata().get_local_node().state, MemberState::joining);
+  const std::vector<double> ownership =
+      joiner.get_metadata().find_replica_map("features")->compute_ownership();
+  EXPECT_EQ(ownership[joiner.get_id()], 0);
 }
 
 TEST(FormationTest, RefusesAnotherClusterName) {

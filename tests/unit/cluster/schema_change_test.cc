@@ -65,19 +65,28 @@ TEST_F(SchemaChangeTest, TruncationFailsWithoutAllReplicas) {
   EXPECT_OK(cluster.change_schema(cluster.nodes[0], truncation));
 }
 
-TEST_F(SchemaChangeTest, RefusesReplicationChangeThatMovesData) {
+TEST_F(SchemaChangeTest, OnlyAReplicationChangeThatMovesDataStartsATransition) {
   const auto alter_replication = [&](const char* keyspace, ReplicationSettings settings) {
     return cluster.change_schema(cluster.nodes[0], AlterKeyspace{keyspace, std::move(settings)});
   };
-  for (const uint32_t factor : {2, 5}) {
-    const Result<> result = alter_replication("features", {ReplicationStrategy::simple, factor});
-    ASSERT_EQ(get_error_code(result), ErrorCode::invalid_configuration);
-    EXPECT_THAT(result.error().message, HasSubstr("would move the data"));
-  }
-  EXPECT_OK(alter_replication("features",
-                              {ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}}}));
+  const auto make_settings = [](uint32_t factor) {
+    return ReplicationSettings{ReplicationStrategy::network_topology, 0, {{"datacenter1", factor}}};
+  };
+  Result<> result = alter_replication("features", make_settings(5));
+  ASSERT_EQ(get_error_code(result), ErrorCode::invalid_configuration);
+  EXPECT_THAT(result.error().message, HasSubstr("separate statements"));
+  EXPECT_OK(alter_replication("features", make_settings(3)));
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("empty")));
   EXPECT_OK(alter_replication("empty", {ReplicationStrategy::simple, 5}));
+  EXPECT_FALSE(cluster.nodes[0].get_metadata().get_topology().transition);
+
+  EXPECT_OK(alter_replication("features", make_settings(5)));
+  const auto replica_map = cluster.nodes[0].get_metadata().find_replica_map("features");
+  EXPECT_EQ(replica_map->get_replicas(0).size(), 3);
+  EXPECT_EQ(replica_map->list_joint_replicas(0).size(), 5);
+  result = alter_replication("features", make_settings(4));
+  ASSERT_EQ(get_error_code(result), ErrorCode::invalid_configuration);
+  EXPECT_THAT(result.error().message, HasSubstr("during a topology change"));
 }
 
 TEST_F(SchemaChangeTest, RestartsAloneFromPersistedMetadata) {

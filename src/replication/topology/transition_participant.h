@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/recovery/recovery_context.h"
+#include "replication/topology/transition_messages.h"
+
+namespace widecore::replication {
+
+// Performs the local node's part of each stage of a transition, on core 0. Every step may be
+// repeated, so a restart needs no state but RecoveryState::copying_transition_epoch.
+class TransitionParticipant {
+ public:
+  explicit TransitionParticipant(RecoveryContext& context) : context_(context) {}
+
+  Task<> start();
+  // See StageRequest.
+  Task<Result<std::monostate>> complete_step(StageRequest request);
+
+ private:
+  // The work step of one stage.
+  struct Work {
+    cluster::Epoch stage_epoch = 0;
+    Event completion;
+    std::string last_error;
+  };
+  using Metadata = std::shared_ptr<const cluster::ClusterMetadata>;
+
+  Task<Result<>> pass_barrier(cluster::Epoch stage_epoch);
+  Task<> run_work(std::shared_ptr<Work> work);
+  Task<Result<>> copy_ranges(Metadata metadata);
+  Task<Result<>> hand_over_ranges(Metadata metadata);
+  Task<Result<>> discard_released_ranges(Metadata metadata);
+  // Returns null once the stage has ended.
+  Metadata find_stage_metadata(cluster::Epoch stage_epoch) const;
+
+  RecoveryContext& context_;
+  std::shared_ptr<Work> work_;
+  Semaphore work_mutex_{1};
+  Timer guard_timer_{[this] {
+    context_.released = {};
+    spawn(context_.publish_restrictions());
+  }};
+  // The start epoch of a transition that is known to change none of the local ranges.
+  std::optional<cluster::Epoch> unrelated_transition_epoch_;
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,80 @@
+#include <ranges>
+
+#include "replication/topology/topology_service.h"
+#include "server/admin/admin_command.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+Task<Result<Json>> execute_change(AdminCall& call, cluster::TopologyChange change) {
+  CoreServices& services = call.node.get_services();
+  CO_RETURN_IF_ERROR(co_await run_in_class(
+      SchedulingClass::system,
+      services.topology->execute_change(std::move(change), call.report_progress)));
+  const auto nodes = services.cluster->get_metadata()->get_nodes();
+  co_return Json{{"node_count", std::ranges::count_if(nodes, &cluster::NodeInfo::is_participant)}};
+}
+
+Task<Result<Json>> execute_decommission(AdminCall& call) {
+  const NodeId id = call.node.get_services().cluster->get_metadata()->get_local_node_id();
+  return execute_change(call, cluster::DecommissionNode{id});
+}
+
+Result<NodeId> find_dead_node(const cluster::ClusterService& cluster, std::string_view text) {
+  ASSIGN_OR_RETURN(const IpAddress address, parse_ip_address(text));
+  for (const cluster::NodeInfo& node : cluster.get_metadata()->get_nodes()) {
+    if (node.address.ip != address || !node.is_participant()) continue;
+    if (!cluster.is_node_up(node.id)) return node.id;
+    return make_error(ErrorCode::invalid_argument, "{} is up: run decommission on it instead",
+                      text);
+  }
+  return make_error(ErrorCode::not_found, "no member has the address {}", text);
+}
+
+Task<Result<Json>> execute_remove_node(AdminCall& call) {
+  cluster::RemoveNodes removal;
+  for (const auto address : std::views::split(call.arguments.at("node"), ',')) {
+    CO_ASSIGN_OR_RETURN(removal.nodes.emplace_back(),
+                        find_dead_node(*call.node.get_services().cluster,
+                                       std::string_view(address.begin(), address.end())));
+  }
+  co_return co_await execute_change(call, std::move(removal));
+}
+
+Task<Result<Json>> execute_cancellation(AdminCall& call) {
+  const auto& transition =
+      call.node.get_services().cluster->get_metadata()->get_topology().transition;
+  return execute_change(call, cluster::CancelTransition{transition ? transition->start_epoch : 0});
+}
+
+std::string format_node_count(const Json& result) {
+  return fmt::format("Done. The cluster has {} nodes.\n", result.at("node_count").get<size_t>());
+}
+
+}  // namespace
+
+AdminCommand make_decommission_command() {
+  return {.name = "decommission",
+          .description = "Move this node's ranges to the other nodes, and leave the cluster",
+          .execute = execute_decommission,
+          .format_result = format_node_count};
+}
+
+AdminCommand make_remove_node_command() {
+  return {.name = "remove-node",
+          .description = "Rebuild the ranges of dead nodes on the other nodes, and remove them",
+          .parameters = {{"node", "The addresses of all dead nodes, separated by commas",
+                          AdminParameter::Kind::required}},
+          .execute = execute_remove_node,
+          .format_result = format_node_count};
+}
+
+AdminCommand make_cancel_topology_change_command() {
+  return {.name = "cancel-topology-change",
+          .description = "Undo the running join, decommission, removal or replication change",
+          .execute = execute_cancellation,
+          .format_result = format_node_count};
+}
+
+}  // namespace widecore::server

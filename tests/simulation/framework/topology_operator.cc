@@ -1,0 +1,143 @@
+#include "simulation/framework/topology_operator.h"
+
+#include "base/logging.h"
+#include "cluster/cluster_service.h"
+#include "simulation/framework/statements.h"
+
+namespace widecore::simulation {
+namespace {
+
+using cluster::MemberState;
+
+constexpr size_t kPermanentNodeCount = 2;
+constexpr size_t kMaxAddedNodeCount = 3;
+constexpr Duration kCommandTimeout = 20s;
+
+}  // namespace
+
+void TopologyOperator::start_operation() {
+  if (!refresh_view()) return;
+  const cluster::Topology& topology = view_->get_topology();
+  if (topology.is_moving_data() && !replacement_node_ && random_.draw_bool(0.3)) {
+    return submit_change(cluster::CancelTransition{topology.transition->start_epoch});
+  }
+  if (!is_settled()) return;
+  const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  const size_t node = nodes[random_.draw_between(kPermanentNodeCount, nodes.size() - 1)];
+  const NodeId id = find_member(node)->id;
+  const bool can_shrink =
+      nodes.size() > std::max<size_t>(get_replication_factor(), settings_.replication_factor);
+  const bool can_grow = added_node_count_ < kMaxAddedNodeCount;
+  // Losing a node is a loss of data, and a cluster has only one at a time.
+  const bool can_lose_node = !settings_.has_disk_loss_faults();
+  const uint64_t choice = random_.draw_below(6);
+  if (choice <= 1 && can_grow) {
+    for (uint64_t count = 0; count <= choice; ++count, ++added_node_count_) cluster_.add_node({});
+  } else if (choice == 2 && can_shrink) {
+    submit_change(cluster::DecommissionNode{id});
+  } else if (choice == 3 && can_shrink && can_lose_node) {
+    // A node that is declared dead may still be running.
+    if (random_.draw_bool(0.5)) return submit_change(cluster::RemoveNodes{{id}});
+    cluster_.retire_node(node);
+  } else if (choice == 4 && can_grow && can_lose_node) {
+    cluster_.retire_node(node);
+    replacement_node_ = cluster_.add_node(node);
+    ++added_node_count_;
+  } else if (choice == 5 && settings_.quorum_fraction == 1) {
+    submit_replication_factor(random_.draw_between(2, std::min<size_t>(5, nodes.size())));
+  }
+}
+
+void TopologyOperator::continue_operations() {
+  if (!refresh_view()) return;
+  if (replacement_node_ && cluster_.is_serving(*replacement_node_)) replacement_node_.reset();
+  const cluster::Topology& topology = view_->get_topology();
+  cluster::RemoveNodes removal;
+  for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    const cluster::NodeInfo* member = find_member(index);
+    if (member == nullptr) continue;
+    if (member->state == MemberState::removed) cluster_.retire_node(index);
+    if (member->is_participant() && !cluster_.is_active(index)) removal.nodes.push_back(member->id);
+  }
+  if (removal.nodes.empty() || replacement_node_) return;
+  if (topology.is_moving_data()) {
+    submit_change(cluster::CancelTransition{topology.transition->start_epoch});
+  } else {
+    submit_change(std::move(removal));
+  }
+}
+
+Result<> TopologyOperator::finish_operations() {
+  continue_operations();
+  if (view_ && is_settled()) {
+    if (std::cmp_equal(get_replication_factor(), settings_.replication_factor)) return {};
+    submit_replication_factor(settings_.replication_factor);
+  }
+  return make_error(ErrorCode::not_ready, "a topology change is unfinished");
+}
+
+bool TopologyOperator::refresh_view() {
+  bool has_serving_node = false;
+  for (const size_t index : cluster_.list_active_nodes()) {
+    if (!cluster_.is_serving(index)) continue;
+    const auto& metadata = cluster_.get_first_core(index).cluster->get_metadata();
+    if (view_ && metadata->get_epoch() < view_->get_epoch()) continue;
+    view_ = metadata;
+    view_node_ = index;
+    has_serving_node = true;
+  }
+  return has_serving_node;
+}
+
+// An address that was used again has several members, of which the last is the present one.
+const cluster::NodeInfo* TopologyOperator::find_member(size_t index) const {
+  const cluster::NodeInfo* member = nullptr;
+  for (const cluster::NodeInfo& node : view_->get_nodes()) {
+    if (node.address.ip == cluster_.get_machine(index).get_address()) member = &node;
+  }
+  return member;
+}
+
+bool TopologyOperator::is_settled() const {
+  const cluster::Topology& topology = view_->get_topology();
+  const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  return !topology.transition && topology.count_participants() == nodes.size() &&
+         (!*is_command_pending_ ||
+          cluster_.get_simulation().get_elapsed_time() > command_deadline_) &&
+         std::ranges::all_of(nodes, [&](size_t index) {
+           return find_member(index) && find_member(index)->is_participant();
+         });
+}
+
+uint32_t TopologyOperator::get_replication_factor() const {
+  return view_->get_schema().find_keyspace(kKeyspace)->replication.replication_factor;
+}
+
+void TopologyOperator::submit_change(cluster::TopologyChange change) {
+  log_info("node{} submits topology change {}", view_node_, change.index());
+  submit_command(
+      [change](cluster::ClusterService& cluster) { return cluster.change_topology(change); });
+}
+
+void TopologyOperator::submit_replication_factor(uint32_t replication_factor) {
+  log_info("node{} changes the replication factor to {}", view_node_, replication_factor);
+  submit_command([replication_factor](cluster::ClusterService& cluster) {
+    return cluster.change_schema(AlterKeyspace{
+        std::string(kKeyspace), ReplicationSettings{.replication_factor = replication_factor}});
+  });
+}
+
+void TopologyOperator::submit_command(Command command) {
+  if (!cluster_.is_serving(view_node_)) return;
+  is_command_pending_ = std::make_shared<bool>(true);
+  command_deadline_ = cluster_.get_simulation().get_elapsed_time() + kCommandTimeout;
+  cluster_.get_machine(view_node_)
+      .spawn_task([command, is_pending = is_command_pending_,
+                   &service = *cluster_.get_first_core(view_node_).cluster]() -> Task<> {
+        const Result<> outcome = co_await command(service);
+        if (!outcome) log_info("the command failed: {}", outcome.error().message);
+        *is_pending = !outcome && outcome.error().code == ErrorCode::timeout;
+      });
+}
+
+}  // namespace widecore::simulation

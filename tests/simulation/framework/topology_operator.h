@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "cluster/topology_change.h"
+#include "simulation/framework/test_cluster.h"
+
+namespace widecore::simulation {
+
+// Does what an operator does: adds, decommissions, removes and replaces nodes, changes the
+// replication factor, and cancels these operations. Nodes 0 and 1 stay, as seeds.
+class TopologyOperator {
+ public:
+  TopologyOperator(TestCluster& cluster, const Settings& settings)
+      : cluster_(cluster), settings_(settings), random_(cluster.get_simulation().get_random()) {}
+
+  // Starts an operation, or sometimes cancels the one that is running.
+  void start_operation();
+  // Stops the nodes that have left, and repeats the commands that a fault has interrupted.
+  void continue_operations();
+  // Restores the replication factor. Errors: not_ready: an operation is unfinished.
+  Result<> finish_operations();
+
+ private:
+  using Command = std::function<Task<Result<>>(cluster::ClusterService&)>;
+
+  // Selects the serving node that has the newest metadata. Returns false if none serves.
+  bool refresh_view();
+  const cluster::NodeInfo* find_member(size_t index) const;
+  bool is_settled() const;
+  uint32_t get_replication_factor() const;
+  void submit_change(cluster::TopologyChange change);
+  void submit_replication_factor(uint32_t replication_factor);
+  void submit_command(Command command);
+
+  TestCluster& cluster_;
+  const Settings& settings_;
+  Random& random_;
+  size_t view_node_ = 0;
+  std::shared_ptr<const cluster::ClusterMetadata> view_;
+  std::optional<size_t> replacement_node_;
+  size_t added_node_count_ = 0;
+  // The last command may take effect until it reports an outcome or the deadline expires.
+  std::shared_ptr<bool> is_command_pending_ = std::make_shared<bool>(false);
+  Duration command_deadline_{};
+};
+
+}  // namespace widecore::simulation
