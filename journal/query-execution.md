@@ -62,4 +62,11 @@ The guess that most differences would be ours was wrong. Cassandra 5.0.6 failed 
 statements with an internal error, mostly grouped or paged reads over range tombstones, and gave the
 wrong answers that `docs/cql.md` lists. Those were not copied.
 
+One of those was first blamed on tuple-typed clustering columns. It recurred without one, and a
+six-row table showed the cause: an `IN` that repeats a value, before bounds of unequal length.
+
+The last run had 110,730 statements: 106,034 equal answers, 3,554 that differed only in routing
+indexes, 805 internal errors of Cassandra, 337 other known differences and none unexplained. The
+known differences were collected from the same seeds, so new seeds may show further ones.
+
 The stock drivers found one more: the Rust driver sends `CQL_VERSION` 4.0.0, which was refused.

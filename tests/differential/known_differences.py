@@ -92,6 +92,16 @@ def has_empty_key_token(difference: Difference) -> bool:
     return is_empty_key and difference.differs_only_in_rows()
 
 
+def has_longer_float_text(difference: Difference) -> bool:
+    """Java 17 prints one of the generated floats with a digit that does not change its value."""
+    rows = [
+        tuple(value and value.replace(b"2.14748365E9", b"2.1474836E9") for value in row)
+        for row in difference.expected.rows
+    ]
+    is_changed = rows != difference.expected.rows
+    return is_changed and difference.differs_only_in_rows() and rows == difference.actual.rows
+
+
 def has_unsorted_json(difference: Difference) -> bool:
     return difference.has_syntax(r"JSON \* .* IN .* ORDER BY") and difference.agrees_on_variant(
         "JSON ", ""
@@ -120,6 +130,7 @@ EXPLANATIONS: dict[str, Callable[[Difference], bool]] = {
     "Cassandra ignores a null bound, or a null in an IN filter": has_null_bound,
     "Cassandra refuses a valid statement": has_needless_refusal,
     "Cassandra reads the whole ring for the token of the empty key": has_empty_key_token,
+    "Cassandra prints a float with a needless digit": has_longer_float_text,
     "Cassandra does not sort SELECT JSON * over several partitions": has_unsorted_json,
     "Cassandra's paged rows differ from its unpaged rows": depends_on_paging,
     "Cassandra's rows depend on the selected columns": depends_on_selection,

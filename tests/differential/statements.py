@@ -152,15 +152,16 @@ class StatementGenerator:
             relations = [f"({join_names(prefix)}) {right}"]
         else:
             relations = self._draw_equalities(prefix, 0.25)
-        is_multi_column = self._draw_bool(0.3) and all(
-            column.type.name != "tuple" for column in rest
-        )
+        is_multi_column = self._draw_bool(0.3)
+        # Cassandra returns wrong rows for bounds of unequal length after repeated IN values.
+        has_in = any(" IN " in relation for relation in relations)
+        min_bound_length = len(rest) if has_in else 1
         for operators in (SLICE_OPERATORS[:2], SLICE_OPERATORS[2:]):
             if not rest or self._draw_bool(0.4):
                 continue
             operator = random.choice(operators)
             if is_multi_column:
-                columns = rest[: random.randint(1, len(rest))]
+                columns = rest[: random.randint(min_bound_length, len(rest))]
                 relations.append(f"({join_names(columns)}) {operator} {self._draw_tuple(columns)}")
             else:
                 relations.append(f"{rest[0].name} {operator} {self._draw_term(rest[0])}")
@@ -203,7 +204,8 @@ class StatementGenerator:
     def _draw_aggregate(self, column: Column) -> str:
         functions = ["count", "min", "max"]
         if column.type.name.endswith("int") or self._draw_bool(0.2):
-            functions += ["sum", "avg"]
+            # Cassandra rounds the average of decimals after each value.
+            functions += ["sum"] if column.type.name == "decimal" else ["sum", "avg"]
         return self._random.choice(["count(*)", *(f"{name}({column.name})" for name in functions)])
 
     def _draw_selector(self, column: Column) -> str:

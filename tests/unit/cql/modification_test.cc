@@ -129,8 +129,7 @@ TEST_F(ModificationTest, RefusesInvalidWritesWithoutApplyingThem) {
 
       "BEGIN BATCH USING TTL 1 UPDATE t SET s = 1 WHERE p = 1 APPLY BATCH",
       "BEGIN BATCH USING TIMESTAMP 1 UPDATE t USING TIMESTAMP 1 SET s = 1 WHERE p = 1 APPLY BATCH",
-      "BEGIN UNLOGGED BATCH UPDATE t SET s = 1 WHERE p = 1 DELETE FROM t WHERE p = null APPLY "
-      "BATCH",
+      "BEGIN BATCH UPDATE t SET s = 1 WHERE p = 1 DELETE FROM t WHERE p = null APPLY BATCH",
   });
   restart_processors({.max_write_bytes = 200});
   expect_invalid({"UPDATE t SET v = 1 WHERE p IN (1, 2, 3, 4, 5) AND c = 1"});

@@ -9,9 +9,10 @@ class SelectTest : public QueryTest {
  protected:
   void SetUp() override {
     QueryTest::SetUp();
+    execute_statements(
+        {"CREATE TABLE t (p int, f text, t int, s int STATIC, v int, PRIMARY KEY (p, f, t)) "
+         "WITH CLUSTERING ORDER BY (f ASC, t DESC)"});
     execute_statements({
-        "CREATE TABLE t (p int, f text, t int, s int STATIC, v int, PRIMARY KEY (p, f, t)) "
-        "WITH CLUSTERING ORDER BY (f ASC, t DESC)",
         "INSERT INTO t (p, f, t, v) VALUES (1, 'a', 1, 10)",
         "INSERT INTO t (p, f, t, v) VALUES (1, 'a', 2, 20)",
         "INSERT INTO t (p, f, t, v, s) VALUES (1, 'b', 1, 30, 7)",
