@@ -88,19 +88,21 @@ TEST_F(TrackedReadTest, CheckerReturnsWriteThatDataReplicaMissed) {
 }
 
 TEST_F(TrackedReadTest, CheckerRemembersPendingWriteAfterFlushAndRestart) {
+  struct PostponedReplay : PurgeHooks {
+    Result<> admit_mutation(const PartitionKey&, const MutationStamp& stamp) const override {
+      if (stamp.is_replayed) return make_error(ErrorCode::not_ready, "postponed");
+      return {};
+    }
+  } hooks;
+  cluster.get_node(0).coordinators[0]->set_purge_hooks(hooks);
   write_old_value();
   partition_nodes(0, 2);
   ASSERT_OK(write_value(2, 20, "new"));
-  ASSERT_OK(cluster.simulation.run_task(
-      cluster.get_machine(1), [&] { return cluster.get_node(1).stores[0]->flush_memtables(); }));
+  ASSERT_OK(cluster.simulation.run_task(cluster.get_machine(1), [&] { return cluster.get_node(1).stores[0]->flush_memtables(); }));
   cluster.get_machine(1).cut_power();
-  set_disk_latency(0, 100ms);
   cluster.start_node(1);
-  ASSERT_TRUE(cluster.simulation.run_until([&] { return cluster.get_node(1).is_ready; }, 1min));
-  Result<RowValues> rows = cluster.read_rows(0, key);
-  // The first read may meet the connection to the previous process.
-  for (int retry = 0; retry < 3 && !rows; ++retry) rows = cluster.read_rows(0, key);
-  EXPECT_THAT(rows.value(), ElementsAre("new"));
+  cluster.simulation.run_for(10s);
+  EXPECT_THAT(cluster.read_rows(0, key).value(), ElementsAre("new"));
 }
 
 TEST_F(TrackedReadTest, DataReplicaReadsAgainIfWriteArrivesDuringCheck) {
