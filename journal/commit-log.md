@@ -32,6 +32,15 @@ operations/s, runs of 7 s on new clusters, with the first two settings alternati
 
 The disk was shared with compilers, so the tails are noisy. Batching costs reads too: replicas show a
 write at more different times, and read mismatches rose from about 140 to about 290 per run at 1,000 us.
-The gain in CPU is 3 to 8%. The default is 500 us, as a compromise that rests on one run, whose write
-p99 was just over the 10 ms budget. The effect on `bid-lookup`, where the disk operations matter most,
-was not measured.
+The gain in CPU is 3 to 8%.
+
+500 us looked like a compromise and was the default briefly. Three more alternating pairs, on a machine
+with a load average near 100, did not support that:
+
+| `min_sync_interval_us` | Syncs/s per core | CPU per operation, us | Late reads, % | Write p99, ms |
+|---|---|---|---|---|
+| 0 | 3,110, 2,370, 2,820 | 42.3, 36.2, 41.5 | 0.6, 35, 0.5 | 3.5, 17.3, 4.6 |
+| 500 | 1,820, 1,890, 1,340 | 39.7, 40.6, 41.0 | 0.4, 3.0, 12.4 | 7.9, 18.4, 15.2 |
+
+Write p99 was higher in every pair, mostly by far more than the interval, and the budget is 10 ms. The
+default is therefore 0. The effect on `bid-lookup`, where disk operations matter most, was not measured.

@@ -39,3 +39,8 @@ each peer sends the new row, gets the outdated one, and exchanges hashes for two
 
 Streaming is not a separate protocol. A peer that has over twice the initiator's data within the
 bounds answers with that data, of which at most half is redundant.
+
+## Speed
+
+`widecore admin repair` of 280 MiB of equal replicas, on 3 nodes of 2 cores, took 5.3 and 5.6 s. That
+includes the waits for the purge fence. The rate of streaming to an empty node was not measured.
