@@ -17,7 +17,8 @@ Result<ResultSet> ResultSet::decode(ByteBuffer message) {
   if (result.kind_ != protocol::ResultKind::rows) return result;
   ASSIGN_OR_RETURN(result.rows_, protocol::decode_rows_result(result.message_));
   const size_t value_count = size_t{result.rows_.row_count} * result.rows_.column_count;
-  if (value_count > result.rows_.values.size()) return protocol::make_malformed_message_error("Rows");
+  if (value_count > result.rows_.values.size())
+    return protocol::make_malformed_message_error("Rows");
   result.values_.resize(value_count);
   ByteReader reader(result.rows_.values);
   for (Value& value : result.values_) value = protocol::read_value(reader);

@@ -32,7 +32,8 @@ std::optional<T> decode_integer(Value value) {
 // Returns the elements of a list or set, or the alternating keys and values of a map.
 std::vector<Bytes> decode_collection(Value value);
 
-// One page of a result, with values in CQL wire form. It has no rows unless the statement is a query.
+// One page of a result, with values in CQL wire form. It has no rows unless the statement is a
+// query.
 class ResultSet {
  public:
   // Takes the body of a RESULT message. Errors: protocol_error.

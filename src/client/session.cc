@@ -79,14 +79,15 @@ Session::Request Session::create_request(const RequestOptions& options,
     token = compute_routing_token(metadata, values);
     if (token) keyspace = metadata.bind_columns[metadata.partition_key_indexes[0]].keyspace;
   }
-  request.route = router_.select_route(keyspace, token ? *token : static_cast<Token>(get_random()()),
-                                       get_hedge_delay());
+  request.route = router_.select_route(
+      keyspace, token ? *token : static_cast<Token>(get_random()()), get_hedge_delay());
   return request;
 }
 
 // Keeps one attempt in flight, or two after a hedge. The first success wins.
 Task<Result<Response>> Session::send_request(const Request& request) {
-  if (request.route.empty()) co_return make_error(ErrorCode::connection_failed, "no node is connected");
+  if (request.route.empty())
+    co_return make_error(ErrorCode::connection_failed, "no node is connected");
   const MonotonicTime start_time = get_cached_time();
   Event completion;
   PendingRequest attempts[] = {PendingRequest(completion), PendingRequest(completion)};
@@ -107,7 +108,8 @@ Task<Result<Response>> Session::send_request(const Request& request) {
         co_return make_error(ErrorCode::timeout, "no response from {} before the deadline",
                              format_socket_address(connections[0]->get_address()));
       }
-      if (can_hedge && connections[0]->get_silence_duration(get_cached_time()) >= get_hedge_delay()) {
+      if (can_hedge &&
+          connections[0]->get_silence_duration(get_cached_time()) >= get_hedge_delay()) {
         start_attempt(1);
       }
       continue;
@@ -176,7 +178,8 @@ Task<Result<ResultSet>> Session::execute_batch(std::span<const BoundStatement> s
   message.entries.reserve(statements.size());
   for (const auto& [statement, values] : statements) {
     message.entries.push_back({true, statement->get_metadata().statement_id, values});
-    if (std::ranges::count(request.statements, statement) == 0) request.statements.push_back(statement);
+    if (std::ranges::count(request.statements, statement) == 0)
+      request.statements.push_back(statement);
   }
   protocol::append_request_frame(request.frame, 0, message);
   return fetch_result(std::move(request));

@@ -66,7 +66,8 @@ class Session {
     absl::InlinedVector<const PreparedStatement*, 1> statements;
   };
 
-  Request create_request(const RequestOptions& options, const PreparedStatement* statement = nullptr,
+  Request create_request(const RequestOptions& options,
+                         const PreparedStatement* statement = nullptr,
                          std::span<const Value> values = {});
   protocol::QueryParameters create_parameters(std::span<const Value> values,
                                               const RequestOptions& options);

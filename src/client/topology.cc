@@ -62,11 +62,12 @@ Task<Result<Topology>> fetch_topology(std::shared_ptr<Connection> connection, ui
     for (size_t index = 0; index < rows.get_row_count(); ++index) {
       const std::span<const Value> row = rows.get_row(index);
       const bool is_local = table == "local";
-      const auto ip = is_local ? connection->get_address().ip : decode_ip_address(row[0].get_bytes());
+      const auto ip =
+          is_local ? connection->get_address().ip : decode_ip_address(row[0].get_bytes());
       if (!ip) continue;
       topology.addresses.push_back({*ip, port});
-      RingNode& node = nodes.emplace_back(std::string(row[1].get_bytes()),
-                                          std::string(row[2].get_bytes()));
+      RingNode& node =
+          nodes.emplace_back(std::string(row[1].get_bytes()), std::string(row[2].get_bytes()));
       for (const Bytes token : decode_collection(row[3])) {
         node.tokens.push_back(parse_integer<Token>(token));
       }

@@ -71,7 +71,8 @@ inline size_t get_component_size(Bytes position) {
   if (tag == kVariableAscendingTag || tag == kVariableDescendingTag) {
     const char escape = tag == kVariableAscendingTag ? '\x00' : '\xff';
     for (size_t offset = 1; offset + 1 < position.size(); ++offset) {
-      if (position[offset] == escape && position[++offset] == escape) return offset + 1;
+      if (position[offset] != escape) continue;
+      if (position[++offset] == escape) return offset + 1;
     }
     return 0;
   }

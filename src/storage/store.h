@@ -102,9 +102,9 @@ class Store {
   Task<Result<>> clear_lost_span(LostSpan lost);
   // Verifies all SSTables on disk; what is corrupt becomes a lost span. Errors: io_error.
   Task<Result<>> scrub_sstables();
-  // Durably and atomically discards the data of `span` in one table or in all: all that was durable at the
-  // call, and possibly writes that complete during it. Records of losses remain.
-  // Errors: disk_full, io_error; the data may or may not be discarded.
+  // Durably and atomically discards the data of `span` in one table or in all: all that was durable
+  // at the call, and possibly writes that complete during it. Records of losses remain. Errors:
+  // disk_full, io_error; the data may or may not be discarded.
   Task<Result<>> discard_span(TokenSpan span = {}, std::optional<TableId> table_id = {});
 
   const std::string& get_directory() const;

@@ -27,13 +27,15 @@ AnswerChecker::AnswerChecker(const Dataset& dataset, const WriteTracker& tracker
 }
 
 // Returns the newest required event time below `limit`.
-std::optional<EventTime> AnswerChecker::find_required_time(uint32_t feature, EventTime limit) const {
+std::optional<EventTime> AnswerChecker::find_required_time(uint32_t feature,
+                                                           EventTime limit) const {
   const auto version = states_[feature - first_feature_].find_acknowledged_version(
       std::clamp<EventTime>(limit - first_event_time_, 0, UINT32_MAX));
   if (version) return first_event_time_ + *version;
   if (!includes_loaded_rows_) return std::nullopt;
   for (uint32_t loaded = Dataset::get_loaded_version_count(request_.user, feature); loaded-- > 0;) {
-    if (Dataset::get_loaded_event_time(loaded) < limit) return Dataset::get_loaded_event_time(loaded);
+    if (Dataset::get_loaded_event_time(loaded) < limit)
+      return Dataset::get_loaded_event_time(loaded);
   }
   return std::nullopt;
 }
@@ -61,7 +63,8 @@ Result<> AnswerChecker::check_rows(const client::ResultSet& rows) const {
   ByteBuffer expected_value;
   for (size_t index = 0; index < rows.get_row_count(); ++index) {
     const std::span<const client::Value> row = rows.get_row(index);
-    const auto row_feature = row.size() == 3 ? dataset_.parse_feature_name(row[0].get_bytes()) : std::nullopt;
+    const auto row_feature =
+        row.size() == 3 ? dataset_.parse_feature_name(row[0].get_bytes()) : std::nullopt;
     const auto time = row_feature ? client::decode_integer<EventTime>(row[1]) : std::nullopt;
     if (index >= row_limit || !time || *time <= kMinEventTime || *row_feature < feature ||
         *row_feature >= end_feature_ || (*row_feature == feature && *time >= time_limit)) {

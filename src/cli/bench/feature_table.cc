@@ -50,8 +50,9 @@ Task<Result<std::unique_ptr<FeatureTable>>> FeatureTable::open(const BenchOption
                                                                const Dataset& dataset) {
   CO_ASSIGN_OR_RETURN(auto session, co_await client::Session::connect(options.session));
   auto table = std::make_unique<FeatureTable>(options, dataset, std::move(session));
-  const std::string select = fmt::format(
-      "SELECT feature, event_time, value FROM {}.user_features WHERE user_id = ?", options.keyspace);
+  const std::string select =
+      fmt::format("SELECT feature, event_time, value FROM {}.user_features WHERE user_id = ?",
+                  options.keyspace);
   const std::pair<client::PreparedStatement*, std::string> statements[] = {
       {&table->insert_,
        fmt::format("INSERT INTO {}.user_features (user_id, feature, event_time, value) "
@@ -99,7 +100,8 @@ Task<Result<size_t>> FeatureTable::load_version(UserId user, uint32_t version) {
     if (version >= Dataset::get_loaded_version_count(user, feature)) continue;
     dataset_.generate_value(user, feature, time, values.emplace_back());
     statements.push_back(
-        {&insert_, {user_value, dataset_.get_feature_name(feature), time_value, values.back().view()}});
+        {&insert_,
+         {user_value, dataset_.get_feature_name(feature), time_value, values.back().view()}});
   }
   for (int attempt = 1; !statements.empty(); ++attempt) {
     auto result = co_await session_->execute_batch(statements, load_options_);
@@ -113,15 +115,17 @@ Task<Result<size_t>> FeatureTable::load_version(UserId user, uint32_t version) {
 std::string FeatureTable::describe_dataset() const {
   const DatasetOptions& options = dataset_.get_options();
   return fmt::format("--features {} --min-value-bytes {} --max-value-bytes {}",
-                     options.median_feature_count, options.min_value_bytes, options.max_value_bytes);
+                     options.median_feature_count, options.min_value_bytes,
+                     options.max_value_bytes);
 }
 
 Task<Result<uint32_t>> FeatureTable::read_loaded_user_count() {
   const IntegerValue user(kLoadRecordUser);
   const Value values[] = {user};
-  CO_ASSIGN_OR_RETURN(const client::ResultSet rows,
-                      co_await session_->execute_prepared(
-                          selects_[static_cast<size_t>(ReadKind::first_rows)], values, load_options_));
+  CO_ASSIGN_OR_RETURN(
+      const client::ResultSet rows,
+      co_await session_->execute_prepared(selects_[static_cast<size_t>(ReadKind::first_rows)],
+                                          values, load_options_));
   if (rows.get_row_count() == 0) co_return 0;
   if (rows.get_row(0)[0].get_bytes() != describe_dataset()) {
     co_return make_error(ErrorCode::invalid_argument,

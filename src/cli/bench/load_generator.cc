@@ -86,8 +86,8 @@ ReadRequest LoadGenerator::draw_read(Random& random) const {
   request.user = random.draw_bool(traffic.unknown_user_fraction)
                      ? kUnknownUserCount + random.draw_below(kUnknownUserCount)
                      : read_users_.draw_index(random);
-  const double choice = random.draw_fraction() *
-                        (traffic.newest_weight + traffic.history_weight + traffic.first_rows_weight);
+  const double choice = random.draw_fraction() * (traffic.newest_weight + traffic.history_weight +
+                                                  traffic.first_rows_weight);
   if (choice < traffic.history_weight) {
     request.kind = ReadKind::history;
     request.feature = random.draw_below(dataset_.get_feature_count(request.user));
@@ -119,7 +119,8 @@ Task<> LoadGenerator::run_read(ReadRequest request, MonotonicTime intended_time)
   record_outcome(true, intended_time, rows ? nullptr : &rows.error());
   if (!rows) co_return;
   if (const Result<> check = checker.check_rows(*rows); !check) {
-    if (statistics_.wrong_answer_count++ == 0) statistics_.first_wrong_answer = check.error().message;
+    if (statistics_.wrong_answer_count++ == 0)
+      statistics_.first_wrong_answer = check.error().message;
   }
 }
 

@@ -27,7 +27,8 @@ class LoadGenerator {
   // The number of users that the running load_users() or verify_users() has finished.
   uint64_t get_finished_user_count() const { return finished_user_count_; }
 
-  // These work in a closed loop on this thread's share of the users from `first_user` to `end_user`.
+  // These work in a closed loop on this thread's share of the users from `first_user` to
+  // `end_user`.
   Task<Result<>> load_users(UserId first_user, UserId end_user, uint32_t version);
   // Errors: also corruption, for a wrong answer.
   Task<Result<>> verify_users(UserId first_user, UserId end_user);

@@ -13,7 +13,8 @@ constexpr double kMaxLateFraction = 0.01;
 constexpr double kMaxSendDelayMs = 0.5;
 
 double get_quantile_ms(const Histogram& histogram, double fraction) {
-  return static_cast<double>(histogram.get_quantile(fraction) / 1000) / 1000;
+  const uint64_t microseconds = histogram.get_quantile(fraction) / 1000;
+  return static_cast<double>(microseconds) / 1000;
 }
 
 double get_worst_second_late_fraction(const RunStatistics& statistics) {
@@ -87,7 +88,8 @@ Json describe_run(const RunResult& run) {
 
 bool RunResult::has_passed() const {
   const SecondCounts totals = statistics.compute_totals();
-  return statistics.wrong_answer_count == 0 && totals.get_late_read_fraction() <= kMaxLateFraction &&
+  return statistics.wrong_answer_count == 0 &&
+         totals.get_late_read_fraction() <= kMaxLateFraction &&
          totals.get_late_write_fraction() <= kMaxLateFraction;
 }
 
@@ -99,7 +101,8 @@ std::string format_run(const RunResult& run) {
   if (totals.read_count != 0) {
     text += fmt::format(
         " read p50 {:.2f} p99 {:.2f} p99.9 {:.2f} ms, {:.2f}% late (worst second {:.1f}%),",
-        get_quantile_ms(statistics.read_latency, 0.5), get_quantile_ms(statistics.read_latency, 0.99),
+        get_quantile_ms(statistics.read_latency, 0.5),
+        get_quantile_ms(statistics.read_latency, 0.99),
         get_quantile_ms(statistics.read_latency, 0.999), totals.get_late_read_fraction() * 100,
         get_worst_second_late_fraction(statistics) * 100);
   }
@@ -109,7 +112,8 @@ std::string format_run(const RunResult& run) {
   if (const auto cost = compute_server_cost(run)) {
     text += fmt::format(", {:.1f} us CPU/op, {:.2f} disk reads/lookup, backlog {:.0f} to {:.0f} MB",
                         cost->cpu_us_per_operation, cost->disk_reads_per_lookup,
-                        run.metrics_before->backlog_bytes / 1e6, run.metrics_after->backlog_bytes / 1e6);
+                        run.metrics_before->backlog_bytes / 1e6,
+                        run.metrics_after->backlog_bytes / 1e6);
   }
   if (is_generator_limited(run)) text += ", the generator was behind its schedule";
   return text;
@@ -137,7 +141,8 @@ std::string format_result_json(const BenchOptions& options, const BenchResult& r
                {"runs", Json::array()},
                {"search_steps", Json::array()}};
   for (const RunResult& run : result.runs) json["runs"].push_back(describe_run(run));
-  for (const RunResult& run : result.search_steps) json["search_steps"].push_back(describe_run(run));
+  for (const RunResult& run : result.search_steps)
+    json["search_steps"].push_back(describe_run(run));
   return json.dump() + "\n";
 }
 

@@ -18,7 +18,9 @@ struct SecondCounts {
   uint64_t error_count = 0;
 
   void add_counts(const SecondCounts& other);
-  double get_late_read_fraction() const { return read_count ? 1.0 * late_read_count / read_count : 0; }
+  double get_late_read_fraction() const {
+    return read_count ? 1.0 * late_read_count / read_count : 0;
+  }
   double get_late_write_fraction() const {
     return write_count ? 1.0 * late_write_count / write_count : 0;
   }

@@ -15,7 +15,8 @@ struct FeatureState {
   uint32_t issued_count = 0;
   // Bit i is set while version (issued_count - 1 - i) is not acknowledged.
   uint32_t unacknowledged_mask : kWindowSize = 0;
-  // Set once an unacknowledged version has left the window; all versions before it are then unknown.
+  // Set once an unacknowledged version has left the window; all versions before it are then
+  // unknown.
   uint32_t has_older_gap : 1 = 0;
 
   // Returns the newest version below `limit` that is known to be acknowledged.

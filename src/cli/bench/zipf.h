@@ -23,14 +23,17 @@ class ZipfDistribution {
       const double area = min_area_ + random.draw_fraction() * (max_area_ - min_area_);
       const double position = std::pow(area * exponent_, 1 / exponent_);
       const double rank = std::clamp<double>(std::round(position), 1, count_);
-      if (position >= rank || area >= compute_integral(rank + 0.5) - std::pow(rank, exponent_ - 1)) {
+      if (position >= rank ||
+          area >= compute_integral(rank + 0.5) - std::pow(rank, exponent_ - 1)) {
         return static_cast<uint32_t>(rank) - 1;
       }
     }
   }
 
  private:
-  double compute_integral(double position) const { return std::pow(position, exponent_) / exponent_; }
+  double compute_integral(double position) const {
+    return std::pow(position, exponent_) / exponent_;
+  }
 
   uint32_t count_;
   double exponent_;

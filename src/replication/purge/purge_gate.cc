@@ -21,7 +21,8 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key, const MutationStamp&
   }
   const WallSeconds min_time = stamp.is_replayed ? state_.get_range_state(key.token).min_replay_time
                                                  : state_.get_min_write_time();
-  if (stamp.creation_time >= min_time) [[likely]] return {};
+  if (stamp.creation_time >= min_time) [[likely]]
+    return {};
   refused_mutations_.increment();
   return make_error(ErrorCode::conflict,
                     "a write made at Unix time {} precedes the purge fence at {}: it was delayed, "
@@ -32,7 +33,8 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key, const MutationStamp&
 WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
   const PurgeHorizon& horizon = state_.get_range_state(token).horizon;
   const auto grace_seconds = grace_seconds_by_table_.find(table_id);
-  if (table_id >= horizon.table_id_limit || grace_seconds == grace_seconds_by_table_.end()) return 0;
+  if (table_id >= horizon.table_id_limit || grace_seconds == grace_seconds_by_table_.end())
+    return 0;
   return horizon.time - std::min(horizon.time, grace_seconds->second);
 }
 

@@ -107,7 +107,7 @@ Task<HealthReport> assess_health(Node& node) {
       remaining_ids.insert(*id);
     const std::string address = format_ip_address(metadata->get_node(*id++).address.ip);
     for (const std::string& problem : health.problems)
-      report.problems.push_back(address + ' ' + problem);
+      report.problems.push_back(fmt::format("{} {}", address, problem));
   }
   const auto loses_majority = [&](const std::vector<NodeId>& group) {
     const size_t count =

@@ -106,7 +106,8 @@ TEST_F(AnswerCheckerTest, RequiresOnlyWritesAcknowledgedBeforeTheRead) {
 
 TEST_F(AnswerCheckerTest, FindsAGapInAHistory) {
   std::vector<TestRow> rows;
-  for (int count = 0; count < 40; ++count) rows.insert(rows.begin(), {0, write_version(count != 37)});
+  for (int count = 0; count < 40; ++count)
+    rows.insert(rows.begin(), {0, write_version(count != 37)});
   const AnswerChecker checker = create_checker(ReadKind::history);
   rows.erase(rows.begin() + 2);
   EXPECT_EQ(check_answer(checker, {rows.begin(), rows.begin() + kHistoryLimit}), "");
@@ -125,7 +126,8 @@ TEST(Zipf, MatchesTheExactProbabilities) {
     Random random(1);
     for (int draw = 0; draw < kDrawCount; ++draw) ++counts[distribution.draw_index(random)];
     for (size_t index = 0; index < counts.size(); ++index) {
-      EXPECT_NEAR(1.0 * counts[index] / kDrawCount, std::pow(index + 1, -skew) / total_weight, 0.003);
+      EXPECT_NEAR(1.0 * counts[index] / kDrawCount, std::pow(index + 1, -skew) / total_weight,
+                  0.003);
     }
   }
 }

@@ -286,7 +286,8 @@ TEST_F(PurgeRoundTest, LossOfTombstoneThatPeersPurgedResurrectsNothing) {
   compact_node(1);
   ASSERT_TRUE(is_purged(0, "a"));
   std::vector<std::string> new_sstables;
-  std::ranges::set_difference(machine.get_disk().list_files(), old_files, std::back_inserter(new_sstables));
+  std::ranges::set_difference(machine.get_disk().list_files(), old_files,
+                              std::back_inserter(new_sstables));
   std::erase_if(new_sstables, [](const std::string& path) { return !path.ends_with(".sst"); });
   ASSERT_EQ(new_sstables.size(), 1U);
   machine.get_disk().remove_file(new_sstables[0]);

@@ -157,10 +157,12 @@ TEST_F(RecoveryTest, BadBlockQuarantinesOnlyItsSpan) {
   }
   ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->scrub_sstables(); }));
   simulation_.run_for(5s);
-  EXPECT_THAT(count_served_keys(), testing::AllOf(testing::Gt(kKeyCount / 2), testing::Lt(kKeyCount)));
+  EXPECT_THAT(count_served_keys(),
+              testing::AllOf(testing::Gt(kKeyCount / 2), testing::Lt(kKeyCount)));
   restart_node(2);
   EXPECT_EQ(count_served_keys(), kKeyCount);
-  for (int key = 0; key < kKeyCount; ++key) ASSERT_EQ(read_from_store(1, std::to_string(key)), row_);
+  for (int key = 0; key < kKeyCount; ++key)
+    ASSERT_EQ(read_from_store(1, std::to_string(key)), row_);
 }
 
 TEST_F(RecoveryTest, TableWithoutAnotherReplicaWaitsForTheOperator) {

@@ -193,7 +193,8 @@ TEST_F(RepairTest, PullStreamsToSparseReplicaAndWritesNothingElsewhere) {
   for (CoreId core = 0; core < 2; ++core) {
     ASSERT_OK(run_on_node(0, core, [&](CoreServices& node) {
       node.coordinator->set_recovery_hooks(hooks);
-      return node.repair->pull_from_peer(source); }));
+      return node.repair->pull_from_peer(source);
+    }));
   }
   EXPECT_EQ(count_incomplete_copies(0), 0);
   EXPECT_EQ(count_incomplete_copies(1), 2);

@@ -98,7 +98,8 @@ TEST_F(TrackedReadTest, CheckerRemembersPendingWriteAfterFlushAndRestart) {
   write_old_value();
   partition_nodes(0, 2);
   ASSERT_OK(write_value(2, 20, "new"));
-  ASSERT_OK(cluster.simulation.run_task(cluster.get_machine(1), [&] { return cluster.get_node(1).stores[0]->flush_memtables(); }));
+  ASSERT_OK(cluster.simulation.run_task(
+      cluster.get_machine(1), [&] { return cluster.get_node(1).stores[0]->flush_memtables(); }));
   cluster.get_machine(1).cut_power();
   cluster.start_node(1);
   cluster.simulation.run_for(10s);
