@@ -237,8 +237,8 @@ Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutatio
   ReplicaPlan plan;
   if (map != nullptr) {
     // Whether the other replicas are alive does not matter here.
-    static_cast<void>(context.directory.plan_request(*map, key.token, ConsistencyLevel::one,
-                                                     Operation::write, plan));
+    std::ignore = context.directory.plan_request(*map, key.token, ConsistencyLevel::one,
+                                                 Operation::write, plan);
   }
   if (plan.replicas.empty() || !plan.replicas[0].replica->is_local() ||
       !context.local_replica.can_serve_reads(key)) {

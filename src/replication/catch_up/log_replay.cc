@@ -111,6 +111,7 @@ class BacklogSender {
       reader_.seek_to(range->first);
       CO_RETURN_IF_ERROR(co_await fill_batches(last, range->is_own));
       std::vector<Task<Result<>>> calls;
+      calls.reserve(batches_.size());
       for (const auto& [core, batch] : batches_) calls.push_back(send_batch(core, batch));
       CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(calls)));
       pending.complete_replay(peer_, *range, reader_.get_next_sequence());
