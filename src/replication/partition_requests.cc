@@ -232,6 +232,9 @@ Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const Repl
 
 Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,
                                             MutationStamp stamp) {
+  if (context.cluster.get_metadata() == nullptr) {
+    co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
+  }
   const PartitionKey& key = mutation.key;
   const std::shared_ptr<const ReplicaMap> map = context.directory.find_replica_map(key.table_id);
   ReplicaPlan plan;

@@ -157,6 +157,15 @@ void ReplicaDirectory::set_node_behind(NodeId node, bool is_behind) {
   is_node_behind_[node] = is_behind;
 }
 
+std::vector<NodeId> ReplicaDirectory::list_remote_replicas(const PartitionKey& key) {
+  const auto map = cluster_.get_metadata() ? find_replica_map(key.table_id) : nullptr;
+  if (map == nullptr) return {};
+  const std::span<const NodeId> replicas = map->get_replicas(key.token);
+  std::vector<NodeId> nodes(replicas.begin(), replicas.end());
+  std::erase(nodes, cluster_.get_metadata()->get_local_node_id());
+  return nodes;
+}
+
 std::shared_ptr<const ReplicaMap> ReplicaDirectory::find_replica_map(TableId table_id) {
   const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
   if (std::exchange(replica_maps_epoch_, metadata.get_epoch()) != metadata.get_epoch()) {

@@ -65,6 +65,8 @@ class ReplicaDirectory {
   bool is_current(const ReplicaMap& replica_map) const;
   // Returns null if the table does not exist.
   std::shared_ptr<const ReplicaMap> find_replica_map(TableId table_id);
+  // Empty if the node has no metadata yet, or the table does not exist.
+  std::vector<NodeId> list_remote_replicas(const PartitionKey& key);
   // `node_id` must be in the current metadata.
   Replica& get_remote_replica(NodeId node_id, CoreId core);
 

@@ -120,9 +120,12 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
       has_streamed_rows |= metadata.stamp.source == MutationSource::repair &&
                            metadata.peers.empty() && !metadata.is_own &&
                            !metadata.stamp.is_replayed;
-      for (const NodeId peer : metadata.peers) {
-        state.lagging_cursors.try_emplace(peer, record.sequence);
+      std::vector<NodeId> peers(metadata.peers.begin(), metadata.peers.end());
+      if (metadata.stamp.is_replayed) {
+        std::ranges::copy(context_.directory.list_remote_replicas(record.mutation.key),
+                          std::back_inserter(peers));
       }
+      for (const NodeId peer : peers) state.lagging_cursors.try_emplace(peer, record.sequence);
       co_await yield_if_needed();
     }
   }

@@ -29,10 +29,15 @@ bool is_transient(ErrorCode code) {
          code == ErrorCode::not_ready;
 }
 
-Task<Result<uint32_t>> store_replayed_writes(LocalReplica& replica, Bytes writes) {
+Task<Result<uint32_t>> store_replayed_writes(CoordinatorContext& context, Bytes writes) {
+  LocalReplica& replica = context.local_replica;
   uint32_t refused_count = 0;
   for (ByteReader reader(writes); !reader.is_at_end();) {
     CO_ASSIGN_OR_RETURN(const ReplicatedWrite write, replica.parse_write(reader));
+    // The log is retained until the replicas that already have this write confirm it.
+    for (const NodeId peer : context.directory.list_remote_replicas(write.mutation.key)) {
+      context.deliveries.get_pending_writes().add_peer(peer);
+    }
     const Result<> submitted = co_await replica.submit_background_write(write);
     if (!submitted && is_transient(submitted.error().code)) {
       co_return std::unexpected(submitted.error());
@@ -109,7 +114,7 @@ class BacklogSender {
       }
       stream_id_ = context_.deliveries.get_replay_stream_id();
       reader_.seek_to(range->first);
-      CO_RETURN_IF_ERROR(co_await fill_batches(last, range->is_own));
+      CO_RETURN_IF_ERROR(co_await fill_batches(last, *range));
       std::vector<Task<Result<>>> calls;
       calls.reserve(batches_.size());
       for (const auto& [core, batch] : batches_) calls.push_back(send_batch(core, batch));
@@ -121,7 +126,7 @@ class BacklogSender {
   }
 
  private:
-  Task<Result<>> fill_batches(LogSequence last, bool is_own) {
+  Task<Result<>> fill_batches(LogSequence last, ReplayRange range) {
     batches_.clear();
 
     for (size_t bytes = 0; bytes < kBatchBytes && reader_.get_next_sequence() <= last;) {
@@ -129,7 +134,7 @@ class BacklogSender {
       if (record == nullptr) {
         drop_writes(1, "they are missing from the commit log");
       } else {
-        CO_ASSIGN_OR_RETURN(const size_t added_bytes, add_record(*record, is_own));
+        CO_ASSIGN_OR_RETURN(const size_t added_bytes, add_record(*record, range));
         bytes += added_bytes;
       }
       co_await yield_if_needed();
@@ -139,14 +144,20 @@ class BacklogSender {
   }
 
   // Returns the bytes added.
-  Result<size_t> add_record(const storage::LogRecord& record, bool is_own) {
+  Result<size_t> add_record(const storage::LogRecord& record, const ReplayRange& range) {
     ByteReader origin(record.origin);
     ReplicatedWrite write{record.mutation, read_write_metadata(origin), stream_id_,
                           record.sequence};
     NodeList& peers = write.metadata.peers;
-    const auto receiver = std::ranges::find(peers, peer_);
-    if (receiver == peers.end() || (is_own && !write.metadata.is_own)) return 0;
-    peers.erase(receiver);
+    if (range.is_own && !write.metadata.is_own) return 0;
+    if (const auto receiver = std::ranges::find(peers, peer_); receiver != peers.end()) {
+      peers.erase(receiver);
+    } else if (!range.is_recovered || !write.metadata.stamp.is_replayed ||
+               std::ranges::count(context_.directory.list_remote_replicas(record.mutation.key),
+                                  peer_) == 0) {
+      // A replayed record does not name the replicas that it came through, which may have lost it.
+      return 0;
+    }
     write.metadata.is_own = false;
     write.metadata.stamp.is_replayed = true;
     // A receiver that lost its disk may not know the purge fence yet.
@@ -204,7 +215,7 @@ class BacklogSender {
 void register_replay_handler(CoordinatorContext& context) {
   context.rpc.register_call_handler<ReplayRequest>(
       [&context](const rpc::Endpoint& /*source*/, ReplayRequest request) {
-        return store_replayed_writes(context.local_replica, request.writes);
+        return store_replayed_writes(context, request.writes);
       });
 }
 

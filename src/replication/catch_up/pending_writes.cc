@@ -106,7 +106,8 @@ std::optional<ReplayRange> PendingWrites::find_replay_range(NodeId peer_id) cons
   // A restarted peer waits for these before it serves reads.
   if (const Stream* stream = find_stream(peer_id, kRecoveredStream);
       stream != nullptr && !stream->backlog.is_empty()) {
-    return ReplayRange{false, stream->backlog.get_first_sequence(), stream->backlog.find_run_end()};
+    return ReplayRange{false, stream->backlog.get_first_sequence(), stream->backlog.find_run_end(),
+                       true};
   }
   // Own writes come next, because the other holders wait for their watermark.
   if (const Backlog& backlog = peer->missed_own_writes; !backlog.is_empty()) {

@@ -42,6 +42,8 @@ struct ReplayRange {
   bool is_own = false;
   LogSequence first = 0;
   LogSequence last = 0;
+  // Set if the peer may have lost records that it once had.
+  bool is_recovered = false;
 };
 
 // Tracks, for each peer node, which records of this core's commit log the peer may lack. It does no
@@ -81,6 +83,8 @@ class PendingWrites {
   LogSequence get_cursor(NodeId peer) const;
   // The peers that were ever named, ascending.
   std::vector<NodeId> list_peers() const;
+  // Lists `peer` although nothing is pending for it.
+  void add_peer(NodeId peer) { get_peer(peer); }
 
   // The ticks without progress after which a sender's writes are taken over.
   static constexpr uint32_t kStallTickCount = 12;

@@ -14,6 +14,15 @@ constexpr Duration kSegmentRetryDelay = 500ms;
 // A flushed segment that stays retained for this long is part of a replica's backlog.
 constexpr Duration kRepackDelay = 5s;
 
+// The last write of a process may have failed and still be readable. After a failed sync, a later
+// successful one does not make it durable; writing the same bytes again does.
+Task<Result<>> rewrite_synced(File& file, uint64_t start, uint64_t end) {
+  start = align_down(start, file.get_alignment());
+  CO_ASSIGN_OR_RETURN(const AlignedBuffer sectors,
+                      co_await file.read_at(start, align_up(end, file.get_alignment()) - start));
+  co_return co_await file.write_synced_at(start, sectors.view());
+}
+
 }  // namespace
 
 CommitLog::CommitLog(CommitLogOptions options)
@@ -37,6 +46,9 @@ Task<Result<>> CommitLog::recover_records(
   CO_ASSIGN_OR_RETURN(std::vector<LogSegment> segments,
                       co_await open_log_segments(options_.directory, OpenMode::read_write));
   next_sequence_ = flushed_sequence + 1;
+  File* last_batch_file = nullptr;
+  uint64_t last_batch_start = 0;
+  uint64_t last_batch_end = 0;
   for (size_t index = 0; index < segments.size(); ++index) {
     LogSegment& segment = segments[index];
     const bool is_flushed =
@@ -47,6 +59,9 @@ Task<Result<>> CommitLog::recover_records(
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch, co_await reader.read_next_batch());
       if (!batch) break;
+      last_batch_file = &segment.file;
+      last_batch_end = reader.get_batch_end_offset();
+      last_batch_start = last_batch_end - kLogBatchHeaderSize - batch->payload.size();
       if (batch->get_end_sequence() <= next_sequence_) continue;
       if (batch->first_sequence > next_sequence_) {
         report_gap(next_sequence_, batch->first_sequence - 1);
@@ -55,6 +70,9 @@ Task<Result<>> CommitLog::recover_records(
       next_sequence_ = batch->get_end_sequence();
     }
     append_offset_ = align_up(reader.get_batch_end_offset(), options_.alignment);
+  }
+  if (last_batch_file != nullptr) {
+    CO_RETURN_IF_ERROR(co_await rewrite_synced(*last_batch_file, last_batch_start, last_batch_end));
   }
 
   for (LogSegment& segment : segments) {
