@@ -23,5 +23,9 @@ But an old disk that has all completed rounds also has every tombstone that may 
 Only damage, or a missing round, discards data. The discard is by table: the first interface dropped a span of
 all tables, which would have destroyed single-replica tables because of a bad block in another.
 
+**Found by an independent check.** The boot history is bounded, and a position from before it was trusted. A
+rolled-back node in a crash loop therefore became undetectable after 32 restarts. Such a position now counts as a
+loss, and boots that no witness has seen are not kept.
+
 **Found by the simulation.** A damaged layout file kept the node from starting. Catch-up used the metadata
 before it was loaded. Gossip reported nodes as up that a rolled-back topology did not have yet.

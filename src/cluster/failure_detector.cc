@@ -125,7 +125,8 @@ Task<> FailureDetector::run_gossip_loop() {
 
 void FailureDetector::expire_suspicions() {
   for (Member& member : members_) {
-    if (member.remaining_suspicion_periods > 0 && --member.remaining_suspicion_periods == 0) {
+    if (member.remaining_suspicion_periods == 0) continue;
+    if (--member.remaining_suspicion_periods == 0) {
       set_status(member.entry.node, {Liveness::down, member.status.schema_version});
     }
   }

@@ -165,7 +165,7 @@ Result<std::shared_ptr<const Topology>> change_replication(const MetadataVersion
                       "the new replication settings leave keyspace {} without replicas",
                       keyspace.name);
   }
-  const std::shared_ptr<Topology> topology = copy_topology(current, epoch);
+  std::shared_ptr<Topology> topology = copy_topology(current, epoch);
   RETURN_IF_ERROR(start_transition(*topology));
   topology->transition->old_replication[keyspace.name] = keyspace.replication;
   return topology;

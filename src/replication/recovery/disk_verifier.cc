@@ -192,7 +192,8 @@ Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source
                                                  format_socket_address(source.address)));
     }
   }
-  if (witnessed && witnessed->boot_id != context_.state.boots.back().boot_id) {
+  if (!witnessed || witnessed->boot_id != context_.state.boots.back().boot_id) {
+    context_.state.is_last_boot_witnessed = true;
     CO_RETURN_IF_ERROR(co_await context_.commit_losses());
   }
   co_return co_await context_.capture_position();

@@ -1,6 +1,7 @@
 #include "replication/recovery/recovery_state.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace widecore::replication {
 
@@ -10,13 +11,14 @@ bool has_reached_positions(const LogPositions& positions, const LogPositions& re
 
 void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positions) {
   if (!boots.empty()) boots.back().log_positions = log_positions;
-  boots.push_back({boot_id, boots.empty() ? 1 : boots.back().boot_number + 1, log_positions});
+  const uint64_t boot_number = boots.empty() ? 1 : boots.back().boot_number + 1;
+  if (!std::exchange(is_last_boot_witnessed, false) && !boots.empty()) boots.pop_back();
+  boots.push_back({boot_id, boot_number, log_positions});
   if (boots.size() > kMaxBootCount) boots.pop_front();
 }
 
 bool RecoveryState::includes_position(const DiskPosition& witnessed) const {
   if (witnessed.boot_id == boots.back().boot_id ||
-      witnessed.boot_number < boots.front().boot_number ||
       std::ranges::count(recovered_boot_ids, witnessed.boot_id) != 0) {
     return true;
   }

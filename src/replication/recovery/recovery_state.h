@@ -61,12 +61,16 @@ struct RecoveryState {
   std::map<NodeId, DiskPosition> witnessed_positions;
   // The start epoch of the last transition whose gained ranges were added to `losses`.
   uint64_t copying_transition_epoch = 0;
+  // False until a witness is told of the last boot. Such a boot is not kept, so that a crash loop
+  // does not evict the boots that witnesses know.
+  bool is_last_boot_witnessed = true;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
-                  copying_transition_epoch)
+                  copying_transition_epoch, is_last_boot_witnessed)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);
   // Whether the disk has everything that it had at `witnessed`, or has been marked as lost since.
+  // A boot that is no longer in the history counts as lost.
   bool includes_position(const DiskPosition& witnessed) const;
   void mark_boot_recovered(uint64_t boot_id);
 };

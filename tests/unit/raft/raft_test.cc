@@ -100,16 +100,16 @@ void propose_random_configuration(RaftGroup& group, ServerId proposer) {
   } else if (std::erase(configuration.voters, id) == 0) {
     configuration.learners.push_back(id);
   }
-  static_cast<void>(server.propose_configuration(configuration));
+  std::ignore = server.propose_configuration(configuration);
 }
 
 void deliver_random_message(RaftGroup& group) {
   if (group.in_flight.empty()) return;
   Random& random = group.random;
   const auto position = group.in_flight.begin() + random.draw_below(group.in_flight.size());
-  const Message message = *position;
   const bool is_duplicated = random.draw_bool(0.05);
   const bool is_lost = random.draw_bool(0.05);
+  const Message message = is_duplicated ? *position : std::move(*position);
   if (!is_duplicated) group.in_flight.erase(position);
   if (!is_lost) group.deliver_message(message);
   if (random.draw_bool(0.9)) group.process_output(message.destination);
@@ -123,7 +123,7 @@ void inject_random_event(RaftGroup& group) {
   if (choice < 850) {
     group.get_server(id).advance_tick();
   } else if (choice < 900) {
-    static_cast<void>(group.get_server(id).propose_command(std::to_string(random())));
+    std::ignore = group.get_server(id).propose_command(std::to_string(random()));
   } else if (choice < 940) {
     group.request_read(id);
   } else if (choice < 970) {

@@ -95,6 +95,21 @@ TEST_F(RecoveryTest, CopyFromTheSameBootIsDetectedAndWaitsForEveryReplica) {
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
 
+TEST_F(RecoveryTest, CrashLoopNeitherHidesARollbackNorCountsAsOne) {
+  const auto snapshot = get_disk().take_snapshot();
+  for (const size_t index : {1, 2}) write_to_store(index, "key", row_);
+  for (const bool is_rolled_back : {false, true}) {
+    simulation_.run_for(2s);
+    if (is_rolled_back) restore_disk(snapshot);
+    simulation_.isolate_machine(*machines_[1]);
+    for (size_t boot = 0; boot < RecoveryState::kMaxBootCount + 2; ++boot) restart_node(1);
+    machines_[1]->cut_power();
+    simulation_.heal_network();
+    restart_and_watch_key("key");
+    EXPECT_EQ(count_disk_losses(), is_rolled_back ? 1 : 0);
+  }
+}
+
 // No witness has observed the lost position, so only the replay can restore the write.
 TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
   machines_[2]->cut_power();
