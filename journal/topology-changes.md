@@ -17,5 +17,10 @@ quorum of the new ones. So reads use both sets briefly, until catch-up has deliv
 fence, the copy from all replicas, and the discard that keeps a range which moves away and back from resurrecting
 rows.
 
+**What the tests can see.** Without the joint quorum the simulation fails at seed 62. Without the copy it found
+nothing in 45 s of seeds, probably because the repair between each new pair of replicas moves its little data in
+time. `TransitionTest` cuts the network when the copy stage ends, but covers only changes of the replication
+factor.
+
 **One transition at a time.** Concurrent transitions of disjoint ranges were left out. Nodes that join together
 share one transition, which covers the common case.

@@ -1,0 +1,70 @@
+#include "unit/repair/repair_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+using server::CoreServices;
+
+class TransitionTest : public RepairFixture {
+ protected:
+  static constexpr int kKeyCount = 40;
+
+  // Each key is stored on two of its three replicas, as after a write at QUORUM.
+  void SetUp() override {
+    start_cluster({1, 2, 1, 1});
+    for (int number = 0; number < kKeyCount; ++number) {
+      const std::string key = std::to_string(number);
+      for (size_t index = 0, copy_count = 0; copy_count < 2; ++index) {
+        if (!is_replica(index, key)) continue;
+        write_to_store(index, key, row_);
+        ++copy_count;
+      }
+    }
+  }
+
+  // Changes the replication factor, and returns as soon as no node copies any more.
+  void run_copy_stage(uint32_t replication_factor) {
+    const SchemaChange change =
+        AlterKeyspace{"ks", ReplicationSettings{.replication_factor = replication_factor}};
+    const auto alter_and_wait = [&](CoreServices& node) -> Task<> {
+      CO_ASSERT_OK(co_await node.cluster->change_schema(change));
+      while (node.cluster->get_metadata()->get_topology().transition->stage ==
+             cluster::TransitionStage::copy) {
+        co_await sleep_for(100us);
+      }
+      // What the nodes have now, they have from the copy and not from a later repair.
+      for (SimulatedMachine* machine : machines_) simulation_.isolate_machine(*machine);
+    };
+    run_on_node(0, 0, alter_and_wait);
+  }
+
+  const std::string row_{
+      storage::encode_changes(
+          {{.position = storage::make_row_position(0, 0), .liveness = {1}, .value = "value"}})
+          .view()};
+};
+
+TEST_F(TransitionTest, NewReplicasHaveTheDataBeforeTheyAreRead) {
+  run_copy_stage(4);
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    for (int number = 0; number < kKeyCount; ++number) {
+      ASSERT_EQ(read_from_store(index, std::to_string(number)), row_) << index << " " << number;
+    }
+  }
+}
+
+TEST_F(TransitionTest, OnlyTheRemainingReplicaKeepsTheData) {
+  run_copy_stage(1);
+  simulation_.heal_network();
+  simulation_.run_for(10s);
+  EXPECT_FALSE(get_metadata().get_topology().transition);
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    for (int number = 0; number < kKeyCount; ++number) {
+      const std::string key = std::to_string(number);
+      ASSERT_EQ(read_from_store(index, key) == row_, is_replica(index, key)) << index << " " << key;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace widecore::replication
