@@ -19,8 +19,12 @@ rows.
 
 **What the tests can see.** Without the joint quorum the simulation fails at seed 62. Without the copy it found
 nothing in 45 s of seeds, probably because the repair between each new pair of replicas moves its little data in
-time. `TransitionTest` cuts the network when the copy stage ends, but covers only changes of the replication
-factor.
+time. `TransitionTest` cuts the network when the copy stage ends, and fails without it.
+
+**Found in 95,000 seeds.** At first only the requests of a removed node were refused. One seed did not converge: a
+write that such a node coordinated reached the remaining old replicas but not the new one. Now its answers are
+refused too. Two seeds timed out on a slow network, because spans were copied one at a time and a change of the
+replication factor pulled everything twice.
 
 **One transition at a time.** Concurrent transitions of disjoint ranges were left out. Nodes that join together
 share one transition, which covers the common case.

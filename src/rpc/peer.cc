@@ -7,6 +7,10 @@
 namespace widecore::rpc {
 
 Error Peer::describe_send_failure(SendStatus status) const {
+  if (is_banned_) {
+    return {ErrorCode::connection_failed,
+            format_endpoint(endpoint_) + " has been removed from the cluster"};
+  }
   if (status == SendStatus::unreachable) return connect_error_;
   if (status == SendStatus::congested) {
     return {ErrorCode::overloaded,

@@ -24,8 +24,11 @@ class Peer {
   void refresh_ban() {
     is_banned_ = lane_ != Lane::control && context_.banned_addresses.contains(endpoint_.address);
   }
+  bool is_banned() const { return is_banned_; }
   // True if the remote process has answered on a connection that is still open.
-  bool is_connected() const { return active_ != nullptr && active_->is_established(); }
+  bool is_connected() const {
+    return active_ != nullptr && active_->is_established() && !is_banned_;
+  }
   // True from a failed connection attempt until a connection is established.
   bool has_failed_to_connect() const { return reconnect_delay_ != Duration::zero(); }
   // True if the last connection attempt got no answer at all, so that nothing was sent on it.
@@ -63,6 +66,8 @@ class Peer {
   friend class Responder;
 
   SendStatus prepare_send() {
+    if (is_banned_) [[unlikely]]
+      return SendStatus::unreachable;
     if (active_ == nullptr) [[unlikely]] {
       if (is_backing_off()) return SendStatus::unreachable;
       spawn(SchedulingClass::system, run_outbound_connection());

@@ -66,7 +66,10 @@ void RpcService::close_connections(const SocketAddress& address, Lane lane) {
 
 void RpcService::set_banned_addresses(std::set<SocketAddress> addresses) {
   context_.banned_addresses = std::move(addresses);
-  for (auto& [key, peer] : peers_) peer.refresh_ban();
+  for (auto& [key, peer] : peers_) {
+    peer.refresh_ban();
+    if (peer.is_banned()) peer.close_established_connections();
+  }
 }
 
 void RpcService::register_raw_handler(Verb verb, RawHandler handler) {

@@ -74,7 +74,7 @@ class RpcService {
     });
   }
 
-  // Refuses the calls and messages of these nodes, except on the control lane.
+  // Exchanges no calls, responses or messages with these nodes, except on the control lane.
   void set_banned_addresses(std::set<SocketAddress> addresses);
 
   // A tree lookup: hot paths keep the reference.

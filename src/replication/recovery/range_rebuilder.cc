@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "replication/purge/purge_service.h"
+#include "replication/recovery/concurrent_copies.h"
 #include "replication/repair/repair_service.h"
 
 namespace widecore::replication {
@@ -207,13 +208,11 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs) {
 
 // A job that fails does not stop the others, which may have other sources.
 Task<Result<>> RangeRebuilder::run_core_jobs(uint32_t core, const std::vector<Job>& jobs) {
-  Result<> outcome;
-  const auto is_up = [&](NodeId id) { return context_.get_cluster().is_node_up(id); };
-  for (const Job& job : jobs) {
-    if (job.loss.core != core || !std::ranges::all_of(job.sources, is_up)) continue;
-    if (Result<> result = co_await run_job(job); !result) outcome = std::move(result);
-  }
-  co_return outcome;
+  return run_concurrently(std::span(jobs), [this, core](const Job& job) -> Task<Result<>> {
+    const auto is_up = [&](NodeId id) { return context_.get_cluster().is_node_up(id); };
+    if (job.loss.core != core || !std::ranges::all_of(job.sources, is_up)) co_return Result<>();
+    co_return co_await run_job(job);
+  });
 }
 
 Task<Result<>> RangeRebuilder::run_job(const Job& job) {

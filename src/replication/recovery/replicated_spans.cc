@@ -22,6 +22,11 @@ std::vector<ReplicatedSpan> list_keyspace_spans(const cluster::ClusterMetadata& 
     const ReplicaMap* next = replica_map->get_next_placement();
     ReplicatedSpan& part = spans.emplace_back(ReplicatedSpan{.span = span});
     part.is_moving = next && !std::ranges::is_permutation(current, next->get_replicas(span.last));
+    const auto is_leaving = [&](NodeId id) {
+      return next && std::ranges::count(next->get_replicas(span.last), id) == 0;
+    };
+    part.is_shrinking = std::ranges::count(current, local_id) != 0 && !is_leaving(local_id) &&
+                        std::ranges::any_of(current, is_leaving);
     for (const NodeId id : replicas) {
       const bool is_gaining = std::ranges::count(current, id) == 0;
       if (id == local_id) {

@@ -1,6 +1,7 @@
 #include "replication/topology/transition_participant.h"
 
 #include "replication/catch_up/catch_up_service.h"
+#include "replication/recovery/concurrent_copies.h"
 #include "replication/repair/repair_service.h"
 
 namespace widecore::replication {
@@ -39,6 +40,13 @@ std::map<TableId, std::vector<TokenSpan>> list_foreign_spans(
     remainder.subtract_span(part.span, [&](TokenSpan span) { table_spans.push_back(span); });
   }
   return spans;
+}
+
+Task<Result<>> pull_span(RepairService& repair, const ReplicatedSpan& part) {
+  for (const NodeId source : part.other_replicas) {
+    CO_RETURN_IF_ERROR(co_await repair.pull_from_peer(source, {part.span, {part.table_id}}));
+  }
+  co_return Result<>();
 }
 
 // The nodes that share a range with the local node, if either of them is new to that range.
@@ -132,22 +140,22 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
   if (!state.losses.empty() || !context_.unverified.is_empty()) {
     co_return make_error(ErrorCode::not_ready, "{} spans are left to copy", state.losses.size());
   }
-  // With another replication factor, the replicas that stay may not intersect every old quorum.
+  // With a lower replication factor, the replicas that stay may not intersect every old quorum.
   const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
   for (const auto& [keyspace, settings] : transition.old_replication) {
-    const RepairScope scope{
-        .table_ids = RepairScope().select_tables(*metadata->get_schema().find_keyspace(keyspace))};
-    std::set<NodeId> sources;
-    for (const ReplicatedSpan& part : parts) {
-      if (std::ranges::count(scope.table_ids, part.table_id) == 0 || part.is_gained) continue;
-      sources.insert(part.other_replicas.begin(), part.other_replicas.end());
-    }
-    for (const NodeId source : sources) {
-      for (const auto& result : co_await context_.run_on_cores([&](const RecoveryCore& core) {
-             return core.repair->pull_from_peer(source, scope);
-           })) {
-        CO_RETURN_IF_ERROR(result);
-      }
+    const std::vector<TableId> table_ids =
+        RepairScope().select_tables(*metadata->get_schema().find_keyspace(keyspace));
+    std::vector<ReplicatedSpan> shrinking_parts;
+    std::ranges::copy_if(
+        parts, std::back_inserter(shrinking_parts), [&](const ReplicatedSpan& part) {
+          return part.is_shrinking && std::ranges::count(table_ids, part.table_id) != 0;
+        });
+    for (const Result<>& result : co_await context_.run_on_cores([&](const RecoveryCore& core) {
+           return run_concurrently(
+               std::span(std::as_const(shrinking_parts)),
+               [&core](const ReplicatedSpan& part) { return pull_span(*core.repair, part); });
+         })) {
+      CO_RETURN_IF_ERROR(result);
     }
   }
   // Tracked reads between a new pair of replicas need a repair first.

@@ -45,12 +45,14 @@ class TransitionTest : public RepairFixture {
 };
 
 TEST_F(TransitionTest, NewReplicasHaveTheDataBeforeTheyAreRead) {
-  run_copy_stage(4);
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    for (int number = 0; number < kKeyCount; ++number) {
-      ASSERT_EQ(read_from_store(index, std::to_string(number)), row_) << index << " " << number;
-    }
+  std::map<std::string, size_t> gaining_nodes;
+  for (int number = 0; number < kKeyCount; ++number) {
+    const std::string key = std::to_string(number);
+    while (is_replica(gaining_nodes[key], key)) ++gaining_nodes[key];
   }
+  run_copy_stage(4);
+  for (const auto& [key, index] : gaining_nodes)
+    ASSERT_EQ(read_from_store(index, key), row_) << key;
 }
 
 TEST_F(TransitionTest, OnlyTheRemainingReplicaKeepsTheData) {
