@@ -26,6 +26,8 @@ void DiskVerifier::start() {
 Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
   CO_ASSIGN_OR_RETURN(const FenceResponse response,
                       co_await context_.call_node(peer, FenceRequest{}, kFenceTimeout));
+  TableSpans& peer_losses = context_.peer_losses[peer] = {};
+  for (const Loss& loss : response.losses) peer_losses.add_span(loss.table_id, loss.span);
   context_.witness_epoch = std::max(context_.witness_epoch, response.epoch);
   if (context_.get_metadata()->get_epoch() < response.epoch) {
     co_return make_error(ErrorCode::not_ready, "the local metadata is before epoch {}",

@@ -88,6 +88,12 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   std::erase_if(jobs, [&](const Job& job) {
     return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
   });
+  for (Job& job : jobs) {
+    if (!needs_discard(job.loss) || can_discard_safely(job)) continue;
+    wait_reason_ = "several replicas have lost data; see the admin command accept-data-loss";
+    job.has_all_sources = false;
+  }
+  if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });
   CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs));
   // A discard may also have dropped writes that were acknowledged since the first fence.
   CO_RETURN_IF_ERROR(co_await fence_sources(sources));
@@ -157,7 +163,8 @@ std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_los
   context_.state.losses = split_losses(context_.state.losses, replicated_spans);
   std::vector<Job> jobs;
   for (const Loss& loss : context_.state.losses) {
-    Job job{loss, find_overlapping_spans(replicated_spans, loss).front().other_replicas};
+    const ReplicatedSpan& range = find_overlapping_spans(replicated_spans, loss).front();
+    Job job{loss, range, range.other_replicas};
     const auto down_source = std::ranges::find_if(job.sources, is_down);
     if (job.sources.empty()) {
       wait_reason_ = "a table has no other replica; see the admin command accept-data-loss";
@@ -186,6 +193,17 @@ Task<Result<>> RangeRebuilder::fence_sources(const std::set<NodeId>& sources) {
 bool RangeRebuilder::needs_discard(const Loss& loss) const {
   return loss.is_damaged &&
          context_.purge.get_state().has_fenced_range(loss.span.first, loss.span.last);
+}
+
+// Every quorum must include a source that has lost nothing. Otherwise this node may hold the last
+// copy of an acknowledged write. A node records its loss before it asks, so of two that ask each
+// other at the same time, at least one sees the other's.
+bool RangeRebuilder::can_discard_safely(const Job& job) const {
+  const size_t intact_count = std::ranges::count_if(job.sources, [&](NodeId source) {
+    return std::ranges::count(job.range.gaining_replicas, source) == 0 &&
+           !context_.peer_losses[source].overlaps_span(job.loss.table_id, job.loss.span);
+  });
+  return job.range.is_gained || 2 * intact_count >= job.range.current_replica_count;
 }
 
 // When a source is missing, what remains here may be the only copy, so it is kept.

@@ -28,6 +28,7 @@ class RangeRebuilder {
   // One loss, within one ring range, and the replicas to copy it from.
   struct Job {
     Loss loss;
+    ReplicatedSpan range;
     std::vector<NodeId> sources;
     bool has_all_sources = false;
   };
@@ -41,6 +42,7 @@ class RangeRebuilder {
   Task<> request_repair_with_all_peers();
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);
   bool needs_discard(const Loss& loss) const;
+  bool can_discard_safely(const Job& job) const;
   Task<Result<>> discard_damaged_data(std::vector<Job>& jobs);
   Task<Result<>> run_core_jobs(uint32_t core, const std::vector<Job>& jobs);
   Task<Result<>> run_job(const Job& job);

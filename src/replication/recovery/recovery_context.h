@@ -87,6 +87,8 @@ class RecoveryContext {
   std::set<NodeId> pending_pull_sources;
   // Given to other nodes. A read that was planned earlier must not find them empty.
   TableSpans released;
+  // What each peer had lost at its last fence.
+  std::map<NodeId, TableSpans> peer_losses;
   // The greatest epoch of a witness. Until the local metadata has it, tables may be unknown here.
   cluster::Epoch witness_epoch = 0;
   // Set once a peer has reported its epoch, or the node has found that it has no peers.

@@ -25,7 +25,8 @@ struct ObservationRequest {
 struct FenceResponse {
   cluster::Epoch epoch = 0;
   PurgeState purge_state;
-  WIDECORE_FIELDS(epoch, purge_state)
+  std::vector<Loss> losses;
+  WIDECORE_FIELDS(epoch, purge_state, losses)
 };
 
 // To a witness. It observes the sender, durably records its boot, and voids the sender's

@@ -21,6 +21,7 @@ std::vector<ReplicatedSpan> list_keyspace_spans(const cluster::ClusterMetadata& 
     const std::span<const NodeId> current = replica_map->get_replicas(span.last);
     const ReplicaMap* next = replica_map->get_next_placement();
     ReplicatedSpan& part = spans.emplace_back(ReplicatedSpan{.span = span});
+    part.current_replica_count = current.size();
     part.is_moving = next && !std::ranges::is_permutation(current, next->get_replicas(span.last));
     const auto is_leaving = [&](NodeId id) {
       return next && std::ranges::count(next->get_replicas(span.last), id) == 0;

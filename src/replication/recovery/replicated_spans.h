@@ -16,7 +16,8 @@ struct ReplicatedSpan {
   TokenSpan span;
   std::vector<NodeId> other_replicas;    // Without dead nodes that are being removed.
   std::vector<NodeId> gaining_replicas;  // Those of them that only the next placement has.
-  bool is_gained = false;                // Only the next placement has the local node.
+  size_t current_replica_count = 0;
+  bool is_gained = false;     // Only the next placement has the local node.
   bool is_shrinking = false;  // Both placements have the local node, but another replica leaves.
   bool is_moving = false;     // The two placements differ.
 };

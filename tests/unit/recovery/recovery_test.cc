@@ -180,6 +180,27 @@ TEST_F(RecoveryTest, BadBlockQuarantinesOnlyItsSpan) {
     ASSERT_EQ(read_from_store(1, std::to_string(key)), row_);
 }
 
+TEST_F(RecoveryTest, DamagedReplicasDoNotAllDiscardTheirData) {
+  ASSERT_OK(synchronize_ring(0));
+  for (const size_t index : {0, 1}) write_to_store(index, "key", row_);
+  for (const size_t index : {0, 1}) {
+    machines_[index]->cut_power();
+    machines_[index]->get_disk().corrupt_byte("/data/recovery_state", 14);
+  }
+  start_node(0);
+  restart_node(1);
+  EXPECT_FALSE(can_serve_key("key"));
+  EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
+  const auto accept_data_loss = [](CoreServices& node) {
+    return node.recovery->accept_data_loss();
+  };
+  EXPECT_EQ(get_error_code(run_on_node(0, 0, accept_data_loss)), ErrorCode::not_ready);
+  EXPECT_OK(run_on_node(1, 0, accept_data_loss));
+  simulation_.run_for(5s);
+  EXPECT_TRUE(can_serve_key("key"));
+  for (const size_t index : {0, 1}) EXPECT_EQ(read_from_store(index, "key"), row_);
+}
+
 TEST_F(RecoveryTest, TableWithoutAnotherReplicaWaitsForTheOperator) {
   const SchemaChange changes[] = {
       {CreateKeyspace{"single", {.replication_factor = 1}}},
