@@ -7,6 +7,9 @@
 namespace widecore::replication {
 namespace {
 
+// A topology change fences several replicas at once, each of them twice and from both sides.
+constexpr int kMaxWriteReconnectCount = 4;
+
 // Holds a typical result without growing.
 constexpr size_t kInitialResultCapacity = 3_KiB;
 // A tracked read waits this long for its data replica before it tries others, within the hedge
@@ -115,6 +118,7 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
   const MutationStamp stamp{MutationSource::client, false, options.creation_time,
                             context.get_purge_epoch(mutation.key)};
   WriteRound::Handle round;
+  int reconnect_count = 0;
   // A replica that acknowledged before a fence may have lost the write, so it is repeated.
   for (std::optional<uint64_t> fence_count; fence_count != context.fence_count;) {
     fence_count = context.fence_count;
@@ -123,7 +127,14 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
     if (!started) co_return context.report_failure(std::move(started.error()));
     round = std::move(*started);
     co_await round->wait_for_outcome();
-    if (!round->has_succeeded()) co_return context.report_failure(round->describe_failure());
+    if (round->has_succeeded()) continue;
+    Error failure = round->describe_failure();
+    // A timeout before the deadline means lost connections. A fence closes those of live replicas.
+    if (failure.code != ErrorCode::timeout || get_monotonic_time() >= options.deadline ||
+        ++reconnect_count > kMaxWriteReconnectCount) {
+      co_return context.report_failure(std::move(failure));
+    }
+    fence_count.reset();
   }
   if (!context.directory.is_current(replica_map)) [[unlikely]] {
     co_return co_await repeat_write(context, mutation, options);
