@@ -33,3 +33,16 @@ repair, so a bug in that scan would hide itself. The tests cut every link and re
   its side of an idle connection during the partition, and all 32 concurrent ranges used that
   connection before the close arrived. A range is now retried up to three times after a lost
   connection. The test is unchanged.
+
+## Five machines
+
+Five virtual machines with one or two cores each, three replicas, a cluster secret and a password,
+tracked reads on, and the clients on a sixth. During 170 s of load: power loss on one node, power loss
+on all five, a 2/3 partition, a pause, a one-way partition, and the destruction of the founding node
+with its disk, which returned empty 50 s later and rebuilt itself in 1.3 s. A last power loss came
+after the load had ended. Then one node was isolated under load, and no quorum request succeeded on it.
+
+The history had 720,000 requests. 96,906 reads from isolated replicas covered each of 32,302 users
+exactly three times. There was no violation. Repair found no difference, so catch-up alone had
+converged the replicas. These machines keep unsynced `O_DIRECT` writes through a power loss, so the
+run says nothing about missing syncs.

@@ -118,10 +118,14 @@ class LocalCluster:
     def __init__(self, directory: Path, slot: int, options: ClusterOptions) -> None:
         self.directory = directory
         self.options = options
-        self.address_prefix = f"{ADDRESS_PREFIX}{slot}"
-        self.nodes = [self._make_node(number + 1) for number in range(options.node_count)]
+        self.set_address_prefix(f"{ADDRESS_PREFIX}{slot}")
         self._slot = slot
         self._drivers: list[Cluster] = []
+
+    def set_address_prefix(self, address_prefix: str) -> None:
+        """Only before the first start."""
+        self.address_prefix = address_prefix
+        self.nodes = [self._make_node(number + 1) for number in range(self.options.node_count)]
 
     def start_all_nodes(self) -> None:
         # Concurrent clusters start at different CPUs.

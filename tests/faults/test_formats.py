@@ -1,0 +1,72 @@
+"""Data directories that earlier versions wrote.
+
+After a change of format, add an archive from the directory `tests`, and keep the older ones:
+    unshare --map-root-user --net python3 -m faults.test_formats faults/fixtures/NAME.tar.xz
+"""
+
+import shutil
+import sys
+import tarfile
+import tempfile
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from pathlib import Path
+
+import pytest
+
+from faults.injection import run_tool
+from harness.cluster import ClusterOptions, LocalCluster, run_cluster, select_rows
+from harness.load import create_records_table, find_wrong_keys, write_records
+
+ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
+# The metadata holds the node's address. In a private network namespace it is always free.
+NODE_ADDRESS = "127.0.18.11"
+
+
+def run_node(
+    directory: Path, prepare: Callable[[LocalCluster], None] = lambda _: None
+) -> AbstractContextManager[LocalCluster]:
+    def assign_address(cluster: LocalCluster) -> None:
+        cluster.set_address_prefix(NODE_ADDRESS[:-1])
+        prepare(cluster)
+
+    return run_cluster(directory, ClusterOptions(1, 2, "64M"), assign_address)
+
+
+def write_archive(path: Path) -> None:
+    """Leaves rows and tombstones both in SSTables and in the commit log."""
+    with tempfile.TemporaryDirectory() as directory, run_node(Path(directory)) as cluster:
+        node = cluster.nodes[0]
+        session = create_records_table(cluster.open_session(), replication_factor=1)
+        session.execute("CREATE ROLE reader")
+        write_records(session, range(50))
+        session.execute("DELETE FROM records WHERE key = 1")
+        node.run_admin_command("snapshot", "--name=backup")
+        node.run_admin_command("repair")
+        node.run_admin_command("flush")
+        write_records(session, range(50, 100))
+        session.execute("DELETE FROM records WHERE key = 2")
+        node.kill_process()
+        with tarfile.open(path, "w:xz") as archive:
+            archive.add(node.data_directory, "data")
+
+
+@pytest.mark.usefixtures("private_namespaces")
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) -> None:
+    with run_node(
+        tmp_path, lambda _: shutil.unpack_archive(archive, tmp_path / "node1")
+    ) as cluster:
+        session = cluster.open_session()
+        session.set_keyspace("ks")
+        assert find_wrong_keys(session, range(100)) == [1, 2]
+        assert select_rows(session, "LIST ROLES") == [("reader", False, False)]
+        session.execute("TRUNCATE records")
+        cluster.nodes[0].run_admin_command("restore", "--name=backup")
+        assert find_wrong_keys(session, range(51)) == [1, 50]
+        assert "ERROR" not in cluster.nodes[0].read_log()
+
+
+if __name__ == "__main__":
+    run_tool("ip", "link", "set", "lo", "up")
+    write_archive(Path(sys.argv[1]))
