@@ -33,6 +33,10 @@ repair, so a bug in that scan would hide itself. The tests cut every link and re
   its side of an idle connection during the partition, and all 32 concurrent ranges used that
   connection before the close arrived. A range is now retried up to three times after a lost
   connection. The test is unchanged.
+- Writes failed with a timeout, long before their deadline, while a node joined or left: in 7 of 12 runs
+  of the topology test. Several replicas gain ranges at once, and each fence closes that replica's
+  connections with the writes in flight on them. A write that loses its connections is now repeated up
+  to four times: 0 of 12 runs fail. The test is unchanged.
 
 ## Five machines
 
