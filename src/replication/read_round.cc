@@ -140,7 +140,23 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
 
 void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
   record_failure(attempt, error);
+  abandon_down_replicas(error);
   start_required_attempts(get_monotonic_time());
+}
+
+// Without the replica that refused, the request might have been unavailable from the start. It must
+// not wait until its deadline for a replica that is marked down.
+void ReadRound::abandon_down_replicas(const Error& error) {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.target->is_live || attempt.target->replica->is_local() ||
+        attempt.group == Quorum::kNoGroup) {
+      continue;
+    }
+    if (attempt.state == State::in_flight) attempt.cancel_call();
+    if (attempt.state == State::in_flight || attempt.state == State::unused) {
+      record_failure(attempt, error);
+    }
+  }
 }
 
 void ReadRound::record_failure(Attempt& attempt, const Error& error) {

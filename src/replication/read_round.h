@@ -80,6 +80,7 @@ class ReadRound {
   void start_attempt(Attempt& attempt, MonotonicTime now);
   void handle_answer(Attempt& attempt, ByteBuffer response);
   void handle_failure(Attempt& attempt, const Error& error);
+  void abandon_down_replicas(const Error& error);
   void record_failure(Attempt& attempt, const Error& error);
   void arm_hedge_timer(MonotonicTime now);
   void handle_timer();
