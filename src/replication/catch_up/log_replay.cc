@@ -152,10 +152,13 @@ class BacklogSender {
     if (range.is_own && !write.metadata.is_own) return 0;
     if (const auto receiver = std::ranges::find(peers, peer_); receiver != peers.end()) {
       peers.erase(receiver);
-    } else if (!range.is_recovered || !write.metadata.stamp.is_replayed ||
+    } else if (range.is_recovered && write.metadata.stamp.is_replayed && !peers.empty() &&
                std::ranges::count(context_.directory.list_remote_replicas(record.mutation.key),
-                                  peer_) == 0) {
+                                  peer_) != 0) {
       // A replayed record does not name the replicas that it came through, which may have lost it.
+      // Without peers the copy is not sent on, so restarts do not multiply it.
+      peers.clear();
+    } else {
       return 0;
     }
     write.metadata.is_own = false;

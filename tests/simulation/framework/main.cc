@@ -14,7 +14,7 @@
 namespace widecore::simulation {
 namespace {
 
-constexpr unsigned kSeedTimeoutSeconds = 300;
+constexpr unsigned kSeedTimeoutSeconds = 120;
 constexpr int kViolationStatus = 3;
 
 struct RunOptions {

@@ -87,7 +87,10 @@ Task<> Workload::change_schema() {
       is_creation ? fmt::format("CREATE TABLE {}.{} (id int PRIMARY KEY)", kKeyspace, name)
                   : fmt::format("DROP TABLE {}.{}", kKeyspace, name);
   const auto result = co_await clients_.back().session->execute_query(statement.text);
-  if (!result) record_failure(statement, result.error());
+  // The protocol has no timeout error for schema changes, so only the message identifies one.
+  if (!result && !result.error().message.contains("may or may not have been applied")) {
+    record_failure(statement, result.error());
+  }
   if (result || result.error().code == ErrorCode::unavailable) {
     expected_tables_[name] = result.has_value() == is_creation;
   }
