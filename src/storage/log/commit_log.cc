@@ -45,6 +45,12 @@ Task<Result<>> CommitLog::recover_records(
   CO_RETURN_IF_ERROR(co_await sync_directory(options_.directory));
   CO_ASSIGN_OR_RETURN(std::vector<LogSegment> segments,
                       co_await open_log_segments(options_.directory, OpenMode::read_write));
+  // A copying tool may have turned the pre-written zeros into holes. A log write into a hole fails
+  // on a full disk, which would stop the node.
+  for (LogSegment& segment : segments) {
+    const Result<> allocated = co_await segment.file.allocate_space(segment.file.get_size());
+    if (!allocated) log_warning("cannot reserve a log segment: {}", allocated.error().message);
+  }
   next_sequence_ = flushed_sequence + 1;
   File* last_batch_file = nullptr;
   uint64_t last_batch_start = 0;
