@@ -16,10 +16,10 @@ Durability is checked on copies of the disks, taken at an acknowledgement, so th
 
 ## Cost
 
-A seed takes 0.12 to 0.3 s of CPU time at `-O1` with library assertions, for about 400 requests and
+A seed takes 0.12 to 0.4 s of CPU time at `-O1` with library assertions, for about 400 requests and
 15 faults; the goal was 0.1 s. The profile is flat: `memmove` is 9%, and page faults after `fork`
 about a quarter. Freeing a crashed node's objects would need orderly destruction in the product, so
-each seed has a process instead. 100,000 seeds take about 6 core-hours.
+each seed has a process instead. 100,000 seeds take about 10 core-hours.
 
 ## What the planted bugs showed about the test
 
@@ -48,6 +48,8 @@ thousands.
 | 3 in 100,000 | A replica that had passed a write on by replay and was then rolled back did not get it back. |
 | 1 in 100,000 | A rollback to a copy taken during a rebuild skipped the purge check, and resurrected a row. |
 | 1 in 100,000 | Repaired rows that arrived before the node had metadata crashed it. |
+| 1 in 100,000 | The fix for the lost replayed write sent such records on again at every restart, so their number grew with each one, and a node was not verified within 60 s. |
+| 1 in 100,000 | A former replica replayed writes from before a purge fence to an empty disk, and resurrected a row. |
 
 ## A bug in the test
 
