@@ -163,6 +163,13 @@ class BacklogSender {
     }
     write.metadata.is_own = false;
     write.metadata.stamp.is_replayed = true;
+    // A former replica does not learn the range's purge fences, so it cannot tell what is too old.
+    if (const auto map = context_.directory.find_replica_map(write.mutation.key.table_id);
+        map != nullptr && std::ranges::count(map->list_joint_replicas(write.mutation.key.token),
+                                             metadata_->get_local_node_id()) == 0) {
+      drop_writes(1, "this node no longer replicates them");
+      return 0;
+    }
     // A receiver that lost its disk may not know the purge fence yet.
     const Result<> admitted = context_.local_replica.get_purge_hooks().admit_mutation(
         write.mutation.key, write.metadata.stamp);
