@@ -130,7 +130,18 @@ def test_admin_api_refuses_browser_and_malformed_requests(
     assert node.run_admin_command("status")["state"] == "serving"
 
 
-def test_bench_checks_every_answer(shared_cluster: LocalCluster) -> None:
-    arguments = ["--hosts", shared_cluster.get_host_list(), "--users=2000", "--rate=1000"]
-    output = run_widecore("bench", "bid-lookup-cached", *arguments, "--duration=2").stdout
-    assert " 0 wrong answers" in output
+@pytest.mark.parametrize(
+    "variant",
+    [
+        "--rate=1000",
+        "--rate=1000 --key-type=text --overwrite --deleted-fraction=0.3 --expiring-fraction=0.3",
+        "--concurrency=8 --key-type=uuid --value-columns=3 --versions=9 --deleted-fraction=0.3",
+    ],
+)
+def test_bench_checks_every_answer(shared_cluster: LocalCluster, variant: str) -> None:
+    arguments = ["bench", "bid-lookup-cached", "--hosts", shared_cluster.get_host_list()]
+    arguments += ["--users=200", "--warmup=0", "--duration=1", *variant.split()]
+    for expected_user_count in (0, 200):
+        result = run_widecore(*arguments)
+        assert f" has {expected_user_count} loaded users" in result.stderr
+        assert " 0 wrong answers" in result.stdout

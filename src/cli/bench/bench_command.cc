@@ -27,7 +27,7 @@ Result<> apply_workload_defaults(BenchOptions& options) {
   if (options.dataset.user_count == 0) {
     options.dataset.user_count = options.warms_cache ? kCachedUserCount : kLargeUserCount;
   }
-  if (options.run_count == 0) options.run_count = options.rate == 0 ? 3 : 1;
+  if (options.run_count == 0) options.run_count = options.searches_rate() ? 3 : 1;
   if (options.seed == 0) options.seed = std::random_device()();
   if (options.thread_count == 0) {
     options.thread_count =
@@ -43,6 +43,10 @@ Result<> apply_workload_defaults(BenchOptions& options) {
     return make_error(ErrorCode::invalid_argument,
                       "--min-value-bytes {} exceeds --max-value-bytes {}",
                       options.dataset.min_value_bytes, options.dataset.max_value_bytes);
+  }
+  if (options.dataset.deleted_fraction + options.dataset.expiring_fraction > 1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the sum of --deleted-fraction and --expiring-fraction exceeds 1");
   }
   return {};
 }
@@ -85,6 +89,37 @@ void add_data_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--min-value-bytes", options.dataset.min_value_bytes);
   command.add_option("--max-value-bytes", options.dataset.max_value_bytes)
       ->check(CLI::Range(0, 1 << 20));
+  command
+      .add_option("--versions", options.dataset.max_version_count,
+                  "Most loaded versions of a feature")
+      ->check(CLI::Range(1U, bench::kMaxVersionCount));
+  command.add_option("--value-columns", options.dataset.value_column_count)
+      ->check(CLI::Range(1U, bench::kMaxValueColumnCount));
+  std::map<std::string, bench::KeyType> key_types;
+  for (const auto type : {bench::KeyType::bigint, bench::KeyType::text, bench::KeyType::uuid}) {
+    key_types.emplace(bench::get_key_type_name(type), type);
+  }
+  command
+      .add_option_function<std::string>("--key-type",
+                                        [&options, key_types](const std::string& name) {
+                                          options.dataset.key_type = key_types.at(name);
+                                        })
+      ->check(CLI::IsMember(key_types))
+      ->default_str("bigint");
+  command.add_flag("--overwrite", options.dataset.overwrites,
+                   "Keep one row per feature, as Feast does");
+  command
+      .add_option("--deleted-fraction", options.dataset.deleted_fraction,
+                  "Share of features that every second write deletes")
+      ->check(CLI::Range(0.0, 1.0));
+  command
+      .add_option("--expiring-fraction", options.dataset.expiring_fraction,
+                  "Share of features that are written with --ttl")
+      ->check(CLI::Range(0.0, 1.0));
+  command.add_option("--ttl", options.dataset.ttl_seconds, "Seconds")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_flag("--no-cache-warmup", options.skips_cache_warmup,
+                   "Do not read every user before measuring");
   command.add_option("--keyspace", options.keyspace, "Default: fanwise, or fanwise_ingest")
       ->check(check_name);
   command.add_option("--replication-factor", options.replication_factor)->check(CLI::Range(1, 16));
@@ -115,6 +150,8 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
       ->check(CLI::NonNegativeNumber);
   command.add_option("--first-rows-weight", traffic.first_rows_weight, "Share of LIMIT 32 reads")
       ->check(CLI::NonNegativeNumber);
+  command.add_flag_callback(
+      "--no-group-by", [&traffic] { traffic.newest_weight = 0; }, "The same as --newest-weight 0");
   command.add_option("--read-skew", traffic.read_skew, "Zipf exponent")
       ->check(CLI::Range(0.0, 4.0));
   command.add_option("--write-skew", traffic.write_skew, "Zipf exponent")
@@ -125,6 +162,11 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
 void add_measurement_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--rate", options.rate, "Operations/s; 0: search for the highest that passes")
       ->check(CLI::Range(0.0, 1e9));
+  command
+      .add_option("--concurrency", options.concurrency,
+                  "Measure saturation, with this many operations in flight")
+      ->check(CLI::Range(0, 100'000))
+      ->excludes("--rate");
   command.add_option("--start-rate", options.start_rate, "First rate of the search")
       ->check(CLI::Range(100.0, 1e9));
   command.add_option("--duration", options.duration_seconds, "Seconds per measured run")
@@ -138,6 +180,7 @@ void add_measurement_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--read-budget-ms", options.read_budget_ms)->check(CLI::PositiveNumber);
   command.add_option("--write-budget-ms", options.write_budget_ms)->check(CLI::PositiveNumber);
   command.add_option("--timeout-ms", options.timeout_ms)->check(CLI::PositiveNumber);
+  command.add_option("--label", options.label, "Names this system in the JSON result");
   command.add_flag("--json", options.prints_json, "Print the result as one line of JSON");
 }
 

@@ -22,13 +22,13 @@ constexpr uint32_t kIngestSampleSize = 10000;
 Benchmark::Benchmark(const BenchOptions& options)
     : options_(options),
       dataset_(options.dataset),
-      tracker_(dataset_.get_total_feature_count(), get_wall_time().time_since_epoch() / 1ms),
+      tracker_(dataset_, get_wall_time().time_since_epoch() / 1ms),
       generators_(get_core_count()),
       next_seed_(options.seed) {}
 
 Task<Result<>> Benchmark::connect_generators() {
   auto results = co_await run_on_all_cores([this]() -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(auto table, co_await FeatureTable::open(options_, dataset_));
+    CO_ASSIGN_OR_RETURN(auto table, co_await FeatureTable::open(options_, dataset_, tracker_));
     generators_[get_core_id()] =
         std::make_unique<LoadGenerator>(options_, dataset_, tracker_, std::move(table));
     co_return {};
@@ -62,13 +62,14 @@ Task<Result<>> Benchmark::load_missing_users() {
   FeatureTable& table = generators_[0]->get_table();
   CO_ASSIGN_OR_RETURN(const uint32_t loaded_count, co_await table.read_loaded_user_count());
   const uint32_t user_count = options_.dataset.user_count;
+  log_info("{} has {} loaded users", format_table_name(options_, dataset_), loaded_count);
   if (loaded_count >= user_count) co_return {};
-  for (uint32_t version = 0; version < kMaxLoadedVersionCount; ++version) {
-    CO_RETURN_IF_ERROR(co_await run_user_phase(
-        fmt::format("load pass {} of {}", version + 1, kMaxLoadedVersionCount),
-        user_count - loaded_count, [&](LoadGenerator& generator) {
-          return generator.load_users(loaded_count, user_count, version);
-        }));
+  for (uint32_t pass = 0; pass < kLoadPassCount; ++pass) {
+    CO_RETURN_IF_ERROR(
+        co_await run_user_phase(fmt::format("load pass {} of {}", pass + 1, kLoadPassCount),
+                                user_count - loaded_count, [&](LoadGenerator& generator) {
+                                  return generator.load_users(loaded_count, user_count, pass);
+                                }));
   }
   co_return co_await table.write_loaded_user_count(user_count);
 }
@@ -111,16 +112,22 @@ Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t durati
 }
 
 Task<RunResult> Benchmark::run_traffic(double rate, uint32_t duration_seconds, bool logs_progress) {
-  RunResult run{.rate = rate, .seed = next_seed_++};
+  RunResult run{
+      .rate = rate, .seed = next_seed_++, .replication_factor = options_.replication_factor};
   run.metrics_before = co_await fetch_metrics();
-  const TrafficPhase phase{rate / get_core_count(), get_monotonic_time() + kStartDelay,
-                           duration_seconds, run.seed};
+  const TrafficPhase phase{rate / get_core_count(),
+                           (options_.concurrency + get_core_count() - 1) / get_core_count(),
+                           get_monotonic_time() + kStartDelay, duration_seconds, run.seed};
   WaitGroup progress;
   if (logs_progress) progress.spawn(log_traffic_progress(phase.start_time, duration_seconds));
   co_await run_on_all_cores([&] { return generators_[get_core_id()]->run_traffic(phase); });
   co_await progress.wait();
   run.metrics_after = co_await fetch_metrics();
   for (const auto& generator : generators_) run.statistics.merge_from(generator->get_statistics());
+  if (options_.concurrency != 0) {
+    const SecondCounts totals = run.statistics.compute_totals();
+    run.rate = (totals.read_count + totals.write_count - totals.error_count) / duration_seconds;
+  }
   if (!run.statistics.first_error.empty())
     log_warning("first error: {}", run.statistics.first_error);
   if (run.statistics.wrong_answer_count != 0) {
@@ -164,13 +171,13 @@ Task<bool> Benchmark::measure_rate(double rate) {
     const RunResult& run =
         result_.runs.emplace_back(co_await run_traffic(rate, options_.duration_seconds, true));
     log_info("run {} of {}: {}", index + 1, options_.run_count, format_run(run));
-    if (!run.has_passed() && options_.rate == 0) co_return false;
+    if (!run.has_passed() && options_.searches_rate()) co_return false;
   }
   co_return !has_wrong_answer_;
 }
 
 Task<Result<BenchResult>> Benchmark::run_workload() {
-  CO_RETURN_IF_ERROR(co_await FeatureTable::create_schema(options_));
+  CO_RETURN_IF_ERROR(co_await FeatureTable::create_schema(options_, dataset_));
   CO_RETURN_IF_ERROR(co_await connect_generators());
   const auto verify_users = [this](uint32_t user_count) {
     return run_user_phase("verify", user_count, [user_count](LoadGenerator& generator) {
@@ -179,16 +186,16 @@ Task<Result<BenchResult>> Benchmark::run_workload() {
   };
   if (options_.has_loaded_rows) CO_RETURN_IF_ERROR(co_await load_missing_users());
   co_await wait_for_compaction();
-  if (options_.warms_cache) CO_RETURN_IF_ERROR(co_await verify_users(options_.dataset.user_count));
+  if (options_.warms_cache && !options_.skips_cache_warmup)
+    CO_RETURN_IF_ERROR(co_await verify_users(options_.dataset.user_count));
   if (options_.warmup_seconds != 0) {
     const RunResult warmup = co_await run_traffic(
         options_.rate != 0 ? options_.rate : options_.start_rate, options_.warmup_seconds, true);
     log_info("warm-up: {}", format_run(warmup));
   }
 
-  if (options_.rate != 0) {
-    result_.rate = options_.rate;
-    co_await measure_rate(options_.rate);
+  if (!options_.searches_rate()) {
+    if (co_await measure_rate(options_.rate)) result_.rate = result_.runs.back().rate;
   } else {
     double rate = co_await search_rate();
     for (int count = 0; count < kMaxConfirmationCount && rate != 0 && result_.rate == 0; ++count) {

@@ -13,7 +13,27 @@ using UserId = int64_t;
 using EventTime = int64_t;  // Milliseconds since the Unix epoch.
 
 inline constexpr uint32_t kMaxFeatureCount = 256;
-inline constexpr uint32_t kMaxLoadedVersionCount = 4;
+inline constexpr uint32_t kMaxVersionCount = 1024;
+inline constexpr uint32_t kMaxValueColumnCount = 64;
+inline constexpr uint32_t kLoadPassCount = 4;
+
+// What the traffic's writes do to a feature.
+enum class FeatureKind : uint8_t {
+  permanent,
+  deleted,   // A write with an even version number deletes all versions of the feature.
+  expiring,  // Writes have a short TTL.
+};
+
+// The partition key of a user, in CQL wire form.
+class UserKey {
+ public:
+  UserKey(KeyType type, UserId user);
+  Bytes get_bytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<char, 32> bytes_;
+  size_t size_ = 0;
+};
 
 // Defines the benchmark's rows as functions of the options. Users are numbered from 0 in order of
 // popularity, and a user's features from 0 in clustering order. Immutable, so threads share it.
@@ -35,10 +55,16 @@ class Dataset {
   Bytes get_feature_name(uint32_t feature) const { return feature_names_[feature]; }
   std::optional<uint32_t> parse_feature_name(Bytes name) const;
 
-  static uint32_t get_loaded_version_count(UserId user, uint32_t feature);
+  // The options that differ between tables, as command line arguments.
+  std::string format_options() const;
+  FeatureKind get_feature_kind(UserId user, uint32_t feature) const;
+  uint32_t get_loaded_version_count(UserId user, uint32_t feature) const;
   static EventTime get_loaded_event_time(uint32_t version);
-  // Replaces `value` with the only value that this row may have.
-  void generate_value(UserId user, uint32_t feature, EventTime time, ByteBuffer& value) const;
+  // Appends the only value that `column` of this row may have.
+  void append_value(UserId user, uint32_t feature, EventTime time, uint32_t column,
+                    ByteBuffer& output) const;
+  bool is_expected_value(UserId user, uint32_t feature, EventTime time, uint32_t column,
+                         Bytes value) const;
 
  private:
   DatasetOptions options_;

@@ -1,9 +1,10 @@
 #include "cli/bench/feature_table.h"
 
+#include "model/token.h"
+
 namespace widecore::cli::bench {
 namespace {
 
-using client::IntegerValue;
 using client::Value;
 
 constexpr UserId kLoadRecordUser = -1;
@@ -17,21 +18,40 @@ Task<Result<>> execute_all(client::Session& session, std::vector<std::string> st
   co_return {};
 }
 
+// Returns "value", "value1", ..., each followed by `suffix`, separated by commas.
+std::string format_value_columns(const DatasetOptions& options, std::string_view suffix = "") {
+  std::string text = fmt::format("value{}", suffix);
+  for (uint32_t column = 1; column < options.value_column_count; ++column) {
+    text += fmt::format(", value{}{}", column, suffix);
+  }
+  return text;
+}
+
 }  // namespace
 
-Task<Result<>> FeatureTable::create_schema(const BenchOptions& options) {
+std::string format_table_name(const BenchOptions& options, const Dataset& dataset) {
+  const std::string description = dataset.format_options();
+  const std::string name = options.keyspace + ".user_features";
+  if (description == Dataset({}).format_options()) return name;
+  return fmt::format("{}_{:08x}", name, static_cast<uint32_t>(compute_token(description)));
+}
+
+Task<Result<>> FeatureTable::create_schema(const BenchOptions& options, const Dataset& dataset) {
+  const std::string table = format_table_name(options, dataset);
   std::vector<std::string> statements = {
       fmt::format("CREATE KEYSPACE IF NOT EXISTS {} WITH replication = "
                   "{{'class': 'NetworkTopologyStrategy', 'replication_factor': {}}}",
                   options.keyspace, options.replication_factor)};
-  if (options.reloads) {
-    statements.push_back(fmt::format("DROP TABLE IF EXISTS {}.user_features", options.keyspace));
-  }
+  if (options.reloads) statements.push_back(fmt::format("DROP TABLE IF EXISTS {}", table));
   statements.push_back(fmt::format(
-      "CREATE TABLE IF NOT EXISTS {}.user_features (user_id bigint, feature text, event_time "
-      "timestamp, value blob, PRIMARY KEY (user_id, feature, event_time)) WITH CLUSTERING ORDER BY "
-      "(feature ASC, event_time DESC) AND default_time_to_live = 2592000{}{}",
-      options.keyspace, options.table_options.empty() ? "" : " AND ", options.table_options));
+      "CREATE TABLE IF NOT EXISTS {} (user_id {}, feature text, event_time timestamp, {}, {} "
+      "default_time_to_live = 2592000{}{}",
+      table, get_key_type_name(options.dataset.key_type),
+      format_value_columns(options.dataset, " blob"),
+      options.dataset.overwrites ? "PRIMARY KEY (user_id, feature)) WITH"
+                                 : "PRIMARY KEY (user_id, feature, event_time)) WITH CLUSTERING "
+                                   "ORDER BY (feature ASC, event_time DESC) AND",
+      options.table_options.empty() ? "" : " AND ", options.table_options));
   CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::connect(options.session));
   Result<> result = co_await execute_all(*session, std::move(statements));
   co_await session->close();
@@ -39,26 +59,30 @@ Task<Result<>> FeatureTable::create_schema(const BenchOptions& options) {
 }
 
 FeatureTable::FeatureTable(const BenchOptions& options, const Dataset& dataset,
-                           std::unique_ptr<client::Session> session)
+                           const WriteTracker& tracker, std::unique_ptr<client::Session> session)
     : dataset_(dataset),
+      tracker_(tracker),
       session_(std::move(session)),
       request_options_{.consistency = options.consistency,
                        .timeout = std::chrono::milliseconds(options.timeout_ms)},
       load_options_{.consistency = ConsistencyLevel::quorum, .timeout = kSetupTimeout} {}
 
 Task<Result<std::unique_ptr<FeatureTable>>> FeatureTable::open(const BenchOptions& options,
-                                                               const Dataset& dataset) {
+                                                               const Dataset& dataset,
+                                                               const WriteTracker& tracker) {
   CO_ASSIGN_OR_RETURN(auto session, co_await client::Session::connect(options.session));
-  auto table = std::make_unique<FeatureTable>(options, dataset, std::move(session));
-  const std::string select =
-      fmt::format("SELECT feature, event_time, value FROM {}.user_features WHERE user_id = ?",
-                  options.keyspace);
+  auto table = std::make_unique<FeatureTable>(options, dataset, tracker, std::move(session));
+  const std::string name = format_table_name(options, dataset);
+  const std::string columns = "feature, event_time, " + format_value_columns(options.dataset);
+  const std::string select = fmt::format("SELECT {} FROM {} WHERE user_id = ?", columns, name);
+  std::string insert = fmt::format("INSERT INTO {} (user_id, {}) VALUES (?, ?, ?", name, columns);
+  for (uint32_t column = 0; column < options.dataset.value_column_count; ++column) insert += ", ?";
   const std::pair<client::PreparedStatement*, std::string> statements[] = {
-      {&table->insert_,
-       fmt::format("INSERT INTO {}.user_features (user_id, feature, event_time, value) "
-                   "VALUES (?, ?, ?, ?)",
-                   options.keyspace)},
-      {&table->selects_[0], select + " GROUP BY feature"},
+      {&table->insert_, insert + ")"},
+      {&table->expiring_insert_,
+       fmt::format("{}) USING TTL {}", insert, options.dataset.ttl_seconds)},
+      {&table->delete_, fmt::format("DELETE FROM {} WHERE user_id = ? AND feature = ?", name)},
+      {&table->selects_[0], options.dataset.overwrites ? select : select + " GROUP BY feature"},
       {&table->selects_[1], fmt::format("{} AND feature = ? LIMIT {}", select, kHistoryLimit)},
       {&table->selects_[2], fmt::format("{} LIMIT {}", select, kFirstRowsLimit)}};
   for (const auto& [statement, text] : statements) {
@@ -73,73 +97,90 @@ Task<Result<std::unique_ptr<FeatureTable>>> FeatureTable::open(const BenchOption
 }
 
 Task<Result<client::ResultSet>> FeatureTable::read_rows(ReadRequest request) {
-  const IntegerValue user(request.user);
-  const Value values[] = {user, dataset_.get_feature_name(request.feature)};
+  const UserKey key(dataset_.get_options().key_type, request.user);
+  const Value values[] = {key.get_bytes(), dataset_.get_feature_name(request.feature)};
   co_return co_await session_->execute_prepared(
       selects_[static_cast<size_t>(request.kind)],
       std::span(values).first(request.kind == ReadKind::history ? 2 : 1), request_options_);
 }
 
-Task<Result<client::ResultSet>> FeatureTable::write_row(UserId user, uint32_t feature,
-                                                        EventTime time) {
-  ByteBuffer value;
-  dataset_.generate_value(user, feature, time, value);
-  const IntegerValue user_value(user);
-  const IntegerValue time_value(time);
-  const Value values[] = {user_value, dataset_.get_feature_name(feature), time_value, value.view()};
-  co_return co_await session_->execute_prepared(insert_, values, request_options_);
+protocol::ValueList FeatureTable::bind_insert(const UserKey& key, UserId user, uint32_t feature,
+                                              EventTime time, ByteBuffer& buffer) const {
+  const DatasetOptions& options = dataset_.get_options();
+  // The values refer to `buffer`, so it must not grow after the first one.
+  buffer.reserve(2 * sizeof(time) + size_t{options.value_column_count} * options.max_value_bytes);
+  store_big_endian(buffer.extend(sizeof(time)), time);
+  protocol::ValueList values = {key.get_bytes(), dataset_.get_feature_name(feature), buffer.view()};
+  for (uint32_t column = 0; column < options.value_column_count; ++column) {
+    const size_t offset = buffer.size();
+    dataset_.append_value(user, feature, time, column, buffer);
+    values.push_back(buffer.view().substr(offset));
+  }
+  return values;
 }
 
-Task<Result<size_t>> FeatureTable::load_version(UserId user, uint32_t version) {
-  const EventTime time = Dataset::get_loaded_event_time(version);
-  const IntegerValue user_value(user);
-  const IntegerValue time_value(time);
-  std::vector<ByteBuffer> values;
+// Where writes replace each other, their timestamps must be in version order, whichever thread
+// sends them. `sequence` is the version, less kMaxVersionCount for a loaded one.
+client::RequestOptions FeatureTable::order_write(client::RequestOptions options,
+                                                 int64_t sequence) const {
+  if (dataset_.get_options().overwrites || dataset_.get_options().deleted_fraction > 0) {
+    options.timestamp = tracker_.get_first_event_time() * 1000 + sequence;
+  }
+  return options;
+}
+
+Task<Result<client::ResultSet>> FeatureTable::write_row(UserId user, uint32_t feature,
+                                                        EventTime time) {
+  const UserKey key(dataset_.get_options().key_type, user);
+  const FeatureKind kind = dataset_.get_feature_kind(user, feature);
+  ByteBuffer buffer;
+  protocol::ValueList values = bind_insert(key, user, feature, time, buffer);
+  const auto* statement = kind == FeatureKind::expiring ? &expiring_insert_ : &insert_;
+  if (tracker_.is_deletion(kind, time)) {
+    statement = &delete_;
+    values.resize(2);
+  }
+  co_return co_await session_->execute_prepared(
+      *statement, values, order_write(request_options_, time - tracker_.get_first_event_time()));
+}
+
+Task<Result<>> FeatureTable::load_version(UserId user, uint32_t version) {
+  const UserKey key(dataset_.get_options().key_type, user);
+  std::vector<ByteBuffer> buffers;
   std::vector<client::BoundStatement> statements;
   for (uint32_t feature = 0; feature < dataset_.get_feature_count(user); ++feature) {
-    if (version >= Dataset::get_loaded_version_count(user, feature)) continue;
-    dataset_.generate_value(user, feature, time, values.emplace_back());
+    if (version >= dataset_.get_loaded_version_count(user, feature)) continue;
     statements.push_back(
-        {&insert_,
-         {user_value, dataset_.get_feature_name(feature), time_value, values.back().view()}});
+        {&insert_, bind_insert(key, user, feature, Dataset::get_loaded_event_time(version),
+                               buffers.emplace_back())});
   }
   for (int attempt = 1; !statements.empty(); ++attempt) {
-    auto result = co_await session_->execute_batch(statements, load_options_);
+    auto result = co_await session_->execute_batch(
+        statements, order_write(load_options_, int64_t{version} - kMaxVersionCount));
     if (result) break;
     if (attempt == kMaxLoadAttempts) co_return std::unexpected(std::move(result.error()));
     co_await sleep_for(attempt * 200ms);
   }
-  co_return statements.size();
-}
-
-std::string FeatureTable::describe_dataset() const {
-  const DatasetOptions& options = dataset_.get_options();
-  return fmt::format("--features {} --min-value-bytes {} --max-value-bytes {}",
-                     options.median_feature_count, options.min_value_bytes,
-                     options.max_value_bytes);
+  co_return {};
 }
 
 Task<Result<uint32_t>> FeatureTable::read_loaded_user_count() {
-  const IntegerValue user(kLoadRecordUser);
-  const Value values[] = {user};
+  const UserKey key(dataset_.get_options().key_type, kLoadRecordUser);
+  const Value values[] = {key.get_bytes()};
   CO_ASSIGN_OR_RETURN(
       const client::ResultSet rows,
       co_await session_->execute_prepared(selects_[static_cast<size_t>(ReadKind::first_rows)],
                                           values, load_options_));
   if (rows.get_row_count() == 0) co_return 0;
-  if (rows.get_row(0)[0].get_bytes() != describe_dataset()) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "the table was loaded with {}; pass those options, or --reload",
-                         rows.get_row(0)[0].get_bytes());
-  }
   co_return client::decode_integer<int64_t>(rows.get_row(0)[1]).value_or(0);
 }
 
 Task<Result<>> FeatureTable::write_loaded_user_count(uint32_t user_count) {
-  const IntegerValue user(kLoadRecordUser);
-  const IntegerValue<int64_t> count(user_count);
-  const std::string description = describe_dataset();
-  const Value values[] = {user, Bytes(description), count, Bytes("")};
+  const UserKey key(dataset_.get_options().key_type, kLoadRecordUser);
+  const std::string description = dataset_.format_options();
+  ByteBuffer buffer;
+  protocol::ValueList values = bind_insert(key, kLoadRecordUser, 0, user_count, buffer);
+  values[1] = Bytes(description);
   CO_RETURN_IF_ERROR(co_await session_->execute_prepared(insert_, values, load_options_));
   co_return {};
 }

@@ -7,36 +7,46 @@
 
 namespace widecore::cli::bench {
 
+// The table of `dataset`, with its keyspace. Each variant of the dataset has a table of its own.
+std::string format_table_name(const BenchOptions& options, const Dataset& dataset);
+
 // One thread's access to the benchmark's table.
 class FeatureTable {
  public:
   // Creates the keyspace and table if they are missing. With `options.reloads` it drops the table
   // first.
-  static Task<Result<>> create_schema(const BenchOptions& options);
+  static Task<Result<>> create_schema(const BenchOptions& options, const Dataset& dataset);
   static Task<Result<std::unique_ptr<FeatureTable>>> open(const BenchOptions& options,
-                                                          const Dataset& dataset);
-  FeatureTable(const BenchOptions& options, const Dataset& dataset,
+                                                          const Dataset& dataset,
+                                                          const WriteTracker& tracker);
+  FeatureTable(const BenchOptions& options, const Dataset& dataset, const WriteTracker& tracker,
                std::unique_ptr<client::Session> session);
 
   const client::Session& get_session() const { return *session_; }
   Task<Result<client::ResultSet>> read_rows(ReadRequest request);
+  // Inserts the version, or deletes the feature if WriteTracker::is_deletion() says so.
   Task<Result<client::ResultSet>> write_row(UserId user, uint32_t feature, EventTime time);
-  // Writes one loaded version of all features of `user` that have it. Returns the row count.
-  Task<Result<size_t>> load_version(UserId user, uint32_t version);
+  // Writes one loaded version of all features of `user` that have it.
+  Task<Result<>> load_version(UserId user, uint32_t version);
 
   // A row outside the users' ids records how many users are completely loaded.
-  // Errors: invalid_argument: the table was loaded with other dataset options.
   Task<Result<uint32_t>> read_loaded_user_count();
   Task<Result<>> write_loaded_user_count(uint32_t user_count);
 
  private:
-  std::string describe_dataset() const;
+  // `buffer` receives the bytes of the value columns.
+  protocol::ValueList bind_insert(const UserKey& key, UserId user, uint32_t feature, EventTime time,
+                                  ByteBuffer& buffer) const;
+  client::RequestOptions order_write(client::RequestOptions options, int64_t sequence) const;
 
   const Dataset& dataset_;
+  const WriteTracker& tracker_;
   const std::unique_ptr<client::Session> session_;
   const client::RequestOptions request_options_;
   const client::RequestOptions load_options_;
   client::PreparedStatement insert_;
+  client::PreparedStatement expiring_insert_;
+  client::PreparedStatement delete_;
   std::array<client::PreparedStatement, kReadKindCount> selects_;
 };
 

@@ -1,6 +1,8 @@
 #include "cli/bench/load_generator.h"
 
+#include "cli/bench/server_metrics.h"
 #include "runtime/cross_core.h"
+#include "runtime/metrics.h"
 
 namespace widecore::cli::bench {
 namespace {
@@ -26,7 +28,8 @@ Freshness determine_freshness(const BenchOptions& options) {
   }
   const bool overlaps = 2 * replica_count > options.replication_factor;
   return {.includes_loaded_rows = overlaps && options.has_loaded_rows,
-          .includes_acknowledged_writes = overlaps};
+          .includes_acknowledged_writes = overlaps,
+          .write_timeout = std::chrono::milliseconds(options.timeout_ms)};
 }
 
 }  // namespace
@@ -61,9 +64,13 @@ Task<Result<>> LoadGenerator::process_users(UserId first_user, UserId end_user,
   co_return co_await when_all_succeed(std::move(workers));
 }
 
-Task<Result<>> LoadGenerator::load_users(UserId first_user, UserId end_user, uint32_t version) {
-  return process_users(first_user, end_user, [this, version](UserId user) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await table_->load_version(user, version));
+Task<Result<>> LoadGenerator::load_users(UserId first_user, UserId end_user, uint32_t pass) {
+  return process_users(first_user, end_user, [this, pass](UserId user) -> Task<Result<>> {
+    const uint32_t version_count = options_.dataset.max_version_count;
+    for (uint32_t version = pass * version_count / kLoadPassCount;
+         version < (pass + 1) * version_count / kLoadPassCount; ++version) {
+      CO_RETURN_IF_ERROR(co_await table_->load_version(user, version));
+    }
     co_return {};
   });
 }
@@ -127,17 +134,22 @@ Task<> LoadGenerator::run_read(ReadRequest request, MonotonicTime intended_time)
 Task<> LoadGenerator::run_write(UserId user, uint32_t feature, MonotonicTime intended_time) {
   const size_t feature_index = dataset_.get_feature_index(user, feature);
   const EventTime time = tracker_.begin_write(feature_index);
+  if (dataset_.get_feature_kind(user, feature) == FeatureKind::expiring) {
+    tracker_.record_send_time(feature_index, time, get_wall_time());
+  }
   const Result<client::ResultSet> result = co_await table_->write_row(user, feature, time);
   if (result) tracker_.acknowledge_write(feature_index, time);
   record_outcome(false, intended_time, result ? nullptr : &result.error());
 }
 
-Task<> LoadGenerator::run_traffic(TrafficPhase phase) {
-  statistics_ = {};
-  statistics_.seconds.resize(phase.duration_seconds);
-  start_time_ = phase.start_time;
+Task<> LoadGenerator::run_operation(bool is_read, Random& random, MonotonicTime intended_time) {
+  if (is_read) return run_read(draw_read(random), intended_time);
+  const UserId user = write_users_.draw_index(random);
+  return run_write(user, random.draw_below(dataset_.get_feature_count(user)), intended_time);
+}
+
+Task<> LoadGenerator::run_open_loop(TrafficPhase phase, Random& random) {
   const Error rejection{ErrorCode::overloaded, "the generator has too many requests in flight"};
-  Random random(mix_bits(phase.seed) + get_core_id());
   WaitGroup operations;
   double offset_seconds = 0;
   while (true) {
@@ -152,15 +164,37 @@ Task<> LoadGenerator::run_traffic(TrafficPhase phase) {
     const bool is_read = !random.draw_bool(options_.traffic.write_fraction);
     if (operations.get_pending_count() >= kMaxInFlightCount) {
       record_outcome(is_read, intended_time, &rejection);
-    } else if (is_read) {
-      operations.spawn(run_read(draw_read(random), intended_time));
     } else {
-      const UserId user = write_users_.draw_index(random);
-      operations.spawn(
-          run_write(user, random.draw_below(dataset_.get_feature_count(user)), intended_time));
+      operations.spawn(run_operation(is_read, random, intended_time));
     }
   }
   co_await operations.wait();
+}
+
+Task<> LoadGenerator::run_closed_loop(TrafficPhase phase, Random& random) {
+  const MonotonicTime end_time = start_time_ + std::chrono::seconds(phase.duration_seconds);
+  for (auto now = std::max(start_time_, get_monotonic_time()); now < end_time;
+       now = get_monotonic_time()) {
+    co_await run_operation(!random.draw_bool(options_.traffic.write_fraction), random, now);
+    co_await yield_if_needed();
+  }
+}
+
+Task<> LoadGenerator::run_traffic(TrafficPhase phase) {
+  statistics_ = {};
+  statistics_.seconds.resize(phase.duration_seconds);
+  start_time_ = phase.start_time;
+  Random random(mix_bits(phase.seed) + get_core_id());
+  co_await sleep_until(start_time_);
+  const double initial_busy_seconds = get_metric_value(kBusySecondsMetric);
+  WaitGroup loops;
+  if (phase.concurrency == 0) loops.spawn(run_open_loop(phase, random));
+  for (uint32_t index = 0; index < phase.concurrency; ++index) {
+    loops.spawn(run_closed_loop(phase, random));
+  }
+  co_await loops.wait();
+  statistics_.generator_busy_seconds = get_metric_value(kBusySecondsMetric) - initial_busy_seconds;
+  statistics_.thread_count = 1;
 }
 
 }  // namespace widecore::cli::bench

@@ -9,7 +9,8 @@
 namespace widecore::cli::bench {
 
 struct TrafficPhase {
-  double rate = 0;  // Operations per second of this thread.
+  double rate = 0;           // Operations per second of this thread.
+  uint32_t concurrency = 0;  // If not 0, this thread's operations in flight; replaces `rate`.
   MonotonicTime start_time;
   uint32_t duration_seconds = 0;
   uint64_t seed = 0;
@@ -29,17 +30,21 @@ class LoadGenerator {
 
   // These work in a closed loop on this thread's share of the users from `first_user` to
   // `end_user`.
-  Task<Result<>> load_users(UserId first_user, UserId end_user, uint32_t version);
+  Task<Result<>> load_users(UserId first_user, UserId end_user, uint32_t pass);
   // Errors: also corruption, for a wrong answer.
   Task<Result<>> verify_users(UserId first_user, UserId end_user);
 
-  // Sends operations at Poisson arrival times, whatever is outstanding, and awaits them all.
+  // Sends operations at Poisson arrival times, whatever is outstanding, or in a closed loop. Awaits
+  // them all.
   Task<> run_traffic(TrafficPhase phase);
 
  private:
   using UserFunction = std::function<Task<Result<>>(UserId)>;
 
   Task<Result<>> process_users(UserId first_user, UserId end_user, UserFunction function);
+  Task<> run_open_loop(TrafficPhase phase, Random& random);
+  Task<> run_closed_loop(TrafficPhase phase, Random& random);
+  Task<> run_operation(bool is_read, Random& random, MonotonicTime intended_time);
   ReadRequest draw_read(Random& random) const;
   Task<> run_read(ReadRequest request, MonotonicTime intended_time);
   Task<> run_write(UserId user, uint32_t feature, MonotonicTime intended_time);

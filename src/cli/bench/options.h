@@ -2,18 +2,33 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "client/session_options.h"
 
 namespace widecore::cli::bench {
 
-// The parameters that determine the loaded rows.
+enum class KeyType : uint8_t { bigint, text, uuid };
+
+constexpr std::string_view get_key_type_name(KeyType type) {
+  return type == KeyType::bigint ? "bigint" : type == KeyType::text ? "text" : "uuid";
+}
+
+// The parameters that determine the schema and the rows.
 struct DatasetOptions {
   uint32_t user_count = 0;
   uint32_t median_feature_count = 16;
   uint32_t min_value_bytes = 16;
   uint32_t max_value_bytes = 128;
+  uint32_t max_version_count = 4;  // Loaded versions of one feature.
+  uint32_t value_column_count = 1;
+  KeyType key_type = KeyType::bigint;
+  bool overwrites = false;  // A feature is one row, and a new version replaces it.
+  // The shares of features that the traffic deletes, and that it writes with `ttl_seconds`.
+  double deleted_fraction = 0;
+  double expiring_fraction = 0;
+  uint32_t ttl_seconds = 5;
 };
 
 struct TrafficOptions {
@@ -38,12 +53,14 @@ struct BenchOptions {
   TrafficOptions traffic;
   bool has_loaded_rows = true;  // False for a workload that starts empty.
   bool warms_cache = false;     // Reads every user once before measuring.
+  bool skips_cache_warmup = false;
   bool reloads = false;
 
   uint32_t thread_count = 0;
   std::vector<int> cpus;
   uint64_t seed = 0;
-  double rate = 0;  // Operations per second; 0 searches for the highest rate that passes.
+  double rate = 0;           // Operations per second; 0 searches for the highest rate that passes.
+  uint32_t concurrency = 0;  // If not 0, a closed loop with this many operations in flight.
   double start_rate = 10000;
   uint32_t duration_seconds = 120;
   uint32_t step_seconds = 5;
@@ -54,6 +71,9 @@ struct BenchOptions {
   uint32_t timeout_ms = 2000;
   uint16_t metrics_port = 9180;
   bool prints_json = false;
+  std::string label;  // Names the system or variant in the JSON result.
+
+  bool searches_rate() const { return rate == 0 && concurrency == 0; }
 };
 
 }  // namespace widecore::cli::bench

@@ -11,6 +11,9 @@ using Json = nlohmann::ordered_json;
 constexpr double kMaxLateFraction = 0.01;
 // Above this p99 send delay the generator takes a notable part of the latency budget.
 constexpr double kMaxSendDelayMs = 0.5;
+// Replicas confirm records periodically, so some seconds of writes are always pending.
+constexpr double kPendingWriteSeconds = 3;
+constexpr double kMinPendingRecordGrowth = 10000;
 
 double get_quantile_ms(const Histogram& histogram, double fraction) {
   const uint64_t microseconds = histogram.get_quantile(fraction) / 1000;
@@ -27,6 +30,17 @@ double get_worst_second_late_fraction(const RunStatistics& statistics) {
 
 bool is_generator_limited(const RunResult& run) {
   return get_quantile_ms(run.statistics.send_delay, 0.99) > kMaxSendDelayMs;
+}
+
+double compute_generator_cpu_us(const RunStatistics& statistics) {
+  const SecondCounts totals = statistics.compute_totals();
+  return statistics.generator_busy_seconds * 1e6 /
+         std::max<uint64_t>(totals.read_count + totals.write_count, 1);
+}
+
+double compute_generator_utilization(const RunStatistics& statistics) {
+  return statistics.generator_busy_seconds /
+         std::max<size_t>(statistics.thread_count * statistics.seconds.size(), 1);
 }
 
 struct ServerCost {
@@ -64,6 +78,9 @@ Json describe_run(const RunResult& run) {
                {"write_ms", describe_latency(statistics.write_latency)},
                {"send_delay_ms", describe_latency(statistics.send_delay)},
                {"generator_limited", is_generator_limited(run)},
+               {"generator_cpu_us_per_operation", compute_generator_cpu_us(statistics)},
+               {"generator_utilization", compute_generator_utilization(statistics)},
+               {"growing_backlog", run.find_growing_backlog()},
                {"late_read_fraction", totals.get_late_read_fraction()},
                {"worst_second_late_read_fraction", get_worst_second_late_fraction(statistics)},
                {"wrong_answers", statistics.wrong_answer_count},
@@ -76,6 +93,8 @@ Json describe_run(const RunResult& run) {
     json["cpu_us_per_operation"] = cost->cpu_us_per_operation;
     json["disk_reads_per_lookup"] = cost->disk_reads_per_lookup;
     json["backlog_bytes"] = {run.metrics_before->backlog_bytes, run.metrics_after->backlog_bytes};
+    json["pending_records"] = {run.metrics_before->pending_record_count,
+                               run.metrics_after->pending_record_count};
   }
   for (const SecondCounts& second : statistics.seconds) {
     json["late_read_fraction_by_second"].push_back(
@@ -86,9 +105,24 @@ Json describe_run(const RunResult& run) {
 
 }  // namespace
 
+std::string_view RunResult::find_growing_backlog() const {
+  if (!metrics_before || !metrics_after) return {};
+  // Within its budget the compaction backlog rises with each flush and falls with each merge.
+  if (metrics_after->max_backlog_ratio > std::max(1.0, metrics_before->max_backlog_ratio)) {
+    return "compaction";
+  }
+  const double write_rate = 1.0 * statistics.compute_totals().write_count /
+                            std::max<size_t>(statistics.seconds.size(), 1);
+  const double growth = metrics_after->pending_record_count - metrics_before->pending_record_count;
+  return growth > std::max(kMinPendingRecordGrowth,
+                           kPendingWriteSeconds * write_rate * replication_factor)
+             ? "catch-up"
+             : "";
+}
+
 bool RunResult::has_passed() const {
   const SecondCounts totals = statistics.compute_totals();
-  return statistics.wrong_answer_count == 0 &&
+  return statistics.wrong_answer_count == 0 && find_growing_backlog().empty() &&
          totals.get_late_read_fraction() <= kMaxLateFraction &&
          totals.get_late_write_fraction() <= kMaxLateFraction;
 }
@@ -115,7 +149,11 @@ std::string format_run(const RunResult& run) {
                         run.metrics_before->backlog_bytes / 1e6,
                         run.metrics_after->backlog_bytes / 1e6);
   }
-  if (is_generator_limited(run)) text += ", the generator was behind its schedule";
+  if (const std::string_view backlog = run.find_growing_backlog(); !backlog.empty()) {
+    text += fmt::format(", the {} backlog grew", backlog);
+  }
+  text += fmt::format(", generator {:.0f}% busy", compute_generator_utilization(statistics) * 100);
+  if (is_generator_limited(run)) text += " and behind its schedule";
   return text;
 }
 
@@ -125,7 +163,10 @@ std::string format_result_text(const BenchOptions& options, const BenchResult& r
   for (const RunResult& run : result.runs) text += fmt::format("  {}\n", format_run(run));
   if (result.rate == 0) return text + "no rate passed\n";
   text += fmt::format("{}: {:.0f} operations/s",
-                      options.rate == 0 ? "highest confirmed rate" : "offered rate", result.rate);
+                      options.searches_rate()    ? "highest confirmed rate"
+                      : options.concurrency != 0 ? "closed-loop rate"
+                                                 : "offered rate",
+                      result.rate);
   if (const auto& metrics = result.runs.back().metrics_after) {
     text += fmt::format(", {:.0f} per server core", result.rate / metrics->core_count);
   }
@@ -134,6 +175,8 @@ std::string format_result_text(const BenchOptions& options, const BenchResult& r
 
 std::string format_result_json(const BenchOptions& options, const BenchResult& result) {
   Json json = {{"workload", options.workload},
+               {"label", options.label},
+               {"concurrency", options.concurrency},
                {"users", options.dataset.user_count},
                {"consistency", get_consistency_level_name(options.consistency)},
                {"read_budget_ms", options.read_budget_ms},

@@ -13,11 +13,14 @@ namespace widecore::cli::bench {
 struct RunResult {
   double rate = 0;
   uint64_t seed = 0;
+  uint32_t replication_factor = 1;
   RunStatistics statistics;
   std::optional<ServerMetrics> metrics_before;
   std::optional<ServerMetrics> metrics_after;
 
-  // At most 1% of reads and of writes are late, and no answer is wrong.
+  // Names the background work that fell behind during the run; empty if none did.
+  std::string_view find_growing_backlog() const;
+  // At most 1% of reads and of writes are late, no answer is wrong, and no backlog grows.
   bool has_passed() const;
 };
 

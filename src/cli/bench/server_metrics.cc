@@ -14,13 +14,15 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
   const std::string_view name = line.substr(0, line.find_first_of("{ "));
   double value = 0;
   std::from_chars(line.data() + line.rfind(' ') + 1, line.data() + line.size(), value);
-  if (name == "widecore_core_busy_seconds_total") {
+  if (name == kBusySecondsMetric) {
     metrics.busy_seconds += value;
     ++metrics.core_count;
   } else if (name == "widecore_sstable_disk_reads_total") {
     metrics.lookup_disk_read_count += value;
   } else if (name == "widecore_lsm_upper_bytes") {
     metrics.backlog_bytes += value;
+  } else if (name == "widecore_catch_up_pending_records") {
+    metrics.pending_record_count += value;
   } else if (name == "widecore_compaction_backlog_ratio") {
     metrics.max_backlog_ratio = std::max(metrics.max_backlog_ratio, value);
   }

@@ -8,13 +8,16 @@
 
 namespace widecore::cli::bench {
 
+inline constexpr std::string_view kBusySecondsMetric = "widecore_core_busy_seconds_total";
+
 // Sums over all cores of a widecore cluster.
 struct ServerMetrics {
   double core_count = 0;
   double busy_seconds = 0;
   double lookup_disk_read_count = 0;
   double backlog_bytes = 0;
-  double max_backlog_ratio = 0;  // Of any core. Above 1, lookups need extra disk reads.
+  double max_backlog_ratio = 0;     // Of any core. Above 1, lookups need extra disk reads.
+  double pending_record_count = 0;  // Commit log records that some replica may lack.
 };
 
 // Returns nothing unless every node serves widecore's metrics on `port`.

@@ -14,6 +14,8 @@ void RunStatistics::merge_from(const RunStatistics& other) {
   read_latency.merge_from(other.read_latency);
   write_latency.merge_from(other.write_latency);
   send_delay.merge_from(other.send_delay);
+  generator_busy_seconds += other.generator_busy_seconds;
+  thread_count += other.thread_count;
   seconds.resize(std::max(seconds.size(), other.seconds.size()));
   for (size_t index = 0; index < other.seconds.size(); ++index) {
     seconds[index].add_counts(other.seconds[index]);

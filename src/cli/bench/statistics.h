@@ -30,7 +30,9 @@ struct SecondCounts {
 struct RunStatistics {
   Histogram read_latency;
   Histogram write_latency;
-  Histogram send_delay;  // How far the generator was behind its schedule.
+  Histogram send_delay;               // How far the generator was behind its schedule.
+  double generator_busy_seconds = 0;  // Summed over `thread_count` threads.
+  uint32_t thread_count = 0;
   std::vector<SecondCounts> seconds;
   std::map<ErrorCode, uint64_t> error_counts;
   std::string first_error;

@@ -28,16 +28,29 @@ struct FeatureState {
 class WriteTracker {
  public:
   // Version v of a feature has the event time `first_event_time` + v.
-  WriteTracker(size_t feature_count, EventTime first_event_time)
-      : states_(feature_count), first_event_time_(first_event_time) {}
+  WriteTracker(const Dataset& dataset, EventTime first_event_time);
 
   EventTime get_first_event_time() const { return first_event_time_; }
   FeatureState get_state(size_t feature_index) const { return states_[feature_index].load(); }
   EventTime begin_write(size_t feature_index);
   void acknowledge_write(size_t feature_index, EventTime time);
+  // Whether the write of `time` to a feature of this kind is a deletion.
+  bool is_deletion(FeatureKind kind, EventTime time) const {
+    return kind == FeatureKind::deleted && (time - first_event_time_) % 2 == 0;
+  }
+
+  // These apply to expiring features. Only the last recorded send time of each is kept.
+  void record_send_time(size_t feature_index, EventTime time, WallTime send_time);
+  std::optional<WallTime> find_send_time(size_t feature_index, EventTime time) const;
 
  private:
+  struct SendTime {
+    uint32_t version = UINT32_MAX;
+    uint32_t offset_ms = 0;  // From first_event_time_.
+  };
+
   std::vector<std::atomic<FeatureState>> states_;
+  std::vector<std::atomic<SendTime>> send_times_;
   const EventTime first_event_time_;
 };
 

@@ -24,7 +24,7 @@ class AnswerCheckerTest : public testing::Test {
   std::vector<TestRow> list_loaded_rows(bool lists_newest_only) const {
     std::vector<TestRow> rows;
     for (uint32_t feature = 0; feature < dataset_.get_feature_count(kUser); ++feature) {
-      for (uint32_t version = Dataset::get_loaded_version_count(kUser, feature); version-- > 0;) {
+      for (uint32_t version = dataset_.get_loaded_version_count(kUser, feature); version-- > 0;) {
         rows.push_back({feature, Dataset::get_loaded_event_time(version)});
         if (lists_newest_only) break;
       }
@@ -33,36 +33,109 @@ class AnswerCheckerTest : public testing::Test {
   }
 
   AnswerChecker create_checker(ReadKind kind, UserId user = kUser) const {
-    return {dataset_, tracker_, {kind, user}, {}};
+    return {dataset_, tracker_, {kind, user}, {}, now_};
   }
 
   // Returns the checker's message, which is empty for a right answer.
   std::string check_answer(const AnswerChecker& checker, const std::vector<TestRow>& rows) const {
+    const uint32_t column_count = dataset_.get_options().value_column_count;
     ByteBuffer message;
-    protocol::RowsMetadata(std::vector<protocol::ColumnSpec>(3)).append_rows_prefix(message, true);
+    protocol::RowsMetadata(std::vector<protocol::ColumnSpec>(2 + column_count))
+        .append_rows_prefix(message, true);
     protocol::append_int(message, rows.size());
     for (const TestRow& row : rows) {
-      ByteBuffer value;
-      dataset_.generate_value(kUser, row.feature, row.time, value);
-      value.data()[0] ^= row.has_wrong_value;
       protocol::append_value(message, dataset_.get_feature_name(row.feature));
       protocol::append_value(message, client::IntegerValue(row.time));
-      protocol::append_value(message, value.view());
+      for (uint32_t column = 0; column < column_count; ++column) {
+        ByteBuffer value;
+        dataset_.append_value(kUser, row.feature, row.time, column, value);
+        value.data()[value.size() - 1 - row.feature % 16] ^=
+            row.has_wrong_value && column + 1 == column_count;
+        protocol::append_value(message, value.view());
+      }
     }
-    const Result<> result = checker.check_rows(*client::ResultSet::decode(std::move(message)));
+    const Result<> result =
+        checker.check_rows(*client::ResultSet::decode(std::move(message)), now_);
     return result ? "" : result.error().message;
   }
 
   EventTime write_version(bool is_acknowledged) {
     const size_t index = dataset_.get_feature_index(kUser, 0);
     const EventTime time = tracker_.begin_write(index);
+    if (dataset_.get_feature_kind(kUser, 0) == FeatureKind::expiring)
+      tracker_.record_send_time(index, time, now_);
     if (is_acknowledged) tracker_.acknowledge_write(index, time);
     return time;
   }
 
-  const Dataset dataset_{{.user_count = 10, .median_feature_count = 64}};
-  WriteTracker tracker_{dataset_.get_total_feature_count(), kFirstTime};
+  explicit AnswerCheckerTest(const DatasetOptions& options = {.user_count = 10,
+                                                              .median_feature_count = 64,
+                                                              .value_column_count = 2})
+      : dataset_(options) {}
+
+  std::string check_history(const std::vector<TestRow>& rows) const {
+    return check_answer(create_checker(ReadKind::history), rows);
+  }
+
+  const Dataset dataset_;
+  WriteTracker tracker_{dataset_, kFirstTime};
+  WallTime now_{std::chrono::milliseconds(kFirstTime)};
 };
+
+struct OverwriteCheckerTest : AnswerCheckerTest {
+  OverwriteCheckerTest() : AnswerCheckerTest({.user_count = 10, .overwrites = true}) {}
+};
+
+struct DeletionCheckerTest : AnswerCheckerTest {
+  DeletionCheckerTest() : AnswerCheckerTest({.user_count = 10, .deleted_fraction = 1}) {}
+};
+
+struct ExpiryCheckerTest : AnswerCheckerTest {
+  ExpiryCheckerTest()
+      : AnswerCheckerTest(
+            {.user_count = 10, .max_version_count = 1, .expiring_fraction = 1, .ttl_seconds = 60}) {
+  }
+};
+
+TEST_F(OverwriteCheckerTest, RequiresOnlyTheLastAcknowledgedVersion) {
+  const EventTime first = write_version(true);
+  const EventTime second = write_version(true);
+  const EventTime pending = write_version(false);
+  EXPECT_EQ(check_history({{0, second}}), "");
+  EXPECT_EQ(check_history({{0, pending}}), "");
+  EXPECT_THAT(check_history({{0, first}}), HasSubstr("missing row"));
+  EXPECT_THAT(check_history({{0, second}, {0, first}}), HasSubstr("unexpected"));
+}
+
+TEST_F(DeletionCheckerTest, RejectsDeletedRowsAndRequiresLaterOnes) {
+  const TestRow loaded{0, Dataset::get_loaded_event_time(0)};
+  EXPECT_EQ(check_history({loaded}), "");
+  write_version(true);
+  EXPECT_EQ(check_history({}), "");
+  const TestRow inserted{0, write_version(true)};
+  EXPECT_EQ(check_history({inserted}), "");
+  EXPECT_THAT(check_history({inserted, loaded}), HasSubstr("deleted"));
+  EXPECT_THAT(check_history({}), HasSubstr("missing row"));
+  const AnswerChecker concurrent = create_checker(ReadKind::history);
+  write_version(true);
+  EXPECT_EQ(check_answer(concurrent, {}), "");
+  EXPECT_EQ(check_answer(concurrent, {inserted}), "");
+  EXPECT_THAT(check_history({inserted}), HasSubstr("deleted"));
+}
+
+TEST_F(ExpiryCheckerTest, RequiresARowBeforeItsExpiryAndRejectsItAfterwards) {
+  const TestRow loaded{0, Dataset::get_loaded_event_time(0)};
+  const TestRow inserted{0, write_version(true)};
+  now_ += 50s;
+  EXPECT_EQ(check_history({inserted, loaded}), "");
+  EXPECT_THAT(check_history({loaded}), HasSubstr("missing row"));
+  now_ += 10s;
+  EXPECT_EQ(check_history({inserted, loaded}), "");
+  EXPECT_EQ(check_history({loaded}), "");
+  now_ += 10s;
+  EXPECT_THAT(check_history({inserted, loaded}), HasSubstr("expired"));
+  EXPECT_THAT(check_history({}), HasSubstr("missing row"));
+}
 
 TEST_F(AnswerCheckerTest, RejectsEveryDefectOfAGroupedRead) {
   const AnswerChecker checker = create_checker(ReadKind::newest);
@@ -141,6 +214,20 @@ TEST(RunResult, FailsAboveOnePercentLateOrWithAWrongAnswer) {
   run.statistics.wrong_answer_count = 0;
   run.statistics.seconds[0].late_read_count = 11;
   EXPECT_FALSE(run.has_passed());
+}
+
+TEST(RunResult, FailsIfABacklogGrowsBeyondItsBudget) {
+  RunResult run{
+      .metrics_before = ServerMetrics{.max_backlog_ratio = 0.2},
+      .metrics_after = ServerMetrics{.max_backlog_ratio = 0.9, .pending_record_count = 100}};
+  run.statistics.seconds = {{.read_count = 1000, .write_count = 100}};
+  EXPECT_TRUE(run.has_passed());
+  run.metrics_after->max_backlog_ratio = 1.2;
+  EXPECT_FALSE(run.has_passed());
+  run.metrics_before->max_backlog_ratio = 1.5;
+  EXPECT_TRUE(run.has_passed());
+  run.metrics_after->pending_record_count = 1e6;
+  EXPECT_EQ(run.find_growing_backlog(), "catch-up");
 }
 
 }  // namespace
