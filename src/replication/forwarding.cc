@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kWriteHedgeDelay = 20ms;
 constexpr Duration kMaxForwardedTimeout = 1h;
+// The fences of a topology change may close the connections to all replicas at once.
+constexpr int kMaxWriteRoundCount = 4;
 
 struct ForwardedRequest {
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
@@ -121,19 +123,26 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
   const RoundSettings settings =
       is_write ? RoundSettings{kForwardVerb, nullptr, kWriteHedgeDelay}
                : RoundSettings{kForwardVerb, &context.forwarding_hedge_policy};
-  ReadRound round(context, targets, settings, append_request, options.deadline);
   Error error;
-  if (co_await round) {
-    const Bytes response = round.get_first_answer();
-    if (response.starts_with(static_cast<char>(Outcome::success))) {
-      co_return ByteBuffer(response.substr(1));
+  for (int round_count = 1;; ++round_count) {
+    ReadRound round(context, targets, settings, append_request, options.deadline);
+    if (co_await round) {
+      const Bytes response = round.get_first_answer();
+      if (response.starts_with(static_cast<char>(Outcome::success))) {
+        co_return ByteBuffer(response.substr(1));
+      }
+      error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
+      --send_count;
+      break;
     }
-    error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
-    --send_count;
-  } else {
     error = round.report_failure().error();
+    // `unavailable` means that every replica was absent, as opposed to slow or overloaded.
+    if (is_write && error.code == ErrorCode::unavailable && round_count < kMaxWriteRoundCount) {
+      continue;
+    }
     error.message = "no replica coordinated the request: " + error.message;
     error.replicas.required = plan.quorum.get_missing_count(0);
+    break;
   }
   // A request whose answer is unknown may have applied the write.
   if (is_write && send_count != 0) mark_outcome_unknown(error);

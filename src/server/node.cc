@@ -306,7 +306,7 @@ Task<Result<>> Node::join_ring() {
 }
 
 Task<> Node::drain_after_removal() {
-  co_await get_services().topology->wait_until_removed();
+  co_await get_services().topology->wait_until_removed([this] { return drain_requests(); });
   log_info("this node has left the cluster and can be stopped");
   co_await drain();
 }
@@ -342,6 +342,12 @@ Task<Result<>> Node::start_serving_clients() {
   co_return Result<>();
 }
 
+Task<> Node::drain_requests() {
+  cql_acceptor_->close_listeners();
+  const MonotonicTime deadline = get_monotonic_time() + configuration_.drain_timeout_ms;
+  co_await run_on_all_cores([&] { return get_services().cql_server->drain_requests(deadline); });
+}
+
 Task<> Node::drain() {
   if (state_ != NodeState::serving) {
     co_await drain_completion_.wait();
@@ -349,9 +355,7 @@ Task<> Node::drain() {
   }
   log_info("draining");
   state_ = NodeState::draining;
-  cql_acceptor_->close_listeners();
-  const MonotonicTime deadline = get_monotonic_time() + configuration_.drain_timeout_ms;
-  co_await run_on_all_cores([&] { return get_services().cql_server->drain_requests(deadline); });
+  co_await drain_requests();
   co_await get_services().cluster->announce_liveness(cluster::Liveness::down);
   co_await sleep_for(kDrainGracePeriod);
   const MonotonicTime close_deadline = get_monotonic_time() + kDrainGracePeriod;

@@ -95,6 +95,8 @@ class Node {
   void start_repair_scheduler();
   Task<Result<>> join_ring();
   Task<> drain_after_removal();
+  // Refuses further CQL requests, and waits for the running ones. Idempotent.
+  Task<> drain_requests();
   Task<Result<>> start_serving_clients();
   // Returns one service of every core, indexed by core.
   template <typename Service>

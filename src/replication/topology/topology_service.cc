@@ -78,7 +78,12 @@ Task<Result<>> TopologyService::execute_change(cluster::TopologyChange change,
   co_return Result<>();
 }
 
-Task<> TopologyService::wait_until_removed() {
+Task<> TopologyService::wait_until_removed(std::function<Task<>()> drain_clients) {
+  while (!context_.get_metadata()->get_local_node().tokens.empty()) {
+    co_await metadata_changed_.wait();
+  }
+  co_await drain_clients();
+  participant_.confirm_clients_drained();
   while (context_.get_metadata()->get_local_node().state != MemberState::removed) {
     co_await metadata_changed_.wait();
   }

@@ -24,8 +24,9 @@ class TopologyService {
   // Errors: those of ClusterService::change_topology(). conflict: the transition was cancelled.
   Task<Result<>> execute_change(cluster::TopologyChange change, ProgressCallback report_progress);
 
-  // Completes when the local node is no longer a member.
-  Task<> wait_until_removed();
+  // Completes when the local node is no longer a member. `drain_clients` is awaited first, once the
+  // node has left the ring; a decommissioned node's peers serve it until then.
+  Task<> wait_until_removed(std::function<Task<>()> drain_clients);
 
   // One line about the running transition, or an empty string if there is none.
   std::string describe_transition() const;

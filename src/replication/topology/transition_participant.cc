@@ -194,6 +194,10 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
 
 Task<Result<>> TransitionParticipant::discard_released_ranges(Metadata metadata) {
   const cluster::Transition& transition = *metadata->get_topology().transition;
+  // After this stage the peers refuse a leaving node, which would fail its unfinished requests.
+  if (metadata->get_local_node().state == cluster::MemberState::leaving && !are_clients_drained_) {
+    co_return make_error(ErrorCode::not_ready, "the node is draining its clients");
+  }
   if (unrelated_transition_epoch_ == transition.start_epoch) co_return Result<>();
   const auto foreign_spans = list_foreign_spans(*metadata);
   context_.released = {};

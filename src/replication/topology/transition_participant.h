@@ -17,6 +17,8 @@ class TransitionParticipant {
   Task<> start();
   // See StageRequest.
   Task<Result<std::monostate>> complete_step(StageRequest request);
+  // A leaving node does not complete the cleanup before this call.
+  void confirm_clients_drained() { are_clients_drained_ = true; }
 
  private:
   // The work step of one stage.
@@ -38,6 +40,7 @@ class TransitionParticipant {
   RecoveryContext& context_;
   std::shared_ptr<Work> work_;
   Semaphore work_mutex_{1};
+  bool are_clients_drained_ = false;
   Timer guard_timer_{[this] {
     context_.released = {};
     spawn(context_.publish_restrictions());
