@@ -95,3 +95,7 @@ SELECT (time)'01:02:03.4' AS a, (date)'2024-01-02' AS b FROM t -- a 12, b 11; 0x
 CREATE TABLE g (p int, c int, PRIMARY KEY (p, c)) -- ok
 BEGIN BATCH INSERT INTO g (p, c) VALUES (1, 5) INSERT INTO g (p, c) VALUES (2, 3) INSERT INTO g (p, c) VALUES (2, 9) APPLY BATCH -- ok
 SELECT p, count(*) FROM g WHERE p IN (1, 2) GROUP BY p ORDER BY c -- p 9, count 2; 0x00000002 0x0000000000000002; 0x00000001 0x0000000000000001
+CREATE TABLE scales (p int, c decimal, d frozen<tuple<decimal, int>>, s set<decimal>, m map<decimal, text>, PRIMARY KEY (p, c, d)) -- ok
+INSERT INTO scales (p, c, d, s, m) VALUES (1, 1.50, (0.00, 1), {2.0, 1E+3}, {4.10: 'a'}) -- ok
+UPDATE scales SET m[5.00] = '', s = s - {2} WHERE p = 1 AND c = 1.50 AND d = (0.00, 1) -- ok
+SELECT c, d, s, m FROM scales WHERE p = 1 AND c = 1.5 -- c 6, d 31<6,9>, s 22<6>, m 21<6,d>; 0x000000020096 0x0000000500000002000000000400000001 0x0000000100000005fffffffd01 0x000000020000000600000002019a0000000161000000060000000201f400000000

@@ -68,6 +68,9 @@ Result<> BoundModification::bind_values(Timestamp timestamp) {
   } else if (plan_.scope == Scope::rows || plan_.scope == Scope::row_deletion) {
     ASSIGN_OR_RETURN(prefixes_, evaluate_clustering_prefixes(plan_.restrictions, context_));
     if (prefixes_.empty()) keys_.clear();
+    if (plan_.may_have_exact_keys) [[unlikely]] {
+      ASSIGN_OR_RETURN(exact_keys_, evaluate_exact_keys(plan_.restrictions, context_));
+    }
   }
   return {};
 }
@@ -79,6 +82,16 @@ Bytes BoundModification::encode_read_ranges() {
   }
   if (ranges.empty()) append_range(ranges, {kMinPosition, kMinPosition});
   return context_.arena.store_buffer(std::move(ranges));
+}
+
+void BoundModification::add_exact_keys(Bytes prefix, CellCollector& collector) const {
+  for (const ColumnSchema& column : plan_.table->get_clustering_columns()) {
+    const Bytes component = get_prefix(prefix, 1);
+    prefix.remove_prefix(component.size());
+    const auto key = exact_keys_.find({column.id, std::string(component)});
+    if (key != exact_keys_.end())
+      collector.add_exact_key(column, key->second, plan_.writes_row_marker);
+  }
 }
 
 Result<> BoundModification::append_rows(ByteBuffer& output, size_t max_bytes,
@@ -99,6 +112,7 @@ Result<> BoundModification::append_rows(ByteBuffer& output, size_t max_bytes,
     RETURN_IF_ERROR(collector.apply_operations(
         plan_.regular_operations, is_stored ? current.get_row().get_cells() : CellCursor({}),
         context_, clock_));
+    if (!exact_keys_.empty()) add_exact_keys(prefix, collector);
     writer.append_row(position, plan_.writes_row_marker ? times_.liveness : Liveness(),
                       collector.get_cells(),
                       plan_.scope == Scope::row_deletion ? times_.tombstone : Tombstone());

@@ -30,6 +30,7 @@ class BoundModification {
  private:
   Result<> bind_json_inputs();
   Result<> bind_times(Timestamp timestamp);
+  void add_exact_keys(Bytes prefix, CellCollector& collector) const;
   Result<> append_rows(ByteBuffer& output, size_t max_bytes, Bytes current_entries);
 
   const ModificationPlan& plan_;
@@ -39,6 +40,7 @@ class BoundModification {
   WriteTimes times_;
   BytesList keys_;
   BytesList prefixes_;  // Of the rows to change or delete.
+  ExactKeys exact_keys_;
   Bytes deleted_ranges_;
 };
 

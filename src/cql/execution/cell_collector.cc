@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/value/exact_key.h"
 #include "cql/value/number.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
@@ -29,6 +30,22 @@ Bytes CellCollector::make_key_path(const ColumnSchema& column, Bytes key) {
   return arena_.store_buffer(std::move(path));
 }
 
+void CellCollector::add_keyed_element(const ColumnSchema& column, Bytes key, Value mapped_value) {
+  if (!mapped_value.is_null() && may_have_exact_key(column.type.parameters[0])) {
+    mapped_value =
+        arena_.store_buffer(encode_exact_element(column.type, key, mapped_value.get_bytes()));
+  }
+  add_cell(column, make_key_path(column, key), mapped_value);
+}
+
+// The path is the TTL, so that a write with a short one does not replace the cell of a longer one.
+void CellCollector::add_exact_key(const ColumnSchema& column, Bytes key, bool has_row_marker) {
+  if (!has_row_marker && std::ranges::all_of(cells_, &Cell::is_deleted)) return;
+  ByteBuffer path;
+  append_big_endian(path, times_.liveness.ttl_seconds);
+  add_cell(column, arena_.store_buffer(std::move(path)), key);
+}
+
 void CellCollector::add_elements(const ColumnSchema& column, Bytes value,
                                  const ListSegment& segment) {
   const ElementList elements = split_elements(column.type, value);
@@ -40,8 +57,8 @@ void CellCollector::add_elements(const ColumnSchema& column, Bytes value,
     } else if (column.type.kind == TypeKind::user_type) {
       add_cell(column, arena_.store_buffer(make_field_path(index)), element);
     } else {
-      add_cell(column, make_key_path(column, element.get_bytes()),
-               column.type.kind == TypeKind::map ? elements[++index] : Value(Bytes()));
+      add_keyed_element(column, element.get_bytes(),
+                        column.type.kind == TypeKind::map ? elements[++index] : Value(Bytes()));
     }
   }
 }
@@ -52,7 +69,8 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
   if (operation.kind == Kind::assign_element) {
     ASSIGN_OR_RETURN(const Bytes key,
                      evaluate_required_term(operation.key, context, "element key"));
-    add_cell(column, column.type.is_collection() ? make_key_path(column, key) : key, value);
+    column.type.is_collection() ? add_keyed_element(column, key, value)
+                                : add_cell(column, key, value);
     return {};
   }
   // The tombstone of an assignment must not cover the new elements.

@@ -41,6 +41,9 @@ class CellCollector {
     add_cell(column, {}, value);
   }
 
+  // Keeps the exact key of a clustering column, if the row's other cells or its marker are live.
+  void add_exact_key(const ColumnSchema& column, Bytes key, bool has_row_marker);
+
   std::span<Cell> get_cells() { return cells_; }
 
  private:
@@ -51,6 +54,7 @@ class CellCollector {
                       path, value.get_bytes()});
   }
   void add_elements(const ColumnSchema& column, Bytes value, const ListSegment& segment);
+  void add_keyed_element(const ColumnSchema& column, Bytes key, Value mapped_value);
   Bytes make_key_path(const ColumnSchema& column, Bytes key);
   Result<> apply_multi_cell_operation(const ColumnOperation& operation, Value value,
                                       EvaluationContext& context, WriteClock& clock);

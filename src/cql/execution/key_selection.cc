@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/value/exact_key.h"
 #include "cql/value/number.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
@@ -173,6 +174,26 @@ Result<BytesList> evaluate_partition_keys(const Restrictions& restrictions,
   return encode_combinations(conditions, context, [](ByteBuffer& key, const auto& values) {
     return append_partition_key(key, values);
   });
+}
+
+Result<ExactKeys> evaluate_exact_keys(const Restrictions& restrictions,
+                                      EvaluationContext& context) {
+  ExactKeys keys;
+  for (const Condition& condition : restrictions.clustering_prefix) {
+    ASSIGN_OR_RETURN(const BytesList candidates, evaluate_candidates(condition, context));
+    for (const Bytes candidate : candidates) {
+      const ColumnSchema* column = condition.columns.data();
+      for (const Value value : split_candidate(condition, candidate)) {
+        if (may_have_exact_key(column->type) && needs_exact_key(column->type, value.get_bytes())) {
+          ByteBuffer component;
+          RETURN_IF_ERROR(append_clustering_value(component, *column, value.get_bytes()));
+          keys.emplace(std::pair(column->id, std::string(component.view())), value.get_bytes());
+        }
+        ++column;
+      }
+    }
+  }
+  return keys;
 }
 
 Result<BytesList> evaluate_clustering_prefixes(const Restrictions& restrictions,

@@ -2,6 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
+#include <string>
+
 #include "cql/plan/restrictions.h"
 #include "model/token.h"
 
@@ -25,6 +28,10 @@ Result<BytesList> evaluate_partition_keys(const Restrictions& restrictions,
 // empty prefix.
 Result<BytesList> evaluate_clustering_prefixes(const Restrictions& restrictions,
                                                EvaluationContext& context);
+
+// Maps the components of clustering values that need an exact key to those values.
+using ExactKeys = std::map<std::pair<ColumnId, std::string>, Bytes>;
+Result<ExactKeys> evaluate_exact_keys(const Restrictions& restrictions, EvaluationContext& context);
 
 // Returns a Slice::ranges value.
 Result<Bytes> evaluate_clustering_ranges(const Restrictions& restrictions,

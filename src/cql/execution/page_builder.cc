@@ -224,7 +224,8 @@ bool PageBuilder::test_filter() {
     return consume_row(position);
   }
   if (!plan_.pushes_down_groups || !Row(row).is_live(now_)) return true;
-  // Only a dropped column keeps the row live, so a replica may have skipped the rest of its group.
+  // Only a dropped column or an exact key keeps the row live, so a replica may have skipped the
+  // rest of its group.
   set_boundary_past(get_row_prefix(position));
   return false;
 }

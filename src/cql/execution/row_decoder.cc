@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cql/value/cell_path.h"
+#include "cql/value/exact_key.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -47,6 +48,10 @@ void append_multi_cell_input(ByteBuffer& output, const RowInput& input, std::spa
     return;
   }
   append_big_endian<int32_t>(output, cells.size());
+  if (is_value && type.kind != TypeKind::list && may_have_exact_key(type.parameters[0])) {
+    for (const Cell& cell : cells) decode_exact_element(output, type, cell.path, cell.value);
+    return;
+  }
   for (const Cell& cell : cells) {
     if (is_value && type.kind != TypeKind::list) {
       Bytes path = cell.path;
@@ -125,6 +130,9 @@ inline Bytes RowDecoder::decode_component(const RowLayout::ClusteringComponent& 
     const uint64_t mask = is_descending_word ? ~kFirstByteSignBit : kFirstByteSignBit;
     append_little_endian(buffer, load_little_endian<uint64_t>(body) ^ mask);
     position.remove_prefix(1 + sizeof(uint64_t));
+  } else if (component.may_have_exact_key && !inputs_[component.input_index].is_null()) {
+    position.remove_prefix(get_component_size(position));
+    return inputs_[component.input_index].get_bytes();
   } else {
     Bytes remaining = position;
     decode_key_component(buffer, *component.type, remaining);
@@ -170,6 +178,7 @@ Value RowDecoder::derive_input(uint32_t input_index) {
   }
   const Cell& newest = *std::ranges::max_element(
       cells, {}, [](const Cell& cell) { return cell.liveness.timestamp; });
+  if (input.column->kind == ColumnKind::clustering) return newest.value;
   return append_attribute(buffer, newest, input.attribute, now_) ? Value(buffer.view()) : Value();
 }
 

@@ -4,6 +4,7 @@
 
 #include "cql/term/expression_rules.h"
 #include "cql/value/cell_path.h"
+#include "cql/value/exact_key.h"
 
 namespace widecore::cql {
 namespace {
@@ -109,6 +110,11 @@ std::unexpected<Error> make_missing_key_error(const ColumnSchema& column) {
 }
 
 // Compiles the WHERE and USING clauses of an UPDATE or DELETE whose operations are in `plan`.
+bool may_have_exact_keys(const TableSchema& table) {
+  return std::ranges::any_of(table.get_clustering_columns(), may_have_exact_key,
+                             &ColumnSchema::type);
+}
+
 template <typename Statement>
 Result<ModificationPlan> finish_plan(ModificationPlan plan, const Statement& statement,
                                      TermCompiler& compiler) {
@@ -178,8 +184,10 @@ Result<UsingPlan> compile_using_clause(const UsingClause& clause, TermCompiler& 
 Result<ModificationPlan> compile_modification(const InsertStatement& statement,
                                               TermCompiler& compiler) {
   const TableSchema& table = compiler.get_table();
-  ModificationPlan plan{
-      .table = &table, .writes_row_marker = true, .is_default_unset = statement.is_default_unset};
+  ModificationPlan plan{.table = &table,
+                        .writes_row_marker = true,
+                        .may_have_exact_keys = may_have_exact_keys(table),
+                        .is_default_unset = statement.is_default_unset};
   ASSIGN_OR_RETURN(plan.using_plan, compile_using_clause(statement.using_clause, compiler));
   ASSIGN_OR_RETURN(plan.json,
                    compiler.compile_optional_term(statement.json, TypeKind::text, "[json]"));
@@ -210,7 +218,8 @@ Result<ModificationPlan> compile_modification(const InsertStatement& statement,
 
 Result<ModificationPlan> compile_modification(const UpdateStatement& statement,
                                               TermCompiler& compiler) {
-  ModificationPlan plan{.table = &compiler.get_table()};
+  ModificationPlan plan{.table = &compiler.get_table(),
+                        .may_have_exact_keys = may_have_exact_keys(compiler.get_table())};
   for (const Assignment& assignment : statement.assignments) {
     ASSIGN_OR_RETURN(ColumnOperation operation, compile_assignment(assignment, compiler));
     add_operation(plan, std::move(operation));

@@ -53,6 +53,7 @@ struct ModificationPlan {
   std::vector<ColumnOperation> regular_operations;
   UsingPlan using_plan;
   bool writes_row_marker = false;
+  bool may_have_exact_keys = false;  // In clustering columns; see cql/value/exact_key.h.
   bool needs_current_lists = false;
   // The document of INSERT JSON. The other terms are then inputs, by index in `table->columns`.
   std::optional<Term> json;

@@ -17,11 +17,12 @@ struct RowLayout {
     const CqlType* type = nullptr;
     KeyOrder order = KeyOrder::transformed;
     uint32_t input_index = kNoInput;
+    bool may_have_exact_key = false;  // If so, the input is first derived from the row's cells.
   };
   struct CellTarget {
     uint32_t input_index = kNoInput;  // Receives the value of a single-cell column.
     bool has_derived_input = false;
-    bool is_dropped = false;
+    bool is_dropped = false;  // Also set for a key column: its cells do not keep a row alive.
   };
   // The inputs of the static or of the regular columns.
   struct CellInputs {
