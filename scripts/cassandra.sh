@@ -62,6 +62,8 @@ crypto_provider: [{class_name: org.apache.cassandra.security.JREProvider}]
 storage_compatibility_mode: NONE
 sstable: {selected_format: bti}
 memtable: {configurations: {default: {class_name: TrieMemtable}}}
+memtable_allocation_type: offheap_objects
+commitlog_total_space: 1GiB
 commitlog_sync: ${options[commitlog-sync]}
 END
   [[ ${options[commitlog-sync]} != periodic ]] || echo "commitlog_sync_period: 10s"

@@ -58,7 +58,7 @@ void QueryProcessor::connect_cores(std::vector<QueryProcessor*> processors_by_co
   processors_by_core_ = std::move(processors_by_core);
 }
 
-// This and the QUERY and EXECUTE overloads are not coroutines, which saves a frame for each.
+// This and the EXECUTE overload are not coroutines, which saves a frame for each.
 Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
                                                  const protocol::QueryParameters& parameters,
                                                  Response& response) {
@@ -87,9 +87,9 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                Response& response) {
   begin_response(response, request.parameters.consistency);
   compiled_query_count_.increment();
-  Result<StatementPointer> statement = statements_->compile_text(request.text, session.keyspace);
-  if (!statement) return make_failed_task(std::move(statement.error()));
-  return execute_statement(std::move(*statement), session, request.parameters, response);
+  CO_ASSIGN_OR_RETURN(StatementPointer statement,
+                      co_await statements_->compile_text(request.text, session.keyspace));
+  co_return co_await execute_statement(std::move(statement), session, request.parameters, response);
 }
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
@@ -105,9 +105,10 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
 }
 
 // A failure leaves the statement unknown here, and the client then prepares it again.
-void QueryProcessor::adopt_statement(Bytes id, std::string_view text, std::string_view keyspace) {
-  if (statements_->find_statement(id) != nullptr) return;
-  if (Result<StatementPointer> statement = statements_->compile_text(text, keyspace)) {
+Task<> QueryProcessor::adopt_statement(Bytes id, std::string_view text, std::string_view keyspace) {
+  if (statements_->find_statement(id) != nullptr) co_return;
+  if (Result<StatementPointer> statement =
+          co_await statements_->compile_text(text, std::string(keyspace))) {
     std::ignore = statements_->get_cache().insert_statement(id, std::move(*statement));
   }
 }
@@ -118,13 +119,14 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   begin_response(response, ConsistencyLevel::one);
   const std::string keyspace = session.keyspace;
   CO_ASSIGN_OR_RETURN(const StatementPointer statement,
-                      statements_->compile_text(request.text, keyspace));
+                      co_await statements_->compile_text(request.text, keyspace));
   // A qualified statement keeps its id if the client prepares it again after a USE.
   const std::string id =
       compute_statement_id(statement->plan->uses_session_keyspace ? keyspace : "", request.text);
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
-  co_await run_on_all_cores(
-      [&] { processors_by_core_[get_core_id()]->adopt_statement(id, request.text, keyspace); });
+  co_await run_on_all_cores([&] {
+    return processors_by_core_[get_core_id()]->adopt_statement(id, request.text, keyspace);
+  });
   response.body.clear();
   protocol::append_prepared_result(response.body, describe_plan(*statement->plan, id));
   co_return Result<>();
@@ -154,7 +156,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     } else {
       compiled_query_count_.increment();
       CO_ASSIGN_OR_RETURN(statements.emplace_back(),
-                          statements_->compile_text(entry.statement, session.keyspace));
+                          co_await statements_->compile_text(entry.statement, session.keyspace));
       co_await yield_if_needed();
     }
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements.back()->plan));

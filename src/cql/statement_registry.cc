@@ -3,6 +3,12 @@
 #include "cluster/cluster_service.h"
 
 namespace widecore::cql {
+namespace {
+
+// Compiling this much takes up to about 0.3 ms.
+constexpr size_t kMaxInlineTextSize = 4_KiB;
+
+}  // namespace
 
 StatementPointer StatementRegistry::attach_placement(
     std::shared_ptr<const StatementPlan> plan) const {
@@ -18,12 +24,20 @@ StatementPointer StatementRegistry::attach_placement(
                                              metadata.get_epoch());
 }
 
-Result<StatementPointer> StatementRegistry::compile_text(std::string_view text,
-                                                         std::string_view keyspace) const {
-  ASSIGN_OR_RETURN(StatementPlan plan,
-                   compile_statement(text, keyspace, services_.cluster.get_metadata()->get_schema(),
-                                     services_.system_schema));
-  return attach_placement(std::make_shared<StatementPlan>(std::move(plan)));
+Task<Result<StatementPointer>> StatementRegistry::compile_text(std::string_view text,
+                                                               std::string keyspace) {
+  while (true) {
+    const auto metadata = services_.cluster.get_metadata();
+    CO_ASSIGN_OR_RETURN(StatementPlan plan,
+                        co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
+                          return compile_statement(text, keyspace, metadata->get_schema(),
+                                                   services_.system_schema);
+                        }));
+    // A table may have changed during the compilation.
+    if (auto statement = attach_placement(std::make_shared<StatementPlan>(std::move(plan)))) {
+      co_return statement;
+    }
+  }
 }
 
 StatementPointer StatementRegistry::find_statement(Bytes id) {

@@ -10,11 +10,11 @@ namespace widecore::cql {
 // Compiles statements against the current metadata, and keeps the prepared ones of one core.
 class StatementRegistry {
  public:
-  explicit StatementRegistry(const ExecutionServices& services)
+  explicit StatementRegistry(ExecutionServices& services)
       : services_(services), cache_(services.options.statement_cache_bytes) {}
 
-  // Errors: those of compile_statement().
-  Result<StatementPointer> compile_text(std::string_view text, std::string_view keyspace) const;
+  // A large `text` is compiled on the auxiliary thread. Errors: those of compile_statement().
+  Task<Result<StatementPointer>> compile_text(std::string_view text, std::string keyspace);
 
   // Returns nullptr if `id` is unknown, or if a table of the statement was changed or dropped.
   StatementPointer find_statement(Bytes id);
@@ -24,7 +24,7 @@ class StatementRegistry {
   // Returns nullptr if a table of `plan` is no longer current.
   StatementPointer attach_placement(std::shared_ptr<const StatementPlan> plan) const;
 
-  const ExecutionServices& services_;
+  ExecutionServices& services_;
   StatementCache cache_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "cql/execution/batch_log.h"
 #include "cql/execution/cell_collector.h"
+#include "cql/execution/long_job_runner.h"
 #include "cql/query_options.h"
 #include "model/schema.h"
 
@@ -14,6 +15,7 @@ struct ExecutionServices {
   const QueryOptions options;
   const Schema system_schema;
   WriteClock write_clock;
+  LongJobRunner long_jobs;
   BatchLog batch_log{cluster, coordinator, options};
 };
 

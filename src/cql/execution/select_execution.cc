@@ -13,6 +13,8 @@ namespace {
 
 // The partitions of an IN relation that are read concurrently.
 constexpr size_t kMaxConcurrentReads = 32;
+// More rows of a system table are encoded on the auxiliary thread.
+constexpr size_t kMaxInlineSystemRowCount = 100;
 
 Result<uint32_t> evaluate_limit(const std::optional<Term>& term, EvaluationContext& context,
                                 std::string_view name) {
@@ -39,6 +41,10 @@ class SelectExecution {
   Result<> bind_request(std::span<const BindMarker> markers,
                         const protocol::QueryParameters& parameters, ByteBuffer& output);
 
+  // A system table must be loaded before it is read.
+  bool is_system_table() const { return replica_map_ == nullptr; }
+  Task<> load_system_table();
+
   // Whether the page starts with the only selected partition.
   bool is_single_partition() const { return keys_.size() == 1 && !paging_state_; }
   Task<Result<ReadResult>> read_single_partition() {
@@ -57,7 +63,6 @@ class SelectExecution {
   Result<> bind_keys();
   Result<> bind_deadline(ConsistencyLevel consistency);
   Result<PageOptions> bind_page_options(const protocol::QueryParameters& parameters);
-  void load_system_table();
 
   ReadCommand make_command(Bytes key, Bytes ranges) const {
     return {.key = {plan_.table->table_id, compute_token(key), key},
@@ -161,7 +166,7 @@ Result<PageOptions> SelectExecution::bind_page_options(
   return options;
 }
 
-void SelectExecution::load_system_table() {
+Task<> SelectExecution::load_system_table() {
   BytesList key_prefix;
   const Restrictions& restrictions = plan_.restrictions;
   if (keys_.size() == 1 && plan_.table->partition_key_count == 1) {
@@ -171,8 +176,11 @@ void SelectExecution::load_system_table() {
       if (candidates && candidates->size() == 1) key_prefix.push_back(candidates->front());
     }
   }
-  system_table_.emplace(*plan_.table, read_system_table(services_.cluster, services_.system_schema,
-                                                        *plan_.table, key_prefix));
+  std::vector<SystemRow> rows = co_await read_system_table(
+      services_.cluster, services_.long_jobs, services_.system_schema, *plan_.table, key_prefix);
+  system_table_ = co_await services_.long_jobs.run_job(rows.size() > kMaxInlineSystemRowCount, [&] {
+    return SystemTableReader(*plan_.table, std::exchange(rows, {}));
+  });
 }
 
 Result<> SelectExecution::bind_request(std::span<const BindMarker> markers,
@@ -183,7 +191,6 @@ Result<> SelectExecution::bind_request(std::span<const BindMarker> markers,
   RETURN_IF_ERROR(bind_keys());
   RETURN_IF_ERROR(bind_deadline(parameters.consistency));
   ASSIGN_OR_RETURN(const PageOptions options, bind_page_options(parameters));
-  if (replica_map_ == nullptr) load_system_table();
   page_.emplace(plan_, filter_, context_, options, get_wall_seconds(context_), output);
   return {};
 }
@@ -283,6 +290,8 @@ Task<Result<>> execute_select(ExecutionServices& services, StatementPointer stat
                               const protocol::QueryParameters& parameters, Response& response) {
   SelectExecution execution(services, *statement);
   CO_RETURN_IF_ERROR(execution.bind_request(statement->plan->markers, parameters, response.body));
+  if (execution.is_system_table()) [[unlikely]]
+    co_await execution.load_system_table();
   if (execution.is_single_partition()) [[likely]] {
     const Result<ReadResult> result = co_await execution.read_single_partition();
     if (!result) co_return std::unexpected(result.error());

@@ -4,6 +4,7 @@
 #include "cql/access/role_execution.h"
 #include "cql/ddl/ddl.h"
 #include "cql/system/describe.h"
+#include "cql/system/schema_rows.h"
 
 namespace widecore::cql {
 namespace {
@@ -20,11 +21,11 @@ Result<> use_keyspace(const ExecutionServices& services, const UseStatement& sta
   return {};
 }
 
-Result<> describe_objects(const ExecutionServices& services, const DescribeStatement& statement,
-                          std::string_view keyspace, Response& response) {
-  const cluster::ClusterMetadata& metadata = *services.cluster.get_metadata();
+Result<> describe_objects(const cluster::ClusterMetadata& metadata, const Schema& system_schema,
+                          const DescribeStatement& statement, std::string_view keyspace,
+                          Response& response) {
   ASSIGN_OR_RETURN(const DescribeResult result,
-                   execute_describe(statement, {metadata.get_schema(), services.system_schema,
+                   execute_describe(statement, {metadata.get_schema(), system_schema,
                                                 metadata.get_cluster_name(), keyspace}));
   const TableSchema table{.keyspace = "system", .name = "describe"};
   std::vector<protocol::ColumnSpec> columns;
@@ -72,7 +73,11 @@ Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer sta
     co_return use_keyspace(services, *use, session, response);
   }
   if (const auto* describe = std::get_if<DescribeStatement>(&plan.statement)) {
-    co_return describe_objects(services, *describe, plan.keyspace, response);
+    const auto metadata = services.cluster.get_metadata();
+    co_return co_await services.long_jobs.run_job(is_large_schema(metadata->get_schema()), [&] {
+      return describe_objects(*metadata, services.system_schema, *describe, plan.keyspace,
+                              response);
+    });
   }
   if (const auto* role = std::get_if<RoleStatement>(&plan.statement)) {
     co_return co_await execute_role_statement(services, *role, plan.keyspace, response);

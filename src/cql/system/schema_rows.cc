@@ -93,6 +93,20 @@ void write_column_rows(SystemRowWriter& writer, const TableSchema& table) {
 
 }  // namespace
 
+bool is_large_schema(const Schema& schema) {
+  constexpr size_t kMaxObjectCount = 200;
+  size_t object_count = 0;
+  for (const auto& [name, keyspace] : schema.keyspaces) {
+    object_count += 1 + keyspace->user_types.size();
+    for (const auto& entry : keyspace->tables) {
+      if (object_count > kMaxObjectCount) break;
+      object_count += entry.second->columns.size();
+    }
+    if (object_count > kMaxObjectCount) return true;
+  }
+  return false;
+}
+
 std::vector<SystemRow> list_schema_rows(const Schema& schema, const Schema& system_schema,
                                         const TableSchema& table,
                                         std::span<const Bytes> key_prefix) {

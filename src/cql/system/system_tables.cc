@@ -41,33 +41,40 @@ void write_local_row(SystemRowWriter& writer, const cluster::ClusterService& clu
   writer.set_value("partitioner", protocol::kPartitionerName);
 }
 
-void write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& cluster,
-                     std::span<const Bytes> key_prefix) {
-  const cluster::ClusterMetadata& metadata = *cluster.get_metadata();
+Task<> write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& cluster,
+                       std::span<const Bytes> key_prefix) {
+  const auto metadata = cluster.get_metadata();
   std::map<Bytes, const cluster::NodeInfo*> peers;
-  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
     const Bytes address = node.address.ip.view();
-    if (node.id == metadata.get_local_node_id() || !node.is_in_current_ring()) continue;
+    if (node.id == metadata->get_local_node_id() || !node.is_in_current_ring()) continue;
     if (key_prefix.empty() || key_prefix[0] == address) peers[address] = &node;
   }
   for (const auto& [address, node] : peers) {
     start_node_row(writer, cluster, *node);
     writer.set_value("peer", address);
+    co_await yield_if_needed();
   }
 }
 
 }  // namespace
 
-std::vector<SystemRow> read_system_table(const cluster::ClusterService& cluster,
-                                         const Schema& system_schema, const TableSchema& table,
-                                         std::span<const Bytes> key_prefix) {
+Task<std::vector<SystemRow>> read_system_table(const cluster::ClusterService& cluster,
+                                               LongJobRunner& long_jobs,
+                                               const Schema& system_schema,
+                                               const TableSchema& table,
+                                               std::span<const Bytes> key_prefix) {
   if (table.keyspace == "system_schema") {
-    return list_schema_rows(cluster.get_metadata()->get_schema(), system_schema, table, key_prefix);
+    const auto metadata = cluster.get_metadata();
+    const Schema& schema = metadata->get_schema();
+    co_return co_await long_jobs.run_job(key_prefix.size() < 2 && is_large_schema(schema), [&] {
+      return list_schema_rows(schema, system_schema, table, key_prefix);
+    });
   }
   SystemRowWriter writer(table);
   if (table.name == "local") write_local_row(writer, cluster);
-  if (table.name == "peers") write_peer_rows(writer, cluster, key_prefix);
-  return writer.release_rows();
+  if (table.name == "peers") co_await write_peer_rows(writer, cluster, key_prefix);
+  co_return writer.release_rows();
 }
 
 }  // namespace widecore::cql

@@ -18,6 +18,44 @@ TEST_F(ModificationTest, OnlyInsertWritesARowMarker) {
   EXPECT_EQ(select_rows("SELECT c, v FROM t"), "1 null");
 }
 
+TEST_F(ModificationTest, KeepsTheScaleOfDecimalKeys) {
+  execute_statements(
+      {"CREATE TABLE d (p int, c decimal, v int, s set<decimal>, m map<decimal, text>, PRIMARY KEY "
+       "(p, c))",
+       "INSERT INTO d (p, c, s, m) VALUES (1, 1.50, {2.0, 1E+3, 7}, {0.00: 'a', 3: ''})",
+       "UPDATE d SET m[4.10] = 'b', s = s - {7.0} WHERE p = 1 AND c = 1.5",
+       "UPDATE d SET v = 1 WHERE p = 2 AND c IN (2.00, 3, 4.0)"});
+  EXPECT_EQ(select_rows("SELECT c, s, m FROM d WHERE p = 1 AND c = 1.500"),
+            "1.50 [2.0, 1E+3] {'0.00': 'a', '3': '', '4.10': 'b'}");
+  EXPECT_EQ(select_rows("SELECT c FROM d WHERE p = 2"), "2.00; 3; 4.0");
+  execute_statements({"DELETE v FROM d WHERE p = 2 AND c = 2",
+                      "DELETE FROM d WHERE p = 2 AND c = 4", "INSERT INTO d (p, c) VALUES (2, 4)"});
+  EXPECT_EQ(select_rows("SELECT c FROM d WHERE p = 2 GROUP BY p LIMIT 1"), "3");
+  EXPECT_EQ(select_rows("SELECT c FROM d WHERE p = 2"), "3; 4");
+}
+
+TEST_F(ModificationTest, KeepsTheScaleOfAClusteringValueAfterALaterWriteExpires) {
+  execute_statements({"CREATE TABLE d (p int, c decimal, v int, PRIMARY KEY (p, c))",
+                      "INSERT INTO d (p, c) VALUES (1, 1.50)",
+                      "UPDATE d USING TTL 1 SET v = 1 WHERE p = 1 AND c IN (1.50, 2.50)"});
+  simulation_.run_task(machine_, []() -> Task<> { co_await sleep_for(3s); });
+  EXPECT_EQ(select_rows("SELECT c, v FROM d"), "1.50 null");
+}
+
+TEST_F(ModificationTest, ExecutesLargeStatementsAndListsALargeSchema) {
+  std::string columns;
+  for (int index = 0; index < 500; ++index) columns += fmt::format("column_{} int, ", index);
+  execute_statements({fmt::format("CREATE TABLE wide ({} p int PRIMARY KEY)", columns)});
+  EXPECT_EQ(select_rows("SELECT count(*) FROM system_schema.columns WHERE keyspace_name = 'test'"),
+            "505");
+  EXPECT_EQ(fetch_page("DESCRIBE KEYSPACE test", {}).rows.size(), 3);
+  const std::string insert = "INSERT INTO wide (p) VALUES (7)" + std::string(10000, ' ');
+  const std::string id = prepare_statement(insert).statement_id;
+  for (uint32_t core = 0; core < kCoreCount; ++core)
+    ASSERT_OK(send_request(protocol::ExecuteRequest{id}));
+  EXPECT_EQ(select_rows("SELECT p FROM wide"), "7");
+}
+
 TEST_F(ModificationTest, DeletesRowsRangesAndPartitions) {
   execute_statements(
       {"UPDATE t SET v = 0, s = 5 WHERE p = 1 AND c IN (1, 2, 3, 4, 5)",
