@@ -17,6 +17,24 @@ carries the segment's random id, so a stored value cannot imitate one.
 After SIGKILL, the last write may be readable and not yet durable. Replaying it and appending after it
 would turn a later power loss into a false gap, so recovery syncs each segment that it replays.
 
+## Damage to the last batch
+
+A gap needs a later batch. Damage to the last one passed for a torn write, and an independent check got
+stale `QUORUM` reads from it while the other holder was down.
+
+| Option | Verdict |
+|---|---|
+| A commit record after each batch | A second sync for each write, or a window without it |
+| Treat every invalid tail as a loss | After a real torn write the node would wait for all replicas, and not serve while one is dead |
+| Checksums of the sectors in the batch header | A wrong sector of a reused segment may be old or damaged; the header cannot tell |
+| Each sector checksums itself, from the segment's creation on | Chosen |
+
+A torn write leaves each sector old or new, and both are valid. The cost is 0.8% of the log's space, one
+copy of each batch, and a second CRC. The checksum includes the sector's address, so zeros are damage
+too, and a copying tool finds no holes to make. Marker files cover a removed or truncated segment; a
+list in one file was rejected because it cannot be replaced on a full disk. What remains undetectable
+locally is a sector that returns to its exact earlier contents, which is a rollback.
+
 ## How long to batch syncs
 
 Without a timer, each core syncs about 3,000 times a second at moderate load, which on the standard

@@ -60,13 +60,23 @@ Task<Result<>> Flusher::flush_memtables() {
   co_return {};
 }
 
+Task<Result<>> Flusher::record_data_loss() {
+  if (has_lost_data_) co_return {};
+  co_return co_await save_data_loss(true);
+}
+
 Task<Result<>> Flusher::clear_data_loss() {
   // The checkpoint must pass the gap, or the next replay would report it again.
   CO_RETURN_IF_ERROR(co_await flush_memtables());
+  co_return co_await save_data_loss(false);
+}
+
+Task<Result<>> Flusher::save_data_loss(bool has_lost_data) {
   const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
   RunWriter writer(tree_, 0);
-  CO_RETURN_IF_ERROR(co_await commit_checkpoint(writer, {memtables_.get_flushed_sequence()}));
-  has_lost_data_ = false;
+  CO_RETURN_IF_ERROR(
+      co_await commit_checkpoint(writer, {memtables_.get_flushed_sequence(), has_lost_data}));
+  has_lost_data_ = has_lost_data;
   co_return {};
 }
 

@@ -29,11 +29,12 @@ class Flusher {
   uint64_t get_flush_count() const { return flush_count_.get_value(); }
 
   bool has_lost_data() const { return has_lost_data_; }
-  // The next checkpoint records it; until then each replay finds the gap in the log again.
-  void record_data_loss() { has_lost_data_ = true; }
+  // Both are durable.
+  Task<Result<>> record_data_loss();
   Task<Result<>> clear_data_loss();
 
  private:
+  Task<Result<>> save_data_loss(bool has_lost_data);
   Task<> run_loop();
   Task<Result<>> write_memtable(const MemtableSet::Generation& generation);
   void update_shares() const;

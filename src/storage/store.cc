@@ -198,12 +198,11 @@ void Store::Components::apply_record(const LogRecord& record) {
 
 Task<Result<>> Store::Components::replay_log() {
   const auto replay = [this](const LogBatch& batch) { return replay_batch(batch); };
-  const auto report_gap = [this](LogSequence first, LogSequence last) {
-    log_error("{}: the commit log is damaged, and its records {} to {} are lost", options.directory,
-              first, last);
-    flusher.record_data_loss();
+  const auto record_loss = [this](std::string reason) {
+    log_error("{}: the commit log has lost records: {}", options.directory, reason);
+    return flusher.record_data_loss();
   };
-  co_return co_await log.recover_records(memtables.get_flushed_sequence(), replay, report_gap);
+  co_return co_await log.recover_records(memtables.get_flushed_sequence(), replay, record_loss);
 }
 
 Task<> Store::Components::replay_batch(const LogBatch& batch) {
@@ -334,6 +333,8 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
 }
 
 bool Store::owns_token(Token token) const { return components_.owns_token(token); }
+
+size_t Store::get_max_record_size() const { return components_.log.get_max_record_size(); }
 
 Result<LogSequence> Store::submit_write(const Mutation& mutation, Bytes origin,
                                         WriteListener* listener, uint64_t tag) {

@@ -47,6 +47,8 @@ class Store {
   static Task<Result<std::unique_ptr<Store>>> open(StoreOptions options);
 
   bool owns_token(Token token) const;
+  // The limit of the encoded size of a mutation and its origin.
+  size_t get_max_record_size() const;
 
   // Copies `mutation` and `origin` into the next log write. The write then cannot fail (a failed
   // sync aborts the process), but waits while the memtables are full. `listener`, if not null, is
@@ -88,7 +90,7 @@ class Store {
   void set_purge_horizon(std::function<WallSeconds(TableId, Token)> get_horizon);
 
   // Tells whether acknowledged writes of unknown tokens are missing, because the log is damaged
-  // before its tail or the manifest is lost. It is known at opening, and stays true over restarts
+  // or the manifest is lost. It is known at opening, and stays true over restarts
   // until clear_data_loss(). Reads fail with corruption meanwhile, except with
   // LostSpanPolicy::ignore.
   bool has_lost_data() const;

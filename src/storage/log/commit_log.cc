@@ -35,9 +35,9 @@ CommitLog::CommitLog(CommitLogOptions options)
       written_bytes_(register_counter("widecore_log_written_bytes_total",
                                       "Bytes written to the commit log, including padding.")) {}
 
-Task<Result<>> CommitLog::recover_records(
-    LogSequence flushed_sequence, absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
-    absl::FunctionRef<void(LogSequence, LogSequence)> report_gap) {
+Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
+                                          absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
+                                          LossRecorder record_loss) {
   CO_RETURN_IF_ERROR(co_await create_directories(options_.directory));
   CO_RETURN_IF_ERROR(co_await remove_incomplete_log_segments(options_.directory));
   // A killed process may have left a rename or a write unsynced. What is replayed becomes visible,
@@ -45,21 +45,25 @@ Task<Result<>> CommitLog::recover_records(
   CO_RETURN_IF_ERROR(co_await sync_directory(options_.directory));
   CO_ASSIGN_OR_RETURN(std::vector<LogSegment> segments,
                       co_await open_log_segments(options_.directory, OpenMode::read_write));
-  // A copying tool may have turned the pre-written zeros into holes. A log write into a hole fails
-  // on a full disk, which would stop the node.
-  for (LogSegment& segment : segments) {
-    const Result<> allocated = co_await segment.file.allocate_space(segment.file.get_size());
-    if (!allocated) log_warning("cannot reserve a log segment: {}", allocated.error().message);
+  if (segments.empty() && flushed_sequence != 0) {
+    CO_RETURN_IF_ERROR(co_await record_loss("it has no segment"));
   }
+  CO_RETURN_IF_ERROR(co_await check_segment_files(segments, record_loss));
   next_sequence_ = flushed_sequence + 1;
   File* last_batch_file = nullptr;
   uint64_t last_batch_start = 0;
   uint64_t last_batch_end = 0;
+  LogSequence end_sequence = 0;
+  // The batch after the last valid one may have started any of these.
+  std::vector<LogSegment*> reusable_segments;
   for (size_t index = 0; index < segments.size(); ++index) {
     LogSegment& segment = segments[index];
     const bool is_flushed =
         index + 1 < segments.size() && segments[index + 1].first_sequence <= flushed_sequence + 1;
-    if (is_flushed) continue;
+    if (is_flushed || segment.first_sequence == 0) {
+      reusable_segments.push_back(&segment);
+      continue;
+    }
     CO_RETURN_IF_ERROR(co_await segment.file.sync_data());
     LogSegmentReader reader(segment);
     while (true) {
@@ -67,10 +71,12 @@ Task<Result<>> CommitLog::recover_records(
       if (!batch) break;
       last_batch_file = &segment.file;
       last_batch_end = reader.get_batch_end_offset();
-      last_batch_start = last_batch_end - kLogBatchHeaderSize - batch->payload.size();
+      last_batch_start = reader.get_batch_start_offset();
+      end_sequence = batch->get_end_sequence();
       if (batch->get_end_sequence() <= next_sequence_) continue;
       if (batch->first_sequence > next_sequence_) {
-        report_gap(next_sequence_, batch->first_sequence - 1);
+        CO_RETURN_IF_ERROR(co_await record_loss(fmt::format(
+            "records {} to {} are missing", next_sequence_, batch->first_sequence - 1)));
       }
       co_await replay_batch(*batch);
       next_sequence_ = batch->get_end_sequence();
@@ -79,6 +85,11 @@ Task<Result<>> CommitLog::recover_records(
   }
   if (last_batch_file != nullptr) {
     CO_RETURN_IF_ERROR(co_await rewrite_synced(*last_batch_file, last_batch_start, last_batch_end));
+    CO_RETURN_IF_ERROR(
+        co_await check_tail(segments.back(), append_offset_, end_sequence, record_loss));
+  }
+  for (LogSegment* segment : reusable_segments) {
+    CO_RETURN_IF_ERROR(co_await check_tail(*segment, 0, end_sequence, record_loss));
   }
 
   for (LogSegment& segment : segments) {
@@ -98,13 +109,43 @@ Task<Result<>> CommitLog::recover_records(
   co_return {};
 }
 
+Task<Result<>> CommitLog::check_segment_files(std::span<const LogSegment> segments,
+                                              LossRecorder record_loss) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> paths,
+                      co_await list_unmatched_log_markers(options_.directory, segments));
+  for (const std::string& path : paths) {
+    CO_RETURN_IF_ERROR(
+        co_await record_loss(fmt::format("the segment of {} is missing or truncated", path)));
+    CO_RETURN_IF_ERROR(co_await remove_file(path));
+  }
+  for (const LogSegment& segment : segments) {
+    CO_RETURN_IF_ERROR(co_await create_log_marker(options_.directory, segment));
+  }
+  co_return co_await sync_directory(options_.directory);
+}
+
+// `offset` is one at which the batch after the last valid one may have been written.
+Task<Result<>> CommitLog::check_tail(LogSegment& segment, uint64_t offset, LogSequence min_sequence,
+                                     LossRecorder record_loss) {
+  CO_ASSIGN_OR_RETURN(const bool is_damaged,
+                      co_await check_batch_damage(segment, offset, min_sequence));
+  if (!is_damaged) co_return {};
+  CO_RETURN_IF_ERROR(co_await record_loss(
+      fmt::format("the batch at offset {} of {} is damaged", offset, segment.file.get_path())));
+  // A truncated segment must keep the size that its marker has.
+  if (offset + options_.alignment > segment.file.get_size()) co_return {};
+  CO_RETURN_IF_ERROR(co_await erase_log_sectors(segment, offset, options_.alignment));
+  co_return co_await segment.file.sync_data();
+}
+
 Result<LogSequence> CommitLog::append_record(const Mutation& mutation, Bytes origin,
                                              QueuedBatch::Completion completion) {
   if (spare_error_) [[unlikely]] {
     return std::unexpected(*spare_error_);
   }
   const size_t record_size = get_log_record_size(mutation, origin);
-  if (!is_last_batch_open_ || queue_.back().size + record_size > queue_.back().buffer.size()) {
+  if (!is_last_batch_open_ ||
+      queue_.back().size + record_size > get_batch_size_limit(queue_.back().buffer.size())) {
     RETURN_IF_ERROR(start_batch(record_size));
   }
   QueuedBatch& batch = queue_.back();
@@ -116,7 +157,7 @@ Result<LogSequence> CommitLog::append_record(const Mutation& mutation, Bytes ori
 
 Result<> CommitLog::start_batch(size_t record_size) {
   const size_t capacity =
-      std::max(batch_capacity_, align_up(kLogBatchHeaderSize + record_size, options_.alignment));
+      std::max(batch_capacity_, get_padded_size(kLogBatchHeaderSize + record_size));
   if (capacity > options_.segment_bytes) {
     return make_error(ErrorCode::invalid_argument,
                       "mutation of {} bytes does not fit log_segment_bytes={}", record_size,
@@ -144,19 +185,23 @@ Result<> CommitLog::start_batch(size_t record_size) {
 
 Task<const QueuedBatch*> CommitLog::commit_batch() {
   QueuedBatch& batch = queue_.front();
-  if (segments_.empty() || append_offset_ + align_up(batch.size, options_.alignment) >
-                               segments_.back().file.get_size()) {
+  if (segments_.empty() ||
+      append_offset_ + get_padded_size(batch.size) > segments_.back().file.get_size()) {
     co_await switch_segment(batch.first_sequence);
   }
   if (queue_.size() == 1) is_last_batch_open_ = false;
   LogSegment& segment = segments_.back();
-  const size_t padded_size = align_up(batch.size, options_.alignment);
-  std::memset(batch.buffer.data() + batch.size, 0, padded_size - batch.size);
+  const size_t padded_size = get_padded_size(batch.size);
   store_log_batch_header(batch.buffer.data(), segment.id, batch.get_records());
+  AlignedBuffer large_buffer;
+  if (padded_size > sector_buffer_.size()) large_buffer = AlignedBuffer(padded_size);
+  char* const sectors = (large_buffer.size() != 0 ? large_buffer : sector_buffer_).data();
+  encode_log_sectors({segment.id, append_offset_}, {batch.buffer.data(), batch.size},
+                     {sectors, padded_size});
 
   const MonotonicTime start_time = get_monotonic_time();
   const Result<> written =
-      co_await segment.file.write_synced_at(append_offset_, {batch.buffer.data(), padded_size});
+      co_await segment.file.write_synced_at(append_offset_, {sectors, padded_size});
   if (!written) {
     log_error("stopping, because a commit log write failed: {}", written.error().message);
     co_await exit_process(EXIT_FAILURE);
@@ -273,7 +318,7 @@ Task<> CommitLog::maintain_spare_segments() {
     if (!obsolete_segments_.empty()) {
       const LogSegment segment = std::move(obsolete_segments_.back());
       obsolete_segments_.pop_back();
-      const Result<> removed = co_await remove_file(segment.file.get_path());
+      const Result<> removed = co_await remove_log_segment(options_.directory, segment);
       if (!removed) log_warning("cannot remove a log segment: {}", removed.error().message);
     } else if (spare_segments_.empty()) {
       co_await add_spare_segment();

@@ -55,20 +55,26 @@ struct QueuedBatch {
 // Ownership: the constructing core, until the process ends.
 class CommitLog {
  public:
+  using LossRecorder = absl::FunctionRef<Task<Result<>>(std::string reason)>;
+
   explicit CommitLog(CommitLogOptions options);
 
   // Passes each batch with a record above `flushed_sequence` to `replay_batch`, in order, and
-  // prepares for appending. A torn tail is discarded. `report_gap` gets the first and the last
-  // sequence of records that are missing before a valid batch. Call it once, first.
-  // Errors: io_error, unsupported_version.
+  // prepares for appending. A torn tail is discarded. If synced records may be missing,
+  // `record_loss` is called, and must record that durably, because the evidence is then erased.
+  // Call it once, first. Errors: io_error, unsupported_version, and those of `record_loss`.
   Task<Result<>> recover_records(LogSequence flushed_sequence,
                                  absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
-                                 absl::FunctionRef<void(LogSequence, LogSequence)> report_gap);
+                                 LossRecorder record_loss);
 
   // Queues a record. Errors: invalid_argument (larger than a segment), overloaded, and the error
   // of segment creation while there is no spare segment.
   Result<LogSequence> append_record(const Mutation& mutation, Bytes origin,
                                     QueuedBatch::Completion completion);
+  // The limit of get_log_record_size().
+  size_t get_max_record_size() const {
+    return get_batch_size_limit(options_.segment_bytes) - kLogBatchHeaderSize;
+  }
   LogSequence get_accepted_sequence() const { return next_sequence_ - 1; }
   // Notified when the queue becomes shorter, or the log starts to refuse records.
   ConditionVariable& get_queue_progress() { return queue_progress_; }
@@ -94,6 +100,16 @@ class CommitLog {
   uint64_t get_sync_count() const { return sync_latency_.get_count(); }
 
  private:
+  static size_t get_batch_size_limit(size_t disk_bytes) {
+    return disk_bytes / kLogSectorSize * kLogSectorContentSize;
+  }
+  size_t get_padded_size(size_t batch_size) const {
+    return align_up(get_log_sectors_size(batch_size), options_.alignment);
+  }
+  Task<Result<>> check_segment_files(std::span<const LogSegment> segments,
+                                     LossRecorder record_loss);
+  Task<Result<>> check_tail(LogSegment& segment, uint64_t offset, LogSequence min_sequence,
+                            LossRecorder record_loss);
   Result<> start_batch(size_t record_size);
   void release_segments();
   void retire_segment(LogSegment segment);
@@ -114,6 +130,7 @@ class CommitLog {
   size_t queued_bytes_ = 0;
   bool is_last_batch_open_ = false;
   std::vector<QueuedBatch> unused_batches_;
+  AlignedBuffer sector_buffer_{batch_capacity_};  // For the write in flight.
   Event has_records_;
   ConditionVariable queue_progress_;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "base/checksum.h"
 #include "runtime/clock.h"
@@ -12,12 +13,12 @@
 namespace widecore::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-constexpr size_t kMinBatchAlignment = 512;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kTransferSize = 128_KiB;
 constexpr size_t kRepackedBatchSize = 32_KiB;
 constexpr std::string_view kSegmentSuffix = ".log";
 constexpr std::string_view kIncompleteSuffix = ".tmp";
+constexpr std::string_view kMarkerSuffix = ".marker";
 
 struct BatchHeader {
   uint32_t checksum;  // Of the rest of the header and the payload.
@@ -26,8 +27,18 @@ struct BatchHeader {
   LogSequence first_sequence;
   uint32_t record_count;
   uint32_t payload_size;
+
+  size_t get_sectors_size() const {
+    return get_log_sectors_size(kLogBatchHeaderSize + payload_size);
+  }
 };
 static_assert(sizeof(BatchHeader) == kLogBatchHeaderSize);
+
+BatchHeader load_batch_header(const char* sector) {
+  BatchHeader header;
+  std::memcpy(&header, sector, sizeof(header));
+  return header;
+}
 
 uint32_t compute_batch_checksum(const char* header, size_t payload_size) {
   return compute_crc32c({header + sizeof(uint32_t), header + kLogBatchHeaderSize + payload_size});
@@ -47,24 +58,22 @@ std::optional<uint64_t> parse_segment_id(std::string_view name) {
   return id;
 }
 
-Task<Result<>> write_zeros(File& file, size_t size) {
-  CO_RETURN_IF_ERROR(co_await file.allocate_space(size));
-  AlignedBuffer zeros(std::min(size, kTransferSize));
-  std::ranges::fill(zeros.span(), 0);
-  for (size_t offset = 0; offset < size; offset += zeros.size()) {
-    CO_RETURN_IF_ERROR(co_await file.write_at(offset, zeros.view().substr(0, size - offset)));
-  }
-  co_return {};
+std::string get_marker_path(std::string_view directory, const LogSegment& segment) {
+  return fmt::format("{}/{:016x}-{}{}", directory, segment.id, segment.file.get_size(),
+                     kMarkerSuffix);
 }
 
 Task<Result<>> append_batch(LogSegment& segment, const LogBatch& batch) {
   if (batch.record_count == 0) co_return {};
-  AlignedBuffer buffer(align_up(kLogBatchHeaderSize + batch.payload.size(), kDiskAlignment));
-  std::fill(std::ranges::copy(batch.payload, buffer.data() + kLogBatchHeaderSize).out,
-            buffer.data() + buffer.size(), 0);
-  store_log_batch_header(buffer.data(), segment.id, batch);
+  ByteBuffer contents;
+  contents.resize(kLogBatchHeaderSize);
+  contents.append(batch.payload);
+  store_log_batch_header(contents.data(), segment.id, batch);
+  const uint64_t offset = segment.file.get_size();
+  AlignedBuffer sectors(align_up(get_log_sectors_size(contents.size()), kDiskAlignment));
+  encode_log_sectors({segment.id, offset}, contents, sectors.span());
   segment.payload_bytes += batch.payload.size();
-  co_return co_await segment.file.write_at(segment.file.get_size(), buffer.view());
+  co_return co_await segment.file.write_at(offset, sectors.view());
 }
 
 Task<Result<>> copy_records(const LogSegment& source, LogSequence end_sequence,
@@ -111,6 +120,8 @@ Task<Result<LogSegment>> create_segment_file(
   }
   CO_RETURN_IF_ERROR(co_await sync_directory(directory));
   CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(path, OpenMode::read_write));
+  CO_RETURN_IF_ERROR(co_await create_log_marker(directory, segment));
+  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
   co_return segment;
 }
 
@@ -141,8 +152,11 @@ void store_log_batch_header(char* header, uint64_t segment_id, const LogBatch& b
 }
 
 Task<Result<LogSegment>> create_log_segment(std::string directory, size_t size) {
-  co_return co_await create_segment_file(
-      std::move(directory), [&](LogSegment& segment) { return write_zeros(segment.file, size); });
+  const auto write_contents = [&](LogSegment& segment) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await segment.file.allocate_space(size));
+    co_return co_await erase_log_sectors(segment, 0, size);
+  };
+  co_return co_await create_segment_file(std::move(directory), write_contents);
 }
 
 Task<Result<LogSegment>> repack_log_segment(std::string directory, const LogSegment& source,
@@ -171,6 +185,13 @@ Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, O
   co_return segments;
 }
 
+Task<Result<>> remove_log_segment(std::string directory, const LogSegment& segment) {
+  const Result<> removed = co_await remove_file(get_marker_path(directory, segment));
+  if (!removed && removed.error().code != ErrorCode::not_found) co_return removed;
+  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
+  co_return co_await remove_file(segment.file.get_path());
+}
+
 Task<Result<>> remove_incomplete_log_segments(std::string directory) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory));
   for (const DirectoryEntry& entry : entries) {
@@ -180,15 +201,54 @@ Task<Result<>> remove_incomplete_log_segments(std::string directory) {
   co_return {};
 }
 
+Task<Result<std::vector<std::string>>> list_unmatched_log_markers(
+    std::string directory, std::span<const LogSegment> segments) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory));
+  std::set<std::string> paths;
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.name.ends_with(kMarkerSuffix)) paths.insert(directory + "/" + entry.name);
+  }
+  for (const LogSegment& segment : segments) paths.erase(get_marker_path(directory, segment));
+  co_return std::vector(paths.begin(), paths.end());
+}
+
+Task<Result<>> create_log_marker(std::string directory, const LogSegment& segment) {
+  const std::string path = get_marker_path(directory, segment);
+  CO_ASSIGN_OR_RETURN(const bool exists, co_await check_path_exists(path));
+  if (!exists) CO_RETURN_IF_ERROR(co_await open_file(path, OpenMode::create));
+  co_return {};
+}
+
+Task<Result<bool>> check_batch_damage(const LogSegment& segment, uint64_t offset,
+                                      LogSequence min_sequence) {
+  if (offset + kLogSectorSize > segment.file.get_size()) co_return false;
+  CO_ASSIGN_OR_RETURN(AlignedBuffer sectors, co_await segment.file.read_at(offset, kLogSectorSize));
+  if (!are_log_sectors_intact({segment.id, offset}, sectors.view())) co_return true;
+  const BatchHeader header = load_batch_header(sectors.data());
+  if (header.segment_id != segment.id || header.first_sequence < min_sequence) co_return false;
+  if (offset + header.get_sectors_size() > segment.file.get_size()) co_return true;
+  CO_ASSIGN_OR_RETURN(sectors, co_await segment.file.read_at(offset, header.get_sectors_size()));
+  co_return !are_log_sectors_intact({segment.id, offset}, sectors.view());
+}
+
+Task<Result<>> erase_log_sectors(LogSegment& segment, uint64_t offset, size_t size) {
+  AlignedBuffer buffer(std::min(size, kTransferSize));
+  for (const uint64_t end = offset + size; offset < end; offset += buffer.size()) {
+    const std::span sectors = buffer.span().first(std::min(buffer.size(), end - offset));
+    encode_log_sectors({segment.id, offset}, {}, sectors);
+    CO_RETURN_IF_ERROR(co_await segment.file.write_at(offset, {sectors.data(), sectors.size()}));
+  }
+  co_return {};
+}
+
 Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch(uint64_t end_offset) {
   end_offset = std::min(end_offset, segment_.file.get_size());
-  for (; offset_ + kLogBatchHeaderSize <= end_offset; offset_ += kMinBatchAlignment) {
+  for (; offset_ + kLogBatchHeaderSize <= end_offset; offset_ += kLogSectorSize) {
     if (!is_buffered(kLogBatchHeaderSize)) {
       CO_RETURN_IF_ERROR(co_await fill_buffer(kLogBatchHeaderSize, end_offset));
     }
-    BatchHeader header;
-    std::memcpy(&header, get_buffered_data(), sizeof(header));
-    const size_t size = kLogBatchHeaderSize + header.payload_size;
+    const BatchHeader header = load_batch_header(get_buffered_data());
+    const size_t size = header.get_sectors_size();
     if (header.segment_id != segment_.id || header.first_sequence < min_sequence_ ||
         offset_ + size > end_offset) {
       continue;
@@ -196,7 +256,8 @@ Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch(uint64_t
     if (!is_buffered(size)) {
       CO_RETURN_IF_ERROR(co_await fill_buffer(size, end_offset));
     }
-    const char* data = get_buffered_data();
+    decode_log_sectors({get_buffered_data(), size}, batch_contents_);
+    const char* data = batch_contents_.data();
     if (header.checksum != compute_batch_checksum(data, header.payload_size)) continue;
     if (header.version != kFormatVersion) {
       co_return make_error(ErrorCode::unsupported_version,
@@ -206,8 +267,8 @@ Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch(uint64_t
     const LogBatch batch{header.first_sequence, header.record_count,
                          Bytes(data + kLogBatchHeaderSize, header.payload_size)};
     min_sequence_ = batch.get_end_sequence();
-    batch_end_offset_ = offset_ + size;
-    offset_ = align_up(batch_end_offset_, kMinBatchAlignment);
+    batch_start_offset_ = offset_;
+    batch_end_offset_ = offset_ += size;
     co_return batch;
   }
   co_return std::nullopt;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/file.h"
+#include "storage/log/log_sector.h"
 #include "storage/log_record.h"
 
 // The files of the commit log, which docs/storage.md specifies.
@@ -54,7 +55,7 @@ struct LogSegment {
   uint64_t payload_bytes = 0;
 };
 
-// Creates a zero-filled segment of `size` bytes, durably.
+// Creates an empty segment of `size` bytes, durably.
 Task<Result<LogSegment>> create_log_segment(std::string directory, size_t size);
 // Durably creates a segment with the intact records of `source` below `end_sequence`, in large
 // batches and without free space. `source` must stay open.
@@ -62,8 +63,23 @@ Task<Result<LogSegment>> repack_log_segment(std::string directory, const LogSegm
                                             LogSequence end_sequence);
 // Opens the segments of `directory`, in ascending order of first_sequence.
 Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, OpenMode mode);
+Task<Result<>> remove_log_segment(std::string directory, const LogSegment& segment);
 // Removes the files that a crash during create_log_segment() left.
 Task<Result<>> remove_incomplete_log_segments(std::string directory);
+
+// Each segment has a marker, an empty file whose name has the segment's id and size. Returns the
+// paths of the markers that match none of `segments`: their segments were removed or truncated.
+Task<Result<std::vector<std::string>>> list_unmatched_log_markers(
+    std::string directory, std::span<const LogSegment> segments);
+// Creates the marker of `segment` if it has none, not durably.
+Task<Result<>> create_log_marker(std::string directory, const LogSegment& segment);
+
+// Tells whether `offset`, at which no valid batch starts, may hold a damaged batch with records
+// from `min_sequence` on. Otherwise such a batch was never written there, or was torn.
+Task<Result<bool>> check_batch_damage(const LogSegment& segment, uint64_t offset,
+                                      LogSequence min_sequence);
+// Overwrites a range with empty sectors, not durably.
+Task<Result<>> erase_log_sectors(LogSegment& segment, uint64_t offset, size_t size);
 
 // Reads the valid batches of a segment in order. It skips damaged sectors, and the batches of the
 // segment's earlier uses, which have lower sequences than those before them.
@@ -75,7 +91,8 @@ class LogSegmentReader {
   // payload is valid until the next call.
   // Errors: io_error, unsupported_version.
   Task<Result<std::optional<LogBatch>>> read_next_batch(uint64_t end_offset = UINT64_MAX);
-  // The file offset after the last returned batch.
+  // The sectors of the last returned batch.
+  uint64_t get_batch_start_offset() const { return batch_start_offset_; }
   uint64_t get_batch_end_offset() const { return batch_end_offset_; }
 
  private:
@@ -87,6 +104,8 @@ class LogSegmentReader {
   AlignedBuffer buffer_;
   uint64_t buffer_offset_ = 0;
   uint64_t offset_ = 0;
+  ByteBuffer batch_contents_;
+  uint64_t batch_start_offset_ = 0;
   uint64_t batch_end_offset_ = 0;
   LogSequence min_sequence_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "simulation/framework/fault_injector.h"
 
 #include "base/logging.h"
+#include "storage/log/log_sector.h"
 #include "storage/store.h"
 
 namespace widecore::simulation {
@@ -263,11 +264,21 @@ Result<> FaultInjector::start_stalled_writes() {
 }
 
 void FaultInjector::corrupt_random_byte(SimulatedDisk& disk) {
-  const std::vector<std::string> paths = disk.list_files();
+  std::vector<std::string> paths = disk.list_files();
+  std::erase_if(paths, [](const std::string& path) { return path.ends_with(".marker"); });
   if (paths.empty()) return;
   const std::string& path = paths[random_.draw_below(paths.size())];
-  // Most of a log segment is zeros that were never used.
-  const size_t used_size = disk.read_file(path)->find_last_not_of('\0') + 1;
+  // Most of a log segment is sectors that were never used: zeros and a checksum.
+  const std::string contents = *disk.read_file(path);
+  size_t used_size = contents.find_last_not_of('\0') + 1;
+  if (path.ends_with(".log")) {
+    used_size = contents.size();
+    while (used_size >= storage::kLogSectorSize &&
+           contents.find_first_not_of('\0', used_size - storage::kLogSectorSize) >=
+               used_size - sizeof(uint32_t)) {
+      used_size -= storage::kLogSectorSize;
+    }
+  }
   if (used_size == 0) return;
   const size_t offset = random_.draw_below(used_size);
   log_info("corrupting byte {} of {}", offset, path);

@@ -128,6 +128,41 @@ TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
   }
 }
 
+// Neither node 1 nor a witness has recorded a position that includes the write.
+TEST_F(RecoveryTest, DamageToTheLastLogBatchIsDetectedWhileTheOtherHolderIsDown) {
+  constexpr Bytes kKey = "the last key";
+  machines_[2]->cut_power();
+  ASSERT_OK(write_at_quorum(0, kKey));
+  for (const size_t index : {0, 1}) machines_[index]->cut_power();
+  for (const std::string& path : get_disk().list_files("/data/core0/log")) {
+    const size_t offset = get_disk().read_file(path)->find(kKey);
+    if (offset != std::string::npos) get_disk().corrupt_byte(path, offset);
+  }
+  start_node(2);
+  restart_node(1);
+  EXPECT_FALSE(can_serve_key(kKey));
+  restart_node(0);
+  EXPECT_TRUE(can_serve_key(kKey));
+  EXPECT_EQ(read_from_store(1, kKey), row_);
+}
+
+TEST_F(RecoveryTest, NodeWithATornWriteServesWhileOnePeerIsDead) {
+  machines_[2]->cut_power();
+  get_disk().get_options().min_latency = get_disk().get_options().max_latency = 1ms;
+  const ByteBuffer row = storage::encode_changes({{.position = storage::make_row_position(0, 0),
+                                                   .liveness = {1},
+                                                   .value = std::string(30_KiB, 'v')}});
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    run_on_node(1, 0, [&](CoreServices& node) {
+      EXPECT_OK(
+          node.store->submit_write({{table_id_, compute_token("key"), "key"}, row}, {}, nullptr));
+    });
+    simulation_.run_for(500us);
+    restart_node(1);
+    EXPECT_TRUE(can_serve_key("key"));
+  }
+}
+
 TEST_F(RecoveryTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
   machines_[2]->cut_power();
   const auto snapshot = get_disk().take_snapshot();

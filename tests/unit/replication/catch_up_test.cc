@@ -135,8 +135,9 @@ TEST_F(CatchUpTest, DamagedLogIsReportedAndIntactRecordsAreSent) {
   write_keys(2000, 512);
   cluster.get_machine(0).kill_process();
   SimulatedDisk& disk = cluster.get_machine(1).get_disk();
-  for (const std::string& path : disk.list_files("/core0/log"))
-    disk.corrupt_byte(path, 100_KiB + 100);
+  for (const std::string& path : disk.list_files("/core0/log")) {
+    if (path.ends_with(".log")) disk.corrupt_byte(path, 100_KiB + 100);
+  }
   record_repairs(1);
   cluster.start_node(2);
   heal_and_wait();

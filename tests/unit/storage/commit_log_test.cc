@@ -49,6 +49,15 @@ class CommitLogTest : public StoreFixture {
     const Location location = locate_record(index);
     disk_.corrupt_byte(location.path, location.offset);
   }
+  void expect_loss_until_cleared() {
+    for (int restart = 0; restart < 2; ++restart) {
+      ASSERT_OK(reopen_store());
+      EXPECT_TRUE(store_->has_lost_data());
+    }
+    ASSERT_OK(run_task([&] { return store_->clear_data_loss(); }));
+    ASSERT_OK(reopen_store());
+    EXPECT_FALSE(store_->has_lost_data());
+  }
   // Reads to the end of the log, and returns the number of records.
   size_t drain_cursor(LogCursor& cursor) {
     size_t count = 0;
@@ -64,16 +73,96 @@ class CommitLogTest : public StoreFixture {
   SimulatedDisk& disk_ = machine_.get_disk();
 };
 
-TEST_F(CommitLogTest, DiscardsTornTailWithoutReportingLoss) {
-  write_records(0, 10);
-  corrupt_record(9);
-  ASSERT_OK(reopen_store());
-  EXPECT_FALSE(store_->has_lost_data());
-  EXPECT_THAT(find_missing_records(10), testing::ElementsAre(9));
-  write_records(9, 20);
-  ASSERT_OK(reopen_store());
-  EXPECT_FALSE(store_->has_lost_data());
-  EXPECT_THAT(find_missing_records(20), testing::IsEmpty());
+TEST_F(CommitLogTest, DiscardsEveryTearOfTheLastBatchWithoutReportingLoss) {
+  constexpr size_t kSectorCount = 4;
+  // The second round writes over the batches of a recycled segment.
+  for (const int record_count : {10, 2000}) {
+    write_records(store_->get_durable_sequence(), record_count);
+    ASSERT_OK(flush_memtables());
+    const Location last = locate_record(record_count - 1);
+    const size_t start = align_up(last.offset, kLogSectorSize);
+    const std::string old_contents = *disk_.read_file(last.path);
+    ASSERT_OK(write_partition(make_key("torn"), encode_row(0, 0, 1800)));
+    machine_.cut_power();
+    const std::string new_contents = *disk_.read_file(last.path);
+    const SimulatedDisk::Snapshot snapshot = disk_.take_snapshot();
+    for (size_t written_mask = 0; written_mask + 1 < 1 << kSectorCount; ++written_mask) {
+      if (machine_.is_running()) machine_.cut_power();
+      disk_.restore_snapshot(snapshot);
+      std::string contents = old_contents;
+      for (size_t sector = 0; sector < kSectorCount; ++sector) {
+        const size_t offset = start + sector * kLogSectorSize;
+        if ((written_mask >> sector & 1) == 0) continue;
+        contents.replace(offset, kLogSectorSize, new_contents, offset, kLogSectorSize);
+      }
+      disk_.write_file(last.path, contents);
+      ASSERT_OK(reopen_store());
+      EXPECT_FALSE(store_->has_lost_data()) << "written_mask " << written_mask;
+      EXPECT_EQ(store_->get_durable_sequence(), record_count);
+    }
+  }
+}
+
+TEST_F(CommitLogTest, ReportsDamageToEachPartOfTheLastBatch) {
+  write_records(0, 3);
+  ASSERT_OK(write_partition(make_key("last"), encode_row(0, 0, 1200)));
+  machine_.cut_power();
+  const std::string path = locate_record(0).path;
+  const SimulatedDisk::Snapshot snapshot = disk_.take_snapshot();
+  for (size_t offset = 3 * kLogSectorSize; offset < 6 * kLogSectorSize; offset += 7) {
+    disk_.restore_snapshot(snapshot);
+    disk_.corrupt_byte(path, offset);
+    ASSERT_OK(reopen_store());
+    // Damage to padding loses nothing.
+    EXPECT_NE(store_->has_lost_data(), store_->get_durable_sequence() == 4) << "offset " << offset;
+    machine_.cut_power();
+  }
+}
+
+TEST_F(CommitLogTest, ReportsDamageToTheOnlyBatchOfNewAndRecycledSegments) {
+  for (const int record_count : {129, 20 * 128 + 1}) {
+    write_records(store_->get_durable_sequence(), record_count);
+    ASSERT_LT(locate_record(record_count - 1).offset, kLogSectorSize);
+    corrupt_record(record_count - 1);
+    expect_loss_until_cleared();
+  }
+}
+
+TEST_F(CommitLogTest, ReportsZeroedTruncatedAndRemovedTail) {
+  const std::function<void(const Location&)> damage_functions[] = {
+      [&](const Location& last) {
+        std::string contents = *disk_.read_file(last.path);
+        std::fill(contents.begin() + align_down(last.offset, kLogSectorSize), contents.end(), 0);
+        disk_.write_file(last.path, contents);
+      },
+      [&](const Location& last) {
+        const size_t size = align_down(last.offset, kLogSectorSize);
+        disk_.write_file(last.path, disk_.read_file(last.path)->substr(0, size));
+      },
+      [&](const Location& last) { disk_.remove_file(last.path); },
+      [&](const Location&) {
+        for (const std::string& path : disk_.list_files("/data/log")) disk_.remove_file(path);
+      }};
+  for (const auto& damage_tail : damage_functions) {
+    machine_.cut_power();
+    disk_.wipe_contents();
+    ASSERT_OK(reopen_store());
+    write_records(0, 100);
+    ASSERT_OK(flush_memtables());
+    write_records(100, 140);
+    machine_.cut_power();
+    damage_tail(locate_record(139));
+    expect_loss_until_cleared();
+  }
+}
+
+// A copying tool turns blocks of zeros into holes, and a write into a hole fails on a full disk.
+TEST_F(CommitLogTest, SegmentsHaveNoSectorOfZeros) {
+  write_records(0, 3);
+  for (const std::string& path : disk_.list_files("/data/log")) {
+    if (!path.ends_with(".log")) continue;
+    EXPECT_EQ(disk_.read_file(path)->find(std::string(kLogSectorSize, '\0')), std::string::npos);
+  }
 }
 
 TEST_F(CommitLogTest, ReportsDamageBeforeTailUntilCleared) {
@@ -121,7 +210,7 @@ TEST_F(CommitLogTest, ReportsMissingAndTruncatedSegments) {
   disk_.write_file(path, disk_.read_file(path)->substr(0, 1000));
   ASSERT_OK(reopen_store());
   EXPECT_TRUE(store_->has_lost_data());
-  EXPECT_EQ(find_missing_records(300).size(), 126);
+  EXPECT_EQ(find_missing_records(300).size(), 127);
   machine_.cut_power();
   disk_.remove_file(path);
   ASSERT_OK(reopen_store());
@@ -144,7 +233,7 @@ TEST_F(CommitLogTest, RefusesUnknownFormatVersion) {
   machine_.cut_power();
   const std::string path = locate_record(0).path;
   std::string contents = *disk_.read_file(path);
-  store_little_endian<uint32_t>(contents.data() + 4, 2);
+  store_little_endian<uint32_t>(contents.data() + 4, 3);
   const auto payload_size = load_little_endian<uint32_t>(contents.data() + 28);
   store_little_endian(contents.data(), compute_crc32c(contents.substr(4, 28 + payload_size)));
   disk_.write_file(path, contents);
@@ -161,7 +250,8 @@ TEST_F(CommitLogTest, RecyclesSegmentsWithoutReplayingTheirOldRecords) {
     EXPECT_EQ(store_->get_durable_sequence(), count);
   }
   // The writes filled 40 segments.
-  EXPECT_LE(disk_.list_files("/data/log").size(), 16);
+  EXPECT_LE(get_statistics().log_bytes, 16 * 64_KiB);
+  EXPECT_LE(disk_.list_files("/data/log").size(), 2 * 16);  // Each has a marker.
 }
 
 TEST_F(CommitLogTest, ReopensWithOtherSegmentSizeAndAlignment) {
