@@ -60,11 +60,12 @@ Reading the code found 1 and 2. Each was confirmed on real processes, and repeat
 2. **A crash loop hid a rollback.** 34 starts without a witness evicted the boot that the witnesses
    knew. 44 of 200 rows were then missing at `QUORUM` with all nodes up. Fixed in `a5972cf`.
 3. **Damage to the last second of the log passes for a torn write.** While the other holder is down,
-   `QUORUM` reads miss those writes, deletes included; its return heals that. Not fixed. The
-   guarantees now exclude it.
+   `QUORUM` reads miss those writes, deletes included; its return heals that. Fixed later by
+   sector checksums; see [commit-log.md](commit-log.md).
 4. **A batch on one partition can be visible in part.** One read at `ONE`, just after a partition
    healed, returned one of the two rows of a batch. Repair and read repair copy single rows, which is
-   the probable cause. Not fixed. `docs/cql.md` now says so.
+   the probable cause. Fixed later for partitions of up to 256 KiB; see
+   [repair-isolation.md](repair-isolation.md).
 5. **A rebuild never finished after ring ranges were joined**, because the purge fence refused its
    rows. The build lacked `a365e02`; the same faults pass with it.
 

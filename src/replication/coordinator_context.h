@@ -55,6 +55,7 @@ struct CoordinatorContext {
                                   options.max_unfinished_write_bytes / 8;
                          }};
   ReadCoalescer read_coalescer;
+  Semaphore background_read_repair_slots{64};
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
   uint64_t fence_count = 0;
 };

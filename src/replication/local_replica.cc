@@ -78,7 +78,7 @@ void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
         [](ByteBuffer& output) { output.append(kNothingPendingResponse); });
   }
   metrics_.replica_reads.increment();
-  if (try_read_cached(request->command, cached_result_)) {
+  if (request->mode != ReadMode::after_sync && try_read_cached(request->command, cached_result_)) {
     responder.send_response(
         [&](ByteBuffer& output) { append_read_response(output, *request, cached_result_); });
   } else {
@@ -114,6 +114,8 @@ Task<Result<ByteBuffer>> LocalReplica::execute_read(ByteBuffer payload,
   CO_ASSIGN_OR_RETURN(const ReadRequest request, parse_read_request(payload));
   ReadResult result;
   const PartitionKey& key = request.command.key;
+  if (request.mode == ReadMode::after_sync)
+    co_await store_.wait_until_durable(deliveries_.get_last_write(key));
   CO_RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));
   CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));
   CO_RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));

@@ -34,6 +34,8 @@ enum class ReadMode : uint8_t {
   // The response is a serialized ReadResult if the coordinator has synced all of it, and otherwise
   // empty.
   tracked_data,
+  // A classic read, which first waits until the writes that the replica has received are synced.
+  after_sync,
 };
 
 // Shorter than any serialized ReadResult.

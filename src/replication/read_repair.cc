@@ -1,6 +1,7 @@
 #include "replication/read_repair.h"
 
 #include "model/merge.h"
+#include "model/result_builder.h"
 #include "replication/reconciliation.h"
 #include "replication/repair/data_chunk.h"
 #include "replication/write_round.h"
@@ -8,10 +9,23 @@
 namespace widecore::replication {
 namespace {
 
-// A blocking read repair that takes longer writes the whole result, so that any replicas count.
-constexpr Duration kRepairHedgeDelay = 2ms;
+// For the reads that precede a repair, whose latency says nothing about ordinary reads.
+constexpr RoundSettings kRepairReadSettings{.verb = kReadVerb, .fixed_hedge_delay = 2ms};
 // Fits the smallest commit log segment.
 constexpr size_t kRepairPartBytes = 16_KiB;
+
+std::vector<const ReadResult*> list_versions(std::span<const std::optional<ReadResult>> results) {
+  std::vector<const ReadResult*> versions;
+  for (const std::optional<ReadResult>& result : results) {
+    if (result) versions.push_back(&*result);
+  }
+  return versions;
+}
+
+bool has_whole_partition(const Slice& slice, std::span<const ReadResult* const> versions) {
+  return slice.ranges.empty() && slice.group_component_count == 0 &&
+         std::ranges::none_of(versions, &ReadResult::has_more);
+}
 
 }  // namespace
 
@@ -20,14 +34,8 @@ Task<Result<ReadResult>> MismatchResolver::resolve_answers(const ReadRound& firs
   context_.metrics.read_mismatches.increment();
   CO_ASSIGN_OR_RETURN(ReplicaResults results, decode_answers(first_round, local_result));
   ReadRequest request{command_};
-  const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
-    append_read_request(output, request);
-  };
   while (true) {
-    std::vector<const ReadResult*> versions;
-    for (const std::optional<ReadResult>& result : results) {
-      if (result) versions.push_back(&*result);
-    }
+    const std::vector<const ReadResult*> versions = list_versions(results);
     co_await yield_if_needed();
     ReadResult reconciled = reconcile_results(command_, request.command.slice, versions);
     // If one replica deleted all that another returned, continuing with the same limits could
@@ -35,20 +43,34 @@ Task<Result<ReadResult>> MismatchResolver::resolve_answers(const ReadRound& firs
     if (reconciled.live_row_count == 0 && reconciled.has_more &&
         widen_slice(request.command.slice, versions)) {
       context_.metrics.short_read_retries.increment();
+    } else if (!options_.has_blocking_read_repair) {
+      if (Semaphore::Permit permit = context_.background_read_repair_slots.try_acquire()) {
+        ByteBuffer encoded_command;
+        append_read_command(encoded_command, request.command);
+        spawn(repair_in_background(context_, plan_, std::move(encoded_command), options_, start_,
+                                   copy_result(reconciled), std::move(results), std::move(permit)));
+      }
+      co_return reconciled;
     } else {
-      Result<> repaired = co_await repair_replicas(reconciled, results);
-      if (!options_.has_blocking_read_repair) co_return reconciled;
-      if (!repaired) co_return context_.report_failure(std::move(repaired.error()));
+      CO_RETURN_IF_ERROR(co_await repair_result(reconciled, results, request.command.slice));
       // A replica that was counted may have lost its copy since.
       if (std::exchange(start_.fence_count, context_.fence_count) == context_.fence_count) {
         co_return reconciled;
       }
     }
-    ReadRound round(context_, plan_, {kReadVerb, &context_.hedge_policy}, append_request,
-                    options_.deadline);
-    if (!co_await round) co_return round.report_failure();
-    CO_ASSIGN_OR_RETURN(results, decode_answers(round, {}));
+    CO_ASSIGN_OR_RETURN(results,
+                        co_await read_replicas(request, {kReadVerb, &context_.hedge_policy}));
   }
+}
+
+Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::read_replicas(
+    ReadRequest request, RoundSettings settings) {
+  const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
+    append_read_request(output, request);
+  };
+  ReadRound round(context_, plan_, settings, append_request, options_.deadline);
+  if (!co_await round) co_return round.report_failure();
+  co_return decode_answers(round, {});
 }
 
 Result<MismatchResolver::ReplicaResults> MismatchResolver::decode_answers(
@@ -66,55 +88,134 @@ Result<MismatchResolver::ReplicaResults> MismatchResolver::decode_answers(
   return results;
 }
 
-// Writes what any replica that was read lacks of `reconciled`. A blocking repair completes when the
-// consistency level's number of replicas have all of it.
-Task<Result<>> MismatchResolver::repair_replicas(const ReadResult& reconciled,
-                                                 const ReplicaResults& results) {
-  const PartitionKey& key = command_.key;
-  const ByteBuffer required = purge_partition(
-      reconciled.partition,
-      context_.local_replica.get_purge_hooks().get_purge_horizon(key.table_id, key.token));
-  // Only the acknowledgement of a stale replica counts: one that was not read may lack more.
-  ReplicaPlan repair_plan = plan_;
-  std::vector<ByteBuffer> differences;
-  for (size_t index = 0; index < results.size(); ++index) {
-    const Quorum::GroupIndex group =
-        std::exchange(repair_plan.replicas[index].group, Quorum::kNoGroup);
-    if (!results[index]) continue;
-    co_await yield_if_needed();
-    ByteBuffer difference = compute_repair(required, *results[index]);
-    if (difference.empty()) {
-      repair_plan.quorum.record_answer(group);
-    } else {
-      repair_plan.replicas[index].group = group;
-      differences.push_back(std::move(difference));
-    }
-  }
-  if (differences.empty()) co_return {};
-
-  context_.metrics.read_repairs.increment();
-  ByteBuffer repair;
-  merge_partitions(std::vector<Bytes>(differences.begin(), differences.end()), repair);
-  if (std::ranges::all_of(results, &std::optional<ReadResult>::has_value)) {
-    co_return co_await write_repair(repair_plan, repair, kNoDeadline);
-  }
-  if (co_await write_repair(repair_plan, repair, get_monotonic_time() + kRepairHedgeDelay))
-    co_return {};
-  co_return co_await write_repair(plan_, required, kNoDeadline);
+Task<> MismatchResolver::repair_in_background(CoordinatorContext& context, ReplicaPlan plan,
+                                              ByteBuffer encoded_command, RequestOptions options,
+                                              ReadStart start, ReadResult reconciled,
+                                              ReplicaResults results,
+                                              Semaphore::Permit /*permit*/) {
+  ByteReader reader(encoded_command);
+  const ReadCommand command = read_read_command(reader);
+  MismatchResolver resolver(context, plan, command, options, start);
+  std::ignore = co_await resolver.repair_result(reconciled, results, command.slice);
 }
 
-Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan, Bytes partition,
-                                              MonotonicTime wake_time) {
+// A slice may hold only some rows of a write, which must not reach a replica without the others.
+Task<Result<>> MismatchResolver::repair_result(ReadResult& reconciled,
+                                               const ReplicaResults& results, Slice slice) {
+  const ByteBuffer required = get_required_data(reconciled.partition);
+  const Differences differences = co_await compute_differences(required, results);
+  if (std::ranges::all_of(differences, &ByteBuffer::empty)) co_return {};
+  if (!has_whole_partition(slice, list_versions(results))) {
+    // Most mismatches are writes in flight, which need no repair once they are synced.
+    ReadRequest request{.command = command_, .mode = ReadMode::after_sync};
+    request.command.slice = slice;
+    CO_ASSIGN_OR_RETURN(const ReplicaResults later_results,
+                        co_await read_replicas(request, kRepairReadSettings));
+    bool is_stored = true;
+    for (size_t index = 0; index < results.size() && is_stored; ++index) {
+      is_stored =
+          !later_results[index] || (results[index] && differences[index].empty()) ||
+          compute_repair(results[index] ? differences[index] : required, *later_results[index])
+              .empty();
+      co_await yield_if_needed();
+    }
+    if (is_stored) co_return {};
+    CO_ASSIGN_OR_RETURN(const bool is_repaired, co_await repair_whole_partition(reconciled));
+    if (is_repaired) co_return {};
+  }
+  co_return co_await repair_replicas(required, results, differences);
+}
+
+Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconciled) {
+  const ReadCommand command{.key = command_.key,
+                            .byte_limit = get_atomic_repair_limit(context_.store),
+                            .now = command_.now,
+                            .bypass_cache = command_.bypass_cache};
+  CO_ASSIGN_OR_RETURN(const ReplicaResults results,
+                      co_await read_replicas({command}, kRepairReadSettings));
+  const std::vector<const ReadResult*> versions = list_versions(results);
+  if (!has_whole_partition(command.slice, versions)) co_return false;
+  std::vector<Bytes> partitions(versions.size());
+  std::ranges::transform(versions, partitions.begin(), &ReadResult::partition);
+  ByteBuffer merged;
+  merge_partitions(partitions, merged);
+  co_await yield_if_needed();
+  select_from_partition(command_, merged, reconciled);
+  const ByteBuffer required = get_required_data(merged);
+  const Differences differences = co_await compute_differences(required, results);
+  CO_RETURN_IF_ERROR(co_await repair_replicas(required, results, differences));
+  co_return true;
+}
+
+ByteBuffer MismatchResolver::get_required_data(Bytes partition) const {
+  const PartitionKey& key = command_.key;
+  return purge_partition(partition, context_.local_replica.get_purge_hooks().get_purge_horizon(
+                                        key.table_id, key.token));
+}
+
+Task<MismatchResolver::Differences> MismatchResolver::compute_differences(
+    Bytes required, const ReplicaResults& results) {
+  Differences differences(results.size());
+  for (size_t index = 0; index < results.size(); ++index) {
+    co_await yield_if_needed();
+    if (results[index]) differences[index] = compute_repair(required, *results[index]);
+  }
+  co_return differences;
+}
+
+// Completes when the consistency level's number of replicas have all of `required`.
+Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaResults& results,
+                                                 const Differences& differences) {
+  ReplicaPlan repair_plan = plan_;
+  std::vector<Bytes> missing_parts;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!differences[index].empty()) {
+      missing_parts.push_back(differences[index]);
+    } else if (results[index]) {
+      repair_plan.quorum.record_answer(
+          std::exchange(repair_plan.replicas[index].group, Quorum::kNoGroup));
+    }
+  }
+  if (missing_parts.empty()) co_return {};
+  context_.metrics.read_repairs.increment();
+
+  // Every replica gets the repair, and one that was not read may lack more than the others.
+  ByteBuffer difference;
+  if (std::ranges::all_of(results, &std::optional<ReadResult>::has_value)) {
+    merge_partitions(missing_parts, difference);
+    required = difference;
+  }
+  Result<> written;
+  if (required.size() <= get_atomic_repair_limit(context_.store)) {
+    written = co_await write_repair(repair_plan, {&required, 1});
+    // A replica with smaller log segments may have refused it.
+    if (!written && required.size() > kRepairPartBytes &&
+        written.error().code == ErrorCode::invalid_argument) {
+      written = co_await write_repair_in_parts(repair_plan, required);
+    }
+  } else {
+    written = co_await write_repair_in_parts(repair_plan, required);
+  }
+  if (!written) co_return context_.report_failure(std::move(written.error()));
+  co_return {};
+}
+
+Task<Result<>> MismatchResolver::write_repair_in_parts(const ReplicaPlan& plan, Bytes partition) {
+  const std::vector<ByteBuffer> parts = split_partition(partition, kRepairPartBytes);
+  co_return co_await write_repair(plan, std::vector<Bytes>(parts.begin(), parts.end()));
+}
+
+Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan,
+                                              std::span<const Bytes> parts) {
   const MutationStamp stamp{MutationSource::read_repair, false, command_.now, start_.purge_epoch};
   std::vector<WriteRound::Handle> rounds;
-  for (const ByteBuffer& part : split_partition(partition, kRepairPartBytes)) {
+  for (const Bytes part : parts) {
     CO_ASSIGN_OR_RETURN(
         rounds.emplace_back(),
         WriteRound::start_round(context_, plan, {command_.key, part}, stamp, options_.deadline));
   }
-  if (!options_.has_blocking_read_repair) co_return {};
   for (const WriteRound::Handle& round : rounds) {
-    co_await round->wait_for_outcome(wake_time);
+    co_await round->wait_for_outcome();
     if (!round->has_succeeded()) co_return std::unexpected(round->describe_failure());
   }
   co_return {};

@@ -31,12 +31,28 @@ class MismatchResolver {
  private:
   // By index in the plan. Replicas that were not read have none.
   using ReplicaResults = std::vector<std::optional<ReadResult>>;
+  // What each of those results lacks, as an encoded partition, or no bytes.
+  using Differences = std::vector<ByteBuffer>;
 
   Result<ReplicaResults> decode_answers(const ReadRound& round,
                                         const ReadResult& local_result) const;
-  Task<Result<>> repair_replicas(const ReadResult& reconciled, const ReplicaResults& results);
-  // Fails with `timeout` at `wake_time`, while the writes continue.
-  Task<Result<>> write_repair(const ReplicaPlan& plan, Bytes partition, MonotonicTime wake_time);
+  Task<Result<ReplicaResults>> read_replicas(ReadRequest request, RoundSettings settings);
+  // It owns its arguments, because it outlives the read.
+  static Task<> repair_in_background(CoordinatorContext& context, ReplicaPlan plan,
+                                     ByteBuffer encoded_command, RequestOptions options,
+                                     ReadStart start, ReadResult reconciled, ReplicaResults results,
+                                     Semaphore::Permit permit);
+  // `results` answer `slice`. It may replace `reconciled` with a newer result.
+  Task<Result<>> repair_result(ReadResult& reconciled, const ReplicaResults& results, Slice slice);
+  // Returns false if the partition is too large.
+  Task<Result<bool>> repair_whole_partition(ReadResult& reconciled);
+  // Without what may be purged.
+  ByteBuffer get_required_data(Bytes partition) const;
+  static Task<Differences> compute_differences(Bytes required, const ReplicaResults& results);
+  Task<Result<>> repair_replicas(Bytes required, const ReplicaResults& results,
+                                 const Differences& differences);
+  Task<Result<>> write_repair_in_parts(const ReplicaPlan& plan, Bytes partition);
+  Task<Result<>> write_repair(const ReplicaPlan& plan, std::span<const Bytes> parts);
 
   CoordinatorContext& context_;
   const ReplicaPlan& plan_;

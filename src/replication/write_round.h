@@ -24,11 +24,9 @@ class WriteRound final : private storage::WriteListener {
                                     const Mutation& mutation, const MutationStamp& stamp,
                                     MonotonicTime deadline);
 
-  // `co_await` returns true once the consistency level is reached, no write is in flight, too many
-  // have failed or the round's deadline has expired, or false at `wake_time`.
-  [[nodiscard]] ConditionVariable::Awaiter wait_for_outcome(MonotonicTime wake_time = kNoDeadline) {
-    return has_outcome_.wait_until(wake_time);
-  }
+  // Completes once the consistency level is reached, no write is in flight, too many have failed or
+  // the round's deadline has expired.
+  [[nodiscard]] ConditionVariable::Awaiter wait_for_outcome() { return has_outcome_.wait(); }
   bool has_succeeded() const { return quorum_.is_reached(); }
   // Returns the error for the client. Requires !has_succeeded().
   Error describe_failure() const { return quorum_.describe_failure(/*is_write=*/true); }

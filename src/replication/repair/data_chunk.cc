@@ -12,8 +12,9 @@ using storage::LostSpanPolicy;
 namespace {
 
 constexpr size_t kPartitionOverheadBytes = 16;
-// Bounds the size of a ChunkPartition, which is processed without yielding.
+// Bounds each read of a large partition, whose result is processed without yielding.
 constexpr size_t kMaxPartitionBytes = 64_KiB;
+constexpr size_t kMaxAtomicRepairBytes = 256_KiB;
 
 class ChunkLoader {
  public:
@@ -58,10 +59,23 @@ class ChunkLoader {
         cursor_.position = kMinPosition;
         co_return {};
       }
+      if (partition.result.has_more)
+        CO_RETURN_IF_ERROR(co_await complete_partition(partition.result));
       append_result(std::move(partition.result), kMaxPosition);
       co_await yield_if_needed();
     }
     is_at_end_ = !page.has_more;
+    co_return {};
+  }
+
+  // Replaces `result` with the whole partition at the cursor, unless that is too large.
+  Task<Result<>> complete_partition(ReadResult& result) {
+    const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
+                              .byte_limit = get_atomic_repair_limit(store_),
+                              .bypass_cache = true};
+    ReadResult whole;
+    CO_RETURN_IF_ERROR(co_await store_.read_partition(command, whole, policy_));
+    if (!whole.has_more) result = std::move(whole);
     co_return {};
   }
 
@@ -155,11 +169,36 @@ void split_entries(Bytes block, size_t target_size, std::vector<ByteBuffer>& par
 
 }  // namespace
 
+uint32_t get_atomic_repair_limit(const storage::Store& store) {
+  // The other half is for the key, and for what the other replicas add.
+  return std::min(kMaxAtomicRepairBytes, store.get_max_record_size() / 2);
+}
+
 Task<Result<DataChunk>> load_chunk(storage::Store& store, const PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
                                    LostSpanPolicy policy) {
   ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy);
   co_return co_await loader.load_chunk();
+}
+
+Task<ChunkData> merge_equal_partitions(ChunkData data) {
+  const auto get_key = [](const ChunkPartition& partition) {
+    return std::tie(partition.token, partition.key);
+  };
+  if (!std::ranges::is_sorted(data, {}, get_key)) std::ranges::sort(data, {}, get_key);
+  ChunkData merged;
+  for (ChunkPartition& partition : data) {
+    // The parts of a large partition stay apart.
+    if (merged.empty() || get_key(merged.back()) != get_key(partition) ||
+        merged.back().data.size() > kMaxAtomicRepairBytes) {
+      merged.push_back(std::move(partition));
+      continue;
+    }
+    const ByteBuffer previous = std::exchange(merged.back().data, {});
+    merge_partitions(std::array<Bytes, 2>{previous, partition.data}, merged.back().data);
+    co_await yield_if_needed();
+  }
+  co_return merged;
 }
 
 std::vector<ByteBuffer> split_partition(Bytes partition, size_t target_size) {

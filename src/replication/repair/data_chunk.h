@@ -66,11 +66,19 @@ struct DataChunk {
   std::optional<DataBoundary> cut;
 };
 
-// Reads the data within `bounds`, until it has about `byte_limit` bytes. It omits what lies below
-// the purge horizon, in which replicas may differ. Errors: those of Store::scan_partitions().
+// A partition of up to this size is read at one moment and repaired by one mutation, so that no
+// replica has a part of a write without the rest. It bounds the work that is done without yielding.
+uint32_t get_atomic_repair_limit(const storage::Store& store);
+
+// Reads the data within `bounds`, until it has about `byte_limit` bytes. It cuts only a partition
+// above get_atomic_repair_limit(), and omits what lies below the purge horizon, in which replicas
+// may differ. Errors: those of Store::scan_partitions().
 Task<Result<DataChunk>> load_chunk(storage::Store& store, const PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
                                    storage::LostSpanPolicy policy);
+
+// Sorts `data`, and merges the entries of each partition.
+Task<ChunkData> merge_equal_partitions(ChunkData data);
 
 // Cuts an encoded partition into ones of about `target_size` bytes, whose merge equals it. Only a
 // single cell can make one larger.

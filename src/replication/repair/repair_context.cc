@@ -5,7 +5,7 @@
 namespace widecore::replication {
 namespace {
 
-// The foreground applies a mutation without yielding.
+// For the parts of a large partition. The foreground applies a mutation without yielding.
 constexpr size_t kTargetMutationBytes = 16_KiB;
 constexpr size_t kFragmentsPerBucket = 16;
 constexpr uint32_t kMaxByteLimit = 64_MiB;
@@ -122,7 +122,7 @@ Task<Result<>> RepairContext::store_data(TableId table_id, const ChunkData& data
   std::vector<ByteBuffer> parts;
   for (const ChunkPartition& partition : data) {
     const PartitionKey key{table_id, partition.token, partition.key};
-    if (partition.data.size() <= kTargetMutationBytes) {
+    if (partition.data.size() <= get_atomic_repair_limit(store)) {
       writes.spawn(store_mutation({key, partition.data}));
     } else {
       for (ByteBuffer& part : split_partition(partition.data, kTargetMutationBytes)) {

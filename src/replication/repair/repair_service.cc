@@ -100,8 +100,8 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
     const std::shared_ptr<const ReplicaMap> replica_map = metadata->find_replica_map(keyspace_name);
     for (const TokenSpan span : split_at_ring_ranges(scope.span, metadata->get_ring())) {
       co_await yield_if_needed();
-      const std::vector<NodeId> peers =
-          select_peers(replica_map->list_joint_replicas(span.last), local_node, only_peer);
+      const auto replicas = replica_map->list_joint_replicas(span.last);
+      const std::vector<NodeId> peers = select_peers(replicas, local_node, only_peer);
       for (const NodeId peer : peers) {
         if (only_peer || cluster_.is_node_up(peer)) continue;
         co_return make_error(ErrorCode::unavailable, "replica {} of keyspace {} is down",
@@ -114,6 +114,7 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
                            .table_id = table_id,
                            .span = span,
                            .local_node = local_node,
+                           .has_all_replicas = peers.size() + 1 == replicas.size(),
                            .max_bytes_per_second = scope.max_bytes_per_second};
         CO_ASSIGN_OR_RETURN(const RepairSummary part,
                             co_await synchronize_table(*context_, *metadata, peers, job));

@@ -24,6 +24,17 @@ bool is_before(const ChunkPartition& partition, Bytes position, const DataBounda
          std::tuple(boundary.token, Bytes(boundary.key), Bytes(boundary.position));
 }
 
+// `data` must be ascending.
+std::span<const ChunkPartition> find_partition(const ChunkData& data, const ChunkPartition& key) {
+  return std::ranges::equal_range(
+      data, std::tie(key.token, key.key), {},
+      [](const auto& partition) { return std::tie(partition.token, partition.key); });
+}
+
+ChunkPartition copy_partition(const ChunkPartition& partition) {
+  return {partition.token, partition.key, ByteBuffer(partition.data.view())};
+}
+
 }  // namespace
 
 SliceSynchronizer::SliceSynchronizer(RepairContext& context, SliceJob job)
@@ -91,12 +102,7 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
   }
 
   if (job_.mode != RepairMode::compare) {
-    std::vector<Task<Result<>>> deliveries;
-    deliveries.push_back(deliver_missing_data(step, std::nullopt));
-    for (size_t index = 0; index < job_.peers.size() && job_.mode == RepairMode::repair; ++index) {
-      deliveries.push_back(deliver_missing_data(step, index));
-    }
-    CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(deliveries)));
+    CO_RETURN_IF_ERROR(co_await deliver_differences(step));
     is_streaming_ = is_cut_by_peer;
   } else if (is_cut_by_peer) {
     // A report needs equal bounds on all sides.
@@ -167,11 +173,57 @@ Task<Result<SliceSynchronizer::PeerDifference>> SliceSynchronizer::fetch_differe
       std::move(response.missing_hashes)};
 }
 
-Task<Result<>> SliceSynchronizer::deliver_missing_data(const Step& step,
-                                                       std::optional<size_t> destination) {
+// A receiver passes its mutation on to the other replicas, so that must leave none of them with a
+// part of a write. It therefore has all that any replica lacks of the partition, or the whole
+// partition if some replica was not compared.
+Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
+  std::vector<std::optional<size_t>> destinations{std::nullopt};
+  for (size_t index = 0; index < job_.peers.size() && job_.mode == RepairMode::repair; ++index) {
+    destinations.emplace_back(index);
+  }
+  uint64_t fragment_count = 0;
+  std::vector<ChunkData> missing_data;
+  for (const std::optional<size_t> destination : destinations) {
+    missing_data.push_back(co_await merge_equal_partitions(
+        co_await select_missing_data(step, destination, fragment_count)));
+  }
+  const auto is_cut = [](const PeerDifference& difference) { return difference.cut.has_value(); };
+  // A replica that is recovering passes nothing on.
+  const bool needs_whole_partitions =
+      job_.mode == RepairMode::pull
+          ? context_.coordinator.get_recovery_hooks().can_serve_reads(
+                job_.table_id, job_.span.first, job_.span.last)
+          : !job_.has_all_replicas || std::ranges::any_of(step.differences, is_cut);
+  const size_t size_limit = get_atomic_repair_limit(context_.store);
+  std::vector<Task<Result<>>> deliveries;
+  for (size_t index = 0; index < destinations.size(); ++index) {
+    ChunkData data;
+    for (const ChunkPartition& partition : missing_data[index]) {
+      data.push_back(copy_partition(partition));
+      const auto add_partition_from = [&](const ChunkData& source) {
+        const auto parts = find_partition(source, partition);
+        if (parts.size() == 1 && &parts[0] != &partition && parts[0].data.size() <= size_limit) {
+          data.push_back(copy_partition(parts[0]));
+        }
+      };
+      for (const ChunkData& other : missing_data) add_partition_from(other);
+      if (needs_whole_partitions) add_partition_from(step.local.get_partitions());
+      co_await yield_if_needed();
+    }
+    if (data.empty()) continue;
+    deliveries.push_back(deliver_data(co_await merge_equal_partitions(std::move(data)), step.stamp,
+                                      destinations[index]));
+  }
+  CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(deliveries)));
+  summary_.difference_count += fragment_count;
+  co_return {};
+}
+
+Task<ChunkData> SliceSynchronizer::select_missing_data(const Step& step,
+                                                       std::optional<size_t> destination,
+                                                       uint64_t& fragment_count) const {
   const PeerDifference* own = destination ? &step.differences[*destination] : nullptr;
   ChunkData data;
-  uint64_t fragment_count = 0;
   const auto add_data = [&](const FragmentSet& source,
                             FragmentSet::Predicate is_missing) -> Task<> {
     const auto count_if_missing = [&](FragmentHash hash) {
@@ -195,16 +247,16 @@ Task<Result<>> SliceSynchronizer::deliver_missing_data(const Step& step,
              std::none_of(step.differences.begin(), source, has_hash);
     });
   }
-  if (data.empty()) co_return {};
-  if (destination) {
-    context_.transferred_bytes.increment(count_bytes(data));
-    CO_RETURN_IF_ERROR(co_await context_.rpc.call(
-        job_.peers[*destination].endpoint, PushRequest{job_.table_id, step.stamp, std::move(data)},
-        get_deadline()));
-  } else {
-    CO_RETURN_IF_ERROR(co_await context_.store_data(job_.table_id, data, step.stamp));
-  }
-  summary_.difference_count += fragment_count;
+  co_return data;
+}
+
+Task<Result<>> SliceSynchronizer::deliver_data(ChunkData data, MutationStamp stamp,
+                                               std::optional<size_t> destination) {
+  if (!destination) co_return co_await context_.store_data(job_.table_id, data, stamp);
+  context_.transferred_bytes.increment(count_bytes(data));
+  CO_RETURN_IF_ERROR(co_await context_.rpc.call(job_.peers[*destination].endpoint,
+                                                PushRequest{job_.table_id, stamp, std::move(data)},
+                                                get_deadline()));
   co_return {};
 }
 

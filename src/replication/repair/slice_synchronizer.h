@@ -17,12 +17,14 @@ struct SliceJob {
   StripeSlice slice;
   NodeId local_node = 0;
   std::vector<RepairPeer> peers;
+  // Whether the local node and `peers` are all the replicas of `span`.
+  bool has_all_replicas = false;
   uint64_t max_bytes_per_second = 0;
 };
 
 // The initiator's side of a repair. It walks through the data in chunks. For each it finds what
-// every peer has that this core lacks and the reverse, and then sends each participant the
-// fragments that it lacks, from whichever participant had them.
+// every peer has that this core lacks and the reverse, and then sends each participant one
+// mutation for each partition of which it lacks a fragment.
 class SliceSynchronizer {
  public:
   SliceSynchronizer(RepairContext& context, SliceJob job);
@@ -52,8 +54,12 @@ class SliceSynchronizer {
   Task<Result<PeerDifference>> compare_with_peer(const Step& step, const RepairPeer& peer);
   Task<Result<PeerDifference>> fetch_difference(const Step& step, const RepairPeer& peer,
                                                 std::vector<uint64_t> peer_sums);
+  Task<Result<>> deliver_differences(const Step& step);
   // `destination` is an index of job_.peers, or nothing for this core.
-  Task<Result<>> deliver_missing_data(const Step& step, std::optional<size_t> destination);
+  Task<ChunkData> select_missing_data(const Step& step, std::optional<size_t> destination,
+                                      uint64_t& fragment_count) const;
+  Task<Result<>> deliver_data(ChunkData data, MutationStamp stamp,
+                              std::optional<size_t> destination);
   void list_differences(const Step& step);
   MonotonicTime get_deadline() const;
 

@@ -102,6 +102,50 @@ TEST_F(ReadTest, BlockingRepairUsesSpareReplicaInsteadOfSlowDisk) {
   }
 }
 
+TEST_F(ReadTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
+  cluster.get_machine(2).kill_process();
+  const std::string batch =
+      merge_changes({make_row_write(1, 1, 10, "a"), make_row_write(1, 2, 10, "b")});
+  ByteBuffer ranges;
+  append_range(ranges, {make_prefix({1, 2}), kMaxPosition});
+  int key_index = 0;
+  for (const bool is_blocking : {false, true}) {
+    for (const Slice slice :
+         {Slice{.ranges = ranges}, Slice{.row_limit = 1}, Slice{.group_component_count = 1}}) {
+      const std::string key = std::to_string(key_index++);
+      cluster.write_to_store(0, key, batch);
+      const ReadCommand command{.key = make_partition_key(key), .slice = slice};
+      EXPECT_EQ(cluster.read_page(0, command, quorum, is_blocking).value().live_row_count, 1);
+      cluster.simulation.run_for(100ms);
+      EXPECT_THAT(cluster.read_from_store(1, key), ElementsAre("a", "b"));
+    }
+  }
+}
+
+// Node 1 lacks only the first row of the batch, and node 2, which is not read, lacks both.
+TEST_F(ReadTest, RepairGivesAnUnreadReplicaAllRowsOfABatch) {
+  cluster.write_to_store(0, kKey, make_row_write(1, 1, 10, "batch"));
+  cluster.write_to_store(0, kKey, make_row_write(1, 2, 10, "batch"));
+  for (const size_t node : {0, 1})
+    cluster.write_to_store(node, kKey, make_row_write(1, 2, 20, "later"));
+  cluster.get_machine(2).pause_process();
+  ASSERT_OK(cluster.read_rows(0, kKey));
+  cluster.get_machine(2).resume_process();
+  cluster.simulation.run_for(1s);
+  EXPECT_THAT(cluster.read_from_store(2, kKey), ElementsAre("batch", "later"));
+}
+
+TEST_F(ReadTest, WriteInFlightNeedsNoRepair) {
+  cluster.get_machine(2).kill_process();
+  cluster.get_machine(1).get_disk().get_options().min_latency = 20ms;
+  cluster.get_machine(1).get_disk().get_options().max_latency = 20ms;
+  ASSERT_OK(cluster.write_partition(0, kKey, make_row_write(1, 1, 10, "value"), one));
+  EXPECT_THAT(cluster.read_rows(0, kKey, quorum, {.row_limit = 1}).value(), ElementsAre("value"));
+  EXPECT_THAT(cluster.read_from_store(1, kKey), ElementsAre("value"));
+  EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_read_mismatches_total"), 1);
+  EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_read_repairs_total"), 0);
+}
+
 TEST_F(ReadTest, RepairsMoreThanLogSegmentHolds) {
   cluster.get_machine(2).kill_process();
   for (ColumnId column = 0; column < 8; ++column) {
