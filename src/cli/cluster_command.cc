@@ -49,6 +49,14 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
       });
   start->add_option("--nodes", arguments->flags.node_count, "Default: 3")
       ->check(CLI::Range(1U, kMaxNodeNumber));
+  start
+      ->add_option("--datacenters", arguments->flags.datacenter_count,
+                   "New nodes alternate between this many datacenters. Default: 1")
+      ->check(CLI::Range(1U, kMaxNodeNumber));
+  start
+      ->add_option("--racks", arguments->flags.rack_count,
+                   "New nodes of a datacenter alternate between this many racks. Default: 1")
+      ->check(CLI::Range(1U, kMaxNodeNumber));
   start->add_option("--address-prefix", arguments->flags.address_prefix,
                     "Node I listens on this prefix followed by I. Default: 127.0.0.");
   add_start_options(*start, *arguments);

@@ -49,7 +49,7 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   const bool is_metadata_outdated = stored.is_metadata_outdated;
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
   member_->replica.start([this](const MetadataState& state) {
-    member_->failure_detector.announce_metadata(state.schema->version);
+    member_->failure_detector.announce_metadata(*state.schema);
   });
   member_->raft.start(is_incarnation_new);
   member_->failure_detector.start();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/scheduler.h"
+
 namespace widecore::cluster {
 namespace {
 
@@ -71,16 +73,23 @@ std::shared_ptr<const ReplicaMap> Topology::place_replicas(
 }
 
 ClusterMetadata::ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> schema,
-                                 std::shared_ptr<const Topology> topology, NodeId local_node_id,
-                                 const ClusterMetadata* previous)
+                                 std::shared_ptr<const Topology> topology, NodeId local_node_id)
     : epoch_(epoch),
       schema_(std::move(schema)),
       topology_(std::move(topology)),
       local_node_id_(local_node_id) {
+  for (const NodeInfo& node : get_nodes()) {
+    is_in_local_datacenter_.push_back(node.datacenter == get_local_node().datacenter);
+  }
+}
+
+Task<> ClusterMetadata::compute_placement(const ClusterMetadata* previous) {
   const bool has_same_ring = previous != nullptr && previous->topology_ == topology_;
+  co_await yield_if_needed();
   ring_ = has_same_ring ? previous->ring_
                         : std::make_shared<const TokenRing>(topology_->list_ring_nodes());
   for (const auto& [name, keyspace] : schema_->keyspaces) {
+    co_await yield_if_needed();
     std::shared_ptr<const ReplicaMap> map;
     if (!topology_->transition || topology_->transition->old_replication.empty()) {
       map = find_map_by_settings(replica_maps_, keyspace->replication);
@@ -90,9 +99,6 @@ ClusterMetadata::ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> sche
     }
     if (!map) map = topology_->place_replicas(ring_, *keyspace);
     replica_maps_.emplace(name, std::move(map));
-  }
-  for (const NodeInfo& node : get_nodes()) {
-    is_in_local_datacenter_.push_back(node.datacenter == get_local_node().datacenter);
   }
 }
 

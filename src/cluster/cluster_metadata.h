@@ -10,6 +10,7 @@
 #include "model/placement.h"
 #include "model/schema.h"
 #include "runtime/socket_address.h"
+#include "runtime/task.h"
 
 namespace widecore::cluster {
 
@@ -93,10 +94,11 @@ struct Topology {
 // The schema and the ring at one epoch. It is immutable, and belongs to one core.
 class ClusterMetadata {
  public:
-  // Shares the ring and the replica maps of `previous`, which may be null, if it has `topology`.
   ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> schema,
-                  std::shared_ptr<const Topology> topology, NodeId local_node_id,
-                  const ClusterMetadata* previous);
+                  std::shared_ptr<const Topology> topology, NodeId local_node_id);
+  // Completes the construction, and yields between the ring and each replica map. It shares those
+  // of `previous`, which may be null, if that has the same topology.
+  Task<> compute_placement(const ClusterMetadata* previous);
 
   Epoch get_epoch() const { return epoch_; }
   const Schema& get_schema() const { return *schema_; }

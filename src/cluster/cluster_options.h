@@ -13,7 +13,8 @@ struct FailureDetectorOptions {
   // A node probes one peer in each period, whatever the size of the cluster.
   Duration probe_period = 200ms;
   Duration probe_timeout = 500ms;
-  // A suspected node is marked down unless it refutes the suspicion within this time.
+  // A suspected node is marked down unless it refutes the suspicion within this time. The time
+  // grows with the logarithm of the size from 100 nodes, and has doubled at 1,000.
   Duration suspicion_timeout = 2s;
 };
 

@@ -24,13 +24,17 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
       !published || published->get_topology().epoch != state.topology->epoch;
   const ByteBuffer schema = is_schema_new ? serialize(*state.schema) : ByteBuffer();
   const ByteBuffer topology = is_topology_new ? serialize(*state.topology) : ByteBuffer();
-  co_await run_on_all_cores([&, epoch = state.epoch] {
+  co_await run_on_all_cores([&, epoch = state.epoch]() -> Task<> {
+    co_await yield_if_needed();
     ClusterService& service = *services_by_core_[get_core_id()];
     const ClusterMetadata* previous = service.get_metadata().get();
-    service.install_metadata(std::make_shared<const ClusterMetadata>(
+    auto metadata = std::make_shared<ClusterMetadata>(
         epoch, is_schema_new ? decode_copy<Schema>(schema) : previous->share_schema(),
         is_topology_new ? decode_copy<Topology>(topology) : previous->share_topology(),
-        local_node_id_, previous));
+        local_node_id_);
+    co_await metadata->compute_placement(previous);
+    co_await yield_if_needed();
+    service.install_metadata(std::move(metadata));
   });
 }
 
@@ -45,9 +49,12 @@ Task<> CorePublisher::flush_statuses() {
   const Semaphore::Permit permit = co_await status_mutex_.acquire();
   const auto statuses = std::exchange(pending_statuses_, {});
   if (statuses.empty()) co_return;
-  co_await run_on_all_cores([&] {
+  co_await run_on_all_cores([&]() -> Task<> {
     ClusterService& service = *services_by_core_[get_core_id()];
-    for (const auto& [id, status] : statuses) service.install_status(id, status);
+    for (const auto& [id, status] : statuses) {
+      service.install_status(id, status);
+      co_await yield_if_needed();
+    }
   });
 }
 

@@ -9,8 +9,10 @@
 namespace widecore::cluster {
 namespace {
 
-// News that arrives within this time of a gossip round is batched into the next.
-constexpr Duration kGossipPeriod = 10ms;
+// News that arrives within one period of a gossip round is batched into the next. A larger cluster
+// has more news, so its period is longer.
+constexpr Duration kGossipPeriodPerNode = 100us;
+constexpr Duration kMaxGossipPeriod = 20ms;
 
 uint64_t hash_entry(const GossipEntry& entry) {
   return entry.version == 0 ? 0 : compute_hash(serialize(entry));
@@ -29,7 +31,8 @@ FailureDetector::FailureDetector(const FailureDetectorOptions& options, NodeId l
   // The wall time usually exceeds the versions of earlier processes. If not, a refutation does.
   update_local_entry({.node = local_node_id_,
                       .liveness = Liveness::up,
-                      .schema_version = replica_.get_state().schema->version},
+                      .schema_version = replica_.get_state().schema->version,
+                      .schema_change_count = replica_.get_state().schema->change_count},
                      std::max<int64_t>(0, get_wall_time().time_since_epoch().count()));
 }
 
@@ -39,6 +42,14 @@ void FailureDetector::start() {
         replica_.get_topology().nodes,
         [&](const NodeInfo& node) { return node.is_participant() && !is_node_up(node.id); }));
   });
+  register_metric_function(
+      "widecore_nodes_serving", "Nodes that this node knows to accept CQL connections.", [this] {
+        return static_cast<double>(
+            std::ranges::count_if(replica_.get_topology().nodes, [&](const NodeInfo& node) {
+              return node.is_participant() &&
+                     get_member(node.id).status.liveness == Liveness::serving;
+            }));
+      });
   transport_.register_message_handler<GossipMessage>(
       [this](const SocketAddress& source, GossipMessage gossip) { merge_gossip(source, gossip); });
   transport_.register_call_handler<ProbeRequest>(
@@ -69,12 +80,27 @@ Task<> FailureDetector::announce_liveness(Liveness liveness) {
   co_await publisher_.flush_statuses();
 }
 
-void FailureDetector::announce_metadata(const Uuid& schema_version) {
-  if (GossipEntry entry = get_local_entry(); entry.schema_version != schema_version) {
-    entry.schema_version = schema_version;
+void FailureDetector::announce_metadata(const Schema& schema) {
+  if (GossipEntry entry = get_local_entry(); entry.schema_change_count != schema.change_count) {
+    log_info("applied schema change {}", schema.change_count);
+    entry.schema_version = schema.version;
+    entry.schema_change_count = schema.change_count;
     update_local_entry(entry, entry.version);
   }
   has_news_.set();
+}
+
+bool FailureDetector::has_schema(NodeId id, uint64_t change_count) const {
+  return id < members_.size() && members_[id].entry.schema_change_count >= change_count;
+}
+
+Task<> FailureDetector::wait_for_schema_agreement(uint64_t change_count, MonotonicTime deadline) {
+  for (size_t id = 0; id < replica_.get_topology().nodes.size(); ++id) {
+    while (replica_.get_topology().nodes[id].is_participant() && is_node_up(id) &&
+           !has_schema(id, change_count)) {
+      if (!co_await status_changed_.wait_until(deadline)) co_return;
+    }
+  }
 }
 
 void FailureDetector::merge_entry(const GossipEntry& entry) {
@@ -119,7 +145,8 @@ Task<> FailureDetector::run_gossip_loop() {
       gossip.entries.push_back(members_[id].entry);
     }
     for (const NodeId id : list_neighbors(true)) transport_.send_message(get_address(id), gossip);
-    co_await sleep_for(kGossipPeriod);
+    const auto node_count = std::ssize(replica_.get_topology().nodes);
+    co_await sleep_for(std::min(node_count * kGossipPeriodPerNode, kMaxGossipPeriod));
   }
 }
 
@@ -186,8 +213,7 @@ void FailureDetector::store_entry(const GossipEntry& entry) {
   Member& member = get_member(entry.node);
   digest_ ^= hash_entry(member.entry) ^ hash_entry(entry);
   member.entry = entry;
-  member.remaining_suspicion_periods =
-      entry.is_suspected ? options_.suspicion_timeout / options_.probe_period + 1 : 0;
+  member.remaining_suspicion_periods = entry.is_suspected ? count_suspicion_periods() : 0;
   Liveness liveness = entry.liveness;
   if (entry.is_suspected && !is_node_up(entry.node)) liveness = Liveness::down;
   if (entry.node == local_node_id_) liveness = std::max(liveness, Liveness::up);
@@ -203,6 +229,7 @@ void FailureDetector::update_local_entry(GossipEntry entry, uint64_t superseded_
 
 void FailureDetector::set_status(NodeId id, const NodeStatus& status) {
   Member& member = members_[id];
+  status_changed_.notify_all();
   if (status == member.status) return;
   const bool was_up = is_node_up(id);
   member.status = status;
@@ -213,6 +240,12 @@ void FailureDetector::set_status(NodeId id, const NodeStatus& status) {
   if ((was_up || has_been_down) && id < replica_.get_topology().nodes.size()) {
     log_info("node {} is {}", format_socket_address(get_address(id)), was_up ? "down" : "up");
   }
+}
+
+// A suspicion and its refutation each cross the cluster, in a logarithmic number of hops.
+uint32_t FailureDetector::count_suspicion_periods() const {
+  const double factor = std::max(1.0, std::log10(replica_.get_topology().nodes.size()) - 1);
+  return static_cast<uint32_t>(factor * options_.suspicion_timeout / options_.probe_period) + 1;
 }
 
 FailureDetector::Member& FailureDetector::get_member(NodeId id) {
@@ -228,17 +261,20 @@ std::vector<GossipEntry> FailureDetector::list_entries() const {
   return entries;
 }
 
-// The neighbors follow the local id at distances that grow geometrically. In a cluster of up to
-// kNeighborCount + 1 nodes they are all peers; at 1,000 nodes a path has about 7 hops.
+// The neighbors are spread around the ids, so that the nodes of a failed block of ids have live
+// ones. Offsets that grow geometrically keep paths short: at most 10 hops at 1,000 nodes. In a
+// cluster of up to kNeighborCount + 1 nodes, all peers are neighbors.
 std::vector<NodeId> FailureDetector::list_neighbors(bool skips_down_nodes) const {
   const size_t node_count = replica_.get_topology().nodes.size();
+  const double spacing = static_cast<double>(node_count) / (kNeighborCount + 1);
   std::vector<NodeId> neighbors;
   for (size_t distance = 1; distance < node_count && neighbors.size() < kNeighborCount;) {
     const NodeId id = (local_node_id_ + distance++) % node_count;
     if (is_removed(id) || (skips_down_nodes && !is_node_up(id))) continue;
     neighbors.push_back(id);
-    const double exponent = static_cast<double>(neighbors.size()) / kNeighborCount;
-    distance = std::max<size_t>(distance, std::pow(node_count, exponent));
+    const auto rank = static_cast<double>(neighbors.size());
+    distance =
+        std::max<size_t>(distance, rank * spacing + std::pow(spacing, rank / (kNeighborCount - 1)));
   }
   return neighbors;
 }

@@ -23,10 +23,12 @@ class FailureDetector {
   // Exchanges entries with the neighbors, and completes when the result is on all local cores.
   Task<> announce_liveness(Liveness liveness);
   // Gossips the local schema version and epoch.
-  void announce_metadata(const Uuid& schema_version);
+  void announce_metadata(const Schema& schema);
 
-  const GossipEntry& get_local_entry() const { return members_[local_node_id_].entry; }
-  void merge_entry(const GossipEntry& entry);
+  // Whether all cores of the node are known to have a schema with at least `change_count`.
+  bool has_schema(NodeId id, uint64_t change_count) const;
+  // Waits until has_schema() holds for every participant that is up, or until `deadline`.
+  Task<> wait_for_schema_agreement(uint64_t change_count, MonotonicTime deadline);
 
   bool is_node_up(NodeId id) const;
   // Zero for a node that is up.
@@ -52,9 +54,12 @@ class FailureDetector {
   ProbeResponse answer_probe(const SocketAddress& source, const ProbeRequest& request);
   void merge_gossip(const SocketAddress& source, const GossipMessage& gossip);
 
+  const GossipEntry& get_local_entry() const { return members_[local_node_id_].entry; }
+  void merge_entry(const GossipEntry& entry);
   void store_entry(const GossipEntry& entry);
   void update_local_entry(GossipEntry entry, uint64_t superseded_version);
   void set_status(NodeId id, const NodeStatus& status);
+  uint32_t count_suspicion_periods() const;
   Member& get_member(NodeId id);
   std::vector<GossipEntry> list_entries() const;
   // With `skips_down_nodes`, the next node that is up stands in for a neighbor that is down.
@@ -72,6 +77,7 @@ class FailureDetector {
   uint64_t digest_ = 0;          // The XOR of the hashes of all entries.
   std::set<NodeId> unsent_nodes_;
   Event has_news_;
+  ConditionVariable status_changed_;
 };
 
 }  // namespace widecore::cluster

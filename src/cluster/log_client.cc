@@ -11,27 +11,20 @@ std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
 
 }  // namespace
 
-void LogClient::start() {
-  transport_.register_call_handler<AgreementRequest>(
-      [this](SocketAddress source, AgreementRequest request) -> Task<Result<GossipEntry>> {
-        const MonotonicTime deadline = get_monotonic_time() + options_.schema_agreement_timeout;
-        CO_RETURN_IF_ERROR(co_await replica_.fetch_epoch(source, request.epoch));
-        CO_RETURN_IF_ERROR(co_await replica_.wait_until_published(request.epoch, deadline));
-        co_return failure_detector_.get_local_entry();
-      });
-  spawn(SchedulingClass::system, run_registration_loop());
-}
+void LogClient::start() { spawn(SchedulingClass::system, run_registration_loop()); }
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
   CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome, co_await decide_change(change, deadline));
-  const std::set<NodeId> confirming_nodes = co_await wait_for_agreement(outcome.epoch);
+  const uint64_t change_count = replica_.get_state().schema->change_count;
+  co_await failure_detector_.wait_for_schema_agreement(
+      change_count, get_monotonic_time() + options_.schema_agreement_timeout);
   const Result<> publication = co_await replica_.wait_until_published(outcome.epoch, deadline);
   if (!publication) co_return make_unknown_outcome_error(publication.error().message);
   co_await publisher_.flush_statuses();
   CO_RETURN_IF_ERROR(outcome.get_result());
   for (const NodeId id : list_required_nodes(change)) {
-    if (confirming_nodes.contains(id)) continue;
+    if (failure_detector_.has_schema(id, change_count)) continue;
     co_return make_error(ErrorCode::timeout,
                          "replica {} did not confirm the truncation; it applies it when it returns",
                          format_socket_address(replica_.get_topology().nodes[id].address));
@@ -139,26 +132,6 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
       co_return make_unknown_outcome_error("too many changes ran concurrently");
     }
   }
-}
-
-Task<std::set<NodeId>> LogClient::wait_for_agreement(Epoch epoch) {
-  std::set<NodeId> confirming_nodes;
-  const auto request_agreement = [&](NodeId id, SocketAddress address) -> Task<> {
-    const Result<GossipEntry> entry = co_await transport_.call(address, AgreementRequest{epoch},
-                                                               options_.schema_agreement_timeout);
-    if (!entry) co_return;
-    failure_detector_.merge_entry(*entry);
-    confirming_nodes.insert(id);
-  };
-  WaitGroup requests;
-  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
-  for (const NodeInfo& node : topology->nodes) {
-    if (!failure_detector_.is_node_up(node.id) || !node.is_participant()) continue;
-    requests.spawn(request_agreement(node.id, node.address));
-    co_await yield_if_needed();
-  }
-  co_await requests.wait();
-  co_return confirming_nodes;
 }
 
 std::vector<NodeId> LogClient::list_required_nodes(const SchemaChange& change) const {

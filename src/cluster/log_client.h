@@ -39,8 +39,6 @@ class LogClient {
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline);
-  // Returns the peers that confirmed `epoch`.
-  Task<std::set<NodeId>> wait_for_agreement(Epoch epoch);
   // The nodes that must confirm `change`: the replicas of a table that it truncates.
   std::vector<NodeId> list_required_nodes(const SchemaChange& change) const;
   static std::vector<NodeId> list_required_nodes(const TopologyChange&) { return {}; }

@@ -10,6 +10,8 @@ namespace widecore::cluster {
 namespace {
 
 constexpr size_t kMaxNodeCount = std::numeric_limits<NodeId>::max();
+// A check of the voters takes time in proportion to the number of nodes.
+constexpr Duration kVoterCheckPeriodPerNode = 1ms;
 
 std::string describe_settings(const NodeInfo& node) {
   return fmt::format("address={} client_address={} core_count={} datacenter={} rack={}",
@@ -127,6 +129,7 @@ Task<Result<>> MembershipManager::admit_waiting_nodes() {
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   std::vector<JoinRequest> nodes;
   for (auto& [address, request] : std::exchange(waiting_nodes_, {})) {
+    co_await yield_if_needed();
     if (!check_admissible(request)) continue;
     log_info("admitting node {}", format_socket_address(address));
     nodes.push_back(std::move(request));
@@ -155,6 +158,8 @@ Task<> MembershipManager::run_voter_loop() {
     if (configuration && raft_.propose_configuration(*configuration)) {
       log_info("changing the metadata group to voter_count={} learner_count={}",
                configuration->voters.size(), configuration->learners.size());
+    } else {
+      co_await sleep_for(std::ssize(replica_.get_topology().nodes) * kVoterCheckPeriodPerNode);
     }
   }
 }

@@ -105,8 +105,10 @@ struct GossipEntry {
   uint64_t version = 0;
   bool is_suspected = false;
   Liveness liveness = Liveness::down;
+  // Both describe the schema that all cores of the node have.
   Uuid schema_version;
-  WIDECORE_FIELDS(node, version, is_suspected, liveness, schema_version)
+  uint64_t schema_change_count = 0;
+  WIDECORE_FIELDS(node, version, is_suspected, liveness, schema_version, schema_change_count)
 
   auto operator<=>(const GossipEntry&) const = default;
 };
@@ -141,15 +143,6 @@ struct IndirectProbeRequest {
 
   NodeId target = 0;
   WIDECORE_FIELDS(target)
-};
-
-// Completes once all of the receiver's cores have `epoch`. The response is the receiver's entry.
-struct AgreementRequest {
-  static constexpr rpc::Verb kVerb = make_control_verb(10);
-  using Response = GossipEntry;
-
-  Epoch epoch = 0;
-  WIDECORE_FIELDS(epoch)
 };
 
 }  // namespace widecore::cluster

@@ -80,10 +80,16 @@ Task<Result<>> MetadataReplica::fetch_epoch(SocketAddress source, Epoch epoch) {
 }
 
 void MetadataReplica::request_epoch(const SocketAddress& source, Epoch epoch) {
-  if (epoch <= state_.epoch) return;
+  if (epoch <= state_.epoch || (next_fetch_ && epoch < next_fetch_->epoch)) return;
+  next_fetch_ = {source, epoch};
   if (Semaphore::Permit permit = background_fetch_mutex_.try_acquire()) {
-    spawn(invoke_as_task(
-        [this, source, epoch, permit = std::move(permit)] { return fetch_epoch(source, epoch); }));
+    spawn(run_requested_fetches(std::move(permit)));
+  }
+}
+
+Task<> MetadataReplica::run_requested_fetches(Semaphore::Permit /*permit*/) {
+  while (const std::optional<Fetch> fetch = std::exchange(next_fetch_, std::nullopt)) {
+    static_cast<void>(co_await fetch_epoch(fetch->source, fetch->epoch));
   }
 }
 

@@ -36,7 +36,8 @@ class MetadataReplica {
   LogUpdate make_update(Epoch known_epoch) const;
   // Fetches from `source`, which has `epoch`, unless the local state has it too.
   Task<Result<>> fetch_epoch(SocketAddress source, Epoch epoch);
-  // Like fetch_epoch(), in the background. It does nothing while an earlier such fetch runs.
+  // Like fetch_epoch(), in the background. Of the requests made during such a fetch, the newest
+  // follows it.
   void request_epoch(const SocketAddress& source, Epoch epoch);
   // Waits, for a bounded time, until the result of a running request_epoch() is published.
   Task<> wait_for_requested_epoch();
@@ -48,6 +49,12 @@ class MetadataReplica {
  private:
   static constexpr size_t kMaxRecentEntryCount = 64;
 
+  struct Fetch {
+    SocketAddress source;
+    Epoch epoch = 0;
+  };
+
+  Task<> run_requested_fetches(Semaphore::Permit permit);
   Task<> run_publication_loop(std::function<void(const MetadataState&)> on_published);
   Task<Result<>> wait_for_epoch(const Epoch& current_epoch, Epoch epoch, MonotonicTime deadline);
 
@@ -59,6 +66,7 @@ class MetadataReplica {
   std::deque<raft::LogEntry> recent_entries_;  // They end at state_.epoch.
   ConditionVariable epoch_changed_;
   Semaphore background_fetch_mutex_{1};
+  std::optional<Fetch> next_fetch_;
 };
 
 // Repeats `save` until it succeeds. The node keeps serving from its current metadata meanwhile.

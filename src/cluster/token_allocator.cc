@@ -1,6 +1,7 @@
 #include "cluster/token_allocator.h"
 
 #include <limits>
+#include <numeric>
 #include <optional>
 #include <set>
 
@@ -214,15 +215,28 @@ class Datacenter {
   std::vector<uint32_t> rack_node_counts_;
 };
 
+// The nodes with tokens come first. The others alternate between the racks, smallest first, since
+// the replicated load can only be balanced while racks have similar sizes.
+std::vector<NodeId> order_nodes(std::span<const RingNode> nodes) {
+  std::vector<NodeId> ids(nodes.size());
+  std::iota(ids.begin(), ids.end(), 0);
+  std::ranges::sort(ids, {}, [&](NodeId id) { return std::pair(nodes[id].tokens.empty(), id); });
+  std::map<std::pair<std::string_view, std::string_view>, size_t> rack_sizes;
+  std::vector<size_t> ranks(nodes.size());
+  for (const NodeId id : ids) {
+    const size_t rack_size = ++rack_sizes[{nodes[id].datacenter, nodes[id].rack}];
+    if (nodes[id].tokens.empty()) ranks[id] = rack_size;
+  }
+  std::ranges::sort(ids, {}, [&](NodeId id) { return std::pair(ranks[id], id); });
+  return ids;
+}
+
 }  // namespace
 
 void allocate_tokens(std::span<RingNode> nodes, uint32_t token_count) {
   std::map<std::string, Datacenter> datacenters;
   std::set<uint64_t> used_positions = {static_cast<uint64_t>(kMinToken)};
-  std::vector<NodeId> ids(nodes.size());
-  for (size_t id = 0; id < nodes.size(); ++id) ids[id] = id;
-  std::ranges::sort(ids, {}, [&](NodeId id) { return std::pair(nodes[id].tokens.empty(), id); });
-  for (const NodeId id : ids) {
+  for (const NodeId id : order_nodes(nodes)) {
     RingNode& node = nodes[id];
     Datacenter& datacenter = datacenters[node.datacenter];
     RingEntry entry = datacenter.register_node(id, node.rack);

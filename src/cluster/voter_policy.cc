@@ -1,12 +1,27 @@
 #include "cluster/voter_policy.h"
 
+#include <ranges>
+
 namespace widecore::cluster {
 namespace {
 
 constexpr size_t kMaxVoterCount = 5;
 
+using Voters = std::vector<const NodeInfo*>;
+
+// The numbers of other `voters` in the datacenter of `node`, and in its rack.
+std::pair<size_t, size_t> count_nearby_voters(const NodeInfo& node, const Voters& voters) {
+  std::pair<size_t, size_t> counts;
+  for (const NodeInfo* voter : voters) {
+    if (voter == &node || voter->datacenter != node.datacenter) continue;
+    ++counts.first;
+    if (voter->rack == node.rack) ++counts.second;
+  }
+  return counts;
+}
+
 // Returns the live non-voter that shares its datacenter, then its rack, with the fewest `voters`.
-const NodeInfo* choose_learner(const Topology& topology, const std::vector<const NodeInfo*>& voters,
+const NodeInfo* choose_learner(const Topology& topology, const Voters& voters,
                                absl::FunctionRef<NodeHealth(NodeId)> get_health) {
   const NodeInfo* best_node = nullptr;
   std::pair<size_t, size_t> best_counts;
@@ -14,12 +29,7 @@ const NodeInfo* choose_learner(const Topology& topology, const std::vector<const
     if (!node.is_in_next_ring() || get_health(node.id) != NodeHealth::up ||
         std::ranges::count(voters, &node) != 0)
       continue;
-    std::pair<size_t, size_t> counts;
-    for (const NodeInfo* voter : voters) {
-      if (voter->datacenter != node.datacenter) continue;
-      ++counts.first;
-      if (voter->rack == node.rack) ++counts.second;
-    }
+    const std::pair<size_t, size_t> counts = count_nearby_voters(node, voters);
     if (best_node == nullptr || counts < best_counts) {
       best_node = &node;
       best_counts = counts;
@@ -28,12 +38,28 @@ const NodeInfo* choose_learner(const Topology& topology, const std::vector<const
   return best_node;
 }
 
+// Returns a voter whose replacement would spread the votes better over datacenters or racks.
+const NodeInfo* find_misplaced_voter(const Topology& topology, const Voters& voters,
+                                     absl::FunctionRef<NodeHealth(NodeId)> get_health) {
+  // The oldest voter usually leads, so it is tried last.
+  for (const NodeInfo* voter : voters | std::views::reverse) {
+    Voters others = voters;
+    std::erase(others, voter);
+    const NodeInfo* candidate = choose_learner(topology, others, get_health);
+    if (candidate != nullptr &&
+        count_nearby_voters(*candidate, others) < count_nearby_voters(*voter, others)) {
+      return voter;
+    }
+  }
+  return nullptr;
+}
+
 std::optional<raft::Configuration> plan_next_step(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
     absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
-  std::vector<const NodeInfo*> healthy_voters;
-  raft::ServerId failed_voter = raft::kNoServer;
+  Voters healthy_voters;
+  raft::ServerId outgoing_voter = raft::kNoServer;
   for (const raft::ServerId voter : std::vector(configuration.voters)) {
     const NodeInfo* node = topology.find_node_by_incarnation(voter);
     if (node == nullptr && configuration.voters.size() > 1) {
@@ -41,16 +67,23 @@ std::optional<raft::Configuration> plan_next_step(
       return configuration;
     }
     if (node == nullptr || !node->is_in_next_ring() || get_health(node->id) == NodeHealth::failed) {
-      failed_voter = voter;
+      outgoing_voter = voter;
     } else {
       healthy_voters.push_back(node);
     }
   }
+  const auto is_up = [&](const NodeInfo* node) { return get_health(node->id) == NodeHealth::up; };
+  if (healthy_voters.size() == kMaxVoterCount && std::ranges::all_of(healthy_voters, is_up)) {
+    if (const NodeInfo* voter = find_misplaced_voter(topology, healthy_voters, get_health)) {
+      outgoing_voter = voter->incarnation;
+      std::erase(healthy_voters, voter);
+    }
+  }
   const size_t target_count = get_target_voter_count(topology.count_participants());
   const bool needs_voter = healthy_voters.size() < target_count;
-  if (configuration.voters.size() > target_count && failed_voter != raft::kNoServer &&
+  if (configuration.voters.size() > target_count && outgoing_voter != raft::kNoServer &&
       !needs_voter) {
-    std::erase(configuration.voters, failed_voter);
+    std::erase(configuration.voters, outgoing_voter);
     return configuration;
   }
   if (configuration.learners.empty()) {
@@ -67,7 +100,7 @@ std::optional<raft::Configuration> plan_next_step(
   } else if (!is_caught_up(learner)) {
     return std::nullopt;
   } else if (configuration.voters.size() >= kMaxVoterCount) {
-    std::erase(configuration.voters, failed_voter);
+    std::erase(configuration.voters, outgoing_voter);
   } else {
     configuration.learners.pop_back();
     configuration.voters.push_back(learner);

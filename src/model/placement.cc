@@ -1,6 +1,7 @@
 #include "model/placement.h"
 
 #include <bit>
+#include <numeric>
 #include <optional>
 
 namespace widecore {
@@ -12,50 +13,67 @@ class SubRing {
   // Without `datacenter`, the sub-ring has all nodes and ignores racks.
   SubRing(const TokenRing& ring, std::optional<std::string_view> datacenter,
           uint32_t replication_factor, std::span<const NodeId> excluded_nodes)
-      : replication_factor_(replication_factor) {
-    std::map<std::string_view, uint32_t> rack_indexes;
-    std::vector<std::optional<uint32_t>> node_racks;
-    for (const RingNode& node : ring.get_nodes()) {
-      const bool is_excluded = std::ranges::count(excluded_nodes, node_racks.size()) != 0;
-      std::optional<uint32_t>& rack_index = node_racks.emplace_back();
-      if (is_excluded || node.tokens.empty() || (datacenter && node.datacenter != *datacenter))
-        continue;
+      : ring_(ring), rack_indexes_(ring.get_nodes().size(), 0) {
+    for (const NodeId id : excluded_nodes) rack_indexes_[id] = kNoRack;
+    std::map<std::string_view, uint32_t> racks;
+    uint32_t node_count = 0;
+    for (size_t id = 0; id < rack_indexes_.size(); ++id) {
+      const RingNode& node = ring.get_nodes()[id];
+      if (node.tokens.empty() || (datacenter && node.datacenter != *datacenter)) {
+        rack_indexes_[id] = kNoRack;
+      }
+      if (rack_indexes_[id] == kNoRack) continue;
       const std::string_view rack = datacenter ? node.rack : std::string_view();
-      rack_index = rack_indexes.emplace(rack, rack_indexes.size()).first->second;
-      ++node_count_;
+      rack_indexes_[id] = racks.try_emplace(rack, racks.size()).first->second;
+      ++node_count;
     }
-    rack_count_ = rack_indexes.size();
-    for (size_t index = 0; index < ring.get_tokens().size(); ++index) {
+    ReplicaSelector selector(replication_factor, node_count, racks.size());
+    for (size_t index = 0; !selector.is_complete(); ++index) {
       const NodeId owner = ring.get_token_owner(index);
-      if (node_racks[owner]) entries_.push_back({index, owner, *node_racks[owner]});
+      if (rack_indexes_[owner] != kNoRack) selector.offer_node(owner, rack_indexes_[owner]);
     }
+    replicas_.assign(selector.get_replicas().begin(), selector.get_replicas().end());
   }
 
-  size_t get_replica_count() const { return std::min(replication_factor_, node_count_); }
+  size_t get_replica_count() const { return replicas_.size(); }
 
-  // Appends the replicas of `range_index`, which must not decrease between calls.
-  void append_replicas(size_t range_index, std::vector<NodeId>& output) {
-    while (cursor_ < entries_.size() && entries_[cursor_].range_index < range_index) ++cursor_;
-    ReplicaSelector selector(replication_factor_, node_count_, rack_count_);
-    for (size_t index = cursor_; !selector.is_complete(); ++index) {
-      if (index == entries_.size()) index = 0;
-      selector.offer_node(entries_[index].node, entries_[index].rack_index);
+  // Writes the replicas of range `i` at output[i * stride]. A range's replicas are its owner and
+  // all but one of the next range's, so one backward pass suffices however the racks are spread.
+  void write_replicas(std::span<NodeId> output, size_t stride) {
+    if (replicas_.empty()) return;
+    for (size_t index = ring_.get_tokens().size(); index-- > 0;) {
+      const NodeId owner = ring_.get_token_owner(index);
+      if (rack_indexes_[owner] != kNoRack) {
+        for (size_t moved = find_displaced_index(owner); moved > 0; --moved) {
+          replicas_[moved] = replicas_[moved - 1];
+        }
+        replicas_[0] = owner;
+      }
+      std::ranges::copy(replicas_, &output[index * stride]);
     }
-    output.insert(output.end(), selector.get_replicas().begin(), selector.get_replicas().end());
   }
 
  private:
-  struct Entry {
-    size_t range_index;
-    NodeId node;
-    uint32_t rack_index;
-  };
+  static constexpr uint32_t kNoRack = UINT32_MAX;
 
-  uint32_t replication_factor_;
-  uint32_t node_count_ = 0;
-  uint32_t rack_count_ = 0;
-  std::vector<Entry> entries_;
-  size_t cursor_ = 0;
+  // The replica that `owner` displaces is itself, else the last that repeats a rack, else the last.
+  size_t find_displaced_index(NodeId owner) const {
+    for (size_t index = 0; index < replicas_.size(); ++index) {
+      if (replicas_[index] == owner) return index;
+    }
+    for (size_t index = replicas_.size(); index-- > 0;) {
+      const uint32_t rack_index = rack_indexes_[replicas_[index]];
+      if (rack_index == rack_indexes_[owner]) return index;
+      for (size_t earlier = 0; earlier < index; ++earlier) {
+        if (rack_index == rack_indexes_[replicas_[earlier]]) return index;
+      }
+    }
+    return replicas_.size() - 1;
+  }
+
+  const TokenRing& ring_;
+  std::vector<uint32_t> rack_indexes_;  // By NodeId; kNoRack for a node outside the sub-ring.
+  std::vector<NodeId> replicas_;        // Of one range, at first of range 0.
 };
 
 }  // namespace
@@ -73,20 +91,33 @@ uint32_t ReplicationSettings::get_datacenter_factor(std::string_view datacenter)
   return entry == datacenter_factors.end() ? 0 : entry->second;
 }
 
+// A bucket sort, which takes linear time because tokens are spread evenly.
 TokenRing::TokenRing(std::vector<RingNode> nodes) : nodes_(std::move(nodes)) {
-  std::vector<std::pair<Token, NodeId>> entries;
-  for (size_t id = 0; id < nodes_.size(); ++id) {
-    for (const Token token : nodes_[id].tokens) entries.emplace_back(token, id);
-  }
-  std::ranges::sort(entries);
-  const int bucket_bits = std::bit_width(entries.size() | 1);
+  size_t token_count = 0;
+  for (const RingNode& node : nodes_) token_count += node.tokens.size();
+  const int bucket_bits = std::bit_width(token_count | 1);
   bucket_shift_ = 64 - bucket_bits;
-  for (const auto& [token, owner] : entries) {
-    bucket_starts_.resize(get_bucket_index(token) + 1, tokens_.size());
-    tokens_.push_back(token);
-    owners_.push_back(owner);
+  bucket_starts_.resize((size_t{1} << bucket_bits) + 1);
+  for (const RingNode& node : nodes_) {
+    for (const Token token : node.tokens) ++bucket_starts_[get_bucket_index(token)];
   }
-  bucket_starts_.resize((size_t{1} << bucket_bits) + 1, tokens_.size());
+  std::inclusive_scan(bucket_starts_.begin(), bucket_starts_.end(), bucket_starts_.begin());
+  std::vector<std::pair<Token, NodeId>> entries(token_count);
+  for (size_t id = 0; id < nodes_.size(); ++id) {
+    for (const Token token : nodes_[id].tokens) {
+      entries[--bucket_starts_[get_bucket_index(token)]] = {token, id};
+    }
+  }
+  for (size_t bucket = 0; bucket + 1 < bucket_starts_.size(); ++bucket) {
+    const uint32_t start = bucket_starts_[bucket];
+    const uint32_t end = bucket_starts_[bucket + 1];
+    if (end - start > 1) std::sort(entries.begin() + start, entries.begin() + end);
+  }
+  tokens_.resize(token_count);
+  owners_.resize(token_count);
+  for (size_t index = 0; index < token_count; ++index) {
+    std::tie(tokens_[index], owners_[index]) = entries[index];
+  }
 }
 
 double TokenRing::get_range_fraction(size_t range_index) const {
@@ -110,11 +141,24 @@ ReplicaMap::ReplicaMap(std::shared_ptr<const TokenRing> ring, ReplicationSetting
     }
   }
   for (const SubRing& sub_ring : sub_rings) replica_count_ += sub_ring.get_replica_count();
-  const size_t range_count = ring_->get_tokens().size();
-  replicas_.reserve(range_count * replica_count_);
-  for (size_t range_index = 0; range_index < range_count; ++range_index) {
-    for (SubRing& sub_ring : sub_rings) sub_ring.append_replicas(range_index, replicas_);
+  replicas_.resize(ring_->get_tokens().size() * replica_count_);
+  size_t offset = 0;
+  for (SubRing& sub_ring : sub_rings) {
+    sub_ring.write_replicas(std::span(replicas_).subspan(offset), replica_count_);
+    offset += sub_ring.get_replica_count();
   }
+}
+
+std::vector<size_t> ReplicaMap::list_node_ranges(NodeId node) const {
+  std::vector<size_t> indexes;
+  if (get_next_placement() != nullptr) indexes = get_next_placement()->list_node_ranges(node);
+  for (auto entry = std::ranges::find(replicas_, node); entry != replicas_.end();
+       entry = std::find(entry + 1, replicas_.end(), node)) {
+    indexes.push_back((entry - replicas_.begin()) / replica_count_);
+  }
+  std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  return indexes;
 }
 
 absl::InlinedVector<NodeId, 8> ReplicaMap::list_joint_replicas(Token token) const {

@@ -139,6 +139,8 @@ class ReplicaMap {
   bool are_reads_joint() const { return options_.are_reads_joint; }
   // The replicas of `token`, followed by those that only the next placement has.
   absl::InlinedVector<NodeId, 8> list_joint_replicas(Token token) const;
+  // The ascending indexes of the ranges that `node` replicates in this placement or the next.
+  std::vector<size_t> list_node_ranges(NodeId node) const;
 
   // Returns, by node id, the fraction of the ring of which the node is a replica.
   std::vector<double> compute_ownership() const;

@@ -110,6 +110,8 @@ class ClusterOptions:
     cores_per_node: int = 2
     memory_per_core: str = "256M"
     settings: Mapping[str, object] | None = None
+    datacenter_count: int = 1
+    rack_count: int = 1
 
 
 class LocalCluster:
@@ -135,6 +137,8 @@ class LocalCluster:
         self.run_cluster_command(
             "start",
             f"--nodes={len(self.nodes)}",
+            f"--datacenters={self.options.datacenter_count}",
+            f"--racks={self.options.rack_count}",
             f"--cores-per-node={self.options.cores_per_node}",
             f"--memory-per-core={self.options.memory_per_core}",
             f"--address-prefix={self.address_prefix}",

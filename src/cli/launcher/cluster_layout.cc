@@ -19,7 +19,9 @@ constexpr const char* kDataDirectoryName = "data";
 struct Layout {
   std::string address_prefix = "127.0.0.";
   std::string cpus;  // Empty: every CPU that the launcher may use.
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Layout, address_prefix, cpus)
+  uint32_t datacenter_count = 1;
+  uint32_t rack_count = 1;  // In each datacenter.
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Layout, address_prefix, cpus, datacenter_count, rack_count)
 };
 
 fs::path get_layout_path(const fs::path& directory) { return directory / "cluster.json"; }
@@ -111,6 +113,14 @@ Result<Configuration> load_or_derive_configuration(const NodeProcess& node, cons
                      server::load_configuration_file(existing_nodes[0].get_configuration_path()));
   }
   ASSIGN_OR_RETURN(configuration.listen_address, make_node_address(layout, node.get_number()));
+  const uint32_t index = node.get_number() - 1;
+  if (layout.datacenter_count > 1) {
+    configuration.datacenter = fmt::format("datacenter{}", index % layout.datacenter_count + 1);
+  }
+  if (layout.rack_count > 1) {
+    configuration.rack =
+        fmt::format("rack{}", index / layout.datacenter_count % layout.rack_count + 1);
+  }
   configuration.data_directory = kDataDirectoryName;
   configuration.seeds.clear();
   for (uint32_t number = 1; number <= std::min(node_count, kMaxSeedCount); ++number) {
@@ -141,6 +151,8 @@ Result<std::vector<NodeProcess>> configure_cluster(const fs::path& directory,
   }
   layout.address_prefix = flags.address_prefix.value_or(layout.address_prefix);
   layout.cpus = flags.cpus.value_or(layout.cpus);
+  layout.datacenter_count = flags.datacenter_count.value_or(layout.datacenter_count);
+  layout.rack_count = flags.rack_count.value_or(layout.rack_count);
   const uint32_t node_count = flags.node_count.value_or(
       existing_nodes.empty() ? kDefaultNodeCount : existing_nodes.back().get_number());
   RETURN_IF_ERROR(make_node_address(layout, node_count));

@@ -13,6 +13,8 @@ namespace widecore::cli {
 // The flags that shape a local cluster. An absent flag keeps the value in the directory.
 struct LayoutFlags {
   std::optional<uint32_t> node_count;
+  std::optional<uint32_t> datacenter_count;
+  std::optional<uint32_t> rack_count;
   std::optional<uint32_t> cores_per_node;
   std::optional<std::string> cpus;
   std::optional<std::string> memory_per_core;

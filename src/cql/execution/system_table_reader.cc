@@ -11,6 +11,8 @@
 namespace widecore::cql {
 namespace {
 
+constexpr size_t kMaxScannedPartitionCount = 128;
+
 using RowsByPosition = std::map<std::string, const SystemRow*>;
 
 ByteBuffer encode_partition(const TableSchema& table, const RowsByPosition& rows) {
@@ -74,6 +76,10 @@ ScanResult SystemTableReader::scan_partitions(const ScanCommand& command) const 
         std::pair(partition.token, partition.key.view()) <=
             std::pair(command.first_token, command.after_key)) {
       continue;
+    }
+    if (result.partitions.size() == kMaxScannedPartitionCount) {
+      result.has_more = true;
+      break;
     }
     result.partitions.push_back({partition.token, std::string(partition.key.view())});
     select_from_partition({.slice = command.slice}, partition.data,

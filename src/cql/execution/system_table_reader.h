@@ -14,7 +14,7 @@ class SystemTableReader {
   SystemTableReader(const TableSchema& table, std::span<const SystemRow> rows);
 
   ReadResult read_partition(const ReadCommand& command) const;
-  // Ignores the total limits of `command`.
+  // Returns a bounded number of partitions, whatever the total limits of `command` are.
   ScanResult scan_partitions(const ScanCommand& command) const;
 
  private:

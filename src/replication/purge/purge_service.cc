@@ -48,7 +48,7 @@ void visit_local_ranges(const cluster::ClusterMetadata& metadata, Visitor visit_
   }
   const std::span<const Token> tokens = metadata.get_ring().get_tokens();
   for (const ReplicaMap* replica_map : replica_maps) {
-    for (size_t index = 0; index < tokens.size(); ++index) {
+    for (const size_t index : replica_map->list_node_ranges(metadata.get_local_node_id())) {
       const std::span<const NodeId> replicas = replica_map->get_range_replicas(index);
       if (std::ranges::find(replicas, metadata.get_local_node_id()) != replicas.end()) {
         visit_range(tokens[index], replicas);

@@ -15,9 +15,8 @@ std::vector<ReplicatedSpan> list_keyspace_spans(const cluster::ClusterMetadata& 
   const auto replica_map = metadata.find_replica_map(keyspace.name);
   const NodeId local_id = metadata.get_local_node_id();
   std::vector<ReplicatedSpan> spans;
-  for (const TokenSpan span : split_at_ring_ranges({}, metadata.get_ring())) {
+  for (const TokenSpan span : split_at_node_ranges({}, *replica_map, local_id)) {
     const auto replicas = replica_map->list_joint_replicas(span.last);
-    if (std::ranges::count(replicas, local_id) == 0) continue;
     const std::span<const NodeId> current = replica_map->get_replicas(span.last);
     const ReplicaMap* next = replica_map->get_next_placement();
     ReplicatedSpan& part = spans.emplace_back(ReplicatedSpan{.span = span});

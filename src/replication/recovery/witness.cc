@@ -8,6 +8,8 @@ namespace widecore::replication {
 namespace {
 
 constexpr Duration kObservationPeriod = 1s;
+// Peers take turns to be observed while neither they nor this node write.
+constexpr size_t kIdleObservationsPerPeriod = 4;
 constexpr Duration kObservationTimeout = 2s;
 // Responses that arrive within this time of each other share one write of the state.
 constexpr Duration kSaveDelay = 5ms;
@@ -29,7 +31,7 @@ void Witness::start() {
 Task<> Witness::run_observation_loop() {
   std::set<NodeId> neighbors;
   cluster::Epoch neighbors_epoch = 0;
-  while (true) {
+  for (size_t period = 0;; ++period) {
     if (const auto metadata = context_.get_metadata(); metadata->get_epoch() != neighbors_epoch) {
       neighbors = list_replica_neighbors(*metadata);
       neighbors_epoch = metadata->get_epoch();
@@ -40,9 +42,19 @@ Task<> Witness::run_observation_loop() {
     for (const auto& core_cursors : cursors->by_core) {
       for (const auto& [peer, cursor] : core_cursors) peers.insert(peer);
     }
+    const size_t turn_count = (peers.size() - 1) / kIdleObservationsPerPeriod + 1;
+    size_t turn = period;
     for (const NodeId peer : peers) {
       track_outage(peer, local_position.log_positions);
-      if (context_.get_cluster().is_node_up(peer)) spawn(observe_in_background(peer, cursors));
+      const bool has_turn = turn++ % turn_count == 0;
+      if (!context_.get_cluster().is_node_up(peer)) continue;
+      LogPositions progress = local_position.log_positions;
+      for (const auto& core_cursors : cursors->by_core) {
+        if (core_cursors.contains(peer)) progress.push_back(core_cursors.at(peer));
+      }
+      if (has_turn || progress != peers_[peer].idle_progress) {
+        spawn(observe_in_background(peer, cursors, std::move(progress)));
+      }
     }
     co_await sleep_for(kObservationPeriod);
     // Saves the local position also if no peer was observed.
@@ -56,28 +68,38 @@ void Witness::track_outage(NodeId peer, const LogPositions& local_positions) {
     state.down_time.reset();
   } else if (!state.down_time) {
     state.down_time = get_monotonic_time();
+    state.idle_progress.clear();
     state.outage_positions.reset();
   } else if (!state.outage_positions && get_monotonic_time() - *state.down_time >= kLongOutage) {
     state.outage_positions = local_positions;
   }
 }
 
-Task<> Witness::observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors) {
-  if (std::exchange(peers_[peer].is_being_observed, true)) co_return;
+Task<> Witness::observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors,
+                                      LogPositions progress) {
+  PeerState& state = peers_[peer];
+  if (std::exchange(state.is_being_observed, true)) co_return;
+  state.idle_progress.clear();
+  const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
   if (const Result<> observed = co_await observe_peer(peer, std::move(cursors)); !observed) {
     log_debug("cannot observe node {}: {}", peer, observed.error().message);
+  } else if (find_witnessed_position(peer) == last_position) {
+    state.idle_progress = std::move(progress);
   }
-  peers_[peer].is_being_observed = false;
+  state.is_being_observed = false;
+}
+
+std::optional<DiskPosition> Witness::find_witnessed_position(NodeId peer) const {
+  const std::map<NodeId, DiskPosition>& positions = context_.state.witnessed_positions;
+  return positions.contains(peer) ? std::optional(positions.at(peer)) : std::nullopt;
 }
 
 // The peer had every write below `cursors` when it reported its position. So while its disk
 // includes that position, it needs no earlier write again.
 Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors) {
-  std::map<NodeId, DiskPosition>& positions = context_.state.witnessed_positions;
   PeerState& state = peers_[peer];
   const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
-  const std::optional<DiskPosition> last_position =
-      positions.contains(peer) ? std::optional(positions[peer]) : std::nullopt;
+  const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
   CO_ASSIGN_OR_RETURN(
       const DiskPosition position,
       co_await context_.call_node(peer,
@@ -88,12 +110,13 @@ Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors>
       last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
   const std::optional<LogPositions> outage_positions = std::exchange(state.outage_positions, {});
   if (has_restarted) {
+    state.idle_progress.clear();
     state.replay_positions.reset();
     state.replay_limit = outage_positions;
     co_await rewind_cursors(peer, outage_positions);
     state.rewind_time = get_monotonic_time();
   }
-  positions[peer] = position;
+  context_.state.witnessed_positions[peer] = position;
   co_await sleep_for(kSaveDelay);
   CO_RETURN_IF_ERROR(co_await context_.save_state());
   if (cursors->capture_time <= state.rewind_time) co_return Result<>();

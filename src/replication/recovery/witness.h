@@ -8,8 +8,8 @@
 namespace widecore::replication {
 
 // Lets the peers notice that they have lost writes. It durably records their disk positions about
-// once a second. For the writes that a peer acknowledged since, it holds the catch-up cursors back,
-// and sends them again if the peer restarts.
+// once a second, and less often while nothing is written. For the writes that a peer acknowledged
+// since, it holds the catch-up cursors back, and sends them again if the peer restarts.
 class Witness {
  public:
   explicit Witness(RecoveryContext& context) : context_(context) {}
@@ -25,6 +25,8 @@ class Witness {
 
   struct PeerState {
     bool is_being_observed = false;  // By the periodic loop.
+    // The local positions and the peer's cursors at the last observation, if that found no change.
+    LogPositions idle_progress;
     Semaphore observation_mutex{1};
     // Cursors from before this time describe an earlier process of the peer.
     MonotonicTime rewind_time = MonotonicTime::min();
@@ -38,7 +40,9 @@ class Witness {
 
   Task<> run_observation_loop();
   void track_outage(NodeId peer, const LogPositions& local_positions);
-  Task<> observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors);
+  Task<> observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors,
+                               LogPositions progress);
+  std::optional<DiskPosition> find_witnessed_position(NodeId peer) const;
   // `cursors` are from before the call.
   Task<Result<>> observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors);
   Task<std::shared_ptr<const Cursors>> capture_cursors();

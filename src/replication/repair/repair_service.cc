@@ -29,11 +29,10 @@ std::vector<StripeSlice> list_local_slices(const cluster::ClusterMetadata& metad
   return slices;
 }
 
-// Returns no peers unless the local node, and `only_peer` if given, are among `replicas`.
+// Returns no peers if `only_peer` is given and is not among `replicas`.
 std::vector<NodeId> select_peers(std::span<const NodeId> replicas, NodeId local_node,
                                  std::optional<NodeId> only_peer) {
   std::vector<NodeId> peers;
-  if (std::ranges::find(replicas, local_node) == replicas.end()) return peers;
   std::ranges::copy_if(replicas, std::back_inserter(peers), [&](NodeId node) {
     return node != local_node && (!only_peer || node == *only_peer);
   });
@@ -98,7 +97,7 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
     const std::vector<TableId> table_ids = scope.select_tables(*keyspace);
     if (table_ids.empty()) continue;
     const std::shared_ptr<const ReplicaMap> replica_map = metadata->find_replica_map(keyspace_name);
-    for (const TokenSpan span : split_at_ring_ranges(scope.span, metadata->get_ring())) {
+    for (const TokenSpan span : split_at_node_ranges(scope.span, *replica_map, local_node)) {
       co_await yield_if_needed();
       const auto replicas = replica_map->list_joint_replicas(span.last);
       const std::vector<NodeId> peers = select_peers(replicas, local_node, only_peer);

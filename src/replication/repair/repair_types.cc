@@ -33,4 +33,21 @@ std::vector<TokenSpan> split_at_ring_ranges(TokenSpan span, const TokenRing& rin
   return parts;
 }
 
+std::vector<TokenSpan> split_at_node_ranges(TokenSpan span, const ReplicaMap& replica_map,
+                                            NodeId node) {
+  const std::span<const Token> tokens = replica_map.get_ring().get_tokens();
+  const std::vector<size_t> indexes = replica_map.list_node_ranges(node);
+  std::vector<TokenSpan> parts;
+  const auto add_part = [&](TokenSpan range) {
+    if (const TokenSpan part = span.intersect_with(range); !part.is_empty()) parts.push_back(part);
+  };
+  for (const size_t index : indexes) {
+    add_part({index == 0 ? kMinToken : tokens[index - 1] + 1, tokens[index]});
+  }
+  if (!indexes.empty() && indexes[0] == 0 && tokens.back() != kMaxToken) {
+    add_part({tokens.back() + 1, kMaxToken});
+  }
+  return parts;
+}
+
 }  // namespace widecore::replication

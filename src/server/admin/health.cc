@@ -68,10 +68,10 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
   for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
     const std::shared_ptr<const ReplicaMap> replica_map = metadata.find_replica_map(name);
     const std::string subject = "QUORUM requests in keyspace " + name;
-    for (size_t range = 0; range < replica_map->get_ring().get_tokens().size(); ++range) {
+    for (const size_t range : replica_map->list_node_ranges(metadata.get_local_node_id())) {
       add_group(subject, replica_map->get_range_replicas(range));
-      co_await yield_if_needed();
     }
+    co_await yield_if_needed();
   }
   co_return groups;
 }

@@ -78,6 +78,17 @@ TEST(FailureDetectorTest, ViewOfAnIsolatedNodeDoesNotSpread) {
   EXPECT_EQ(other_down_count, 19);
 }
 
+TEST(FailureDetectorTest, DetectsTheLossOfHalfOfTheIds) {
+  TestCluster cluster(1, 60, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  for (NodeId id = 30; id < 60; ++id) cluster.get_node_by_id(id).machine->cut_power();
+  cluster.simulation.run_for(6s);
+  for (const TestNode& node : cluster.nodes) {
+    if (!node.is_serving()) continue;
+    for (NodeId id = 0; id < 60; ++id) ASSERT_EQ(node.services[0]->is_node_up(id), id < 30) << id;
+  }
+}
+
 double measure_idle_frames_per_second(TestCluster& cluster) {
   const auto count_frames = [&] {
     double total = 0;

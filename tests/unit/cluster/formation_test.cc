@@ -194,6 +194,21 @@ TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
   EXPECT_NE(node.get_metadata().get_schema().find_keyspace("features"), nullptr);
 }
 
+TEST(FormationTest, MovesVotesToRacksThatJoinLater) {
+  TestCluster cluster(1, 5, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.simulation.run_for(2s);
+  for (const char* rack : {"rack2", "rack2", "rack3"}) cluster.add_node(1).options.rack = rack;
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.simulation.run_for(10s);
+  const Epoch epoch = cluster.nodes[0].get_metadata().get_epoch();
+  cluster.simulation.run_for(10s);
+  EXPECT_EQ(cluster.nodes[0].get_metadata().get_epoch(), epoch);
+  for (size_t index = 0; index < 5; ++index) cluster.nodes[index].machine->cut_power();
+  cluster.simulation.run_for(5s);
+  EXPECT_OK(cluster.change_schema(cluster.nodes[5], make_keyspace("features")));
+}
+
 TEST(FormationTest, KeepsFiveVotersAndReplacesAFailedOne) {
   TestCluster cluster(1, 8, 1);
   ASSERT_TRUE(cluster.start_all_nodes());

@@ -75,6 +75,33 @@ TEST(TokenAllocatorTest, BalancesEqualRacks) {
   }
 }
 
+// The nodes of one rack have adjacent addresses, so they tend to get adjacent ids.
+TEST(TokenAllocatorTest, BalancesRacksThatJoinTogetherInRackOrder) {
+  for (const size_t rack_count : {4, 5, 10}) {
+    SCOPED_TRACE(rack_count);
+    std::vector<RingNode> nodes;
+    nodes.reserve(40);
+    for (size_t index = 0; index < 40; ++index) {
+      nodes.push_back({"east", std::to_string(index * rack_count / 40)});
+    }
+    allocate_tokens(nodes, ClusterOptions().tokens_per_node);
+    expect_balanced(place_replicas(nodes).compute_ownership(), 0.1);
+  }
+}
+
+TEST(TokenAllocatorTest, StaysBalancedWhenGrowingFromFortyToFiftyNodes) {
+  for (const size_t rack_count : {1, 3, 5, 10}) {
+    SCOPED_TRACE(rack_count);
+    std::vector<RingNode> nodes = allocate_cluster(40, rack_count);
+    expect_balanced(place_replicas(nodes).compute_ownership(), 0.1);
+    while (nodes.size() < 50) nodes.push_back({"east", std::to_string(nodes.size() % rack_count)});
+    allocate_tokens(nodes, ClusterOptions().tokens_per_node);
+    const ReplicaMap map = place_replicas(nodes);
+    expect_balanced(map.compute_ownership(), 0.15);
+    expect_balanced(compute_core_ownership(map, ClusterOptions().ignore_msb), 0.15);
+  }
+}
+
 TEST(TokenAllocatorTest, BalancesEachDatacenterWithDistinctTokens) {
   std::vector<RingNode> nodes(10, {"east", "rack1"});
   nodes.resize(20, {"west", "rack1"});

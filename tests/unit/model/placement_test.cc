@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/random.h"
 
 namespace widecore {
@@ -52,6 +54,37 @@ TEST(PlacementTest, WalksEachDatacenterSeparately) {
   EXPECT_EQ(name_replicas(map, 15), "CD");
   EXPECT_EQ(name_replicas(map, 35), "AB");
   EXPECT_EQ(map.get_settings().get_total_factor(), 5);
+}
+
+TEST(PlacementTest, MatchesAWalkOfTheRingFromEveryRange) {
+  Random random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<RingNode> nodes(random.draw_between(1, 9));
+    const uint32_t max_rack_count = random.draw_between(1, 5);
+    std::set<std::string> racks;
+    for (RingNode& node : nodes) {
+      node = {"east", std::to_string(random.draw_below(max_rack_count))};
+      node.tokens.resize(random.draw_between(1, 4));
+      std::ranges::generate(node.tokens, std::ref(random));
+      racks.insert(node.rack);
+    }
+    const uint32_t factor = random.draw_between(1, 6);
+    const auto ring = std::make_shared<const TokenRing>(nodes);
+    const ReplicaMap map(ring, make_network_topology({{"east", factor}}));
+    const size_t range_count = ring->get_tokens().size();
+    std::vector<size_t> first_node_ranges;
+    for (size_t range = 0; range < range_count; ++range) {
+      ReplicaSelector selector(factor, nodes.size(), racks.size());
+      for (size_t index = range; !selector.is_complete(); ++index) {
+        const NodeId owner = ring->get_token_owner(index % range_count);
+        selector.offer_node(owner, std::stoi(nodes[owner].rack));
+      }
+      ASSERT_TRUE(std::ranges::equal(map.get_range_replicas(range), selector.get_replicas()))
+          << "round=" << round << " range=" << range;
+      if (std::ranges::count(selector.get_replicas(), 0) != 0) first_node_ranges.push_back(range);
+    }
+    ASSERT_EQ(map.list_node_ranges(0), first_node_ranges) << "round=" << round;
+  }
 }
 
 TEST(PlacementTest, EmptyRingHasNoReplicas) {

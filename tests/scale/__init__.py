@@ -1,0 +1,1 @@
+"""The scale check of a cluster with one node on each machine. See docs/scale.md."""

@@ -1,0 +1,1 @@
+add_widecore_test(scale widecore_server widecore_client)
