@@ -123,6 +123,11 @@ bool is_option_without_effect(std::string_view name) {
   return find_ignored_option(name) != nullptr || name == "id" || name == "extensions";
 }
 
+bool allows_auto_snapshot(const TableOptions& options) {
+  const auto option = options.ignored_options.find("allow_auto_snapshot");
+  return option == options.ignored_options.end() || option->second != OptionValue("false");
+}
+
 Result<void> apply_table_options(TableOptions& options, const NameMap<OptionValue>& values) {
   for (const auto& [name, value] : values) RETURN_IF_ERROR(apply_option(options, name, value));
   return {};

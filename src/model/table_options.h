@@ -39,4 +39,8 @@ std::optional<Number> parse_option_number(std::string_view text) {
   return number;
 }
 
+// Whether DROP and TRUNCATE keep a snapshot. The option allow_auto_snapshot is stored with the
+// ignored ones, as it has no effect on the table itself.
+bool allows_auto_snapshot(const TableOptions& options);
+
 }  // namespace widecore

@@ -44,7 +44,7 @@ Task<> Connection::run_outbound() {
   co_await yield_now();
   Result<Socket> socket = co_await connect_to(
       remote.address,
-      {.source = SocketAddress{options.address.ip, 0}, .timeout = options.connect_timeout});
+      {.source = SocketAddress{options.get_bind_address(), 0}, .timeout = options.connect_timeout});
   peer_.has_connect_timed_out_ =
       !socket && socket.error().code == ErrorCode::timeout && !peer_.is_connected();
   if (socket) {
@@ -211,6 +211,9 @@ void Connection::complete_call(const Frame& frame) {
 void Connection::handle_acceptance(Bytes payload) {
   const Result<Acceptance> acceptance = deserialize<Acceptance>(payload);
   if (!acceptance) return close_for_protocol_error("a malformed handshake");
+  if (acceptance->version < kMinProtocolVersion || acceptance->version > kProtocolVersion) {
+    return close_for_protocol_error(fmt::format("protocol version {}", acceptance->version));
+  }
   remote_instance_id_ = acceptance->instance_id;
   peer_.handle_established_connection();
 }

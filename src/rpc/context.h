@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -20,8 +21,10 @@ class Responder;
 struct RpcOptions {
   // Nodes with different names refuse each other's connections.
   std::string cluster_name;
-  // The node's listener, as peers address it. Outgoing connections bind its IP address.
+  // The node's listener, as peers address it.
   SocketAddress address;
+  // What the listener and outgoing connections bind, if that is not the IP address of `address`.
+  std::optional<IpAddress> bind_address;
   // If not empty, both sides of a connection prove that they know it.
   std::string cluster_secret;
   // If not null, connections use mutual TLS. It belongs to this core.
@@ -36,6 +39,8 @@ struct RpcOptions {
   Duration connect_timeout = 1s;
   Duration min_reconnect_delay = 10ms;
   Duration max_reconnect_delay = 200ms;
+
+  IpAddress get_bind_address() const { return bind_address.value_or(address.ip); }
 };
 
 // Runs inline in the connection's reader and must not block. `payload` is valid during the call.

@@ -48,7 +48,8 @@ Task<> reject_connection(Socket socket, Error reason) {
 
 Result<> RpcService::start_listening(std::vector<RpcService*> services_by_core) {
   WIDECORE_ASSERT(services_by_core.size() == get_core_count());
-  ASSIGN_OR_RETURN(Listener listener, listen_on(context_.options.address));
+  const RpcOptions& options = context_.options;
+  ASSIGN_OR_RETURN(Listener listener, listen_on({options.get_bind_address(), options.address.port}));
   services_by_core_ = std::move(services_by_core);
   spawn(SchedulingClass::system, accept_connections(std::move(listener)));
   return {};

@@ -52,7 +52,9 @@ std::vector<Setting> build_settings() {
       define_setting("sharding_ignore_msb", &C::sharding_ignore_msb, 1, 32,
                      "The ring has 2^N stripes, each divided among the cores. Equal on all nodes."),
       define_setting("listen_address", &C::listen_address,
-                     "The address of every port, by which peers and clients know this node."),
+                     "The address of every port. 0.0.0.0 or :: needs advertised_address."),
+      define_setting("advertised_address", &C::advertised_address,
+                     "The address by which peers and clients know this node. Empty selects listen_address."),
       define_setting("cql_port", &C::cql_port, 1, UINT16_MAX,
                      "The CQL port. Drivers need it to be equal on all nodes."),
       define_setting("shard_aware_port", &C::shard_aware_port,
@@ -118,6 +120,8 @@ std::vector<Setting> build_settings() {
                      "The time between automatic repairs of a token range. 0 disables them."),
       define_setting("repair_bytes_per_second", &C::repair_bytes_per_second,
                      "The data that automatic repair compares on each core. 0 is unlimited."),
+      define_setting("dropped_table_retention_s", &C::dropped_table_retention_s,
+                     "How long DROP and TRUNCATE keep a snapshot. 0 keeps none."),
       define_setting("log_level", &C::log_level, "debug, info, warning or error."),
   };
 }
@@ -246,10 +250,11 @@ Result<> validate_configuration(const Configuration& configuration) {
     if (!text.empty()) continue;
     return make_error(ErrorCode::invalid_configuration, "setting '{}' must not be empty", name);
   }
-  if (configuration.listen_address.is_wildcard()) {
+  if (configuration.get_advertised_address().is_wildcard()) {
     return make_error(ErrorCode::invalid_configuration,
-                      "setting 'listen_address' must be an address that peers can reach, not {}",
-                      format_ip_address(configuration.listen_address));
+                      "setting 'advertised_address', whose default is 'listen_address', must be an "
+                      "address that peers can reach, not {}",
+                      format_ip_address(configuration.get_advertised_address()));
   }
   for (const std::string& seed : configuration.seeds) {
     const Result<HostAndPort> parsed = split_host_and_port(seed, configuration.internode_port);

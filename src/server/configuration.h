@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,6 +26,7 @@ struct Configuration {
   uint32_t sharding_ignore_msb = 20;
 
   IpAddress listen_address = make_ipv4_address(127, 0, 0, 1);
+  std::optional<IpAddress> advertised_address;
   uint16_t cql_port = 9042;
   uint16_t shard_aware_port = 19042;
   uint16_t internode_port = 7000;
@@ -61,8 +63,10 @@ struct Configuration {
   std::chrono::microseconds min_sync_interval_us{0};
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
   ByteSize repair_bytes_per_second{16_MiB};
+  std::chrono::seconds dropped_table_retention_s = std::chrono::hours(24);
   LogLevel log_level = LogLevel::info;
 
+  IpAddress get_advertised_address() const { return advertised_address.value_or(listen_address); }
   bool uses_tls() const { return cql_tls || http_tls || internode_tls; }
 };
 

@@ -49,8 +49,14 @@ Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory) {
 }
 
 Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout) {
-  CO_RETURN_IF_ERROR(co_await create_directories(data_directory));
-  CO_RETURN_IF_ERROR(co_await lock_directory(data_directory));
+  Result<> locked = co_await create_directories(data_directory);
+  if (locked) locked = co_await lock_directory(data_directory);
+  if (!locked) {
+    co_return make_error(locked.error().code,
+                         "{}; the setting data_directory must name a directory that this user may "
+                         "write and that no other node uses",
+                         locked.error().message);
+  }
   const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
   if (stored == layout) co_return Result<>();
   if (stored) {

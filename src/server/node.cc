@@ -13,6 +13,7 @@
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
 #include "server/admin/health.h"
+#include "server/backup/dropped_tables.h"
 #include "server/cql_acceptor.h"
 #include "server/cql_server.h"
 #include "server/data_directory.h"
@@ -65,7 +66,8 @@ Task<Result<>> run_on_all_cores_until_error(Function function) {
 
 rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreSecurity& security) {
   return {.cluster_name = configuration.cluster_name,
-          .address = {configuration.listen_address, configuration.internode_port},
+          .address = {configuration.get_advertised_address(), configuration.internode_port},
+.bind_address = configuration.listen_address,
           .cluster_secret = security.cluster_secret,
           .tls = configuration.internode_tls ? security.tls.get() : nullptr,
           .max_send_interval = configuration.internode_send_interval_us * 1us};
@@ -75,7 +77,7 @@ Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& 
   cluster::ClusterOptions options{
       .directory = get_metadata_directory(configuration.data_directory),
       .cluster_name = configuration.cluster_name,
-      .client_address = {configuration.listen_address, configuration.cql_port},
+      .client_address = {configuration.get_advertised_address(), configuration.cql_port},
       .datacenter = configuration.datacenter,
       .rack = configuration.rack,
       .ignore_msb = configuration.sharding_ignore_msb};
@@ -109,14 +111,6 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
   co_return store;
 }
 
-void retain_live_tables(storage::Store& store, const Schema& schema) {
-  std::vector<TableId> table_ids;
-  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
-    for (const auto& [table_name, table] : keyspace->tables) table_ids.push_back(table->table_id);
-  }
-  store.retain_tables(std::move(table_ids), schema.next_table_id);
-}
-
 void create_repair_service(CoreServices& services) {
   const size_t chunk_bytes = std::min(get_memory_share(kRepairChunkMemoryFraction), 256_KiB);
   services.repair = std::make_unique<replication::RepairService>(
@@ -131,10 +125,6 @@ void create_repair_service(CoreServices& services) {
 // Builds the services that need the cluster's metadata.
 void create_client_services(CoreServices& services, const Configuration& configuration) {
   cluster::ClusterService& cluster = *services.cluster;
-  retain_live_tables(*services.store, cluster.get_metadata()->get_schema());
-  cluster.add_metadata_listener([&services](const auto& /*old_metadata*/, const auto& metadata) {
-    retain_live_tables(*services.store, metadata.get_schema());
-  });
   services.query_processor = std::make_unique<cql::QueryProcessor>(
       cluster, *services.coordinator,
       cql::QueryOptions{.read_timeout = configuration.read_timeout_ms,
@@ -196,6 +186,8 @@ Task<Result<>> Node::start() {
   co_await get_services().purge->start_service();
   CO_RETURN_IF_ERROR(co_await get_services().recovery->start_service());
   CO_RETURN_IF_ERROR(co_await join_ring());
+  dropped_tables_ = std::make_unique<DroppedTableService>(*this);
+  CO_RETURN_IF_ERROR(co_await dropped_tables_->start_service());
   start_repair_scheduler();
   register_health_handler(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());

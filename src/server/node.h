@@ -34,6 +34,7 @@ namespace widecore::server {
 
 class CqlAcceptor;
 class CqlServer;
+class DroppedTableService;
 struct CoreSecurity;
 
 // The services of one core, in the order of construction. Only that core may use them.
@@ -81,7 +82,8 @@ class Node {
   // `starting`.
   CoreServices& get_services();
   replication::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
-  // Held while a snapshot is created.
+  DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
+  // Held while a snapshot is created or deleted.
   Semaphore& get_snapshot_mutex() { return snapshot_mutex_; }
 
  private:
@@ -106,6 +108,7 @@ class Node {
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<replication::RepairScheduler> repair_scheduler_;
+  std::unique_ptr<DroppedTableService> dropped_tables_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
   Semaphore snapshot_mutex_{1};
   Event drain_completion_;

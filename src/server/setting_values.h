@@ -5,6 +5,7 @@
 #include <compare>
 #include <concepts>
 #include <limits>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,12 @@ Result<> parse_value(std::string_view text, ByteSize& value);
 Result<> parse_value(std::string_view text, CpuList& value);
 Result<> parse_value(std::string_view text, IpAddress& value);
 Result<> parse_value(std::string_view text, LogLevel& value);
+// Text form: empty if absent.
+template <typename T>
+Result<> parse_value(std::string_view text, std::optional<T>& value) {
+  value.reset();
+  return text.empty() ? Result<>() : parse_value(text, value.emplace());
+}
 
 template <std::unsigned_integral T>
 std::string format_value(T value) {
@@ -64,5 +71,9 @@ std::string format_value(ByteSize value);
 std::string format_value(const CpuList& value);
 inline std::string format_value(const IpAddress& value) { return format_ip_address(value); }
 std::string format_value(LogLevel value);
+template <typename T>
+std::string format_value(const std::optional<T>& value) {
+  return value ? format_value(*value) : "";
+}
 
 }  // namespace widecore::server

@@ -149,6 +149,7 @@ struct Store::Components {
   CacheWarmer cache_warmer{own_store, cache, options.directory + "/hot_keys",
                            std::min(options.memory_bytes / 1024, kMaxHotKeyFileBytes)};
   Event needs_maintenance;
+  DiskSpace disk_space;
   std::optional<Error> disk_space_error;
   Counter& write_count =
       register_counter("widecore_storage_writes_total", "Mutations that became durable.");
@@ -275,7 +276,8 @@ Task<> Store::Components::run_maintenance_loop() {
 // Writes stop while there is still space to flush the memtables of all cores, and to compact.
 Task<> Store::Components::check_disk_space() {
   const Result<DiskSpace> space = co_await get_disk_space(options.directory);
-  if (!space) co_return;
+  if (!space || space->total_bytes == 0) co_return;  // Some filesystems report no size.
+  disk_space = *space;
   const uint64_t reserved_bytes = 2 * budget.memtable_bytes * core_count;
   if (space->available_bytes >= reserved_bytes) {
     disk_space_error.reset();
@@ -301,6 +303,10 @@ void Store::Components::register_metrics() {
                 [this] { return cache.get_memory_bytes(); });
   register_size("widecore_cache_partitions", "Partitions in the row cache.",
                 [this] { return cache.get_partition_count(); });
+  register_size("widecore_disk_bytes", "Size of the data directory's filesystem.",
+                [this] { return disk_space.total_bytes; });
+  register_size("widecore_disk_available_bytes", "Free space of the data directory's filesystem.",
+                [this] { return disk_space.available_bytes; });
   register_size("widecore_log_bytes", "Disk space of the commit log.",
                 [this] { return log.get_disk_bytes(); });
 }
@@ -465,6 +471,12 @@ uint64_t Store::get_log_bytes_from(LogSequence first_sequence) const {
   return components_.log.get_bytes_from(first_sequence);
 }
 
+uint64_t Store::get_table_bytes(TableId table_id) const {
+  const TableMap& tables = components_.tree->get_tables();
+  const auto table = tables.find(table_id);
+  return table == tables.end() ? 0 : table->second->get_size();
+}
+
 StoreStatistics Store::get_statistics() const {
   StoreStatistics statistics{.write_count = components_.write_count.get_value(),
                              .rejected_write_count = components_.rejected_write_count.get_value(),
@@ -476,7 +488,8 @@ StoreStatistics Store::get_statistics() const {
                              .log_bytes = components_.log.get_disk_bytes(),
                              .memtable_bytes = components_.memtables.get_memory_bytes(),
                              .cache_bytes = components_.cache.get_memory_bytes(),
-                             .cached_partition_count = components_.cache.get_partition_count()};
+                             .cached_partition_count = components_.cache.get_partition_count(),
+.is_disk_full = components_.disk_space_error.has_value()};
   for (const auto& [table_id, version] : components_.tree->get_tables()) {
     statistics.sstable_bytes += version->get_size();
     statistics.lost_span_count += version->lost_spans.size();

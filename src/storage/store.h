@@ -31,10 +31,11 @@ struct StoreStatistics {
   uint64_t cache_bytes = 0;
   uint64_t cached_partition_count = 0;
   uint64_t lost_span_count = 0;
+  bool is_disk_full = false;  // Writes are refused.
   WIDECORE_FIELDS(write_count, rejected_write_count, log_sync_count, cache_hit_count,
                   cache_miss_count, shared_miss_count, flush_count, log_bytes, sstable_bytes,
                   sstable_count, memtable_bytes, cache_bytes, cached_partition_count,
-                  lost_span_count)
+                  lost_span_count, is_disk_full)
 };
 
 // The data of one core: commit log, memtables, row cache and SSTables, for all tables.
@@ -122,6 +123,8 @@ class Store {
   uint64_t get_log_bytes_from(LogSequence first_sequence) const;
 
   StoreStatistics get_statistics() const;
+  // The size of a table's SSTables.
+  uint64_t get_table_bytes(TableId table_id) const;
 
  private:
   struct Components;

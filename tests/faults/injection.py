@@ -12,6 +12,7 @@ from pathlib import Path
 from harness.cluster import Node, wait_until
 
 TOOL_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
+IS_IN_USER_NAMESPACE = Path("/proc/self/uid_map").read_text().split()[2] == "1"
 
 
 def run_tool(*command: object, input_text: str | None = None) -> None:
@@ -115,4 +116,4 @@ def fill_filesystem(directory: Path) -> Iterator[None]:
     try:
         yield
     finally:
-        filler.unlink()
+        filler.unlink(missing_ok=True)

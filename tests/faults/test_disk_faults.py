@@ -2,12 +2,12 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from faults.history import Kind
 from faults.injection import (
+    IS_IN_USER_NAMESPACE,
     block_links,
     copy_data_directory,
     corrupt_stored_text,
@@ -87,10 +87,7 @@ def test_node_restored_from_a_copy_catches_up(scenario: Scenario) -> None:
     scenario.check_final_state()
 
 
-@pytest.mark.skipif(
-    Path("/proc/self/uid_map").read_text().split()[2] == "1",
-    reason="a user namespace cannot mount a loop device",
-)
+@pytest.mark.skipif(IS_IN_USER_NAMESPACE, reason="a user namespace cannot mount a loop device")
 def test_full_disk_refuses_writes_and_serves_reads(scenario: Scenario) -> None:
     first, second, full = scenario.nodes
     full.kill_process()

@@ -1,9 +1,9 @@
-"""Data directories that earlier versions wrote.
+"""Data directories that earlier versions wrote, and that later ones may write.
 
-After a change of format, add an archive from the directory `tests`, and keep the older ones:
-    unshare --map-root-user --net python3 -m faults.test_formats faults/fixtures/NAME.tar.xz
+After a change of format, run scripts/update_format_fixture.sh.
 """
 
+import re
 import shutil
 import sys
 import tarfile
@@ -15,7 +15,8 @@ from pathlib import Path
 import pytest
 
 from faults.injection import run_tool
-from harness.cluster import ClusterOptions, LocalCluster, run_cluster, select_rows
+from harness.cluster import ClusterOptions, LocalCluster, run_cluster, run_widecore, select_rows
+from harness.formats import replace_checksummed_bytes
 from harness.load import create_records_table, find_wrong_keys, write_records
 
 ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
@@ -42,6 +43,9 @@ def write_archive(path: Path) -> None:
         write_records(session, range(50))
         session.execute("DELETE FROM records WHERE key = 1")
         node.run_admin_command("snapshot", "--name=backup")
+        session.execute("CREATE TABLE dropped (key int PRIMARY KEY)")
+        session.execute("DROP TABLE dropped")
+        node.wait_for_snapshots(2)
         node.run_admin_command("repair")
         node.run_admin_command("flush")
         write_records(session, range(50, 100))
@@ -65,6 +69,33 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
         cluster.nodes[0].run_admin_command("restore", "--name=backup")
         assert find_wrong_keys(session, range(51)) == [1, 50]
         assert "ERROR" not in cluster.nodes[0].read_log()
+
+
+@pytest.mark.usefixtures("private_namespaces")
+def test_node_refuses_state_files_of_an_unknown_version(tmp_path: Path) -> None:
+    """It must not mistake them for damage. Unit tests cover the commit log and the SSTables."""
+    with run_node(
+        tmp_path, lambda _: shutil.unpack_archive(ARCHIVES[-1], tmp_path / "node1")
+    ) as cluster:
+        node = cluster.nodes[0]
+        cluster.run_cluster_command("stop")
+        names = ["sharding", "purge_state", "recovery_state", "dropped_tables", "metadata/*"]
+        for path in [path for name in names for path in node.data_directory.glob(name)]:
+            original = path.read_bytes()
+            magic = re.match(rb"[A-Z]+", original)
+            assert magic, path
+            changed = replace_checksummed_bytes(original, magic.end(), bytes([100]))
+            path.write_bytes(changed)
+            result = run_widecore(
+                "server", "--config", node.directory / "widecore.yaml", check=False
+            )
+            assert f"{path}: format version 100" in result.stderr
+            assert path.read_bytes() == changed
+            path.write_bytes(original)
+        cluster.start_node(node)
+        session = cluster.open_session()
+        session.set_keyspace("ks")
+        assert find_wrong_keys(session, range(100)) == [1, 2]
 
 
 if __name__ == "__main__":

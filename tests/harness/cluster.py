@@ -90,6 +90,15 @@ class Node:
             run_widecore("admin", "--host", self.address, *arguments, "--json").stdout
         )
 
+    def wait_for_snapshots(self, count: int) -> list[str]:
+        """Returns the names once there are exactly `count` snapshots, all of them complete."""
+
+        def list_states() -> list[str]:
+            return [entry["state"] for entry in self.run_admin_command("list-snapshots").values()]
+
+        wait_until(lambda: list_states() == ["complete"] * count, f"there are {count} snapshots")
+        return list(self.run_admin_command("list-snapshots"))
+
     def sum_metric(self, name: str, **labels: str) -> float:
         """Sums the samples of the metric `name` that have all of `labels`; there must be one."""
         with HTTP_OPENER.open(f"http://{self.address}:{HTTP_PORT}/metrics", timeout=30) as response:
@@ -149,9 +158,13 @@ class LocalCluster:
     def start_node(self, node: Node) -> None:
         self.run_cluster_command("start-node", "--node", node.number)
 
-    def add_node(self) -> Node:
+    def declare_node(self) -> Node:
+        """Returns a further node, which is not started."""
         self.nodes.append(self._make_node(len(self.nodes) + 1))
-        self.start_node(self.nodes[-1])
+        return self.nodes[-1]
+
+    def add_node(self) -> Node:
+        self.start_node(self.declare_node())
         return self.nodes[-1]
 
     def run_cluster_command(self, command: str, *arguments: object) -> str:

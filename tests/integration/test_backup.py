@@ -1,4 +1,4 @@
-"""Snapshots, and their restore into another cluster."""
+"""Snapshots, by command and from DROP and TRUNCATE, and their restore."""
 
 import shutil
 from collections.abc import Callable
@@ -6,7 +6,7 @@ from collections.abc import Callable
 from cassandra.cluster import Session
 
 from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, select_rows
-from harness.load import WriteLoad, create_records_table, find_wrong_keys
+from harness.load import WriteLoad, create_records_table, find_wrong_keys, write_records
 
 SELECT_ALL = "SELECT k, c, a, s, tags, home, writetime(a), ttl(z) FROM ks.mixed"
 
@@ -76,3 +76,39 @@ def test_restore_into_a_cluster_of_another_size(
     assert "checksum" in get_admin_error(node, "restore", "--name=1")
     data_file.write_bytes(contents[:-4096])
     assert "expected" in get_admin_error(node, "restore", "--name=1")
+
+
+def test_drop_and_truncate_are_undone_from_their_snapshots(cluster: LocalCluster) -> None:
+    session = create_records_table(cluster.open_session(cluster.nodes[0]))
+    fill_mixed_table(session)
+    session.execute("CREATE TABLE scratch (k int PRIMARY KEY) WITH allow_auto_snapshot = false")
+    write_records(session, range(500))
+    cluster.nodes[0].run_admin_command("flush")
+    write_records(session, range(500, 1000))
+    expected_rows = select_rows(session, SELECT_ALL)
+    session.execute("DROP TABLE scratch")
+    session.execute("TRUNCATE records")
+    # One node crashes just after the TRUNCATE, and learns of the DROP only after its restart.
+    cluster.nodes[2].kill_process()
+    session.execute("DROP TABLE mixed")
+    cluster.start_node(cluster.nodes[2])
+    assert select_rows(session, "SELECT key FROM records") == []
+
+    names = cluster.nodes[0].wait_for_snapshots(2)
+    assert [name.rsplit("-", 1)[0] for name in names] == ["dropped-ks-mixed", "dropped-ks-records"]
+    script = (cluster.nodes[0].data_directory / "snapshots" / names[0] / "schema.cql").read_text()
+    session.execute(script[script.index("CREATE TABLE") :])
+    for node in cluster.nodes:
+        assert node.wait_for_snapshots(2) == names
+        for name in names:
+            node.run_admin_command("restore", f"--name={name}")
+    assert select_rows(session, SELECT_ALL) == expected_rows
+    assert find_wrong_keys(session, range(1000)) == []
+
+    node = cluster.nodes[0]
+    listing = run_widecore("admin", "--host", node.address, "list-snapshots").stdout
+    assert names[0] in listing
+    assert " h\n" in listing
+    node.run_admin_command("delete-snapshot", f"--name={names[0]}")
+    assert node.wait_for_snapshots(1) == names[1:]
+    assert "does not exist" in get_admin_error(node, "delete-snapshot", f"--name={names[0]}")

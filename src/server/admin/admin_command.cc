@@ -9,6 +9,8 @@ namespace widecore::server {
 std::span<const AdminCommand> get_admin_commands() {
   static const std::vector<AdminCommand> commands = {
       make_status_command(),
+      make_check_ready_command(),
+      make_check_safe_to_stop_command(),
       make_drain_command(),
       make_accept_data_loss_command(),
       make_decommission_command(),
@@ -22,6 +24,8 @@ std::span<const AdminCommand> get_admin_commands() {
       make_top_partitions_command(),
       make_snapshot_command(),
       make_restore_command(),
+      make_list_snapshots_command(),
+      make_delete_snapshot_command(),
       make_reload_certificates_command(),
   };
   return commands;

@@ -61,11 +61,15 @@ std::string format_byte_count(uint64_t byte_count);
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 
 AdminCommand make_status_command();
+AdminCommand make_check_ready_command();
+AdminCommand make_check_safe_to_stop_command();
 AdminCommand make_drain_command();
 AdminCommand make_accept_data_loss_command();
 AdminCommand make_reload_certificates_command();
 AdminCommand make_snapshot_command();
 AdminCommand make_restore_command();
+AdminCommand make_list_snapshots_command();
+AdminCommand make_delete_snapshot_command();
 AdminCommand make_decommission_command();
 AdminCommand make_remove_node_command();
 AdminCommand make_cancel_topology_change_command();

@@ -6,8 +6,11 @@
 #include "cluster/cluster_service.h"
 #include "replication/recovery/recovery_service.h"
 #include "rpc/rpc_service.h"
+#include "runtime/cross_core.h"
 #include "runtime/file.h"
+#include "server/backup/dropped_tables.h"
 #include "server/node.h"
+#include "storage/store.h"
 
 namespace widecore::server {
 namespace {
@@ -15,12 +18,16 @@ namespace {
 using cluster::ClusterMetadata;
 
 constexpr Duration kQueryTimeout = 500ms;
+// The timestamps of writes come from the clocks of clients and nodes, and the highest one wins.
+constexpr Duration kMaxClockSkew = 1s;
 constexpr uint64_t kMinFreeDiskPercent = 10;
 
 struct NodeHealth {
-  bool is_complete_replica = false;  // It answers for all of its ranges.
+  bool is_complete_replica = false;  // It serves reads and writes of all of its ranges.
   std::vector<std::string> problems;
-  WIDECORE_FIELDS(is_complete_replica, problems)
+  std::string version = WIDECORE_VERSION;
+  int64_t wall_microseconds = 0;
+  WIDECORE_FIELDS(is_complete_replica, problems, version, wall_microseconds)
 };
 
 struct HealthQuery {
@@ -31,17 +38,24 @@ struct HealthQuery {
 
 Task<NodeHealth> assess_local_health(Node& node) {
   NodeHealth health;
-  if (node.get_state() != NodeState::serving) {
-    health.problems.push_back(fmt::format("is {}", get_node_state_name(node.get_state())));
-  } else if (node.get_services().recovery->get_status().is_recovering()) {
-    health.problems.emplace_back("is recovering data");
+  if (std::optional<std::string> reason = find_unreadiness_reason(node)) {
+    health.problems.push_back(std::move(*reason));
   }
   health.is_complete_replica = health.problems.empty();
+  const std::vector<storage::StoreStatistics> stores =
+      co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
   const Result<DiskSpace> space = co_await get_disk_space(node.get_configuration().data_directory);
-  if (space && space->available_bytes < space->total_bytes / 100 * kMinFreeDiskPercent) {
+  if (std::ranges::any_of(stores, &storage::StoreStatistics::is_disk_full)) {
+    health.problems.emplace_back("refuses writes, because its disk is full");
+    health.is_complete_replica = false;
+  } else if (space && space->available_bytes < space->total_bytes / 100 * kMinFreeDiskPercent) {
     health.problems.push_back(
         fmt::format("has less than {}% free disk space", kMinFreeDiskPercent));
   }
+  if (const size_t count = node.get_dropped_tables().count_pending_snapshots()) {
+    health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
+  }
+  health.wall_microseconds = get_wall_time().time_since_epoch().count();
   co_return health;
 }
 
@@ -49,9 +63,21 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
   if (id == metadata.get_local_node_id()) co_return co_await assess_local_health(node);
   CoreServices& services = node.get_services();
   if (!services.cluster->is_node_up(id)) co_return NodeHealth{.problems = {"is down"}};
-  const Result<NodeHealth> health = co_await services.rpc->call(
+  const WallTime start_time = get_wall_time();
+  Result<NodeHealth> health = co_await services.rpc->call(
       {metadata.get_node(id).address, 0}, HealthQuery(), get_monotonic_time() + kQueryTimeout);
-  co_return health.value_or(NodeHealth{.problems = {"does not answer"}});
+  if (!health) co_return NodeHealth{.problems = {"does not answer"}};
+  if (health->version != WIDECORE_VERSION) {
+    health->problems.push_back("runs version " + health->version);
+  }
+  const WallTime peer_time{health->wall_microseconds * 1us};
+  if (peer_time < start_time - kMaxClockSkew || peer_time > get_wall_time() + kMaxClockSkew) {
+    health->problems.push_back(fmt::format(
+        "has a clock offset of {:+.1f} s from this node",
+        (static_cast<double>(health->wall_microseconds) -
+         static_cast<double>(start_time.time_since_epoch().count())) / 1e6));
+  }
+  co_return std::move(*health);
 }
 
 // The groups of nodes that include the local one and need a majority, by what depends on them.
@@ -77,6 +103,14 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
 }
 
 }  // namespace
+
+std::optional<std::string> find_unreadiness_reason(Node& node) {
+  if (node.get_state() != NodeState::serving) {
+    return fmt::format("is {}", get_node_state_name(node.get_state()));
+  }
+  if (node.get_services().recovery->get_status().is_recovering()) return "is recovering data";
+  return std::nullopt;
+}
 
 void register_health_handler(Node& node) {
   node.get_services().rpc->register_call_handler<HealthQuery>(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,5 +18,7 @@ struct HealthReport {
 // Both run on core 0. Call the first once, after the node has joined its cluster.
 void register_health_handler(Node& node);
 Task<HealthReport> assess_health(Node& node);
+// Returns text such as "is starting", unless the node answers for all of its ranges.
+std::optional<std::string> find_unreadiness_reason(Node& node);
 
 }  // namespace widecore::server

@@ -63,7 +63,7 @@ Task<Json> describe_storage(Node& node) {
 Task<Result<Json>> execute_status(AdminCall& call) {
   Node& node = call.node;
   const Configuration& configuration = node.get_configuration();
-  Json status = {{"address", format_ip_address(configuration.listen_address)},
+  Json status = {{"address", format_ip_address(configuration.get_advertised_address())},
                  {"state", get_node_state_name(node.get_state())},
                  {"version", WIDECORE_VERSION},
                  {"cluster_name", configuration.cluster_name},
@@ -132,6 +132,20 @@ std::string format_status(const Json& status) {
   return format_table(summary) + '\n' + format_table(members);
 }
 
+Task<Result<Json>> execute_check_ready(AdminCall& call) {
+  if (const std::optional<std::string> reason = find_unreadiness_reason(call.node)) {
+    co_return make_error(ErrorCode::not_ready, "the node {}", *reason);
+  }
+  co_return Json::object();
+}
+
+Task<Result<Json>> execute_check_safe_to_stop(AdminCall& call) {
+  const HealthReport health = co_await assess_health(call.node);
+  if (health.stop_hazards.empty()) co_return Json::object();
+  co_return make_error(ErrorCode::unavailable, "without this node, these would fail: {}",
+                       fmt::join(health.stop_hazards, "; "));
+}
+
 Task<Result<Json>> execute_drain(AdminCall& call) {
   co_await call.node.drain();
   co_return Json{{"state", get_node_state_name(call.node.get_state())}};
@@ -151,6 +165,20 @@ AdminCommand make_status_command() {
           .execute = execute_status,
           .format_result = format_status,
           .is_available_while_starting = true};
+}
+
+AdminCommand make_check_ready_command() {
+  return {.name = "check-ready",
+          .description = "Fail unless this node serves clients and has all of its data",
+          .execute = execute_check_ready,
+          .format_result = [](const Json&) { return std::string("The node is ready.\n"); }};
+}
+
+AdminCommand make_check_safe_to_stop_command() {
+  return {.name = "check-safe-to-stop",
+          .description = "Fail unless every quorum remains available without this node",
+          .execute = execute_check_safe_to_stop,
+          .format_result = [](const Json&) { return std::string("The node is safe to stop.\n"); }};
 }
 
 AdminCommand make_accept_data_loss_command() {

@@ -20,6 +20,8 @@ constexpr uint64_t kProgressStepBytes = 64_MiB;
 constexpr Duration kWriteTimeout = 10s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kMaxWriteAttempts = 10;
+// An automatic snapshot waits until the disk has this multiple of its table's size available.
+constexpr uint64_t kRequiredSpaceFactor = 3;
 
 std::vector<std::shared_ptr<const TableSchema>> list_tables(const Schema& schema) {
   std::vector<std::shared_ptr<const TableSchema>> tables;
@@ -40,7 +42,9 @@ class ProgressCounter {
     return run_on_core(0, [this, count] {
       const uint64_t previous_step =
           std::exchange(byte_count_, byte_count_ + count) / kProgressStepBytes;
-      if (byte_count_ / kProgressStepBytes > previous_step) request_.report_progress(byte_count_);
+      if (byte_count_ / kProgressStepBytes > previous_step && request_.report_progress) {
+        request_.report_progress(byte_count_);
+      }
     });
   }
   uint64_t get_byte_count() const { return byte_count_; }
@@ -53,7 +57,7 @@ class ProgressCounter {
 // Writes the current core's data, and returns the file's size.
 Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string& directory,
                                        const std::vector<TableId>& table_ids,
-                                       ProgressCounter& progress) {
+                                       storage::LostSpanPolicy policy, ProgressCounter& progress) {
   CO_ASSIGN_OR_RETURN(
       File file,
       co_await open_file(get_snapshot_data_path(directory, get_core_id()), OpenMode::create));
@@ -63,7 +67,7 @@ Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string
       CO_ASSIGN_OR_RETURN(replication::DataChunk chunk,
                           co_await load_chunk(*services.store, *services.purge_gate,
                                               {.table_id = table_id, .start = *start}, kRecordBytes,
-                                              storage::LostSpanPolicy::fail));
+                                              policy));
       start = std::move(chunk.cut);
       const uint64_t previous_size = file.get_size();
       CO_RETURN_IF_ERROR(
@@ -103,27 +107,49 @@ Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMet
   return {};
 }
 
-Task<Result<>> write_snapshot_files(Node& node, const std::string& directory,
+// Writes the tables of `schema`. `original` is the metadata that must still apply at the end, or null
+// to save whatever the node has.
+Task<Result<>> write_snapshot_files(Node& node, const std::string& directory, const Schema& schema,
+                                    const cluster::ClusterMetadata* original,
                                     ProgressCounter& progress) {
-  CoreServices& services = node.get_services();
-  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
-  CO_RETURN_IF_ERROR(check_data_was_stable(services, *metadata));
-  SnapshotManifest manifest{metadata->get_schema()};
-  manifest.schema.roles =
-      std::make_shared<RoleMap>();  // Password hashes do not belong in a backup.
+  // Password hashes do not belong in a backup.
+  SnapshotManifest manifest{schema};
+  manifest.schema.roles = std::make_shared<RoleMap>();
   std::vector<TableId> table_ids;
-  for (const auto& table : list_tables(manifest.schema)) table_ids.push_back(table->table_id);
+  for (const auto& table : list_tables(schema)) table_ids.push_back(table->table_id);
+  const auto policy = original ? storage::LostSpanPolicy::fail : storage::LostSpanPolicy::ignore;
 
   CO_RETURN_IF_ERROR(co_await create_directories(directory));
-  for (const Result<uint64_t>& size : co_await run_on_all_cores(
-           [&] { return write_data_file(node.get_services(), directory, table_ids, progress); })) {
+  for (const Result<uint64_t>& size : co_await run_on_all_cores([&] {
+         return write_data_file(node.get_services(), directory, table_ids, policy, progress);
+       })) {
     CO_RETURN_IF_ERROR(size);
     manifest.data_file_sizes.push_back(*size);
   }
-  CO_RETURN_IF_ERROR(check_data_was_stable(services, *metadata));
+  if (original) CO_RETURN_IF_ERROR(check_data_was_stable(node.get_services(), *original));
   CO_ASSIGN_OR_RETURN(const std::string script, format_schema_script(manifest.schema));
   CO_RETURN_IF_ERROR(co_await replace_file(directory + "/schema.cql", script));
   co_return co_await write_snapshot_manifest(directory, manifest);
+}
+
+Task<Result<>> remove_if_failed(Result<> result, const std::string& directory) {
+  if (!result) std::ignore = co_await remove_directory_tree(directory);
+  co_return result;
+}
+
+Task<Result<>> check_space_for_copy(Node& node, const std::string& directory, TableId table_id) {
+  uint64_t required_bytes = 0;
+  for (const uint64_t size : co_await run_on_all_cores(
+           [&] { return node.get_services().store->get_table_bytes(table_id); })) {
+    required_bytes += kRequiredSpaceFactor * size;
+  }
+  CO_RETURN_IF_ERROR(co_await create_directories(directory));
+  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await get_disk_space(directory));
+  if (space.available_bytes >= required_bytes) co_return Result<>();
+  co_return make_error(ErrorCode::disk_full,
+                       "{} has {} bytes available, and needs {}; the admin command "
+                       "delete-snapshot discards the data instead",
+                       directory, space.available_bytes, required_bytes);
 }
 
 struct RestoreTarget {
@@ -209,12 +235,29 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
       get_snapshot_directory(node.get_configuration().data_directory, request.name));
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
   if (is_present) co_return make_error(ErrorCode::already_exists, "{} already exists", directory);
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata =
+      node.get_services().cluster->get_metadata();
+  CO_RETURN_IF_ERROR(check_data_was_stable(node.get_services(), *metadata));
   ProgressCounter progress(request);
-  if (Result<> result = co_await write_snapshot_files(node, directory, progress); !result) {
-    std::ignore = co_await remove_directory_tree(directory);
-    co_return std::unexpected(std::move(result.error()));
-  }
+  Result<> result = co_await write_snapshot_files(node, directory, metadata->get_schema(),
+                                                  metadata.get(), progress);
+  CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));
   co_return SnapshotSummary{directory, progress.get_byte_count()};
+}
+
+Task<Result<>> create_dropped_table_snapshot(Node& node, std::string name, Schema schema) {
+  CO_ASSIGN_OR_RETURN(const std::string directory,
+                      get_snapshot_directory(node.get_configuration().data_directory, name));
+  // After a crash, the stores may have discarded the data of a complete snapshot.
+  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
+  if (is_complete) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
+  CO_RETURN_IF_ERROR(co_await check_space_for_copy(node, get_parent_directory(directory),
+                                                   list_tables(schema).at(0)->table_id));
+  const SnapshotRequest request;
+  ProgressCounter progress(request);
+  Result<> result = co_await write_snapshot_files(node, directory, schema, nullptr, progress);
+  co_return co_await remove_if_failed(std::move(result), directory);
 }
 
 Task<Result<SnapshotSummary>> restore_snapshot(Node& node, SnapshotRequest request) {

@@ -11,7 +11,7 @@ namespace {
 
 constexpr RecordFormat kManifestFormat{"WCSNAPMF", 1};
 constexpr RecordFormat kRecordFormat{"WCSNAPDT", 1};
-constexpr size_t kMaxNameSize = 100;
+constexpr size_t kMaxNameSize = 200;
 constexpr size_t kMaxRecordSize = 256_MiB;
 
 std::string get_manifest_path(const std::string& directory) { return directory + "/manifest"; }
@@ -21,6 +21,10 @@ size_t get_padded_size(size_t record_size) {
 }
 
 }  // namespace
+
+std::string get_snapshots_directory(const std::string& data_directory) {
+  return data_directory + "/snapshots";
+}
 
 Result<std::string> get_snapshot_directory(const std::string& data_directory,
                                            std::string_view name) {
@@ -32,11 +36,15 @@ Result<std::string> get_snapshot_directory(const std::string& data_directory,
                       "a snapshot name has 1 to {} letters, digits, dashes and underscores",
                       kMaxNameSize);
   }
-  return fmt::format("{}/snapshots/{}", data_directory, name);
+  return fmt::format("{}/{}", get_snapshots_directory(data_directory), name);
 }
 
 std::string get_snapshot_data_path(const std::string& directory, size_t file_index) {
   return fmt::format("{}/core{}.data", directory, file_index);
+}
+
+Task<Result<bool>> check_snapshot_is_complete(const std::string& directory) {
+  return check_path_exists(get_manifest_path(directory));
 }
 
 Task<Result<>> write_snapshot_manifest(std::string directory, const SnapshotManifest& manifest) {

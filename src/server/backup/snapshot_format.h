@@ -23,12 +23,14 @@ struct SnapshotRecord {
   WIDECORE_FIELDS(table_id, partitions)
 };
 
-// Errors: invalid_argument: `name` is not 1 to 100 letters, digits, dashes and underscores.
+std::string get_snapshots_directory(const std::string& data_directory);
+// Errors: invalid_argument: `name` is not 1 to 200 letters, digits, dashes and underscores.
 Result<std::string> get_snapshot_directory(const std::string& data_directory,
                                            std::string_view name);
 std::string get_snapshot_data_path(const std::string& directory, size_t file_index);
 
 // A snapshot is complete once it has a manifest.
+Task<Result<bool>> check_snapshot_is_complete(const std::string& directory);
 Task<Result<>> write_snapshot_manifest(std::string directory, const SnapshotManifest& manifest);
 Task<Result<SnapshotManifest>> read_snapshot_manifest(std::string directory);
 

@@ -109,7 +109,7 @@ Task<> run_admin_command(Node& node, Socket& socket, const AdminCommand& command
   if (result) {
     send_line(socket, {{"result", std::move(*result)}});
   } else {
-    log_warning("admin command '{}' failed: {}", command.name, result.error().message);
+    log_info("admin command '{}' failed: {}", command.name, result.error().message);
     send_line(socket, {{"error", result.error().message}});
   }
 }

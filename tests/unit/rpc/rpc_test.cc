@@ -272,6 +272,33 @@ TEST_F(RpcTest, RejectsInvalidPreambles) {
   }
 }
 
+TEST_F(RpcTest, AcceptsNewerPeerAtHighestCommonVersion) {
+  ByteBuffer preamble;
+  append_preamble(preamble, {.max_version = kProtocolVersion + 1,
+                             .cluster_name_hash = compute_hash("test"),
+                             .source = client.get_endpoint()});
+  const auto frames = exchange_raw_bytes(preamble);
+  ASSERT_EQ(frames.size(), 1);
+  ASSERT_EQ(frames[0].first, FrameKind::accept);
+  EXPECT_EQ(deserialize<Acceptance>(frames[0].second).value().version, kProtocolVersion);
+}
+
+TEST_F(RpcTest, RefusesAcceptanceOfVersionThatItDidNotOffer) {
+  const Endpoint newer_peer{{server.machine.get_address(), kPort + 1}};
+  server.machine.spawn_task([&]() -> Task<> {
+    Listener listener = listen_on(newer_peer.address).value();
+    Socket socket((co_await listener.accept_connection()).value());
+    append_frame(socket.get_output(), {FrameKind::accept}, [](ByteBuffer& output) {
+      serialize_into(output, Acceptance{kProtocolVersion + 1, 1});
+    });
+    co_await sleep_for(1min);
+  });
+  simulation.run_for(1ms);
+  const auto response = client.call_peer(newer_peer, ControlEcho{});
+  ASSERT_FALSE(response);
+  EXPECT_THAT(response.error().message, HasSubstr("received protocol version"));
+}
+
 TEST_F(RpcTest, NeverDeliversDamagedFrame) {
   ByteBuffer valid_input;
   append_preamble(valid_input,

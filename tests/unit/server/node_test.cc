@@ -236,6 +236,62 @@ TEST_F(NodeTest, RefusesToStartWithAnotherCoreCount) {
   EXPECT_THAT(result.error().message, HasSubstr("was written with cores=1"));
 }
 
+TEST_F(NodeTest, SnapshotOfDroppedTableWaitsForSpaceSurvivesPowerLossAndExpires) {
+  start_nodes(1, {.dropped_table_retention_s = 10min});
+  SimulatedDisk& disk = machines_[0]->get_disk();
+  const auto run_admin_command = [&](std::string command, AdminArguments arguments = {}) {
+    return simulation_.run_task(client_, [&] {
+      return call_admin_command(get_address(Configuration().http_port), command, arguments);
+    });
+  };
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    EXPECT_TRUE(co_await execute_query(socket, "ALTER TABLE ks.t ADD v text"));
+    for (int key = 0; key < 100; ++key) {
+      EXPECT_TRUE(co_await execute_query(
+          socket, fmt::format("INSERT INTO ks.t (k, v) VALUES ({}, '{:10000}')", key, key)));
+    }
+  });
+  ASSERT_OK(run_admin_command("flush"));
+  simulation_.run_for(5s);
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + 2_MiB;
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    EXPECT_TRUE(co_await execute_query(socket, "TRUNCATE ks.t"));
+  });
+  machines_[0]->restart_process();
+  simulation_.run_for(2min);
+  Json snapshots = run_admin_command("list-snapshots").value();
+  ASSERT_EQ(snapshots.size(), 1);
+  EXPECT_EQ(snapshots.front().at("state"), "pending");
+  EXPECT_THAT(run_admin_command("status")->at("problems").dump(), HasSubstr("1 pending snapshots"));
+
+  disk.get_options().capacity_bytes = 1024_GiB;
+  simulation_.run_for(2min);
+  snapshots = run_admin_command("list-snapshots").value();
+  EXPECT_EQ(snapshots.front().at("state"), "complete");
+  EXPECT_GT(snapshots.front().at("byte_count"), 100 * 10'000);
+  EXPECT_EQ(read_metric("widecore_lsm_data_bytes"), 0);
+
+  machines_[0]->restart_process();
+  simulation_.run_for(5min);
+  EXPECT_THAT(disk.list_files("/data/snapshots"), testing::Not(testing::IsEmpty()));
+  simulation_.run_for(2min);
+  EXPECT_THAT(disk.list_files("/data/snapshots"), testing::IsEmpty());
+}
+
+TEST_F(NodeTest, StatusNamesAPeerWhoseClockIsWrong) {
+  start_nodes(2);
+  machines_[1]->set_clock_skew(-3s);
+  run_client([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(
+        const Json status,
+        co_await call_admin_command(get_address(Configuration().http_port), "status"));
+    EXPECT_THAT(status.at("problems").dump(), HasSubstr("clock offset of -3.0 s"));
+  });
+}
+
 TEST_F(NodeTest, AdminApiReturnsResultsProgressAndErrors) {
   start_nodes(1);
   run_client([&]() -> Task<> {

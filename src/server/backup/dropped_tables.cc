@@ -1,0 +1,182 @@
+#include "server/backup/dropped_tables.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/sealed_record.h"
+#include "cluster/cluster_service.h"
+#include "model/table_options.h"
+#include "runtime/cross_core.h"
+#include "runtime/metrics.h"
+#include "server/backup/snapshot.h"
+#include "server/backup/snapshot_format.h"
+#include "server/node.h"
+#include "storage/store.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr RecordFormat kStateFormat{"WCDROPPD", 1};
+constexpr Duration kSaveRetryDelay = 1s;
+constexpr Duration kSnapshotRetryDelay = 1min;
+
+WallSeconds get_wall_seconds() { return get_wall_time().time_since_epoch() / 1s; }
+
+// Returns the ids in ascending order.
+std::vector<TableId> list_table_ids(const Schema& schema) {
+  std::vector<TableId> table_ids;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) table_ids.push_back(table->table_id);
+  }
+  std::ranges::sort(table_ids);
+  return table_ids;
+}
+
+DroppedTable describe_dropped_table(const KeyspaceSchema& keyspace,
+                                    const std::shared_ptr<const TableSchema>& table) {
+  Schema schema;
+  schema.keyspaces[keyspace.name] = std::make_shared<KeyspaceSchema>(KeyspaceSchema{
+      keyspace.name, keyspace.replication, {{table->name, table}}, keyspace.user_types});
+  return {table->table_id,
+          fmt::format("dropped-{:.90}-{:.90}-{}", keyspace.name, table->name, table->table_id),
+          get_wall_seconds(), std::move(schema)};
+}
+
+}  // namespace
+
+std::string DroppedTableService::get_state_path() const {
+  return node_.get_configuration().data_directory + "/dropped_tables";
+}
+
+WallSeconds DroppedTableService::get_expiry_time(const DroppedTable& table) const {
+  return table.drop_time + node_.get_configuration().dropped_table_retention_s.count();
+}
+
+size_t DroppedTableService::count_pending_snapshots() const {
+  return std::ranges::count_if(state_.tables,
+                               [](const auto& table) { return table.schema.has_value(); });
+}
+
+Task<Result<>> DroppedTableService::start_service() {
+  const Result<ByteBuffer> contents = co_await read_whole_file(get_state_path());
+  Result<State> state = contents ? unseal_record<State>(kStateFormat, *contents, get_state_path())
+                                 : std::unexpected(contents.error());
+  if (state) {
+    state_ = std::move(*state);
+  } else if (state.error().code == ErrorCode::corruption) {
+    log_warning("{}; earlier snapshots of dropped tables will not expire", state.error().message);
+  } else if (state.error().code != ErrorCode::not_found) {
+    co_return std::unexpected(state.error());
+  }
+  cluster::ClusterService& cluster = *node_.get_services().cluster;
+  apply_schema(cluster.get_metadata()->get_schema());
+  cluster.add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
+    if (&old_metadata.get_schema() != &metadata.get_schema()) apply_schema(metadata.get_schema());
+  });
+  register_metric_function("widecore_pending_snapshots",
+                           "Dropped or truncated tables whose snapshot is not written yet.", [this] { return count_pending_snapshots(); });
+  spawn(SchedulingClass::system, run_publication_loop());
+  spawn(SchedulingClass::scan, run_snapshot_loop());
+  co_return Result<>();
+}
+
+void DroppedTableService::apply_schema(const Schema& schema) {
+  const std::vector<TableId> live_ids = list_table_ids(schema);
+  const auto needs_snapshot = [&](const TableSchema& table) {
+    return table.table_id < schema.next_table_id &&
+           !std::ranges::binary_search(live_ids, table.table_id) &&
+           table.name != kBatchLogTableName && allows_auto_snapshot(table.options) &&
+           node_.get_configuration().dropped_table_retention_s != 0s &&
+           std::ranges::count(state_.tables, table.table_id, &DroppedTable::table_id) == 0;
+  };
+  for (const auto& [keyspace_name, keyspace] : state_.schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (!needs_snapshot(*table)) continue;
+      state_.tables.push_back(describe_dropped_table(*keyspace, table));
+      has_new_tables_.set();
+    }
+  }
+  state_.schema = {.keyspaces = schema.keyspaces, .next_table_id = schema.next_table_id};
+  has_unpublished_change_.set();
+}
+
+Task<> DroppedTableService::run_publication_loop() {
+  while (true) {
+    co_await has_unpublished_change_.wait();
+    has_unpublished_change_.reset();
+    std::vector<TableId> table_ids = list_table_ids(state_.schema);
+    for (const DroppedTable& table : state_.tables) {
+      if (table.schema) table_ids.push_back(table.table_id);
+    }
+    const TableId next_table_id = state_.schema.next_table_id;
+    const ByteBuffer contents = seal_record(kStateFormat, state_);
+    // A full disk may refuse the state until the stores have discarded something.
+    co_await run_on_all_cores(
+        [&] { node_.get_services().store->retain_tables(table_ids, next_table_id); });
+    if (const Result<> saved = co_await replace_file(get_state_path(), contents); !saved) {
+      log_warning("cannot save the dropped tables, will retry: {}", saved.error().message);
+      co_await sleep_for(kSaveRetryDelay);
+      has_unpublished_change_.set();
+    }
+  }
+}
+
+Task<> DroppedTableService::run_snapshot_loop() {
+  while (true) {
+    has_new_tables_.reset();
+    for (const DroppedTable& table : std::vector(state_.tables)) {
+      Result<> result;
+      if (get_expiry_time(table) <= get_wall_seconds()) {
+        result = co_await delete_snapshot(table.snapshot_name);
+      } else if (table.schema) {
+        result = co_await write_pending_snapshot(table.table_id);
+      }
+      if (!result) {
+        log_warning("snapshot {}, will retry: {}", table.snapshot_name, result.error().message);
+      }
+    }
+    Duration delay = kSnapshotRetryDelay;
+    for (const DroppedTable& table : state_.tables) {
+      const WallSeconds remaining_seconds = get_expiry_time(table) - get_wall_seconds();
+      delay = std::min<Duration>(delay, std::max<WallSeconds>(remaining_seconds, 1) * 1s);
+    }
+    co_await has_new_tables_.wait_for(delay);
+  }
+}
+
+Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id) {
+  // Entries are removed only under this mutex.
+  const Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
+  const auto find_table = [&] {
+    return std::ranges::find(state_.tables, table_id, &DroppedTable::table_id);
+  };
+  if (find_table() == state_.tables.end()) co_return Result<>();
+  const DroppedTable table = *find_table();
+  CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(node_, table.snapshot_name,
+                                                            table.schema.value_or(Schema())));
+  log_info("wrote snapshot {}, which is kept for dropped_table_retention_s={}", table.snapshot_name,
+           node_.get_configuration().dropped_table_retention_s.count());
+  find_table()->schema.reset();
+  has_unpublished_change_.set();
+  co_return Result<>();
+}
+
+Task<Result<>> DroppedTableService::delete_snapshot(std::string name) {
+  CO_ASSIGN_OR_RETURN(const std::string directory,
+                      get_snapshot_directory(node_.get_configuration().data_directory, name));
+  const Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
+  CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
+  if (is_present) {
+    CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
+    CO_RETURN_IF_ERROR(co_await sync_directory(get_parent_directory(directory)));
+  }
+  if (std::erase_if(state_.tables, [&](const auto& table) { return table.snapshot_name == name; })) {
+    has_unpublished_change_.set();
+  } else if (!is_present) {
+    co_return make_error(ErrorCode::not_found, "snapshot {} does not exist", name);
+  }
+  log_info("deleted snapshot {}", name);
+  co_return Result<>();
+}
+
+}  // namespace widecore::server

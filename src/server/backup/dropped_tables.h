@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "model/cell.h"
+#include "model/schema.h"
+#include "runtime/synchronization.h"
+
+namespace widecore::server {
+
+class Node;
+
+// The data that a DROP or a TRUNCATE removed.
+struct DroppedTable {
+  TableId table_id = 0;
+  std::string snapshot_name;
+  WallSeconds drop_time = 0;  // When this node learned of it.
+  // Has only this table. Present until the snapshot is written; the stores keep the data meanwhile.
+  std::optional<Schema> schema;
+  WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema)
+};
+
+// Tells the stores which tables to discard. It first writes each to a snapshot, which it deletes
+// after dropped_table_retention_s. A crash at any point loses no snapshot.
+// Ownership: core 0, until the process ends.
+class DroppedTableService {
+ public:
+  explicit DroppedTableService(Node& node) : node_(node) {}
+
+  // The node must have its metadata. Errors: unsupported_version, io_error.
+  Task<Result<>> start_service();
+
+  const std::vector<DroppedTable>& get_tables() const { return state_.tables; }
+  size_t count_pending_snapshots() const;
+  WallSeconds get_expiry_time(const DroppedTable& table) const;
+  // Deletes any snapshot. For a dropped table whose snapshot is not written yet, it discards the
+  // data. Errors: invalid_argument, not_found, io_error.
+  Task<Result<>> delete_snapshot(std::string name);
+
+ private:
+  struct State {
+    // The last schema that was examined, from which the drops during a downtime follow.
+    Schema schema;
+    std::vector<DroppedTable> tables;
+    WIDECORE_FIELDS(schema, tables)
+  };
+
+  void apply_schema(const Schema& schema);
+  // Saves the state and passes it to the stores, after each change.
+  Task<> run_publication_loop();
+  Task<> run_snapshot_loop();
+  Task<Result<>> write_pending_snapshot(TableId table_id);
+  std::string get_state_path() const;
+
+  Node& node_;
+  State state_;
+  Event has_unpublished_change_;
+  Event has_new_tables_;
+};
+
+}  // namespace widecore::server
