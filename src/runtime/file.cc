@@ -136,6 +136,11 @@ Task<Result<>> File::allocate_space(uint64_t size) {
   if (size == 0) co_return {};
   const SystemResult<size_t> result =
       co_await handle_->execute_request({.operation = DiskOperation::allocate, .size = size});
+  if (!result && result.error() == EOPNOTSUPP) {
+    // The filesystem cannot reserve space, so a later write may find it full.
+    if (size > get_size()) co_return co_await truncate_to(size);
+    co_return {};
+  }
   if (!result) co_return make_file_error("allocate", path_, result.error());
   handle_->size_bytes = std::max(handle_->size_bytes, size);
   co_return {};

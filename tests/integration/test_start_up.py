@@ -92,10 +92,13 @@ def test_node_with_only_newer_protocol_versions_is_refused(single_node: LocalClu
             target = (single_node.nodes[0].address, INTERNODE_PORT)
             # A loaded machine may let an attempt time out, after which the node connects again.
             while process.poll() is None:
-                with relay.accept()[0] as newer_node, socket.create_connection(target) as older_node:
+                with (
+                    relay.accept()[0] as newer_node,
+                    socket.create_connection(target) as older_node,
+                ):
                     preamble = newer_node.recv(PREAMBLE_SIZE, socket.MSG_WAITALL)
                     versions = struct.pack("<HH", 100, 101)
-                    older_node.sendall(replace_checksummed_bytes(preamble, 4, versions))
+                    older_node.sendall(replace_checksummed_bytes(preamble, 8, versions))
                     newer_node.sendall(older_node.recv(4096))
                     with suppress(subprocess.TimeoutExpired):
                         process.wait(10)

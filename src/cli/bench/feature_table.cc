@@ -53,6 +53,11 @@ Task<Result<>> FeatureTable::create_schema(const BenchOptions& options, const Da
                                    "ORDER BY (feature ASC, event_time DESC) AND",
       options.table_options.empty() ? "" : " AND ", options.table_options));
   CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::connect(options.session));
+  if (options.reloads) {
+    // Generated data needs no snapshot. The table may be missing, or the option unknown.
+    const std::string alter = fmt::format("ALTER TABLE {} WITH allow_auto_snapshot = false", table);
+    std::ignore = co_await session->execute_query(alter, {}, {.timeout = kSetupTimeout});
+  }
   Result<> result = co_await execute_all(*session, std::move(statements));
   co_await session->close();
   co_return result;
