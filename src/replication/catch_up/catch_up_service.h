@@ -31,6 +31,10 @@ class CatchUpService {
   void rewind_cursor(NodeId peer, LogSequence last_sequence);
   // Whether `peer` may lack writes that no replay will deliver.
   bool needs_repair(NodeId peer) const { return deliveries_.get_repair_marks().contains(peer); }
+  // 0 unless needs_repair(peer). It changes whenever further writes are dropped.
+  uint64_t count_repair_marks(NodeId peer) const {
+    return needs_repair(peer) ? deliveries_.get_repair_marks().at(peer) : 0;
+  }
 
  private:
   LogSequence& get_confirmed_cursor(NodeId peer);

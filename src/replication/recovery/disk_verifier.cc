@@ -171,6 +171,9 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
       continue;
     }
     is_behind = true;
+    if (!context_.missed_purge_rounds.overlaps_span(part.table_id, part.span)) {
+      context_.missed_purge_rounds.add_span(part.table_id, part.span);
+    }
     for (uint32_t core = 0; core < context_.cores.size(); ++core) {
       context_.add_loss({core, part.table_id, part.span, true});
     }

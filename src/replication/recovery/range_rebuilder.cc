@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "replication/purge/purge_service.h"
 #include "replication/recovery/concurrent_copies.h"
+#include "replication/recovery/redundancy_check.h"
 #include "replication/repair/repair_service.h"
 
 namespace widecore::replication {
@@ -88,13 +89,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   std::erase_if(jobs, [&](const Job& job) {
     return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
   });
-  for (Job& job : jobs) {
-    if (!needs_discard(job.loss) || can_discard_safely(job)) continue;
-    wait_reason_ = "several replicas have lost data; see the admin command accept-data-loss";
-    job.has_all_sources = false;
-  }
-  if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });
-  CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs));
+  CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs, accepts_data_loss));
   // A discard may also have dropped writes that were acknowledged since the first fence.
   CO_RETURN_IF_ERROR(co_await fence_sources(sources));
 
@@ -195,33 +190,70 @@ bool RangeRebuilder::needs_discard(const Loss& loss) const {
          context_.purge.get_state().has_fenced_range(loss.span.first, loss.span.last);
 }
 
-// Every quorum must include a source that has lost nothing. Otherwise this node may hold the last
-// copy of an acknowledged write. A node records its loss before it asks, so of two that ask each
-// other at the same time, at least one sees the other's.
-bool RangeRebuilder::can_discard_safely(const Job& job) const {
-  const size_t intact_count = std::ranges::count_if(job.sources, [&](NodeId source) {
-    return std::ranges::count(job.range.gaining_replicas, source) == 0 &&
-           !context_.peer_losses[source].overlaps_span(job.loss.table_id, job.loss.span);
+// A node records its loss before it asks, so of two that ask each other at the same time, at least
+// one sees the other's.
+std::vector<NodeId> RangeRebuilder::list_intact_sources(const Job& job) const {
+  std::vector<NodeId> sources = job.sources;
+  std::erase_if(sources, [&](NodeId source) {
+    return std::ranges::count(job.range.gaining_replicas, source) != 0 ||
+           context_.peer_losses[source].overlaps_span(job.loss.table_id, job.loss.span);
   });
-  return job.range.is_gained || 2 * intact_count >= job.range.current_replica_count;
+  return sources;
 }
 
-// When a source is missing, what remains here may be the only copy, so it is kept.
-Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs) {
+// Removes the jobs that must wait. When data loss is accepted, what remains here may be the only
+// copy, so it is kept.
+Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
+                                                    bool accepts_data_loss) {
+  // A source that is slow to catch up must not cost a timeout for each of its spans.
+  std::set<std::vector<NodeId>> failed_source_sets;
   for (Job& job : jobs) {
-    Loss& loss = job.loss;
     if (job.has_all_sources) {
-      if (!needs_discard(loss)) continue;
-      CO_RETURN_IF_ERROR(co_await run_on_core(loss.core, [&] {
-        return context_.cores[loss.core].store->discard_span(loss.span, loss.table_id);
-      }));
+      if (!needs_discard(job.loss)) continue;
+      const Result<bool> is_discarded =
+          failed_source_sets.contains(job.sources) ? false : co_await discard_if_safe(job);
+      if (!is_discarded) {
+        wait_reason_ = is_discarded.error().message;
+        failed_source_sets.insert(job.sources);
+      }
+      job.has_all_sources = is_discarded.value_or(false);
     }
-    std::erase(context_.state.losses, loss);
-    loss.is_damaged = false;
-    context_.add_loss(loss);
+    if (!job.has_all_sources && !accepts_data_loss) continue;
+    std::erase(context_.state.losses, job.loss);
+    job.loss.is_damaged = false;
+    context_.add_loss(job.loss);
   }
+  if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });
   co_await context_.publish_restrictions();
   co_return co_await context_.save_state();
+}
+
+Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {
+  const std::vector<NodeId> intact_sources = list_intact_sources(job);
+  // Every quorum includes an intact source.
+  if (job.range.is_gained || 2 * intact_sources.size() >= job.range.current_replica_count) {
+    CO_RETURN_IF_ERROR(co_await discard_span(job.loss));
+    co_return true;
+  }
+  for (const NodeId holder : intact_sources) {
+    CO_ASSIGN_OR_RETURN(const bool is_redundant,
+                        co_await is_span_redundant(context_, job.loss, holder));
+    if (!is_redundant) continue;
+    CO_RETURN_IF_ERROR(co_await discard_span(job.loss));
+    // Writes since the check are now only in the log, from which no replica copies.
+    CO_RETURN_IF_ERROR(co_await wait_for_delivery(context_, job.loss, holder));
+    co_return true;
+  }
+  wait_reason_ =
+      "several replicas have lost data, and this one has rows that no intact replica has; see the "
+      "admin command accept-data-loss";
+  co_return false;
+}
+
+Task<Result<>> RangeRebuilder::discard_span(const Loss& loss) {
+  co_return co_await run_on_core(loss.core, [&] {
+    return context_.cores[loss.core].store->discard_span(loss.span, loss.table_id);
+  });
 }
 
 // A job that fails does not stop the others, which may have other sources.

@@ -42,8 +42,11 @@ class RangeRebuilder {
   Task<> request_repair_with_all_peers();
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);
   bool needs_discard(const Loss& loss) const;
-  bool can_discard_safely(const Job& job) const;
-  Task<Result<>> discard_damaged_data(std::vector<Job>& jobs);
+  std::vector<NodeId> list_intact_sources(const Job& job) const;
+  Task<Result<>> discard_damaged_data(std::vector<Job>& jobs, bool accepts_data_loss);
+  // Returns false if the span may hold the last copy of an acknowledged write.
+  Task<Result<bool>> discard_if_safe(const Job& job);
+  Task<Result<>> discard_span(const Loss& loss);
   Task<Result<>> run_core_jobs(uint32_t core, const std::vector<Job>& jobs);
   Task<Result<>> run_job(const Job& job);
 

@@ -59,8 +59,9 @@ Task<Result<>> RecoveryContext::save_state() {
 
 Task<> RecoveryContext::publish_restrictions() {
   const Semaphore::Permit permit = co_await publication_mutex_.acquire();
-  std::vector<Restrictions> restrictions(cores.size(),
-                                         {.unverified = unverified, .lost = released});
+  std::vector<Restrictions> restrictions(
+      cores.size(),
+      {.unverified = unverified, .lost = released, .missed_purge_rounds = missed_purge_rounds});
   for (Restrictions& core_restrictions : restrictions) {
     if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
   }

@@ -87,7 +87,9 @@ class RecoveryContext {
   std::set<NodeId> pending_pull_sources;
   // Given to other nodes. A read that was planned earlier must not find them empty.
   TableSpans released;
-  // What each peer had lost at its last fence.
+  // Spans with a purge round that a peer has reported, and that the local purge state may lack.
+  TableSpans missed_purge_rounds;
+  // What each peer had lost, or not verified, at its last fence.
   std::map<NodeId, TableSpans> peer_losses;
   // The greatest epoch of a witness. Until the local metadata has it, tables may be unknown here.
   cluster::Epoch witness_epoch = 0;

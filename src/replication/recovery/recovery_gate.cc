@@ -33,7 +33,8 @@ bool RecoveryGate::can_serve_reads(TableId table_id, Token first, Token last) co
 bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) const {
   if (restrictions_.unverified.overlaps_span(table_id, {first, last})) return false;
   return !restrictions_.damaged.overlaps_span(table_id, {first, last}) ||
-         (purge_gate_.is_state_known() && !purge_gate_.get_state().has_fenced_range(first, last));
+         (purge_gate_.is_state_known() && !purge_gate_.get_state().has_fenced_range(first, last) &&
+          !restrictions_.missed_purge_rounds.overlaps_span(table_id, {first, last}));
 }
 
 void RecoveryGate::install_restrictions(const Restrictions& restrictions) {

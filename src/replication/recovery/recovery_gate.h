@@ -34,6 +34,7 @@ struct Restrictions {
   TableSpans unverified;
   TableSpans lost;
   TableSpans damaged;  // A subset of `lost`: see Loss::is_damaged.
+  TableSpans missed_purge_rounds;
 
   bool operator==(const Restrictions&) const = default;
 };

@@ -153,8 +153,11 @@ Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
   CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
   co_await context_.run_on_cores(
       [&](const RecoveryCore& core) { return core.coordinator->fence_replica(request.node); });
-  co_return FenceResponse{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
-                          context_.state.losses};
+  FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
+                         context_.state.losses};
+  // A disk that is not verified yet may turn out to be old.
+  if (!context_.unverified.is_empty()) response.losses.emplace_back();
+  co_return response;
 }
 
 // A write that another replica completed just before its fence may have arrived here after the

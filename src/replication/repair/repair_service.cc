@@ -84,6 +84,11 @@ Task<Result<RepairSummary>> RepairService::repair_with_peer(NodeId peer, RepairS
                       synchronize_scope(RepairMode::repair, std::move(scope), peer));
 }
 
+Task<Result<RepairSummary>> RepairService::check_inclusion_in_peer(NodeId peer, RepairScope scope) {
+  return run_in_class(SchedulingClass::catch_up,
+                      synchronize_scope(RepairMode::inclusion, std::move(scope), peer));
+}
+
 Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, RepairScope scope,
                                                              std::optional<NodeId> only_peer) {
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = cluster_.get_metadata();

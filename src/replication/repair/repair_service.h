@@ -45,6 +45,9 @@ class RepairService {
   Task<Result<RepairSummary>> pull_from_peer(NodeId peer, RepairScope scope = {});
   // Like pull_from_peer(), in both directions. Catch-up calls it after it dropped writes.
   Task<Result<RepairSummary>> repair_with_peer(NodeId peer, RepairScope scope = {});
+  // The result has differences if this core holds data that `peer` neither has nor supersedes. Both
+  // may be recovering, as in a pull.
+  Task<Result<RepairSummary>> check_inclusion_in_peer(NodeId peer, RepairScope scope);
 
  private:
   Task<Result<RepairSummary>> synchronize_scope(RepairMode mode, RepairScope scope,

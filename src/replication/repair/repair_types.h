@@ -37,9 +37,10 @@ struct RepairScope {
 };
 
 enum class RepairMode : uint8_t {
-  repair,   // Every participant gets what any other has.
-  pull,     // Only the local replica is written to.
-  compare,  // Nothing is written. Rows are transferred and compared, and differences listed.
+  repair,     // Every participant gets what any other has.
+  pull,       // Only the local replica is written to.
+  compare,    // Nothing is written. Rows are transferred and compared, and differences listed.
+  inclusion,  // Nothing is written. It ends at the first local data that the one peer lacks.
 };
 
 // What repair compares and transfers as a unit.

@@ -1,5 +1,7 @@
 #include "replication/repair/slice_synchronizer.h"
 
+#include "model/merge.h"
+
 namespace widecore::replication {
 namespace {
 
@@ -33,6 +35,25 @@ std::span<const ChunkPartition> find_partition(const ChunkData& data, const Chun
 
 ChunkPartition copy_partition(const ChunkPartition& partition) {
   return {partition.token, partition.key, ByteBuffer(partition.data.view())};
+}
+
+// Tells whether merging `data` into `other` would change nothing.
+Task<bool> is_superseded(const ChunkData& data, const ChunkData& other) {
+  for (const ChunkPartition& part : data) {
+    std::vector<Bytes> versions;
+    for (const ChunkPartition& version : find_partition(other, part)) {
+      versions.push_back(version.data);
+    }
+    if (versions.empty()) co_return false;
+    ByteBuffer held;
+    ByteBuffer merged;
+    ByteBuffer difference;
+    merge_partitions(versions, held);
+    merge_partitions(std::array<Bytes, 2>{held, part.data}, merged);
+    if (compute_difference(merged, held, difference)) co_return false;
+    co_await yield_if_needed();
+  }
+  co_return true;
 }
 
 }  // namespace
@@ -72,16 +93,18 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
   const Semaphore::Permit permit = co_await context_.initiated_steps.acquire();
   const uint32_t chunk_bytes = context_.options.chunk_bytes;
   const PurgeHooks& purge_hooks = context_.coordinator.get_purge_hooks();
-  const bool is_pull = job_.mode == RepairMode::pull;
+  const bool accepts_incomplete_data =
+      job_.mode == RepairMode::pull || job_.mode == RepairMode::inclusion;
   Step step{
-      .selection = {bounds_, 2 * chunk_bytes, get_random()(), is_pull},
+      .selection = {bounds_, 2 * chunk_bytes, get_random()(), accepts_incomplete_data},
       .stamp = {.source = MutationSource::repair,
                 .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s),
                 .purge_epoch = purge_hooks.get_range_purge_epoch(job_.span.first, job_.span.last)}};
   const uint32_t local_limit = is_streaming_ ? chunk_bytes / kStreamingChunkDivisor : chunk_bytes;
-  // The destination of a pull is no source, whatever its state.
-  CO_ASSIGN_OR_RETURN(DataChunk chunk,
-                      co_await (is_pull ? load_chunk(context_.store, purge_hooks, bounds_,
+  // A recovering core is then no source, whatever its state.
+  CO_ASSIGN_OR_RETURN(
+      DataChunk chunk,
+      co_await (accepts_incomplete_data ? load_chunk(context_.store, purge_hooks, bounds_,
                                                      local_limit, storage::LostSpanPolicy::ignore)
                                         : context_.load_source_chunk({bounds_, local_limit})));
   if (chunk.cut) step.selection.bounds.end = chunk.cut;
@@ -101,15 +124,19 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
     step.differences.push_back(std::move(*difference));
   }
 
-  if (job_.mode != RepairMode::compare) {
+  if (is_writing()) {
     CO_RETURN_IF_ERROR(co_await deliver_differences(step));
     is_streaming_ = is_cut_by_peer;
   } else if (is_cut_by_peer) {
     // A report needs equal bounds on all sides.
     bounds_.end = std::move(end);
     co_return 0;
-  } else {
+  } else if (job_.mode == RepairMode::compare) {
     list_differences(step);
+  } else {
+    CO_ASSIGN_OR_RETURN(const bool is_included, co_await is_included_in_peer(step));
+    summary_.difference_count += !is_included;
+    if (!is_included) end.reset();
   }
   is_finished_ = !end;
   if (end) bounds_.start = std::move(*end);
@@ -120,7 +147,7 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
 Task<Result<SliceSynchronizer::PeerDifference>> SliceSynchronizer::compare_with_peer(
     const Step& step, const RepairPeer& peer) {
   CompareRequest request{step.selection};
-  if (job_.mode != RepairMode::compare && !step.local.get_fragments().empty()) {
+  if (is_writing() && !step.local.get_fragments().empty()) {
     request.hash_sum = step.local.compute_bucket_sums(1)[0];
   }
   CO_ASSIGN_OR_RETURN(CompareResponse response,
@@ -258,6 +285,17 @@ Task<Result<>> SliceSynchronizer::deliver_data(ChunkData data, MutationStamp sta
                                                 PushRequest{job_.table_id, stamp, std::move(data)},
                                                 get_deadline()));
   co_return {};
+}
+
+// The peer is read again after a delay, because the local chunk may hold writes that are in flight.
+Task<Result<bool>> SliceSynchronizer::is_included_in_peer(Step& step) {
+  PeerDifference& peer = step.differences.front();
+  const ChunkData& data = step.local.get_partitions();
+  if (co_await is_superseded(data, peer.received.get_partitions())) co_return true;
+  co_await sleep_for(kRetryDelay);
+  CO_ASSIGN_OR_RETURN(peer, co_await compare_with_peer(step, job_.peers.front()));
+  if (peer.cut) co_return make_error(ErrorCode::conflict, "the chunk grew during a comparison");
+  co_return co_await is_superseded(data, peer.received.get_partitions());
 }
 
 void SliceSynchronizer::list_differences(const Step& step) {

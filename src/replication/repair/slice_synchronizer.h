@@ -61,7 +61,11 @@ class SliceSynchronizer {
   Task<Result<>> deliver_data(ChunkData data, MutationStamp stamp,
                               std::optional<size_t> destination);
   void list_differences(const Step& step);
+  Task<Result<bool>> is_included_in_peer(Step& step);
   MonotonicTime get_deadline() const;
+  bool is_writing() const {
+    return job_.mode == RepairMode::repair || job_.mode == RepairMode::pull;
+  }
 
   RepairContext& context_;
   const SliceJob job_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replication/recovery/recovery_service.h"
+#include "replication/repair/repair_service.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace widecore::replication {
@@ -31,11 +32,37 @@ class RecoveryTest : public RepairFixture {
   double count_disk_losses() { return read_metric(1, "widecore_recovery_disk_losses_total"); }
 
   Result<> write_at_quorum(size_t coordinator, Bytes key) {
+    return write_at_level(coordinator, key, ConsistencyLevel::quorum);
+  }
+  Result<> write_at_level(size_t coordinator, Bytes key, ConsistencyLevel consistency) {
     return run_on_node(coordinator, 0, [&](CoreServices& node) {
-      return node.coordinator->write(*node.cluster->get_metadata()->find_replica_map("ks"),
-                                     {{table_id_, compute_token(key), key}, row_},
-                                     {ConsistencyLevel::quorum, get_monotonic_time() + 2s});
+      return node.coordinator->write(
+          *node.cluster->get_metadata()->find_replica_map("ks"),
+          {{table_id_, compute_token(key), key}, row_},
+          {.consistency = consistency,
+           .deadline = get_monotonic_time() + 2s,
+           .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s)});
     });
+  }
+
+  // Leaves what remains of a deletion of all rows after its tombstones were purged.
+  void discard_all_rows(size_t index) {
+    ASSERT_OK(run_on_node(index, 0, [](CoreServices& node) { return node.store->discard_span(); }));
+  }
+  // As if the node had dropped its backlog for node 2, which must be down.
+  void mark_third_node_for_repair(size_t index, NodeId third_node_id) {
+    run_on_node(index, 0,
+                [&](CoreServices& node) { node.coordinator->request_repair(third_node_id); });
+    simulation_.run_for(3s);
+  }
+  // Damages nodes 0 and 1, and starts all three.
+  void restart_with_two_damaged_nodes() {
+    for (SimulatedMachine* machine : machines_) machine->cut_power();
+    for (const size_t index : {0, 1}) {
+      machines_[index]->get_disk().corrupt_byte("/data/recovery_state", 14);
+      start_node(index);
+    }
+    restart_node(2);
   }
 
   // Restarts node 1, and checks that it has `key` whenever it would answer a read of it.
@@ -181,8 +208,7 @@ TEST_F(RecoveryTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
 TEST_F(RecoveryTest, DiskFromBeforeThePurgeHorizonIsRebuiltNotMerged) {
   write_to_store(1, "deleted", row_);
   const auto snapshot = get_disk().take_snapshot();
-  // What remains of a deletion whose tombstone was purged.
-  ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->discard_span(); }));
+  discard_all_rows(1);
   write_to_store(0, "live", row_);
   ASSERT_OK(synchronize_ring(0));
   restore_disk(snapshot);
@@ -215,15 +241,130 @@ TEST_F(RecoveryTest, BadBlockQuarantinesOnlyItsSpan) {
     ASSERT_EQ(read_from_store(1, std::to_string(key)), row_);
 }
 
-TEST_F(RecoveryTest, DamagedReplicasDoNotAllDiscardTheirData) {
+TEST_F(RecoveryTest, OldCopyOfARebuildIsComparedWithThePurgeHorizon) {
+  write_to_store(0, "deleted", row_);
+  machines_[1]->cut_power();
+  get_disk().wipe_contents();
+  start_node(1);
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return nodes_[1] != nullptr && nodes_[1]->get_state() == server::NodeState::serving; },
+      1min));
+  machines_[2]->pause_process();
+  write_to_store(1, "deleted", row_);
+  ASSERT_TRUE(get_status().is_recovering());
+  const auto snapshot = get_disk().take_snapshot();
+  machines_[2]->resume_process();
+  simulation_.run_for(20s);
+  for (const size_t index : {0, 1, 2}) discard_all_rows(index);
   ASSERT_OK(synchronize_ring(0));
-  for (const size_t index : {0, 1}) write_to_store(index, "key", row_);
-  for (const size_t index : {0, 1}) {
-    machines_[index]->cut_power();
-    machines_[index]->get_disk().corrupt_byte("/data/recovery_state", 14);
-  }
-  start_node(0);
+  restore_disk(snapshot);
   restart_node(1);
+  EXPECT_FALSE(get_status().is_recovering());
+  EXPECT_NE(read_from_store(1, "deleted"), row_);
+}
+
+// The old disk has no purge state, and learns it only when all other replicas are up.
+TEST_F(RecoveryTest, DiskFromBeforeTheFirstPurgeRoundIsNoSourceOfCopies) {
+  write_to_store(1, "deleted", row_);
+  const auto snapshot = get_disk().take_snapshot();
+  discard_all_rows(1);
+  ASSERT_OK(synchronize_ring(0));
+  machines_[2]->cut_power();
+  restore_disk(snapshot);
+  simulation_.run_for(5s);
+  restart_node(1);
+  const NodeId old_node_id = get_node_id(1);
+  const Result<RepairSummary> pull = run_on_node(
+      0, 0, [&](CoreServices& node) { return node.repair->pull_from_peer(old_node_id); });
+  EXPECT_EQ(get_error_code(pull), ErrorCode::not_ready);
+  EXPECT_NE(read_from_store(0, "deleted"), row_);
+}
+
+// Node 0 gets the write by a replay, whose record does not name node 1 as a peer.
+TEST_F(RecoveryTest, RolledBackNodeGetsBackAWriteThatItHadReplayed) {
+  machines_[2]->cut_power();
+  int unobserved_rollback_count = 0;
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    const std::string key = std::to_string(attempt);
+    simulation_.run_for(5s + attempt * 250ms);
+    const auto snapshot = get_disk().take_snapshot();
+    simulation_.block_link(*machines_[1], *machines_[0]);
+    ASSERT_OK(write_at_level(1, key, ConsistencyLevel::one));
+    simulation_.reset_connections(*machines_[1], *machines_[0]);
+    simulation_.heal_network();
+    for (int poll = 0; poll < 1000 && read_from_store(0, key) != row_; ++poll) {
+      simulation_.run_for(5ms);
+    }
+    restore_disk(snapshot);
+    start_node(1);
+    simulation_.run_for(5s);
+    if (count_disk_losses() != 0) {
+      restart_node(2);
+      machines_[2]->cut_power();
+      continue;
+    }
+    ++unobserved_rollback_count;
+    EXPECT_EQ(read_from_store(1, key), row_);
+  }
+  EXPECT_GT(unobserved_rollback_count, 0);
+}
+
+// Without its cursor file, a node replays all that its log holds.
+TEST_F(RecoveryTest, FormerReplicaDoesNotReplayTheWritesOfItsOldRange) {
+  constexpr int kKeyCount = 20;
+  for (int key = 0; key < kKeyCount; ++key) ASSERT_OK(write_at_quorum(1, std::to_string(key)));
+  const SchemaChange change = AlterKeyspace{"ks", ReplicationSettings{.replication_factor = 2}};
+  ASSERT_OK(
+      run_on_node(0, 0, [&](CoreServices& node) { return node.cluster->change_schema(change); }));
+  simulation_.run_for(20s);
+  ASSERT_FALSE(get_metadata().get_topology().transition);
+  for (const size_t index : {0, 1, 2}) discard_all_rows(index);
+  machines_[1]->cut_power();
+  get_disk().remove_file("/data/core0/catch_up_cursors");
+  restart_node(1);
+  int released_key_count = 0;
+  for (int number = 0; number < kKeyCount; ++number) {
+    const std::string key = std::to_string(number);
+    if (is_replica(1, key)) continue;
+    ++released_key_count;
+    EXPECT_NE(read_from_store(0, key), row_) << key;
+  }
+  EXPECT_GT(released_key_count, 0);
+}
+
+TEST_F(RecoveryTest, TwoDamagedReplicasKeepTheirLastWritesAndDropPurgedRows) {
+  ASSERT_OK(synchronize_ring(0));
+  machines_[2]->cut_power();
+  ASSERT_OK(write_at_quorum(0, "key"));
+  write_to_store(1, "deleted", row_);
+  restart_with_two_damaged_nodes();
+  EXPECT_FALSE(get_status().is_recovering());
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(read_from_store(index, "key"), row_);
+    EXPECT_NE(read_from_store(index, "deleted"), row_);
+  }
+}
+
+TEST_F(RecoveryTest, DamagedReplicasWithADroppedBacklogProceedIfAnIntactOneHasTheirRows) {
+  write_to_store(0, "key", row_);
+  ASSERT_OK(synchronize_ring(0));
+  const NodeId third_node_id = get_node_id(2);
+  machines_[2]->cut_power();
+  for (const size_t index : {0, 1}) mark_third_node_for_repair(index, third_node_id);
+  restart_with_two_damaged_nodes();
+  EXPECT_FALSE(get_status().is_recovering());
+  for (const size_t index : {0, 1}) EXPECT_EQ(read_from_store(index, "key"), row_);
+}
+
+TEST_F(RecoveryTest, DamagedReplicasWithTheLastCopiesOfARowWaitForTheOperator) {
+  ASSERT_OK(synchronize_ring(0));
+  const NodeId third_node_id = get_node_id(2);
+  machines_[2]->cut_power();
+  for (const size_t index : {0, 1}) {
+    write_to_store(index, "key", row_);
+    mark_third_node_for_repair(index, third_node_id);
+  }
+  restart_with_two_damaged_nodes();
   EXPECT_FALSE(can_serve_key("key"));
   EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
   const auto accept_data_loss = [](CoreServices& node) {

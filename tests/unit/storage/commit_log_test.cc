@@ -295,6 +295,30 @@ TEST_F(CommitLogTest, FailedSyncStopsProcessWithoutAcknowledgement) {
   EXPECT_FALSE(is_completed);
 }
 
+// Such a batch is readable but not durable, and later synced writes do not make it so.
+TEST_F(CommitLogTest, ReplayedBatchOfAnInterruptedWriteSurvivesAPowerLoss) {
+  constexpr int kAttemptCount = 20;
+  const ByteBuffer row = encode_row(0, 0);
+  size_t missing_count = 0;
+  for (int index = 0; index < kAttemptCount; ++index) {
+    simulation_.run_for(100ms);
+    const Duration max_latency = std::exchange(disk_.get_options().max_latency, 1h);
+    machine_.spawn_task([&]() -> Task<> {
+      const std::string key_bytes = get_key_bytes(index);
+      std::ignore = co_await store_->apply_mutation({make_key(key_bytes), row});
+    });
+    simulation_.run_for(10ms);
+    machine_.kill_process();
+    disk_.get_options().max_latency = max_latency;
+    ASSERT_OK(reopen_store());
+    const std::vector<int> missing_records = find_missing_records(index + 1);
+    ASSERT_OK(reopen_store());
+    ASSERT_EQ(find_missing_records(index + 1), missing_records);
+    missing_count = missing_records.size();
+  }
+  EXPECT_LT(missing_count, kAttemptCount);
+}
+
 TEST_F(CommitLogTest, CursorFollowsRetainedLogOverFlushAndRestart) {
   options_.retains_log_at_open = true;
   ASSERT_OK(reopen_store());
