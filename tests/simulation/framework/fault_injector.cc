@@ -1,15 +1,15 @@
 #include "simulation/framework/fault_injector.h"
 
 #include "base/logging.h"
-#include "storage/log/log_sector.h"
+#include "simulation/framework/replica_divergence.h"
 #include "storage/store.h"
 
 namespace widecore::simulation {
 namespace {
 
 constexpr double kFaultProbability = 0.6;
-constexpr Duration kStartTimeout = 60s;
-constexpr Duration kDrainStartDelay = 1ms;
+// A partition is hot after a window of this length in which it was sampled.
+constexpr Duration kHotKeyWindow = 250ms;
 
 }  // namespace
 
@@ -18,8 +18,7 @@ FaultInjector::FaultInjector(TestCluster& cluster, Workload& workload, const Set
       workload_(workload),
       settings_(settings),
       simulation_(cluster.get_simulation()),
-      random_(simulation_.get_random()),
-      disk_loss_node_(random_.draw_below(cluster.get_node_count())) {}
+      random_(simulation_.get_random()) {}
 
 Result<> FaultInjector::advance_round() {
   ++round_;
@@ -28,16 +27,19 @@ Result<> FaultInjector::advance_round() {
   }
   if (settings_.has_topology_changes()) topology_operator_.continue_operations();
   RETURN_IF_ERROR(restart_exited_nodes());
-  if (settings_.has_disk_loss_faults() && (!old_disk_ || random_.draw_bool(0.15))) {
-    old_disk_ = cluster_.get_machine(disk_loss_node_).get_disk().take_snapshot();
-  }
+  disk_losses_.refresh_old_disks();
   if (settings_.fault_kinds.empty() || !random_.draw_bool(kFaultProbability)) return {};
   const FaultKind kind = settings_.fault_kinds[random_.draw_below(settings_.fault_kinds.size())];
-  const size_t node =
-      is_disk_loss(kind) ? disk_loss_node_ : random_.draw_below(cluster_.get_node_count());
-  log_info("round {}: {} of node{}", round_, get_fault_name(kind), node);
   ++fault_count_;
-  if (is_disk_loss(kind)) return lose_disk(kind);
+  if (is_disk_loss(kind) || kind == FaultKind::replica_divergence) {
+    log_info("round {}: {}", round_, get_fault_name(kind));
+    if (is_disk_loss(kind)) return disk_losses_.inject_loss(kind);
+    if (random_.draw_bool(0.7)) RETURN_IF_ERROR(end_all_faults());
+    diverge_replicas(*this, cluster_, settings_);
+    return {};
+  }
+  const size_t node = random_.draw_below(cluster_.get_node_count());
+  log_info("round {}: {} of node{}", round_, get_fault_name(kind), node);
   inject_fault(kind, node);
   return {};
 }
@@ -53,12 +55,18 @@ Result<> FaultInjector::restart_exited_nodes() {
     const std::optional<int> exit_status = cluster_.get_machine(node).get_exit_status();
     if (!exit_status) continue;
     // A node is refused if it has been removed, or if the node that it replaces still seems up.
-    if (exit_status != 0 && !has_had_disk_errors_[node] && !settings_.has_topology_changes()) {
+    if (exit_status != 0 && !nodes_with_disk_errors_.contains(node) &&
+        !settings_.has_topology_changes()) {
       return make_error(ErrorCode::internal, "node{} exited with status {}", node, *exit_status);
     }
     cluster_.start_node(node);
   }
   return {};
+}
+
+void FaultInjector::run_burst(const Burst& burst) {
+  simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(burst); });
+  simulation_.run_for(burst.window);
 }
 
 void FaultInjector::schedule_recovery(std::function<void()> action) {
@@ -90,7 +98,7 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
       cluster_.start_all_nodes();
       return;
     case FaultKind::drain:
-      return machine.send_termination_signal();
+      return cluster_.terminate_node(node);
     case FaultKind::pause:
       machine.pause_process();
       return schedule_recovery([&machine] { machine.resume_process(); });
@@ -109,8 +117,11 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
       });
     case FaultKind::rotating_partition:
       return rotate_partitions();
+    case FaultKind::hot_partition:
+      return load_hot_partition();
     case FaultKind::schema_change:
-      return cluster_.get_client_machine().spawn_task([this] { return workload_.change_schema(); });
+      return cluster_.get_client_machine().spawn_task(
+          [this]() -> Task<> { co_await workload_.change_schema(); });
     case FaultKind::topology_change:
       return topology_operator_.start_operation();
     case FaultKind::slow_disk:
@@ -155,17 +166,26 @@ void FaultInjector::rotate_partitions() {
   for (int64_t step_count = random_.draw_between(2, 5); step_count > 0; --step_count) {
     const size_t node = random_.draw_below(cluster_.get_node_count());
     log_info("delaying the input of node{}", node);
-    const Duration window = 4 * (settings_.network.max_latency + settings_.max_disk_latency);
+    const Duration window = 4 * settings_.get_operation_latency();
     const auto delay_input = [&](Duration delay) {
       for (size_t source = 0; source < cluster_.get_node_count(); ++source) {
         simulation_.set_link_delay(cluster_.get_machine(source), cluster_.get_machine(node), delay);
       }
     };
     delay_input(6 * window);
-    simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(window); });
-    simulation_.run_for(window);
+    run_burst({window});
     delay_input({});
   }
+}
+
+void FaultInjector::load_hot_partition() {
+  const Burst burst{.window = 2 * settings_.get_operation_latency(),
+                    .write_fraction = 0.25,
+                    .partition = random_.draw_below(settings_.partition_count),
+                    .is_read_repeated = true};
+  run_burst(burst);
+  simulation_.run_for(kHotKeyWindow);
+  for (int count = 0; count < 2; ++count) run_burst(burst);
 }
 
 void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
@@ -179,110 +199,11 @@ void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
     *draw_element(random_, {&options.read_error_probability, &options.write_error_probability,
                             &options.sync_error_probability}) = draw_element(random_, {0.05, 0.5});
   }
-  if (kind != FaultKind::slow_disk) has_had_disk_errors_[node] = true;
+  if (kind != FaultKind::slow_disk) allow_failure_exit(node);
   schedule_recovery([this, &options, node] {
     log_info("the disk of node{} is healthy", node);
     options = {.sector_bytes = options.sector_bytes, .max_latency = settings_.max_disk_latency};
   });
-}
-
-Result<> FaultInjector::lose_disk(FaultKind kind) {
-  SimulatedMachine& machine = cluster_.get_machine(disk_loss_node_);
-  const bool has_stalled_writes = kind == FaultKind::disk_wipe && random_.draw_bool(0.4);
-  if (has_stalled_writes) RETURN_IF_ERROR(start_stalled_writes());
-  last_loss_time_ = simulation_.get_elapsed_time();
-  if (kind == FaultKind::disk_corruption) {
-    has_corrupted_disk_ = true;
-    has_had_disk_errors_[disk_loss_node_] = true;
-    corrupt_random_byte(machine.get_disk());
-    if (random_.draw_bool(0.5)) return {};
-  }
-  machine.cut_power();
-  if (kind == FaultKind::disk_wipe) machine.get_disk().wipe_contents();
-  if (has_stalled_writes) {
-    cluster_.start_node(disk_loss_node_);
-    simulation_.run_for(settings_.request_timeout);
-    return {};
-  }
-  if (kind == FaultKind::disk_rollback) return restart_from_old_disk();
-  keep_node_down(disk_loss_node_);
-  return {};
-}
-
-// A rollback cannot be detected while every witness of the lost writes is unreachable, so the
-// cluster is healthy from the node's start to its verification.
-Result<> FaultInjector::restart_from_old_disk() {
-  SimulatedMachine& machine = cluster_.get_machine(disk_loss_node_);
-  const Duration deadline = simulation_.get_elapsed_time() + kStartTimeout;
-  RETURN_IF_ERROR(end_all_faults());
-  for (bool are_others_serving = false; !are_others_serving;) {
-    // A node that was told to drain stops only now.
-    RETURN_IF_ERROR(restart_exited_nodes());
-    machine.cut_power();
-    simulation_.run_for(kDrainStartDelay + 2 * settings_.max_disk_latency);
-    are_others_serving = true;
-    for (const size_t node : cluster_.list_active_nodes()) {
-      are_others_serving &= node == disk_loss_node_ || cluster_.is_serving(node);
-    }
-    if (simulation_.get_elapsed_time() > deadline) {
-      // A joining or leaving node is a witness, but does not serve while another node is down.
-      if (settings_.has_topology_changes()) break;
-      return make_error(ErrorCode::internal, "a node does not serve after the faults ended");
-    }
-  }
-  machine.get_disk().restore_snapshot(old_disk_);
-  cluster_.start_node(disk_loss_node_);
-  if (simulation_.run_until([this] { return cluster_.is_verified(disk_loss_node_); },
-                            kStartTimeout)) {
-    return {};
-  }
-  // The node may have left the cluster.
-  if (settings_.has_topology_changes()) return {};
-  return make_error(ErrorCode::internal, "node{} is not verified after a rollback",
-                    disk_loss_node_);
-}
-
-// Leaves writes that only the node about to lose its disk has synced. The other replicas complete
-// them just before the timeout, by when that node may have recovered.
-Result<> FaultInjector::start_stalled_writes() {
-  RETURN_IF_ERROR(end_all_faults());
-  simulation_.run_for(1s);
-  const auto set_disk_latency = [this](Duration min_latency, Duration max_latency) {
-    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
-      if (node == disk_loss_node_) continue;
-      DiskOptions& options = cluster_.get_machine(node).get_disk().get_options();
-      options.min_latency = min_latency;
-      options.max_latency = max_latency;
-    }
-  };
-  const Duration window = settings_.network.max_latency + settings_.max_disk_latency;
-  set_disk_latency(settings_.request_timeout / 2, settings_.request_timeout);
-  simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(window); });
-  simulation_.run_for(5 * window);
-  set_disk_latency(DiskOptions().min_latency, settings_.max_disk_latency);
-  return {};
-}
-
-void FaultInjector::corrupt_random_byte(SimulatedDisk& disk) {
-  std::vector<std::string> paths = disk.list_files();
-  std::erase_if(paths, [](const std::string& path) { return path.ends_with(".marker"); });
-  if (paths.empty()) return;
-  const std::string& path = paths[random_.draw_below(paths.size())];
-  // Most of a log segment is sectors that were never used: zeros and a checksum.
-  const std::string contents = *disk.read_file(path);
-  size_t used_size = contents.find_last_not_of('\0') + 1;
-  if (path.ends_with(".log")) {
-    used_size = contents.size();
-    while (used_size >= storage::kLogSectorSize &&
-           contents.find_first_not_of('\0', used_size - storage::kLogSectorSize) >=
-               used_size - sizeof(uint32_t)) {
-      used_size -= storage::kLogSectorSize;
-    }
-  }
-  if (used_size == 0) return;
-  const size_t offset = random_.draw_below(used_size);
-  log_info("corrupting byte {} of {}", offset, path);
-  disk.corrupt_byte(path, offset);
 }
 
 }  // namespace widecore::simulation

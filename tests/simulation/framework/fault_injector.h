@@ -2,8 +2,9 @@
 
 #include <functional>
 #include <map>
-#include <optional>
+#include <set>
 
+#include "simulation/framework/disk_loss_injector.h"
 #include "simulation/framework/test_cluster.h"
 #include "simulation/framework/topology_operator.h"
 #include "simulation/framework/workload.h"
@@ -22,26 +23,24 @@ class FaultInjector {
   Result<> end_all_faults();
   Result<> finish_topology_changes() { return topology_operator_.finish_operations(); }
 
-  // False from a loss of data until its node reports that it has recovered. Corruption may stay
-  // unnoticed, so after it this is always false.
-  bool are_disks_complete() const {
-    return !has_corrupted_disk_ && (!last_loss_time_ || cluster_.has_recovered(disk_loss_node_));
-  }
-  std::optional<Duration> get_last_loss_time() const { return last_loss_time_; }
+  Result<> restart_exited_nodes();
+  // Starts the stopped node at once or a few rounds later.
+  void keep_node_down(size_t node);
+  // From now on, the node may exit with an error status.
+  void allow_failure_exit(size_t node) { nodes_with_disk_errors_.insert(node); }
+  // Runs the simulation until all requests of `burst` have started.
+  void run_burst(const Burst& burst);
+
+  const DiskLossInjector& get_disk_losses() const { return disk_losses_; }
   size_t get_fault_count() const { return fault_count_; }
 
  private:
   void inject_fault(FaultKind kind, size_t node);
   void inject_network_fault(FaultKind kind, size_t node);
   void rotate_partitions();
+  void load_hot_partition();
   void inject_disk_fault(FaultKind kind, size_t node);
-  Result<> lose_disk(FaultKind kind);
-  Result<> restart_from_old_disk();
-  Result<> start_stalled_writes();
-  void corrupt_random_byte(SimulatedDisk& disk);
-  void keep_node_down(size_t node);
   void schedule_recovery(std::function<void()> action);
-  Result<> restart_exited_nodes();
 
   TestCluster& cluster_;
   Workload& workload_;
@@ -51,13 +50,9 @@ class FaultInjector {
   int round_ = 0;
   size_t fault_count_ = 0;
   std::multimap<int, std::function<void()>> recoveries_;  // By round.
-  std::map<size_t, bool> has_had_disk_errors_;            // By node; such a node may exit.
+  std::set<size_t> nodes_with_disk_errors_;
   TopologyOperator topology_operator_{cluster_, settings_};
-
-  const size_t disk_loss_node_;
-  SimulatedDisk::Snapshot old_disk_;
-  std::optional<Duration> last_loss_time_;
-  bool has_corrupted_disk_ = false;
+  DiskLossInjector disk_losses_{*this, cluster_, workload_, settings_};
 };
 
 }  // namespace widecore::simulation

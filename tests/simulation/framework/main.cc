@@ -22,6 +22,7 @@ struct RunOptions {
   unsigned job_count = 1;
   uint64_t max_failure_count = 20;
   bool verifies_replay = false;
+  bool requires_coverage = false;
   std::vector<FaultKind> faults = list_fault_kinds();
 };
 
@@ -32,6 +33,7 @@ struct Totals {
   std::atomic<uint64_t> acknowledged_write_count;
   std::atomic<uint64_t> checked_read_count;
   std::atomic<uint64_t> failed_request_count;
+  std::array<std::atomic<uint64_t>, kCoverageProbes.size()> coverage_counts;
 };
 
 int run_seed(uint64_t seed, const RunOptions& options, Totals& totals) {
@@ -45,6 +47,9 @@ int run_seed(uint64_t seed, const RunOptions& options, Totals& totals) {
   totals.acknowledged_write_count += outcome.statistics.acknowledged_write_count;
   totals.checked_read_count += outcome.statistics.checked_read_count;
   totals.failed_request_count += outcome.statistics.failed_request_count;
+  for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
+    totals.coverage_counts[index] += outcome.coverage_counts[index];
+  }
   if (outcome.verdict) return 0;
   fmt::print("seed {} failed: {}\n  {}\n", seed, outcome.verdict.error().message, outcome.settings);
   return kViolationStatus;
@@ -90,7 +95,14 @@ int run_seeds(const RunOptions& options) {
       next_seed - options.seeds.first, failure_count, totals.virtual_ms / 1000,
       totals.fault_count.load(), totals.acknowledged_write_count.load(),
       totals.checked_read_count.load(), totals.failed_request_count.load());
-  return failure_count == 0 ? 0 : 1;
+  bool lacks_coverage = false;
+  for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
+    const uint64_t count = totals.coverage_counts[index];
+    fmt::print("{} {}{}", count, kCoverageProbes[index].description,
+               index + 1 < kCoverageProbes.size() ? ", " : "\n");
+    lacks_coverage |= options.requires_coverage && count == 0;
+  }
+  return failure_count == 0 && !lacks_coverage ? 0 : 1;
 }
 
 }  // namespace
@@ -114,6 +126,8 @@ int main(int argument_count, char** arguments) {
                          "Stop after this many failures");
   application.add_flag("--verify-replay", options.verifies_replay,
                        "Run each seed twice and compare");
+  application.add_flag("--require-coverage", options.requires_coverage,
+                       "Fail if a count in the last line of the output is 0");
   application.add_option("--without", excluded_faults, "Fault kinds to leave out")
       ->delimiter(',')
       ->check(CLI::IsMember(faults_by_name));

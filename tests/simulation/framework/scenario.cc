@@ -1,5 +1,7 @@
 #include "simulation/framework/scenario.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/logging.h"
@@ -25,9 +27,13 @@ class Scenario {
     Result<> verdict = run_until_violation();
     // A wrong answer is usually the cause of whatever else was noticed.
     if (!workload_.get_verdict()) verdict = workload_.get_verdict();
-    return {std::move(verdict),           format_settings(settings_),
-            simulation_.get_trace_hash(), simulation_.get_elapsed_time(),
-            faults_.get_fault_count(),    workload_.get_statistics()};
+    return {std::move(verdict),
+            format_settings(settings_),
+            simulation_.get_trace_hash(),
+            simulation_.get_elapsed_time(),
+            faults_.get_fault_count(),
+            workload_.get_statistics(),
+            coverage_counts_};
   }
 
  private:
@@ -36,8 +42,9 @@ class Scenario {
     RETURN_IF_ERROR(run_fault_rounds());
     RETURN_IF_ERROR(wait_for_recovery());
     RETURN_IF_ERROR(check_convergence());
-    RETURN_IF_ERROR(retry_until_success("schema agreement", [this] { return check_schema(); }));
     RETURN_IF_ERROR(check_liveness());
+    if (settings_.batch_fraction > 0) RETURN_IF_ERROR(check_batches());
+    read_coverage_probes();
     return check_snapshots();
   }
 
@@ -80,9 +87,9 @@ class Scenario {
   // it may have counted the lost copy.
   void sample_disks(MonotonicTime write_start_time) {
     const bool spans_disk_loss =
-        faults_.get_last_loss_time() > write_start_time - kSimulationStartTime;
+        faults_.get_disk_losses().get_last_loss_time() > write_start_time - kSimulationStartTime;
     if (snapshots_.size() >= kMaxSnapshotCount * (spans_disk_loss ? 2 : 1)) return;
-    if (faults_.are_disks_complete() &&
+    if (faults_.get_disk_losses().are_disks_complete() &&
         (spans_disk_loss || get_random().draw_bool(kSnapshotProbability))) {
       snapshots_.push_back(inspector_->take_snapshot());
     }
@@ -92,9 +99,10 @@ class Scenario {
   Result<> run_fault_rounds() {
     Random& random = simulation_.get_random();
     for (int round = 0; round < settings_.round_count; ++round) {
-      const Duration window = draw_duration(random, 200us, 20ms);
-      simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(window); });
-      simulation_.run_for(Duration(random.draw_below(window.count())));
+      const Burst burst{.window = draw_duration(random, 200us, 20ms),
+                        .is_read_repeated = settings_.coalesces_reads};
+      simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(burst); });
+      simulation_.run_for(Duration(random.draw_below(burst.window.count())));
       RETURN_IF_ERROR(faults_.advance_round());
       simulation_.run_for(draw_duration(random, 2ms, settings_.max_round_gap));
       RETURN_IF_ERROR(workload_.get_verdict());
@@ -143,13 +151,15 @@ class Scenario {
       for (const ReplicaCells& other : contents[partition]) {
         const auto [left, right] = std::ranges::mismatch(first, other);
         if (left == first.end()) continue;
-        const auto describe = [](const Observation& cell) {
-          return cell.writer    ? fmt::format("write {}", *cell.writer)
-                 : cell.is_live ? "live"
-                                : "absent";
-        };
-        return make_error(ErrorCode::internal, "cell {} of partition {} is {} and {}", left->cell,
-                          partition, describe(*left), describe(*right));
+        std::vector<std::string> states;
+        for (const ReplicaCells& replica : contents[partition]) {
+          const Observation& cell = replica[left->cell];
+          states.push_back(cell.writer    ? fmt::format("write {}", *cell.writer)
+                           : cell.is_live ? "live"
+                                          : "absent");
+        }
+        return make_error(ErrorCode::internal, "the replicas of cell {} of partition {} have: {}",
+                          left->cell, partition, fmt::join(states, ", "));
       }
     }
     return {};
@@ -177,13 +187,40 @@ class Scenario {
     return {};
   }
 
-  Result<> check_liveness() {
-    return retry_until_success("successful requests at ALL", [this]() -> Result<> {
-      const bool has_succeeded = simulation_.run_task(cluster_.get_client_machine(), [this] {
-        return workload_.access_all_partitions(ConsistencyLevel::all);
-      });
-      return has_succeeded ? Result<>() : make_error(ErrorCode::internal, "a request failed");
+  Result<> retry_client_task(std::string_view goal, const std::function<Task<bool>()>& task) {
+    return retry_until_success(goal, [&]() -> Result<> {
+      if (simulation_.run_task(cluster_.get_client_machine(), task)) return {};
+      return make_error(ErrorCode::internal, "a request failed");
     });
+  }
+
+  // A schema change may time out under faults, but not for ever after them.
+  Result<> check_liveness() {
+    RETURN_IF_ERROR(
+        retry_client_task("schema change", [this] { return workload_.change_schema(); }));
+    RETURN_IF_ERROR(retry_until_success("schema agreement", [this] { return check_schema(); }));
+    return retry_client_task("successful requests at ALL", [this] {
+      return workload_.access_all_partitions(ConsistencyLevel::all);
+    });
+  }
+
+  Result<> check_batches() {
+    return retry_until_success("atomic batches", [this] {
+      return simulation_.run_task(cluster_.get_client_machine(),
+                                  [this] { return workload_.check_batches(); });
+    });
+  }
+
+  void read_coverage_probes() {
+    for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
+      const CoverageProbe& probe = kCoverageProbes[index];
+      MetricLabels labels;
+      if (!probe.protocol_label.empty()) labels.emplace_back("protocol", probe.protocol_label);
+      for (const size_t node : cluster_.list_active_nodes()) {
+        coverage_counts_[index] +=
+            static_cast<uint64_t>(cluster_.read_metric(node, probe.metric_name, labels));
+      }
+    }
   }
 
   Result<> check_snapshots() {
@@ -209,6 +246,7 @@ class Scenario {
   FaultInjector faults_{cluster_, workload_, settings_};
   std::optional<ReplicaInspector> inspector_;
   std::vector<ClusterSnapshot> snapshots_;
+  decltype(ScenarioOutcome::coverage_counts) coverage_counts_{};
 };
 
 }  // namespace

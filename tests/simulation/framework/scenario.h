@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "simulation/framework/coverage.h"
 #include "simulation/framework/settings.h"
 #include "simulation/framework/workload.h"
 
@@ -14,6 +15,8 @@ struct ScenarioOutcome {
   Duration virtual_time{};
   size_t fault_count = 0;
   WorkloadStatistics statistics;
+  // By index of kCoverageProbes, of the processes that run at the end.
+  std::array<uint64_t, kCoverageProbes.size()> coverage_counts{};
 };
 
 // Runs one seed: forms a cluster, runs a checked workload under faults, ends the faults, and checks

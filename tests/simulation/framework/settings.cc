@@ -22,29 +22,34 @@ bool can_delay_requests_past_purge(const Settings& settings) {
 }  // namespace
 
 std::string_view get_fault_name(FaultKind kind) {
-  constexpr std::array<std::string_view, kFaultKindCount> kNames = {"kill",
-                                                                    "power_loss",
-                                                                    "cluster_power_loss",
-                                                                    "drain",
-                                                                    "pause",
-                                                                    "isolation",
-                                                                    "partition",
-                                                                    "one_way_partition",
-                                                                    "client_partition",
-                                                                    "rotating_partition",
-                                                                    "link_delay",
-                                                                    "connection_reset",
-                                                                    "clock_skew",
-                                                                    "slow_disk",
-                                                                    "flush",
-                                                                    "compaction",
-                                                                    "schema_change",
-                                                                    "disk_full",
-                                                                    "io_error",
-                                                                    "topology_change",
-                                                                    "disk_wipe",
-                                                                    "disk_rollback",
-                                                                    "disk_corruption"};
+  constexpr std::array<std::string_view, kFaultKindCount> kNames = {
+      "kill",
+      "power_loss",
+      "cluster_power_loss",
+      "drain",
+      "pause",
+      "isolation",
+      "partition",
+      "one_way_partition",
+      "client_partition",
+      "rotating_partition",
+      "replica_divergence",
+      "link_delay",
+      "connection_reset",
+      "clock_skew",
+      "slow_disk",
+      "flush",
+      "compaction",
+      "schema_change",
+      "hot_partition",
+      "disk_full",
+      "io_error",
+      "topology_change",
+      "disk_wipe",
+      "disk_rollback",
+      "disk_corruption",
+      "concurrent_disk_losses",
+  };
   return kNames[std::to_underlying(kind)];
 }
 
@@ -55,8 +60,8 @@ std::vector<FaultKind> list_fault_kinds() {
   return kinds;
 }
 
-bool Settings::has_topology_changes() const {
-  return std::ranges::count(fault_kinds, FaultKind::topology_change) != 0;
+bool Settings::has_fault(FaultKind kind) const {
+  return std::ranges::count(fault_kinds, kind) != 0;
 }
 
 bool Settings::has_disk_loss_faults() const {
@@ -97,21 +102,20 @@ Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_fau
   settings.ttl_fraction = draw_element(random, {0.0, 0.1, 0.4});
 
   settings.grouped_fraction = draw_element(random, {0.1, 0.25, 0.8});
+  settings.batch_fraction = draw_element(random, {0.0, 0.0, 0.0, 0.2});
 
   settings.max_burst_size = draw_element(random, {12, 24, 60});
   settings.round_count = random.draw_between(360, 1000) / std::max(20, settings.max_burst_size);
   settings.max_round_gap = draw_element<Duration>(random, {50ms, 1s, 4s});
   for (const FaultKind kind : list_fault_kinds()) {
-    if (random.draw_bool(is_disk_loss(kind) ? 0.2 : 0.4) &&
+    if (random.draw_bool(is_disk_loss(kind) || kind == FaultKind::replica_divergence ? 0.2 : 0.4) &&
         std::ranges::count(allowed_faults, kind) > 0) {
       settings.fault_kinds.push_back(kind);
     }
   }
-  if (std::ranges::count(settings.fault_kinds, FaultKind::clock_skew) == 0) {
-    settings.max_clock_skew = {};
-  }
+  if (!settings.has_fault(FaultKind::clock_skew)) settings.max_clock_skew = {};
   settings.uses_tracked_reads = random.draw_bool(0.85);
-  settings.coalesces_reads = random.draw_bool(0.3);
+  settings.coalesces_reads = settings.has_fault(FaultKind::hot_partition);
   settings.has_fast_purging = random.draw_bool(0.5) && !can_delay_requests_past_purge(settings);
   return settings;
 }
@@ -121,9 +125,11 @@ std::string format_settings(const Settings& settings) {
   for (const FaultKind kind : settings.fault_kinds)
     faults += fmt::format(" {}", get_fault_name(kind));
   return fmt::format(
-      "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} faults:{}",
+      "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} batches={} "
+      "faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
-      settings.max_value_bytes, settings.round_count, settings.has_fast_purging, faults);
+      settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
+      settings.batch_fraction > 0, faults);
 }
 
 }  // namespace widecore::simulation

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "runtime/simulation.h"
@@ -19,6 +20,7 @@ enum class FaultKind : uint8_t {
   one_way_partition,
   client_partition,
   rotating_partition,  // Leaves each replica with another subset of the writes.
+  replica_divergence,  // See diverge_replicas().
   link_delay,
   connection_reset,
   clock_skew,
@@ -26,15 +28,17 @@ enum class FaultKind : uint8_t {
   flush,
   compaction,
   schema_change,
+  hot_partition,
   disk_full,
   io_error,
   topology_change,
-  // The remaining kinds lose data, and strike only one node of a cluster.
+  // The remaining kinds lose data.
   disk_wipe,
   disk_rollback,
   disk_corruption,
+  concurrent_disk_losses,
 };
-inline constexpr size_t kFaultKindCount = 23;
+inline constexpr size_t kFaultKindCount = std::to_underlying(FaultKind::concurrent_disk_losses) + 1;
 
 inline constexpr size_t kMemoryBytesPerCore = 64_MiB;
 
@@ -65,14 +69,18 @@ struct Settings {
   double delete_fraction = 0;
   double ttl_fraction = 0;
   double grouped_fraction = 0;
+  double batch_fraction = 0;
 
   int round_count = 0;
   int max_burst_size = 0;
   Duration max_round_gap{};
   std::vector<FaultKind> fault_kinds;
 
+  bool has_fault(FaultKind kind) const;
   bool has_disk_loss_faults() const;
-  bool has_topology_changes() const;
+  bool has_topology_changes() const { return has_fault(FaultKind::topology_change); }
+  // Of one message and one disk access.
+  Duration get_operation_latency() const { return network.max_latency + max_disk_latency; }
 };
 
 // Draws only fault kinds that are in `allowed_faults`.

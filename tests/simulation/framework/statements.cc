@@ -212,6 +212,8 @@ ReadStatement draw_read_statement(Random& random, const Settings& settings, int 
     append_integer(read.statement, read.partition ? " LIMIT " : " PER PARTITION LIMIT ",
                    *selection.row_limit);
   }
+  read.page_size =
+      draw_element(random, {1, 2, 3, 5, 100, 100, 100, 100}) * (read.partition ? 1 : 4);
   return read;
 }
 

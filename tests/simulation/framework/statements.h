@@ -29,6 +29,7 @@ struct ReadStatement {
   Statement statement;
   std::optional<int> partition;  // Nothing for a scan of the table.
   Selection selection;
+  int page_size = 100;
 };
 
 std::vector<std::string> list_schema_statements(const Settings& settings);

@@ -1,6 +1,7 @@
 #include "simulation/framework/test_cluster.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/logging.h"
 #include "replication/recovery/recovery_service.h"
@@ -90,6 +91,7 @@ void TestCluster::start_node(size_t index) {
   Member& member = members_[index];
   if (member.machine->is_running() || member.is_retired) return;
   member.node = nullptr;
+  member.is_terminating = false;
   member.machine->start_process([&member, configuration = make_configuration(index)]() -> Task<> {
     server::Node node(configuration);
     member.node = &node;
@@ -102,14 +104,70 @@ void TestCluster::start_all_nodes() {
   for (size_t index = 0; index < members_.size(); ++index) start_node(index);
 }
 
+void TestCluster::terminate_node(size_t index) {
+  members_[index].is_terminating = true;
+  get_machine(index).send_termination_signal();
+}
+
+void TestCluster::reset_internode_connections(size_t index) {
+  for (size_t peer = 0; peer < members_.size(); ++peer) {
+    if (peer == index) continue;
+    // Each side may have a connection that the other has not accepted yet.
+    simulation_.reset_connections(get_machine(index), get_machine(peer));
+    simulation_.reset_connections(get_machine(peer), get_machine(index));
+  }
+}
+
 bool TestCluster::is_serving(size_t index) const {
   const Member& member = members_[index];
   return member.machine->is_running() && member.node != nullptr &&
          member.node->get_state() == server::NodeState::serving;
 }
 
+const server::CoreServices* TestCluster::find_started_services(size_t index) const {
+  const Member& member = members_[index];
+  const bool has_started =
+      member.machine->is_running() && member.node != nullptr && member.first_core->topology;
+  return has_started ? member.first_core : nullptr;
+}
+
+const cluster::NodeInfo* TestCluster::find_participant(const cluster::ClusterMetadata& metadata,
+                                                       size_t index) const {
+  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
+    if (node.is_participant() && node.address.ip == members_[index].machine->get_address()) {
+      return &node;
+    }
+  }
+  return nullptr;
+}
+
+bool TestCluster::is_witness(size_t index) const {
+  return find_started_services(index) != nullptr && !members_[index].is_terminating;
+}
+
+bool TestCluster::is_outsider(size_t index) const {
+  const cluster::ClusterMetadata* newest = nullptr;
+  for (size_t node = 0; node < members_.size(); ++node) {
+    const server::CoreServices* services = find_started_services(node);
+    if (services == nullptr) continue;
+    const cluster::ClusterMetadata& metadata = *services->cluster->get_metadata();
+    if (newest == nullptr || metadata.get_epoch() > newest->get_epoch()) newest = &metadata;
+  }
+  return newest != nullptr && find_participant(*newest, index) == nullptr;
+}
+
+bool TestCluster::is_up_everywhere(size_t index) const {
+  return std::ranges::all_of(list_active_nodes(), [&](size_t observer) {
+    if (!is_serving(observer)) return true;
+    const cluster::ClusterService& service = *get_first_core(observer).cluster;
+    const cluster::NodeInfo* node = find_participant(*service.get_metadata(), index);
+    return node != nullptr && service.is_node_up(node->id);
+  });
+}
+
 bool TestCluster::is_verified(size_t index) const {
-  return is_serving(index) && members_[index].first_core->recovery->get_status().is_verified;
+  const server::CoreServices* services = find_started_services(index);
+  return services != nullptr && services->recovery->get_status().is_verified;
 }
 
 bool TestCluster::has_recovered(size_t index) const {
@@ -123,6 +181,23 @@ void TestCluster::spawn_on_cores(size_t index,
     get_machine(index).spawn_task(
         [task, &node = get_node(index)]() -> Task<> { co_await task(node.get_services()); }, core);
   }
+}
+
+Result<> TestCluster::run_on_stores(size_t index, Task<Result<>> (storage::Store::*operation)()) {
+  for (const Result<>& result : simulation_.run_task(get_machine(index), [&] {
+         return run_on_all_cores(
+             [&] { return std::invoke(operation, *get_node(index).get_services().store); });
+       })) {
+    RETURN_IF_ERROR(result);
+  }
+  return {};
+}
+
+double TestCluster::read_metric(size_t index, std::string_view name, const MetricLabels& labels) {
+  const std::vector<double> values = simulation_.run_task(get_machine(index), [&] {
+    return run_on_all_cores([&] { return get_metric_value(name, labels); });
+  });
+  return std::reduce(values.begin(), values.end());
 }
 
 }  // namespace widecore::simulation

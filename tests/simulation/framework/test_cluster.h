@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/cluster_metadata.h"
+#include "runtime/metrics.h"
 #include "server/node.h"
 #include "simulation/framework/settings.h"
 
@@ -33,10 +35,20 @@ class TestCluster {
   // Does nothing if the node's process runs or the node is retired.
   void start_node(size_t index);
   void start_all_nodes();
+  // Sends SIGTERM.
+  void terminate_node(size_t index);
+  void reset_internode_connections(size_t index);
+
   bool is_serving(size_t index) const;
-  // Serving, and verified by its witnesses.
+  // It answers as a witness, which a joining node does too, and was not told to terminate.
+  bool is_witness(size_t index) const;
+  // The newest metadata of any node does not list it: it waits for admission, or was removed.
+  bool is_outsider(size_t index) const;
+  // All serving nodes consider it up.
+  bool is_up_everywhere(size_t index) const;
+  // Verified by its witnesses.
   bool is_verified(size_t index) const;
-  // Verified, and without a range to copy.
+  // Serving, verified, and without a range to copy.
   bool has_recovered(size_t index) const;
   // Requires is_serving(). The node's functions must be called on its machine.
   server::Node& get_node(size_t index) { return *members_[index].node; }
@@ -46,6 +58,11 @@ class TestCluster {
   // Spawns `task` on every core of the node, if it is serving.
   void spawn_on_cores(size_t index, const std::function<Task<>(server::CoreServices&)>& task);
 
+  // Runs `operation` on every core of a serving node. Errors: the first of a core.
+  Result<> run_on_stores(size_t index, Task<Result<>> (storage::Store::*operation)());
+  // Sums a metric over the cores of a running node.
+  double read_metric(size_t index, std::string_view name, const MetricLabels& labels = {});
+
  private:
   struct Member {
     SimulatedMachine* machine = nullptr;
@@ -53,9 +70,14 @@ class TestCluster {
     const server::CoreServices* first_core = nullptr;
     std::optional<size_t> replaced_node;
     bool is_retired = false;
+    bool is_terminating = false;
   };
 
   void add_machine(uint32_t core_count);
+  // Null unless the node has started its recovery service.
+  const server::CoreServices* find_started_services(size_t index) const;
+  const cluster::NodeInfo* find_participant(const cluster::ClusterMetadata& metadata,
+                                            size_t index) const;
   server::Configuration make_configuration(size_t index) const;
 
   Simulation& simulation_;

@@ -32,34 +32,48 @@ Task<Result<>> Workload::set_up(std::vector<std::string> hosts) {
       CO_RETURN_IF_ERROR(co_await clients_.back().session->execute_query(text));
     }
   }
+  if (settings_.batch_fraction > 0) {
+    CO_RETURN_IF_ERROR(
+        co_await clients_.back().session->execute_query(BatchWorkload::get_schema_statement()));
+  }
   co_return {};
 }
 
-void Workload::start_burst(Duration window) {
+void Workload::start_burst(const Burst& burst) {
   Random& random = get_random();
-  const int hot_partition = random.draw_below(settings_.partition_count);
+  const auto draw_partition = [&] {
+    return burst.partition.value_or(random.draw_below(settings_.partition_count));
+  };
+  const int hot_partition = draw_partition();
   for (int64_t count = random.draw_between(4, settings_.max_burst_size); count > 0; --count) {
-    const int partition =
-        random.draw_bool(0.7) ? hot_partition : random.draw_below(settings_.partition_count);
-    pending_.spawn(run_operation_after(Duration(random.draw_below(window.count())), partition));
+    pending_.spawn(run_operation(burst, random.draw_bool(0.7) ? hot_partition : draw_partition()));
   }
 }
 
-Task<> Workload::run_operation_after(Duration delay, int partition) {
-  co_await sleep_for(delay);
+Task<> Workload::run_operation(Burst burst, int partition) {
   Random& random = get_random();
+  co_await sleep_for(Duration(random.draw_below(burst.window.count())));
   const auto draw_client = [&]() -> Client& {
     return clients_[random.draw_below(clients_.size())];
   };
-  if (random.draw_bool(0.55)) {
+  if (random.draw_bool(burst.write_fraction)) {
     Client& client = draw_client();
+    if (random.draw_bool(settings_.batch_fraction)) co_return co_await run_batch(client);
     co_await run_write(client, partition, draw_consistency());
     // A read that starts at the acknowledgement is the most likely one to miss the write.
-    if (random.draw_bool(0.7)) co_return;
+    if (burst.write_fraction == 1 || random.draw_bool(0.7)) co_return;
   }
   Client& client = draw_client();
-  ReadStatement read = draw_read_statement(random, settings_, partition);
+  ReadStatement read = burst.is_read_repeated && random.draw_bool(0.7)
+                           ? make_partition_read(settings_, partition)
+                           : draw_read_statement(random, settings_, partition);
   co_await run_read(client, std::move(read), draw_consistency());
+}
+
+Task<> Workload::run_batch(Client& client) {
+  const Result<> result =
+      co_await batches_.run_batch(*client.session, make_request_options(draw_consistency()));
+  if (!result) record_failure({.description = "logged batch"}, result.error());
 }
 
 Task<bool> Workload::access_all_partitions(ConsistencyLevel consistency) {
@@ -74,7 +88,7 @@ Task<bool> Workload::access_all_partitions(ConsistencyLevel consistency) {
   co_return true;
 }
 
-Task<> Workload::change_schema() {
+Task<bool> Workload::change_schema() {
   pending_.add_pending();
   const auto existing =
       std::ranges::find_if(expected_tables_, [](const auto& entry) { return entry.second; });
@@ -95,6 +109,7 @@ Task<> Workload::change_schema() {
     expected_tables_[name] = result.has_value() == is_creation;
   }
   pending_.mark_done();
+  co_return result.has_value();
 }
 
 Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel consistency) {
@@ -128,8 +143,7 @@ Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel c
 Task<bool> Workload::run_read(Client& client, ReadStatement read, ConsistencyLevel consistency) {
   const MonotonicTime start_time = get_monotonic_time();
   client::RequestOptions options = make_request_options(consistency);
-  options.page_size = draw_element(get_random(), {1, 2, 3, 5, 100, 100, 100, 100});
-  if (!read.partition) options.page_size *= 4;
+  options.page_size = read.page_size;
   read.statement.description += fmt::format("; page size {}", options.page_size);
   RowsByPartition partitions;
   std::string paging_state;

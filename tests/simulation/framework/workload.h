@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/session.h"
+#include "simulation/framework/batch_workload.h"
 #include "simulation/framework/statements.h"
 
 namespace widecore::simulation {
@@ -16,6 +17,15 @@ struct WorkloadStatistics {
   uint64_t failed_request_count = 0;
 };
 
+// Concurrent requests, mostly of one partition.
+struct Burst {
+  Duration window{};  // Within which they start.
+  double write_fraction = 0.55;
+  std::optional<int> partition = {};  // If set, no request is for another one.
+  // Most reads are the same statement, so that they can be coalesced.
+  bool is_read_repeated = false;
+};
+
 // Sends random statements through the client library and checks the replies against the history.
 // Ownership: core 0 of the client machine.
 class Workload {
@@ -24,10 +34,10 @@ class Workload {
 
   // Connects the sessions and creates the table.
   Task<Result<>> set_up(std::vector<std::string> hosts);
-  // Starts several reads and writes, mostly of one partition, within `window`.
-  void start_burst(Duration window);
-  // Creates another table, or drops one of those.
-  Task<> change_schema();
+  void start_burst(const Burst& burst);
+  // Creates another table, or drops one of those. Returns whether that was acknowledged.
+  Task<bool> change_schema();
+  Task<Result<>> check_batches() { return batches_.check_table(*clients_.back().session); }
   // Succeeds if every session completes a write and a read of every partition at `consistency`.
   Task<bool> access_all_partitions(ConsistencyLevel consistency);
 
@@ -47,7 +57,8 @@ class Workload {
   };
   using RowsByPartition = std::vector<std::pair<int, std::vector<ResultRow>>>;
 
-  Task<> run_operation_after(Duration delay, int partition);
+  Task<> run_operation(Burst burst, int partition);
+  Task<> run_batch(Client& client);
   Task<bool> run_write(Client& client, int partition, ConsistencyLevel consistency);
   Task<bool> run_read(Client& client, ReadStatement read, ConsistencyLevel consistency);
   Task<Result<client::ResultSet>> execute_statement(Client& client, const Statement& statement,
@@ -64,6 +75,7 @@ class Workload {
   const Settings& settings_;
   History& history_;
   std::vector<Client> clients_;
+  BatchWorkload batches_;
   std::set<int64_t> used_timestamps_;
   std::map<std::string, bool> expected_tables_;
   int created_table_count_ = 0;

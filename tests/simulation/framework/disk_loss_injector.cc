@@ -1,0 +1,276 @@
+#include "simulation/framework/disk_loss_injector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/logging.h"
+#include "server/data_directory.h"
+#include "simulation/framework/fault_injector.h"
+#include "storage/log/log_sector.h"
+#include "storage/store.h"
+
+namespace widecore::simulation {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 120s;
+constexpr Duration kPollInterval = 10ms;
+// Every witness observes its peers once a second.
+constexpr Duration kObservationDelay = 1500ms;
+
+// Most of a log segment is sectors that were never used: zeros and a checksum.
+size_t measure_used_size(std::string_view path, std::string_view contents) {
+  if (!path.ends_with(".log")) return contents.find_last_not_of('\0') + 1;
+  size_t used_size = contents.size();
+  while (used_size >= storage::kLogSectorSize &&
+         contents.find_first_not_of('\0', used_size - storage::kLogSectorSize) >=
+             used_size - sizeof(uint32_t)) {
+    used_size -= storage::kLogSectorSize;
+  }
+  return used_size;
+}
+
+}  // namespace
+
+DiskLossInjector::DiskLossInjector(FaultInjector& faults, TestCluster& cluster, Workload& workload,
+                                   const Settings& settings)
+    : faults_(faults),
+      cluster_(cluster),
+      workload_(workload),
+      settings_(settings),
+      simulation_(cluster.get_simulation()),
+      random_(simulation_.get_random()),
+      affected_node_(random_.draw_below(cluster.get_node_count())) {}
+
+void DiskLossInjector::refresh_old_disks() {
+  if (!settings_.has_fault(FaultKind::disk_rollback)) return;
+  for (size_t node = 0; node < settings_.core_counts.size(); ++node) {
+    if (old_disks_.contains(node) && !random_.draw_bool(0.15)) continue;
+    old_disks_[node] = cluster_.get_machine(node).get_disk().take_snapshot();
+  }
+}
+
+bool DiskLossInjector::can_affect_other_nodes() const {
+  return !may_have_undetected_corruption_ &&
+         (!last_loss_time_ || cluster_.has_recovered(affected_node_));
+}
+
+Result<> DiskLossInjector::inject_loss(FaultKind kind) {
+  if (kind == FaultKind::concurrent_disk_losses) return damage_several_disks();
+  if (can_affect_other_nodes()) affected_node_ = random_.draw_below(settings_.core_counts.size());
+  if (!cluster_.is_active(affected_node_)) return {};
+  log_info("the loss affects node{}", affected_node_);
+  if (kind == FaultKind::disk_wipe) return wipe_disk();
+  if (kind == FaultKind::disk_corruption) {
+    corrupt_disk();
+    return {};
+  }
+  return settings_.has_topology_changes() || random_.draw_bool(0.7) ? roll_back_recent_writes()
+                                                                    : roll_back_observed_writes();
+}
+
+Result<> DiskLossInjector::wipe_disk() {
+  const bool has_stalled_writes = random_.draw_bool(0.4);
+  if (has_stalled_writes) RETURN_IF_ERROR(start_stalled_writes());
+  last_loss_time_ = simulation_.get_elapsed_time();
+  get_affected_machine().cut_power();
+  get_affected_machine().get_disk().wipe_contents();
+  if (has_stalled_writes) {
+    cluster_.start_node(affected_node_);
+    simulation_.run_for(settings_.request_timeout);
+  } else {
+    faults_.keep_node_down(affected_node_);
+  }
+  return {};
+}
+
+// Leaves writes that only the node about to lose its disk has synced. The other replicas complete
+// them just before the timeout, by when that node may have recovered.
+Result<> DiskLossInjector::start_stalled_writes() {
+  RETURN_IF_ERROR(faults_.end_all_faults());
+  simulation_.run_for(1s);
+  const auto set_disk_latency = [this](Duration min_latency, Duration max_latency) {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (node == affected_node_) continue;
+      DiskOptions& options = cluster_.get_machine(node).get_disk().get_options();
+      options.min_latency = min_latency;
+      options.max_latency = max_latency;
+    }
+  };
+  const Duration window = settings_.get_operation_latency();
+  set_disk_latency(settings_.request_timeout / 2, settings_.request_timeout);
+  faults_.run_burst({window});
+  simulation_.run_for(4 * window);
+  set_disk_latency(DiskOptions().min_latency, settings_.max_disk_latency);
+  return {};
+}
+
+void DiskLossInjector::corrupt_disk() {
+  last_loss_time_ = simulation_.get_elapsed_time();
+  may_have_undetected_corruption_ = true;
+  corrupt_random_byte(affected_node_, [](std::string_view) { return true; });
+  if (random_.draw_bool(0.5)) return;
+  get_affected_machine().cut_power();
+  faults_.keep_node_down(affected_node_);
+}
+
+// Any one peer may be the only witness of the last writes, so all are reachable from the node's
+// start to its verification.
+Result<> DiskLossInjector::roll_back_recent_writes() {
+  SimulatedMachine& machine = get_affected_machine();
+  last_loss_time_ = simulation_.get_elapsed_time();
+  machine.cut_power();
+  RETURN_IF_ERROR(faults_.end_all_faults());
+  RETURN_IF_ERROR(wait_until("start of all witnesses", [&] {
+    if (machine.is_running()) machine.cut_power();
+    return std::ranges::all_of(cluster_.list_active_nodes(), [this](size_t node) {
+      return node == affected_node_ || cluster_.is_witness(node) || cluster_.is_outsider(node);
+    });
+  }));
+  machine.get_disk().restore_snapshot(old_disks_.at(affected_node_));
+  cluster_.start_node(affected_node_);
+  return wait_until("verification after a rollback", [this] {
+    return cluster_.is_verified(affected_node_) || cluster_.is_outsider(affected_node_);
+  });
+}
+
+// Every peer is a witness of all lost writes, so any number of them may be unreachable.
+Result<> DiskLossInjector::roll_back_observed_writes() {
+  RETURN_IF_ERROR(settle_cluster());
+  simulation_.run_for(kObservationDelay);
+  last_loss_time_ = simulation_.get_elapsed_time();
+  get_affected_machine().cut_power();
+  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
+  for (const size_t node : cluster_.list_active_nodes()) {
+    if (node == affected_node_ || random_.draw_bool(0.4)) continue;
+    cluster_.get_machine(node).cut_power();
+    faults_.keep_node_down(node);
+  }
+  cluster_.start_node(affected_node_);
+  return {};
+}
+
+// Damages all replicas of a range but one, at most. Either the undamaged nodes have every write, or
+// they lack the last burst, which then survives only in the memtables and logs of damaged nodes.
+Result<> DiskLossInjector::damage_several_disks() {
+  if (may_have_undetected_corruption_ || settings_.has_topology_changes()) return {};
+  RETURN_IF_ERROR(settle_cluster());
+  std::vector<size_t> nodes = cluster_.list_active_nodes();
+  std::vector<size_t> damaged_nodes;
+  for (int64_t count = random_.draw_between(2, settings_.replication_factor - 1); count > 0;
+       --count) {
+    const auto node = nodes.begin() + static_cast<ptrdiff_t>(random_.draw_below(nodes.size()));
+    damaged_nodes.push_back(*node);
+    nodes.erase(node);
+  }
+  const bool has_unreplicated_writes = random_.draw_bool(0.5);
+  log_info("damaging nodes {}; has_unreplicated_writes={}", fmt::join(damaged_nodes, ", "),
+           has_unreplicated_writes);
+  // Otherwise a row could outlive its purged tombstone, which may need accept-data-loss.
+  for (const size_t node : damaged_nodes) {
+    RETURN_IF_ERROR(cluster_.run_on_stores(node, &storage::Store::compact_sstables));
+  }
+  last_loss_time_ = simulation_.get_elapsed_time();
+  affected_node_ = damaged_nodes.front();
+  if (has_unreplicated_writes) {
+    for (const size_t node : damaged_nodes | std::views::drop(1)) {
+      corrupt_random_byte(node, [](std::string_view path) { return path.ends_with(".sst"); });
+    }
+    for (const size_t node : nodes) simulation_.isolate_machine(cluster_.get_machine(node));
+    faults_.run_burst({.window = 4 * settings_.get_operation_latency(), .write_fraction = 1});
+    simulation_.run_for(4 * settings_.get_operation_latency());
+    for (const size_t node : nodes) cluster_.reset_internode_connections(node);
+    simulation_.heal_network();
+    damage_stopped_node(affected_node_, /*may_wipe_disk=*/true);
+  } else {
+    // A majority of the metadata voters must keep their disks.
+    for (const size_t node : damaged_nodes) damage_stopped_node(node, node == affected_node_);
+  }
+  return wait_for_rebuilds(damaged_nodes);
+}
+
+void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
+  SimulatedMachine& machine = cluster_.get_machine(node);
+  machine.cut_power();
+  if (may_wipe_disk && random_.draw_bool(0.5)) {
+    log_info("wiping node{}", node);
+    machine.get_disk().wipe_contents();
+  } else {
+    const std::string metadata_directory =
+        server::get_metadata_directory(std::string(TestCluster::kDataDirectory));
+    corrupt_random_byte(
+        node, [&](std::string_view path) { return !path.starts_with(metadata_directory); });
+  }
+  cluster_.start_node(node);
+}
+
+Result<> DiskLossInjector::wait_for_rebuilds(const std::vector<size_t>& nodes) {
+  const auto start_scrub = [](server::CoreServices& services) -> Task<> {
+    std::ignore = co_await services.store->scrub_sstables();
+  };
+  for (const size_t node : nodes) cluster_.spawn_on_cores(node, start_scrub);
+  for (int64_t count = random_.draw_between(1, 4); count > 0; --count) {
+    faults_.run_burst({draw_duration(random_, 1ms, 500ms)});
+  }
+  const auto are_verified = [&] {
+    return std::ranges::all_of(nodes, std::bind_front(&TestCluster::is_verified, &cluster_));
+  };
+  RETURN_IF_ERROR(wait_until("verification of several damaged nodes", are_verified));
+  if (random_.draw_bool(0.3)) {
+    cluster_.get_machine(nodes[random_.draw_below(nodes.size())]).cut_power();
+    cluster_.start_all_nodes();
+  }
+  for (const size_t node : nodes) {
+    RETURN_IF_ERROR(
+        wait_until("start of a damaged node", [&] { return cluster_.is_serving(node); }));
+    RETURN_IF_ERROR(cluster_.run_on_stores(node, &storage::Store::scrub_sstables));
+  }
+  faults_.run_burst({draw_duration(random_, 1ms, 500ms)});
+  return settle_cluster();
+}
+
+Result<> DiskLossInjector::settle_cluster() {
+  RETURN_IF_ERROR(faults_.end_all_faults());
+  const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  return wait_until("complete recovery and catch-up", [&] {
+    return workload_.get_pending_count() == 0 && std::ranges::all_of(nodes, [this](size_t node) {
+             return cluster_.is_witness(node) && cluster_.has_recovered(node) &&
+                    cluster_.read_metric(node, "widecore_catch_up_pending_records") == 0 &&
+                    cluster_.read_metric(node, "widecore_catch_up_peers_needing_repair") == 0;
+           });
+  });
+}
+
+Result<> DiskLossInjector::wait_until(std::string_view goal,
+                                      const std::function<bool()>& is_reached) {
+  const Duration deadline = simulation_.get_elapsed_time() + kRecoveryTimeout;
+  while (!is_reached()) {
+    if (simulation_.get_elapsed_time() > deadline) {
+      return make_error(ErrorCode::internal, "no {} after {} s", goal, kRecoveryTimeout / 1s);
+    }
+    simulation_.run_for(kPollInterval);
+    RETURN_IF_ERROR(faults_.restart_exited_nodes());
+  }
+  return {};
+}
+
+void DiskLossInjector::corrupt_random_byte(
+    size_t node, const std::function<bool(std::string_view)>& accepts_path) {
+  has_corrupted_disk_ = true;
+  faults_.allow_failure_exit(node);
+  SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
+  std::vector<std::string> paths = disk.list_files();
+  std::erase_if(paths, [&](const std::string& path) {
+    return path.ends_with(".marker") || !accepts_path(path);
+  });
+  if (paths.empty()) return;
+  const std::string& path = paths[random_.draw_below(paths.size())];
+  const size_t used_size = measure_used_size(path, *disk.read_file(path));
+  if (used_size == 0) return;
+  const size_t offset = random_.draw_below(used_size);
+  log_info("corrupting byte {} of {} on node{}", offset, path, node);
+  disk.corrupt_byte(path, offset);
+}
+
+}  // namespace widecore::simulation

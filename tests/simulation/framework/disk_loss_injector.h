@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/workload.h"
+
+namespace widecore::simulation {
+
+class FaultInjector;
+
+// Injects the faults that lose data. It never destroys the last copy of an acknowledged write, and
+// never hides a loss from all witnesses, so the history check needs no exception for either case.
+class DiskLossInjector {
+ public:
+  DiskLossInjector(FaultInjector& faults, TestCluster& cluster, Workload& workload,
+                   const Settings& settings);
+
+  // Sometimes replaces the copies of the disks from which a rollback restores.
+  void refresh_old_disks();
+  // Errors: internal: the cluster did not recover.
+  Result<> inject_loss(FaultKind kind);
+
+  // False from a loss of data until its node reports that it has recovered. Corrupt bytes stay on
+  // disk, so after corruption this is always false.
+  bool are_disks_complete() const {
+    return !has_corrupted_disk_ && (!last_loss_time_ || cluster_.has_recovered(affected_node_));
+  }
+  std::optional<Duration> get_last_loss_time() const { return last_loss_time_; }
+
+ private:
+  SimulatedMachine& get_affected_machine() { return cluster_.get_machine(affected_node_); }
+  bool can_affect_other_nodes() const;
+  Result<> wipe_disk();
+  Result<> start_stalled_writes();
+  void corrupt_disk();
+  Result<> roll_back_recent_writes();
+  Result<> roll_back_observed_writes();
+  Result<> damage_several_disks();
+  void damage_stopped_node(size_t node, bool may_wipe_disk);
+  Result<> wait_for_rebuilds(const std::vector<size_t>& nodes);
+  Result<> settle_cluster();
+  // Restarts the nodes that exit while it waits.
+  Result<> wait_until(std::string_view goal, const std::function<bool()>& is_reached);
+  void corrupt_random_byte(size_t node, const std::function<bool(std::string_view)>& accepts_path);
+
+  FaultInjector& faults_;
+  TestCluster& cluster_;
+  Workload& workload_;
+  const Settings& settings_;
+  Simulation& simulation_;
+  Random& random_;
+
+  size_t affected_node_;  // The only node that may lack data between two rounds.
+  std::map<size_t, SimulatedDisk::Snapshot> old_disks_;  // By node.
+  std::optional<Duration> last_loss_time_;
+  bool has_corrupted_disk_ = false;
+  bool may_have_undetected_corruption_ = false;
+};
+
+}  // namespace widecore::simulation
