@@ -30,7 +30,9 @@ class AlignedBuffer {
     AlignedBuffer(std::move(other)).swap(*this);
     return *this;
   }
-  ~AlignedBuffer();
+  ~AlignedBuffer() {
+    if (allocation_ != nullptr) free_allocation();
+  }
 
   char* data() { return data_; }
   const char* data() const { return data_; }
@@ -45,15 +47,20 @@ class AlignedBuffer {
   }
 
  private:
+  static constexpr uint32_t kUnpooled = UINT32_MAX;
+
+  void free_allocation();
   void swap(AlignedBuffer& other) noexcept {
     std::swap(allocation_, other.allocation_);
     std::swap(alignment_, other.alignment_);
+    std::swap(pool_index_, other.pool_index_);
     std::swap(data_, other.data_);
     std::swap(size_, other.size_);
   }
 
   void* allocation_ = nullptr;
-  size_t alignment_ = kDiskAlignment;
+  uint32_t alignment_ = kDiskAlignment;
+  uint32_t pool_index_ = kUnpooled;
   char* data_ = nullptr;
   size_t size_ = 0;
 };

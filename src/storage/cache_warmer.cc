@@ -56,16 +56,16 @@ Task<> CacheWarmer::load_partitions(ByteReader& keys) {
 }
 
 Task<> CacheWarmer::save_keys() {
-  std::array<ByteBuffer, RowCache::kMaxFrequency + 1> items_by_frequency;
+  std::array<ByteBuffer, CachePolicy::kMaxReadCount + 1> items_by_read_count;
   co_await cache_.visit_partitions([&](const RowCache::PartitionUse& use) {
-    ByteBuffer& items = items_by_frequency[use.frequency];
+    ByteBuffer& items = items_by_read_count[use.read_count];
     if (items.size() >= max_file_bytes_) return;
     append_partition_key(items, use.key);
     items.push_back(static_cast<char>(use.group_component_count));
   });
   // The last item may be cut off, which the reader tolerates.
   ByteBuffer items;
-  for (const ByteBuffer& part : std::views::reverse(items_by_frequency)) {
+  for (const ByteBuffer& part : std::views::reverse(items_by_read_count)) {
     items.append(part.view().substr(0, max_file_bytes_ - items.size()));
     co_await yield_if_needed();
   }

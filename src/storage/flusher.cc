@@ -107,18 +107,16 @@ Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation
   co_await tree_.wait_for_capacity();
   update_shares();
   RunWriter writer(tree_, generation.memtable.get_memory_bytes());
-  const Memtable& memtable = generation.memtable;
+  Memtable::Cursor cursor(generation.memtable);
   ByteBuffer buffer;
-  for (auto key = memtable.find_next_key(Memtable::kMinKey); key;
-       key = memtable.find_next_key(*key)) {
+  PartitionKey key;
+  for (PartitionVersions versions; cursor.read_next(key, versions);) {
     co_await yield_if_needed();
-    if (live_tables_.is_dropped(key->table_id)) continue;
-    PartitionVersions versions;
-    memtable.collect_versions(*key, versions);
+    if (live_tables_.is_dropped(key.table_id)) continue;
     if (const std::optional<Bytes> partition = versions.merge_small_versions(buffer)) {
-      writer.add_partition(*key, *partition);
+      writer.add_partition(key, *partition);
     } else {
-      CO_RETURN_IF_ERROR(co_await write_large_partition(writer, *key, versions));
+      CO_RETURN_IF_ERROR(co_await write_large_partition(writer, key, versions));
     }
     if (writer.is_buffer_full()) {
       CO_RETURN_IF_ERROR(co_await writer.write_buffered());

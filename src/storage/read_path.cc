@@ -33,6 +33,19 @@ bool ReadPath::try_read_cached(const ReadCommand& command, ReadResult& result) {
   return true;
 }
 
+bool ReadPath::try_read_absent(const ReadCommand& command, ReadResult& result) {
+  const PartitionKey& key = command.key;
+  memtables_.prefetch_unflushed(key);
+  const TableVersion& version = *tree_.get_snapshot(key.table_id);
+  if (!version.lost_spans.empty() || !version.find_sstables(key.token).empty() ||
+      !MemtableSet::Pin(memtables_).collect_versions(key).is_empty()) {
+    return false;
+  }
+  miss_count_.increment();
+  select_from_partition(command, {}, result);
+  return true;
+}
+
 Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& result,
                                         LostSpanPolicy policy) {
   if (command.bypass_cache) {
@@ -56,7 +69,7 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   }
 
   miss_count_.increment();
-  cache_.prefetch_insertion(key.hash);
+  cache_.prepare_insertion(key.hash);
   Slice prefetch_slice = command.slice;
   if (!uncached_ranges.empty()) prefetch_slice.ranges = uncached_ranges;
   Event is_loaded;
@@ -72,11 +85,27 @@ Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefet
   const MemtableSet::Pin pin(memtables_);
   const uint64_t removal_count = removal_count_;
   PartitionReader reader;
-  memtables_.prefetch_leaf(command.key);
+  memtables_.prefetch_unflushed(command.key);
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
                                                     command.key, prefetch_slice, policy));
+  const bool uses_cache = !command.bypass_cache && removal_count == removal_count_;
+  if (try_merge_whole_partition(command, pin, reader, uses_cache, result)) co_return {};
   co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
                                      removal_count, result);
+}
+
+bool ReadPath::try_merge_whole_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
+                                         PartitionReader& reader, bool uses_cache,
+                                         ReadResult& result) {
+  const HashedKey key = cache_.hash_key(command.key);
+  const auto stored = reader.get_whole_versions();
+  if (!stored || (uses_cache && cache_.find_partition(key) != nullptr)) return false;
+  const std::optional<Bytes> partition =
+      pin.collect_versions(command.key).merge_small_versions(merged_partition_, *stored);
+  if (!partition) return false;
+  select_from_partition(command, *partition, result);
+  if (uses_cache) cache_.insert_partition(key, *partition);
+  return true;
 }
 
 Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,

@@ -22,6 +22,8 @@ class ReadPath {
   ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree);
 
   bool try_read_cached(const ReadCommand& command, ReadResult& result);
+  // Serves `command` if the filters and memtables show that its partition does not exist.
+  bool try_read_absent(const ReadCommand& command, ReadResult& result);
   Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result,
                                 LostSpanPolicy policy);
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& command, LostSpanPolicy policy);
@@ -43,6 +45,9 @@ class ReadPath {
   }
   Task<Result<>> load_partition(const ReadCommand& command, Slice prefetch_slice,
                                 LostSpanPolicy policy, ReadResult& result);
+  // Completes the read in one step if the partition is small and is not cached in part.
+  bool try_merge_whole_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
+                                 PartitionReader& reader, bool uses_cache, ReadResult& result);
   // `reader` is open at the partition, or null if no SSTable has it. `removal_count` is from the
   // time of its snapshot.
   Task<Result<>> merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
@@ -58,6 +63,7 @@ class ReadPath {
   uint64_t removal_count_ = 0;
   // The cache misses in progress, by key hash. It is never iterated.
   absl::flat_hash_map<uint64_t, Event*> loads_;
+  ByteBuffer merged_partition_;
   Counter& hit_count_;
   Counter& miss_count_;
   Counter& shared_miss_count_;

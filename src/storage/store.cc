@@ -371,8 +371,10 @@ Task<> Store::wait_for_accepted_writes() {
 
 bool Store::try_read_cached(const ReadCommand& command, ReadResult& result) {
   components_.assert_ownership(command.key.token);
-  return !components_.live_tables.is_dropped(command.key.table_id) &&
-         components_.read_path.try_read_cached(command, result);
+  if (components_.live_tables.is_dropped(command.key.table_id)) return false;
+  ReadPath& read_path = components_.read_path;
+  return read_path.try_read_cached(command, result) ||
+         (!has_lost_data() && read_path.try_read_absent(command, result));
 }
 
 Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& result,

@@ -64,8 +64,9 @@ class Store {
   // Completes when every write that is in the queue at the call is durable and visible.
   Task<> wait_for_accepted_writes();
 
-  // Serves `command` if the row cache holds all that it needs. Otherwise returns false, with
-  // `result` unspecified, and the caller uses read_partition().
+  // Serves `command` if the row cache holds all that it needs, or if the partition is known not to
+  // exist. Otherwise returns false, with `result` unspecified, and the caller uses
+  // read_partition().
   bool try_read_cached(const ReadCommand& command, ReadResult& result);
   // The result is the partition's state at the moment of completion, so it includes every write
   // that is durable by then. The arguments must stay valid. Errors: io_error, corruption.

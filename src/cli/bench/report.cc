@@ -108,7 +108,7 @@ Json describe_run(const RunResult& run) {
 std::string_view RunResult::find_growing_backlog() const {
   if (!metrics_before || !metrics_after) return {};
   // Within its budget the compaction backlog rises with each flush and falls with each merge.
-  if (metrics_after->max_backlog_ratio > std::max(1.0, metrics_before->max_backlog_ratio)) {
+  if (metrics_after->max_lag_ratio > std::max(1.0, metrics_before->max_lag_ratio)) {
     return "compaction";
   }
   const double write_rate = 1.0 * statistics.compute_totals().write_count /

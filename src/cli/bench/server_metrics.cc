@@ -23,6 +23,8 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
     metrics.backlog_bytes += value;
   } else if (name == "widecore_catch_up_pending_records") {
     metrics.pending_record_count += value;
+  } else if (name == "widecore_compaction_lag_ratio") {
+    metrics.max_lag_ratio = std::max(metrics.max_lag_ratio, value);
   } else if (name == "widecore_compaction_backlog_ratio") {
     metrics.max_backlog_ratio = std::max(metrics.max_backlog_ratio, value);
   }

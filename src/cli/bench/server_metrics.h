@@ -17,6 +17,7 @@ struct ServerMetrics {
   double lookup_disk_read_count = 0;
   double backlog_bytes = 0;
   double max_backlog_ratio = 0;     // Of any core. Above 1, lookups need extra disk reads.
+  double max_lag_ratio = 0;         // Of any core. Above 1, compaction is behind.
   double pending_record_count = 0;  // Commit log records that some replica may lack.
 };
 

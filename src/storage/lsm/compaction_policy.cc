@@ -14,8 +14,11 @@ constexpr double kMaxRateFillRatio = 0.9;
 constexpr double kRateDoublingCount = 5;
 // Limits write amplification when the resident budget is tiny compared with the data.
 constexpr uint64_t kMaxDataToUpperRatio = 256;
+// While writes dominate, this fraction of the data may be outside the base runs.
+constexpr double kMaxDeferredUpperFraction = 0.9;
 
-constexpr uint64_t kMinFileCount = 512;
+// With few files, their indexes and inodes stay in the CPU cache, and a commit is small.
+constexpr uint64_t kMinFileCount = 64;
 constexpr uint64_t kMaxFileSize = 256_MiB;
 
 constexpr size_t kMinTierRunCount = 8;
@@ -28,6 +31,8 @@ constexpr size_t kMaxStepFileCount = 64;
 
 // A file or table is rewritten once this fraction of it is purgeable.
 constexpr double kSubstantialGarbageRatio = 0.1;
+
+size_t get_urgent_run_count(const LsmOptions& options) { return options.max_run_count * 2 / 3; }
 
 bool is_rolling_active(const CompactionBacklog& backlog, const LsmOptions& options) {
   return options.compaction_strategy == CompactionStrategy::rolling &&
@@ -48,17 +53,30 @@ bool has_garbage(const RunFile& file, GarbageRule rule) {
 }  // namespace
 
 CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_bytes,
-                                  const LsmOptions& options) {
+                                  bool do_writes_dominate, const LsmOptions& options) {
   CompactionBacklog backlog;
   for (const auto& [table_id, version] : tables) {
     backlog.total_bytes += version->get_size();
     backlog.upper_bytes += version->get_upper_size();
     backlog.max_run_count = std::max(backlog.max_run_count, version->runs.size());
   }
-  backlog.fill_ratio =
+  backlog.fill_ratio = backlog.resident_ratio =
       static_cast<double>(std::max(backlog.upper_bytes, resident_bytes)) /
       std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio + 1);
+  if (do_writes_dominate) {
+    backlog.fill_ratio =
+        std::min(backlog.fill_ratio,
+                 backlog.upper_bytes / (kMaxDeferredUpperFraction * backlog.total_bytes + 1));
+  }
   return backlog;
+}
+
+double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options) {
+  const double run_ratio =
+      static_cast<double>(backlog.max_run_count) / get_urgent_run_count(options);
+  return options.compaction_strategy == CompactionStrategy::rolling
+             ? std::max(backlog.fill_ratio, run_ratio)
+             : run_ratio;
 }
 
 uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options) {
@@ -75,7 +93,7 @@ uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,
   const double fill_pressure =
       is_rolling_active(backlog, options) ? fill_ratio - kStartFillRatio : 0;
   return static_cast<uint32_t>(
-      std::clamp(std::max(run_pressure * 1000, fill_pressure * 400), 50.0, 1000.0));
+      std::clamp(std::max(run_pressure * 1000, fill_pressure * 800), 50.0, 1000.0));
 }
 
 double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& options) {
@@ -101,7 +119,7 @@ std::optional<TableId> select_rolling_table(const TableMap& tables,
 }
 
 bool is_run_count_urgent(size_t run_count, const LsmOptions& options) {
-  return run_count >= options.max_run_count * 2 / 3;
+  return run_count >= get_urgent_run_count(options);
 }
 
 bool should_defer_tier(const RunList& runs, const TableVersion& version,

@@ -13,14 +13,19 @@ struct CompactionBacklog {
   uint64_t total_bytes = 0;
   uint64_t upper_bytes = 0;
   size_t max_run_count = 0;  // Of any table.
-  // upper_bytes as a fraction of what should remain outside the base runs.
+  // upper_bytes as a fraction of what fits in memory. Above 1, lookups need extra disk reads.
+  double resident_ratio = 0;
+  // upper_bytes as a fraction of what should remain outside the base runs at present.
   double fill_ratio = 0;
 };
 
 // `resident_bytes` can exceed the size of the upper runs, since memory is released in chunks.
+// While writes dominate, the upper runs may be a large part of the data instead.
 CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_bytes,
-                                  const LsmOptions& options);
+                                  bool do_writes_dominate, const LsmOptions& options);
 
+// Above 1, compaction does not keep up.
+double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options);
 uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options);
 uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,
                                const LsmOptions& options);

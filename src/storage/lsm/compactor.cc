@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 // The core counts as serving requests for this long after a read or a flush.
 constexpr Duration kActivityWindow = 2s;
+// Writes dominate above this flush rate, with less than one lookup's disk read for this many bytes.
+constexpr double kMinDominantFlushBytesPerSecond = 4_MiB;
+constexpr uint64_t kMinDominantFlushBytesPerRead = 64_KiB;
+constexpr Duration kWriteDominanceCheckPeriod = 100ms;
 constexpr Duration kGarbageEstimatePeriod = 5s;
 // Data that a step could not purge, because of older data elsewhere, is retried after this long.
 constexpr Duration kResidualRetryDelay = 10min;
@@ -45,11 +49,37 @@ Compactor::Compactor(const LsmOptions& options, SSTableContext& context, Version
 
 void Compactor::handle_version_change() {
   resident_set_.select_runs(versions_.get_tables());
-  backlog_ = measure_backlog(versions_.get_tables(), context_.resident_budget.used_bytes, options_);
-  set_scheduling_shares(SchedulingClass::compaction,
-                        get_compaction_shares(backlog_, has_recent_reads(), options_));
+  update_backlog();
   wake_loop();
   has_progressed_.notify_all();
+}
+
+void Compactor::update_backlog() {
+  backlog_ = measure_backlog(versions_.get_tables(), context_.resident_budget.used_bytes,
+                             do_writes_dominate(), options_);
+  set_scheduling_shares(SchedulingClass::compaction,
+                        get_compaction_shares(backlog_, has_recent_reads(), options_));
+}
+
+void Compactor::record_flush(uint64_t size_bytes) {
+  const MonotonicTime now = get_monotonic_time();
+  const Duration max_interval(
+      static_cast<int64_t>(size_bytes * 1e9 / kMinDominantFlushBytesPerSecond));
+  const uint64_t max_read_count = size_bytes / kMinDominantFlushBytesPerRead;
+  const uint64_t read_count = context_.foreground_read_count.get_value();
+  if (last_flush_time_ > now - max_interval &&
+      read_count - read_count_at_flush_ <= max_read_count) {
+    write_dominance_deadline_ = now + max_interval;
+    write_dominance_read_limit_ = read_count + max_read_count;
+  }
+  last_flush_time_ = now;
+  read_count_at_flush_ = read_count;
+  update_backlog();
+}
+
+bool Compactor::do_writes_dominate() const {
+  return get_monotonic_time() < write_dominance_deadline_ &&
+         context_.foreground_read_count.get_value() <= write_dominance_read_limit_;
 }
 
 void Compactor::wake_loop() {
@@ -118,12 +148,16 @@ Task<> Compactor::run_loop() {
   while (true) {
     Semaphore::Permit permit = co_await step_mutex_.acquire();
     has_work_.reset();
+    update_backlog();
     const Result<bool> has_worked = co_await run_next_step();
     permit.release();
     if (!has_worked) {
       error_count_.increment();
       log_error("compaction failed and will be retried: {}", has_worked.error().message);
       co_await sleep_for(kRetryDelay);
+    } else if (!*has_worked &&
+               (do_writes_dominate() || backlog_.fill_ratio < backlog_.resident_ratio)) {
+      co_await has_work_.wait_for(kWriteDominanceCheckPeriod);
     } else if (!*has_worked && !has_work_.is_set()) {
       is_idle_ = true;
       has_progressed_.notify_all();
@@ -144,8 +178,10 @@ Task<Result<bool>> Compactor::run_next_step() {
     CO_RETURN_IF_ERROR(co_await advance_job(job, std::move(inputs)));
     co_return true;
   }
-  CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await resident_set_.load_missing_chunk());
-  if (has_loaded) co_return true;
+  if (!do_writes_dominate()) {
+    CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await resident_set_.load_missing_chunk());
+    if (has_loaded) co_return true;
+  }
   auto table_id = select_rolling_table(versions_.get_tables(), backlog_, options_);
   if (!table_id) table_id = select_garbage_table(versions_.get_tables());
   if (!table_id) co_return false;
@@ -205,7 +241,7 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
   const bool is_base = target_id == versions_.get_snapshot(table_id)->runs.front()->id;
   const SSTableWriterOptions writer_options{
       .expected_size = get_target_file_size(backlog_, options_),
-      .is_resident = !is_base && backlog_.fill_ratio <= 1};
+      .is_resident = !is_base && backlog_.resident_ratio <= 1};
   const auto get_step_rate = [&] { return get_rate(kind); };
   Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, inputs, span);
   CO_ASSIGN_OR_RETURN(

@@ -21,7 +21,7 @@ class Compactor {
   Task<> run_loop();
   // Call after recovery and after each commit.
   void handle_version_change();
-  void record_flush() { last_flush_time_ = get_monotonic_time(); }
+  void record_flush(uint64_t size_bytes);
 
   const CompactionBacklog& get_backlog() const { return backlog_; }
   Task<> wait_for_capacity();
@@ -54,6 +54,10 @@ class Compactor {
   // Merges the start of `span` of `inputs` into the first of them. Returns the token after the
   // merged ones, which wraps.
   Task<Result<Token>> merge_span(TableId table_id, RunList inputs, TokenSpan span, StepKind kind);
+  void update_backlog();
+  // Tells whether flushes are so fast, and lookups so rare, that extra reads cost less than
+  // merging.
+  bool do_writes_dominate() const;
   bool has_recent_reads() const;
   double get_rate(StepKind kind) const;
   void wake_loop();
@@ -71,6 +75,10 @@ class Compactor {
   std::list<MergeJob> jobs_;
   size_t requested_job_count_ = 0;
   MonotonicTime last_flush_time_ = MonotonicTime::min();
+  // Writes dominate until this time, or until the count of disk reads reaches this value.
+  MonotonicTime write_dominance_deadline_ = MonotonicTime::min();
+  uint64_t write_dominance_read_limit_ = 0;
+  uint64_t read_count_at_flush_ = 0;
   Event has_work_;
   bool is_idle_ = false;
   ConditionVariable has_progressed_;

@@ -26,7 +26,8 @@ struct LsmOptions {
   // data about once for each 1.4 times this many flushed bytes.
   size_t resident_budget_bytes = 0;
   CompactionStrategy compaction_strategy = CompactionStrategy::rolling;
-  // Files grow from this size with the data, so that a core has at most about 1,000 of them.
+  // Files grow from this size with the data, so that a core has about 100 of them, up to 256 MiB
+  // each.
   uint64_t min_file_size = 4_MiB;
   // The output rate of compaction while the core serves requests and has no large backlog.
   uint64_t max_compaction_bytes_per_second = 256_MiB;

@@ -84,7 +84,11 @@ void LsmTree::register_metrics() {
   register_metric_function(
       "widecore_compaction_backlog_ratio",
       "Bytes outside the base runs over their budget; above 1, lookups need extra disk reads",
-      [this] { return compactor_.get_backlog().fill_ratio; });
+      [this] { return compactor_.get_backlog().resident_ratio; });
+  register_metric_function(
+      "widecore_compaction_lag_ratio",
+      "Bytes or runs outside the base runs over their present limit; above 1, compaction is behind",
+      [this] { return get_lag_ratio(compactor_.get_backlog(), options_); });
 }
 
 Task<Result<>> LsmTree::add_runs(std::vector<std::shared_ptr<SSTable>> sstables,
@@ -104,7 +108,7 @@ Task<Result<>> LsmTree::add_runs(std::vector<std::shared_ptr<SSTable>> sstables,
     if (checkpoint) edit.set_checkpoint(*checkpoint);
   }));
   flushed_bytes_.increment(size_bytes);
-  compactor_.record_flush();
+  compactor_.record_flush(size_bytes);
   co_return {};
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "model/merge.h"
-#include "storage/memory/allocation.h"
 
 namespace widecore::storage {
 namespace {
@@ -45,16 +44,7 @@ Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, Partition
   if (policy == LostSpanPolicy::fail) {
     CO_RETURN_IF_ERROR(snapshot_->check_span_is_intact({key.token, key.token}));
   }
-  // Each loop starts the memory loads of all runs before the next one needs any of them.
-  absl::InlinedVector<const SSTable*, 32> sstables;
-  for (const auto& run : snapshot_->runs) {
-    if (const RunFile* file = run->find_file(key.token)) {
-      prefetch_bytes(&file->sstable->get_index(), sizeof(SSTableIndex));
-      sstables.push_back(file->sstable.get());
-    }
-  }
-  for (const SSTable* sstable : sstables) sstable->get_index().prefetch_token(key.token);
-  for (const SSTable* sstable : sstables) plan_lookup(*sstable, key);
+  for (const SSTable* sstable : snapshot_->find_sstables(key.token)) plan_lookup(*sstable, key);
   if (extents_.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await load_extents({extents_.data(), extents_.size()}));
   CO_RETURN_IF_ERROR(add_loaded_records(key));
@@ -87,8 +77,11 @@ void PartitionReader::add_source(const Source& source) {
 
 void PartitionReader::plan_lookup(const SSTable& sstable, const PartitionKey& key) {
   const SSTableIndex& index = sstable.get_index();
-  if (!index.filter.may_contain(key.token)) return;
-  if (const LargePartition* large = index.find_large_partition(key.token, key.bytes)) {
+  // There are several blocks only if the partition is large, or if keys have equal tokens.
+  const BlockSpan blocks = index.find_blocks({key.token, key.token});
+  if (const LargePartition* large = blocks.end - blocks.first > 1
+                                        ? index.find_large_partition(key.token, key.bytes)
+                                        : nullptr) {
     add_source({.sstable = &sstable, .large = large});
     const BlockIndex first_row_block = large->row_blocks.first;
     if (large->has_header) {
@@ -96,8 +89,6 @@ void PartitionReader::plan_lookup(const SSTable& sstable, const PartitionKey& ke
     }
     return plan_row_reads(sources_.back(), {});
   }
-  // There are several blocks only if keys have equal tokens.
-  const BlockSpan blocks = index.find_blocks({key.token, key.token});
   for (BlockIndex block = blocks.first; block < blocks.end; ++block) {
     if (!index.has_flag(block, kIsRowBlock)) {
       extents_.emplace_back(sstable, BlockSpan{block, block + 1});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "storage/memory/allocation.h"
 
 namespace widecore::storage {
 namespace {
@@ -61,6 +62,24 @@ uint64_t TableVersion::get_size() const {
   uint64_t size = 0;
   for (const auto& run : runs) size += run->size_bytes;
   return size;
+}
+
+// Each loop starts the memory loads of all runs before the next one needs any of them.
+absl::InlinedVector<const SSTable*, 32> TableVersion::find_sstables(Token token) const {
+  absl::InlinedVector<const SSTable*, 32> sstables;
+  for (const auto& run : runs) {
+    if (const RunFile* file = run->find_file(token)) {
+      prefetch_bytes(&file->sstable->get_index(), offsetof(SSTableIndex, large_partitions));
+      sstables.push_back(file->sstable.get());
+    }
+  }
+  for (const SSTable* sstable : sstables) sstable->get_index().prefetch_filter_and_slot(token);
+  const auto excluded = std::ranges::remove_if(sstables, [&](const SSTable* sstable) {
+    return !sstable->get_index().filter.may_contain(token);
+  });
+  sstables.erase(excluded.begin(), excluded.end());
+  for (const SSTable* sstable : sstables) sstable->get_index().prefetch_blocks(token);
+  return sstables;
 }
 
 Result<> TableVersion::check_span_is_intact(TokenSpan span) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <memory>
 #include <vector>
@@ -57,6 +59,8 @@ struct TableVersion {
 
   uint64_t get_size() const;
   uint64_t get_upper_size() const { return runs.empty() ? 0 : get_size() - runs[0]->size_bytes; }
+  // Returns the SSTables whose filters may have `token`, and starts loading their index entries.
+  absl::InlinedVector<const SSTable*, 32> find_sstables(Token token) const;
   // Errors: corruption: `span` overlaps a lost span.
   Result<> check_span_is_intact(TokenSpan span) const;
 

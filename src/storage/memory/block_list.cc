@@ -4,6 +4,7 @@
 
 #include "model/merge.h"
 #include "storage/memory/allocation.h"
+#include "storage/memory/row_splice.h"
 
 namespace widecore::storage {
 namespace {
@@ -45,6 +46,18 @@ class BlockList::Block {
   Bytes get_entries() const { return {get_data() + start_size_ + end_size_, entries_size_}; }
   void set_entries(Bytes entries) {
     entries_size_ = entries.copy(get_data() + start_size_ + end_size_, entries.size());
+  }
+  // Applies `splice` to the entries if they then fit `allocation_size` and need no split.
+  bool try_splice_entries(const Splice& splice, size_t allocation_size) {
+    const size_t new_size = splice.get_new_size(entries_size_);
+    if (new_size > kMaxBlockSize ||
+        !is_allocation_reusable(allocation_size,
+                                sizeof(Block) + start_size_ + end_size_ + new_size)) {
+      return false;
+    }
+    splice.apply_to(get_data() + start_size_ + end_size_, entries_size_);
+    entries_size_ = new_size;
+    return true;
   }
 
  private:
@@ -116,11 +129,15 @@ void BlockList::merge_entries(Bytes entries, ByteBuffer& scratch) {
     if (!entry.get_range_tombstone()) index = find_index({entry.get_position()});
     if (index == slots_.size()) return;
     prefetch_blocks(index, 1);
-    const Block& block = *slots_[index].block;
+    Block& block = *slots_[index].block;
     const PositionRange range = block.get_range();
     if (entry.get_position() <= range.start) {
       entry.advance_past(range.start);
       continue;
+    }
+    if (const std::optional<EntryCursor> row = find_single_row(entries)) {
+      const std::optional<Splice> splice = plan_row_splice(block.get_entries(), *row, scratch);
+      if (splice && block.try_splice_entries(*splice, slots_[index].allocation_size)) return;
     }
     const Bytes inputs[] = {block.get_entries(), entry.get_remaining()};
     scratch.clear();

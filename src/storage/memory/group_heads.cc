@@ -57,6 +57,34 @@ bool GroupHeads::merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch
   return accept_heads(heads);
 }
 
+bool GroupHeads::try_splice_row(PackedPartition& partition, Bytes change, ByteBuffer& scratch) {
+  const PartitionView view = parse_partition(change);
+  const PartitionView heads = parse_partition(partition.get_contents());
+  const std::optional<EntryCursor> row = find_single_row(view.entries);
+  if (!row || live_row_count_ == 0 || heads.header.tombstone ||
+      !has_only_live_rows(view, valid_until_) || !row->get_row().is_live(valid_until_)) {
+    return false;
+  }
+  // Each entry is the first row of its group.
+  const Bytes group = get_prefix(row->get_position(), group_component_count_);
+  EntryCursor head(heads.entries);
+  head.advance_past(group);
+  const bool has_group = head.is_valid() && head.get_position().starts_with(group);
+  std::optional<Splice> splice = Splice{head.get_remaining().substr(0, 0), row->get_bytes()};
+  if (has_group) {
+    const int order = compare_positions(row->get_position(), head.get_position());
+    if (order > 0) return true;
+    splice->removed = head.get_bytes();
+    if (order == 0) splice = plan_row_splice(head.get_bytes(), *row, scratch);
+  }
+  if (!splice || splice->get_new_size(partition.get_contents().size()) >= kMaxHeadsSize ||
+      !partition.try_splice_contents(*splice)) {
+    return false;
+  }
+  if (!has_group) ++live_row_count_;
+  return true;
+}
+
 bool GroupHeads::accept_heads(const ReadResult& heads) {
   size_t entry_count = 0;
   for (EntryCursor entry(parse_partition(heads.partition).entries); entry.is_valid();

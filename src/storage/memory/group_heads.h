@@ -28,6 +28,10 @@ class GroupHeads {
   bool build_heads(const PackedPartition& partition, const ReadCommand& command, ReadResult& heads);
   bool merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch, ReadResult& heads);
 
+  // Does the work of merge_change() in the contents of `partition`, if `change` is a single row.
+  // Returns false, with nothing changed, if that is not possible.
+  bool try_splice_row(PackedPartition& partition, Bytes change, ByteBuffer& scratch);
+
   // Requires is_valid_for(command).
   void read_heads(const ReadCommand& command, Bytes heads, ReadResult& result) const;
 

@@ -12,8 +12,8 @@ constexpr size_t kMaxBlocksPerVersion = 1024;
 constexpr size_t kMaxVersionCount = 6;
 constexpr size_t kMaxUnmergedSize = 4_KiB;
 // How many slots ahead an iteration loads partitions, and how much of each.
-constexpr size_t kPrefetchDistance = 8;
-constexpr size_t kPrefetchSize = 192;
+constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kPrefetchSize = 256;
 // Includes the unused capacity of the directory's vectors.
 constexpr size_t kDirectoryBytesPerLeaf = 48;
 
@@ -55,7 +55,7 @@ size_t Memtable::Table::find_first_leaf(Token token) const {
 }
 
 Memtable::~Memtable() {
-  while (free_partition()) continue;
+  while (free_some_memory()) continue;
 }
 
 void Memtable::prefetch_leaf(const PartitionKey& key) const {
@@ -73,9 +73,13 @@ Memtable::Leaf& Memtable::insert_leaf(Table& table, size_t index, Token first_to
 }
 
 Memtable::Leaf& Memtable::split_leaf(Table& table, size_t index, Token token) {
-  table.leaves[index].sort_slots();
-  const std::span<const Slot> moved = table.leaves[index].get_slots().subspan(kLeafCapacity / 2);
-  table.leaves[index].size = kLeafCapacity / 2;
+  Leaf& lower = table.leaves[index];
+  prefetch_bytes(lower.data.get(), sizeof(LeafData));
+  const std::span<Slot> slots = lower.get_slots();
+  std::ranges::nth_element(slots, slots.begin() + kLeafCapacity / 2, {}, &Slot::token);
+  const std::span<const Slot> moved = slots.subspan(kLeafCapacity / 2);
+  lower.size = 0;
+  for (const Slot& slot : slots.first(kLeafCapacity / 2)) lower.append_slot(slot);
   Leaf& upper = insert_leaf(table, index + 1, moved.front().token);
   for (const Slot& slot : moved) upper.append_slot(slot);
   return token >= moved.front().token ? upper : table.leaves[index];
@@ -90,11 +94,27 @@ void Memtable::apply_mutation(const Mutation& mutation) {
   const size_t index = table.find_last_leaf(token);
   Leaf* leaf = &table.leaves[index];
   const size_t version_limit = mutation.partition.size() > kMaxUnmergedSize ? 1 : kMaxVersionCount;
-  if (leaf->count_tags(token) >= version_limit && try_consolidate(*leaf, mutation)) return;
+  const size_t version_count = leaf->count_tags(token);
+  if (version_count >= version_limit && try_consolidate(*leaf, mutation)) return;
   if (leaf->size == kLeafCapacity) leaf = &split_leaf(table, index, token);
-  auto* partition = PackedPartition::create<PackedPartition>(mutation.key, mutation.partition);
-  memory_bytes_ += partition->get_memory_bytes();
-  leaf->append_slot({token, partition});
+  // Merging cannot free a version in the arena, so a busy key puts only its first one there.
+  leaf->append_slot(create_version(mutation.key, mutation.partition, version_count == 0));
+}
+
+Memtable::Slot Memtable::create_version(const PartitionKey& key, Bytes partition,
+                                        bool may_use_arena) {
+  PackedPartition* version =
+      may_use_arena ? PackedPartition::create_in_arena(key, partition, arena_) : nullptr;
+  if (version != nullptr) return {key.token, reinterpret_cast<uintptr_t>(version), true};
+  version = PackedPartition::create<PackedPartition>(key, partition);
+  memory_bytes_ += version->get_memory_bytes();
+  return {key.token, reinterpret_cast<uintptr_t>(version), false};
+}
+
+void Memtable::destroy_version(Slot slot) {
+  if (slot.is_in_arena) return;
+  memory_bytes_ -= slot.get_partition().get_memory_bytes();
+  PackedPartition::destroy(&slot.get_partition());
 }
 
 bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation) {
@@ -102,39 +122,42 @@ bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation) {
   absl::InlinedVector<Slot*, kMaxVersionCount> versions;
   for (Slot& slot : leaf.get_slots()) {
     if (slot.token != mutation.key.token) continue;
-    prefetch_bytes(slot.partition, kPrefetchSize);
+    prefetch_bytes(&slot.get_partition(), kPrefetchSize);
     versions.push_back(&slot);
   }
   const auto excluded = std::ranges::remove_if(versions, [&](const Slot* slot) {
-    return slot->partition->get_key().bytes != mutation.key.bytes ||
-           slot->partition->get_block_count() >= kMaxBlocksPerVersion;
+    return slot->get_partition().get_key().bytes != mutation.key.bytes ||
+           slot->get_partition().get_block_count() >= kMaxBlocksPerVersion;
   });
   versions.erase(excluded.begin(), excluded.end());
   if (versions.empty()) return false;
   Slot* target = std::ranges::max(
-      versions, {}, [](const Slot* slot) { return slot->partition->get_memory_bytes(); });
-  target->partition->prefetch_contents();
+      versions, {}, [](const Slot* slot) { return slot->get_partition().get_memory_bytes(); });
+  target->get_partition().prefetch_contents();
   const auto is_absorbed = [&](const Slot* slot) {
-    return slot != target && slot->partition->get_blocks() == nullptr;
+    return slot != target && slot->get_partition().get_blocks() == nullptr;
   };
   absl::InlinedVector<Bytes, kMaxVersionCount + 1> changes{mutation.partition};
   for (const Slot* slot : versions) {
-    if (is_absorbed(slot)) changes.push_back(slot->partition->get_contents());
+    if (is_absorbed(slot)) changes.push_back(slot->get_partition().get_contents());
   }
   merged_changes_.clear();
   merge_partitions(changes, merged_changes_);
 
-  PackedPartition*& partition = target->partition;
+  if (target->is_in_arena) {
+    *target = create_version(mutation.key, target->get_partition().get_contents(), false);
+  }
+  PackedPartition* partition = &target->get_partition();
   memory_bytes_ -= partition->get_memory_bytes();
   if (auto* replacement = PackedPartition::merge_change(*partition, merged_changes_, scratch_)) {
     PackedPartition::destroy(std::exchange(partition, replacement));
+    target->address = reinterpret_cast<uintptr_t>(partition);
   }
   memory_bytes_ += partition->get_memory_bytes();
   // From the back, so that the slot that fills a hole was already examined.
   for (Slot* slot : std::views::reverse(versions)) {
     if (!is_absorbed(slot)) continue;
-    memory_bytes_ -= slot->partition->get_memory_bytes();
-    PackedPartition::destroy(slot->partition);
+    destroy_version(*slot);
     *slot = leaf.data->slots[--leaf.size];
     leaf.data->tags[slot - leaf.data->slots.data()] = get_tag(slot->token);
     leaf.is_sorted = false;
@@ -152,7 +175,7 @@ void Memtable::collect_versions(const PartitionKey& key, PartitionVersions& vers
     for (size_t slot = 0, count = leaf.count_tags(key.token); count != 0; ++slot) {
       if (leaf.data->tags[slot] != get_tag(key.token)) continue;
       --count;
-      const PackedPartition& partition = *leaf.data->slots[slot].partition;
+      const PackedPartition& partition = leaf.data->slots[slot].get_partition();
       if (partition.get_key() == key) versions.add_version(partition);
     }
   }
@@ -177,9 +200,9 @@ std::optional<PartitionKey> Memtable::find_next_key(const PartitionKey& key) con
            slot != slots.end(); ++slot) {
         if (least_key && slot->token > least_key->token) return least_key;
         if (slots.end() - slot > ptrdiff_t{kPrefetchDistance}) {
-          prefetch_bytes(slot[kPrefetchDistance].partition, kPrefetchSize);
+          prefetch_bytes(&slot[kPrefetchDistance].get_partition(), kPrefetchSize);
         }
-        const PartitionKey candidate = slot->partition->get_key();
+        const PartitionKey candidate = slot->get_partition().get_key();
         if (candidate > key && (!least_key || candidate < *least_key)) least_key = candidate;
       }
     }
@@ -187,21 +210,67 @@ std::optional<PartitionKey> Memtable::find_next_key(const PartitionKey& key) con
   return least_key;
 }
 
-bool Memtable::free_partition() {
-  if (tables_.empty()) return false;
+bool Memtable::free_some_memory() {
+  if (tables_.empty()) return arena_.free_chunk();
   Table& table = tables_.begin()->second;
   Leaf& leaf = table.leaves.back();
-  const std::span<const Slot> slots = leaf.get_slots();
-  if (slots.size() > kPrefetchDistance) {
-    __builtin_prefetch(slots[slots.size() - 1 - kPrefetchDistance].partition);
+  while (leaf.size != 0) {
+    const Slot slot = leaf.data->slots[--leaf.size];
+    destroy_version(slot);
+    if (!slot.is_in_arena) return true;
   }
-  memory_bytes_ -= slots.back().partition->get_memory_bytes();
-  PackedPartition::destroy(slots.back().partition);
-  if (--leaf.size != 0) return true;
   memory_bytes_ -= get_allocation_size(sizeof(LeafData)) + kDirectoryBytesPerLeaf;
   table.leaves.pop_back();
   table.first_tokens.pop_back();
   if (table.leaves.empty()) tables_.erase(tables_.begin());
+  return true;
+}
+
+void Memtable::Cursor::enter_next_leaf() {
+  while (table_ != tables_end_ && next_leaf_index_ == table_->second.leaves.size()) {
+    ++table_;
+    next_leaf_index_ = 0;
+  }
+  if (table_ == tables_end_) return;
+  const std::vector<Leaf>& leaves = table_->second.leaves;
+  const Leaf& leaf = leaves[next_leaf_index_++];
+  if (next_leaf_index_ < leaves.size()) {
+    prefetch_bytes(leaves[next_leaf_index_].data.get(), sizeof(LeafData));
+  }
+  leaf.sort_slots();
+  unread_slots_ = leaf.get_slots();
+  for (const Slot& slot : unread_slots_ | std::views::take(kPrefetchDistance)) {
+    prefetch_bytes(&slot.get_partition(), kPrefetchSize);
+  }
+}
+
+// The versions of a token may be in several leaves, and belong to several keys.
+void Memtable::Cursor::collect_next_token() {
+  const auto table = table_;
+  const Token token = unread_slots_.front().token;
+  do {
+    token_versions_.push_back(&unread_slots_.front().get_partition());
+    if (unread_slots_.size() > kPrefetchDistance) {
+      prefetch_bytes(&unread_slots_[kPrefetchDistance].get_partition(), kPrefetchSize);
+    }
+    unread_slots_ = unread_slots_.subspan(1);
+    if (unread_slots_.empty()) enter_next_leaf();
+  } while (table_ == table && unread_slots_.front().token == token);
+  std::ranges::sort(token_versions_, std::greater(),
+                    [](const PackedPartition* version) { return version->get_key().bytes; });
+}
+
+bool Memtable::Cursor::read_next(PartitionKey& key, PartitionVersions& versions) {
+  if (token_versions_.empty()) {
+    if (unread_slots_.empty()) return false;
+    collect_next_token();
+  }
+  key = token_versions_.back()->get_key();
+  versions = {};
+  do {
+    versions.add_version(*token_versions_.back());
+    token_versions_.pop_back();
+  } while (!token_versions_.empty() && token_versions_.back()->get_key().bytes == key.bytes);
   return true;
 }
 

@@ -14,14 +14,12 @@ namespace widecore::storage {
 //
 // A table is a sorted directory of leaves, each an unsorted array of partition versions. A write
 // appends a version to a leaf and reads no other partition. A leaf is sorted when it splits or is
-// iterated, and the versions of a key are merged when it has several. A version that reaches a
-// maximum number of blocks stays as it is, which bounds the time of a write or a deallocation.
-// Ownership: one core. The views of a key are valid until the next write of that key.
+// iterated, and the versions of a key are merged when it has several. The first version of a key is
+// in an arena, if it is small. A version that reaches a maximum number of blocks stays as it is,
+// which bounds the time of a write or a deallocation. Ownership: one core. The views of a key are
+// valid until the next write of that key.
 class Memtable {
  public:
-  // Precedes all keys.
-  static constexpr PartitionKey kMinKey{0, kMinToken};
-
   Memtable() = default;
   Memtable(const Memtable&) = delete;
   Memtable& operator=(const Memtable&) = delete;
@@ -37,16 +35,24 @@ class Memtable {
   // Returns the least key that is greater than `key`.
   std::optional<PartitionKey> find_next_key(const PartitionKey& key) const;
 
-  // Frees one version of one partition. Returns false if the memtable was empty.
-  bool free_partition();
-  size_t get_memory_bytes() const { return memory_bytes_; }
+  // Frees a bounded part. Returns false if the memtable was empty.
+  bool free_some_memory();
+  size_t get_memory_bytes() const { return memory_bytes_ + arena_.get_memory_bytes(); }
+
+  class Cursor;
 
  private:
   static constexpr size_t kLeafCapacity = 128;
 
   struct Slot {
     Token token;
-    PackedPartition* partition;
+    // Whether the arena owns the partition is known without loading it.
+    uintptr_t address : 63;
+    uintptr_t is_in_arena : 1;
+
+    PackedPartition& get_partition() const {
+      return *reinterpret_cast<PackedPartition*>(static_cast<uintptr_t>(address));
+    }
   };
   struct LeafData {
     // The low bits of each slot's token, so that a lookup reads four cache lines.
@@ -73,6 +79,8 @@ class Memtable {
     size_t find_last_leaf(Token token) const;
   };
 
+  Slot create_version(const PartitionKey& key, Bytes partition, bool may_use_arena);
+  void destroy_version(Slot slot);
   Leaf& insert_leaf(Table& table, size_t index, Token first_token);
   // Returns the half that takes insertions of `token`.
   Leaf& split_leaf(Table& table, size_t index, Token token);
@@ -80,10 +88,34 @@ class Memtable {
   bool try_consolidate(Leaf& leaf, const Mutation& mutation);
 
   std::map<TableId, Table> tables_;
-  size_t memory_bytes_ = 0;
+  Arena arena_;
+  size_t memory_bytes_ = 0;  // Outside of the arena.
   Timestamp min_timestamp_ = kMaxTimestamp;
   ByteBuffer merged_changes_;
   ByteBuffer scratch_;
+};
+
+// Iterates the partitions of a memtable, which must not change meanwhile, in key order.
+class Memtable::Cursor {
+ public:
+  explicit Cursor(const Memtable& memtable)
+      : table_(memtable.tables_.begin()), tables_end_(memtable.tables_.end()) {
+    enter_next_leaf();
+  }
+
+  // Overwrites the arguments with the next partition. Returns false at the end.
+  bool read_next(PartitionKey& key, PartitionVersions& versions);
+
+ private:
+  void enter_next_leaf();
+  void collect_next_token();
+
+  std::map<TableId, Table>::const_iterator table_;
+  const std::map<TableId, Table>::const_iterator tables_end_;
+  size_t next_leaf_index_ = 0;
+  std::span<const Slot> unread_slots_;  // Empty at the end.
+  // The versions of the current token that were not returned yet, in descending key order.
+  std::vector<const PackedPartition*> token_versions_;
 };
 
 }  // namespace widecore::storage

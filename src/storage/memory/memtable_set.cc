@@ -57,6 +57,12 @@ void MemtableSet::seal_active() {
   state_change_.notify_all();
 }
 
+void MemtableSet::prefetch_unflushed(const PartitionKey& key) const {
+  for (size_t index = flushed_count_; index < generations_.size(); ++index) {
+    generations_[index].memtable.prefetch_leaf(key);
+  }
+}
+
 Timestamp MemtableSet::find_min_timestamp(const PartitionKey& key) const {
   Timestamp timestamp = kMaxTimestamp;
   for (size_t index = flushed_count_; index < generations_.size(); ++index) {
@@ -82,9 +88,9 @@ Task<> MemtableSet::free_flushed_memtables() {
       co_await freeing_possible_.wait();
     }
     Memtable& memtable = generations_.front().memtable;
-    for (bool has_partitions = true; has_partitions;) {
+    for (bool has_memory = true; has_memory;) {
       sealed_bytes_ -= memtable.get_memory_bytes();
-      has_partitions = memtable.free_partition();
+      has_memory = memtable.free_some_memory();
       sealed_bytes_ += memtable.get_memory_bytes();
       if (!should_yield()) continue;
       state_change_.notify_all();

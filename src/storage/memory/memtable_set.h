@@ -46,6 +46,8 @@ class MemtableSet {
   // Does nothing if there was no record since the last call.
   void seal_active();
 
+  // Starts loading what a lookup of `key` in the unflushed memtables touches.
+  void prefetch_unflushed(const PartitionKey& key) const;
   // Returns a lower bound of the timestamps in the unflushed data of `key`, or kMaxTimestamp.
   Timestamp find_min_timestamp(const PartitionKey& key) const;
 

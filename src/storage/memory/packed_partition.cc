@@ -1,6 +1,7 @@
 #include "storage/memory/packed_partition.h"
 
 #include "model/merge.h"
+#include "runtime/aligned_buffer.h"
 
 namespace widecore::storage {
 
@@ -17,6 +18,16 @@ void PackedPartition::initialize(size_t key_offset, size_t allocation_size, cons
   set_contents(contents);
 }
 
+PackedPartition* PackedPartition::create_in_arena(const PartitionKey& key, Bytes partition,
+                                                  Arena& arena) {
+  const size_t size =
+      align_up(sizeof(PackedPartition) + key.bytes.size() + partition.size(), Arena::kAlignment);
+  if (size > Arena::kMaxAllocationSize) return nullptr;
+  auto* packed = new (arena.allocate_bytes(size)) PackedPartition();
+  packed->initialize(sizeof(PackedPartition), size, key, partition, nullptr);
+  return packed;
+}
+
 void PackedPartition::set_contents(Bytes contents) {
   if (!contents.empty()) std::memcpy(get_data() + key_size_, contents.data(), contents.size());
   contents_size_ = contents.size();
@@ -30,14 +41,33 @@ bool PackedPartition::try_set_contents(Bytes contents) {
   return true;
 }
 
+bool PackedPartition::try_splice_contents(const Splice& splice) {
+  const size_t new_size = splice.get_new_size(contents_size_);
+  if (!is_allocation_reusable(allocation_size_, key_offset_ + key_size_ + new_size)) return false;
+  splice.apply_to(get_data() + key_size_, contents_size_);
+  contents_size_ = new_size;
+  return true;
+}
+
+bool PackedPartition::try_splice_row(const PartitionView& change, ByteBuffer& scratch) {
+  const std::optional<EntryCursor> row = find_single_row(change.entries);
+  const PartitionView current = parse_partition(get_contents());
+  if (!row || !change.header.is_empty() || contents_size_ == 0 || current.header.tombstone)
+    return false;
+  const std::optional<Splice> splice = plan_row_splice(current.entries, *row, scratch);
+  return splice && splice->get_new_size(contents_size_) <= kMaxInlineSize &&
+         try_splice_contents(*splice);
+}
+
 bool PackedPartition::merge_contents(Bytes change, ByteBuffer& scratch) {
+  const PartitionView view = parse_partition(change);
   if (!has_blocks_) {
+    if (try_splice_row(view, scratch)) return false;
     const Bytes versions[] = {get_contents(), change};
     scratch.clear();
     merge_partitions(versions, scratch);
     return true;
   }
-  const PartitionView view = parse_partition(change);
   get_blocks()->merge_entries(view.entries, scratch);
   if (view.header.is_empty()) return false;
   const PartitionHeader headers[] = {get_header(), view.header};

@@ -3,7 +3,9 @@
 #include <new>
 
 #include "storage/memory/allocation.h"
+#include "storage/memory/arena.h"
 #include "storage/memory/block_list.h"
+#include "storage/memory/row_splice.h"
 
 namespace widecore::storage {
 
@@ -39,6 +41,8 @@ class PackedPartition {
     blocks.fill_gap({entries});
     return create<T>(key, partition.substr(0, partition.size() - entries.size()), &blocks);
   }
+  // Returns null if it is too large for an arena. Such a partition is never destroyed.
+  static PackedPartition* create_in_arena(const PartitionKey& key, Bytes partition, Arena& arena);
   template <typename T>
   static void destroy(T* partition) {
     partition->~T();
@@ -63,6 +67,9 @@ class PackedPartition {
     return create<T>(partition.get_key(), scratch);
   }
 
+  // Applies `splice` to the contents, unless that needs another allocation.
+  bool try_splice_contents(const Splice& splice);
+
   PartitionKey get_key() const { return {table_id_, token_, {get_data(), key_size_}}; }
   Bytes get_contents() const { return {get_data() + key_size_, contents_size_}; }
   PartitionHeader get_header() const { return parse_partition(get_contents()).header; }
@@ -71,6 +78,8 @@ class PackedPartition {
     if (!has_blocks_) return nullptr;
     return std::launder(reinterpret_cast<BlockList*>(get_data() - sizeof(BlockList)));
   }
+  // Tells whether it is stored as a small partition although it is large.
+  bool is_unsplit() const { return !has_blocks_ && contents_size_ > kMaxInlineSize; }
   size_t get_block_count() const { return has_blocks_ ? get_blocks()->get_block_count() : 0; }
   // `point` must not be in a gap.
   BlockView get_block(ReadPoint point) const {
@@ -89,6 +98,7 @@ class PackedPartition {
                   Bytes contents, BlockList* blocks);
   // Updates the blocks. Returns true if the contents must change, with the new ones in `scratch`.
   bool merge_contents(Bytes change, ByteBuffer& scratch);
+  bool try_splice_row(const PartitionView& change, ByteBuffer& scratch);
   bool try_set_contents(Bytes contents);
   void set_contents(Bytes contents);
   char* get_data() const {

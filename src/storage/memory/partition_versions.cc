@@ -4,8 +4,9 @@
 
 namespace widecore::storage {
 
-std::optional<Bytes> PartitionVersions::merge_small_versions(ByteBuffer& buffer) const {
-  absl::InlinedVector<Bytes, 8> inputs;
+std::optional<Bytes> PartitionVersions::merge_small_versions(ByteBuffer& buffer,
+                                                             std::span<const Bytes> stored) const {
+  absl::InlinedVector<Bytes, 8> inputs(stored.begin(), stored.end());
   for (const PackedPartition* version : versions_) {
     if (version->get_blocks() != nullptr) return std::nullopt;
     inputs.push_back(version->get_contents());

@@ -13,8 +13,10 @@ class PartitionVersions {
   void add_version(const PackedPartition& version) { versions_.push_back(&version); }
 
   bool is_empty() const { return versions_.empty(); }
-  // If all versions are small, returns their merge, which may be in `buffer`.
-  std::optional<Bytes> merge_small_versions(ByteBuffer& buffer) const;
+  // If all versions are small, returns their merge with the encoded partitions `stored`. It may be
+  // in `buffer`.
+  std::optional<Bytes> merge_small_versions(ByteBuffer& buffer,
+                                            std::span<const Bytes> stored = {}) const;
 
   // Overwrites `output` with the encoded merge of `base` and the versions' headers.
   void merge_headers(const PartitionHeader& base, ByteBuffer& output) const;

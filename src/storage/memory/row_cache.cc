@@ -6,12 +6,11 @@ namespace widecore::storage {
 namespace {
 
 constexpr size_t kCapacityPerBucket = 512;
-constexpr size_t kCapacityPerGhost = 1_KiB;
-constexpr size_t kSmallQueueDivisor = 10;
-// These two bound the time of one eviction. After kMaxEvictionSteps reinsertions, the next
-// partition is evicted whatever its frequency.
-constexpr size_t kMaxEvictionSteps = 64;
+// These two bound the time of one insertion or write.
+constexpr size_t kMaxEvictionCount = 64;
 constexpr size_t kMaxBlockCount = 2048;
+// Most entries are evicted without a hit, so one of up to this size is split only at its first hit.
+constexpr size_t kMaxUnsplitSize = 32_KiB;
 // The entry, the key and the start of the contents.
 constexpr size_t kEntryPrefetchSize = 256;
 
@@ -26,13 +25,13 @@ void limit_block_count(const PackedPartition& partition) {
 RowCache::RowCache(size_t max_capacity_bytes, uint64_t hash_seed)
     : hash_seed_(hash_seed),
       buckets_(max_capacity_bytes / kCapacityPerBucket + 1),
-      ghosts_(max_capacity_bytes / kCapacityPerGhost + 1),
-      table_bytes_(buckets_.size() * sizeof(void*) + ghosts_.size() * sizeof(Ghost)),
-      capacity_bytes_(max_capacity_bytes) {}
+      policy_(max_capacity_bytes) {
+  set_capacity(max_capacity_bytes);
+}
 
 RowCache::~RowCache() {
-  for (Queue* queue : {&small_, &main_}) {
-    while (!queue->entries.empty()) PackedPartition::destroy(&queue->entries.front());
+  for (Entry* const& first_entry : buckets_) {
+    while (first_entry != nullptr) remove_entry(*first_entry);
   }
 }
 
@@ -69,25 +68,27 @@ void RowCache::prefetch_block(uint64_t hash, Bytes change) const {
   if (first.is_valid()) entry->get_blocks()->prefetch_block({first.get_position()});
 }
 
-void RowCache::prefetch_insertion(uint64_t hash) const {
-  __builtin_prefetch(&ghosts_[get_ghost_index(hash)]);
-  if (small_.entries.empty()) return;
-  const uint64_t victim_hash = small_.entries.front().hash;
-  prefetch_bucket(victim_hash);
-  __builtin_prefetch(&ghosts_[get_ghost_index(victim_hash)]);
+void RowCache::prepare_insertion(uint64_t hash) {
+  if (const auto* victim = policy_.prepare_insertion(hash, trim_entry)) {
+    prefetch_bucket(victim->hash);
+    prefetch_bytes(static_cast<const Entry*>(victim), sizeof(Entry));
+  }
 }
 
 bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
                               ByteBuffer* uncached_ranges) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return false;
-  if (entry->frequency < kMaxFrequency) ++entry->frequency;
+  policy_.record_read(*entry);
+  if (entry->is_unsplit()) [[unlikely]] {
+    replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents()));
+    update_size(*entry);
+  }
   const bool is_large = entry->get_blocks() != nullptr;
   const bool suits_heads = is_large && GroupHeads::can_serve_slice(command.slice);
   if (suits_heads && entry->heads.should_build(command)) {
-    get_queue(*entry).bytes -= entry->get_memory_bytes();
     store_heads(entry, entry->heads.build_heads(*entry, command, heads_));
-    get_queue(*entry).bytes += entry->get_memory_bytes();
+    update_size(*entry);
   }
   if (suits_heads && entry->heads.is_valid_for(command)) {
     entry->prefetch_contents();
@@ -108,11 +109,8 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
 void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
   if (replacement == nullptr) return;
   replacement->next_in_bucket = entry->next_in_bucket;
-  replacement->hash = entry->hash;
   replacement->heads = entry->heads;
-  replacement->frequency = entry->frequency;
-  replacement->is_in_main_queue = entry->is_in_main_queue;
-  replacement->link_before(*entry);
+  CachePolicy::replace_node(*entry, *replacement);
   PackedPartition::destroy(std::exchange(entry, replacement));
 }
 
@@ -129,58 +127,53 @@ bool RowCache::admit_absent_partition(uint64_t hash) {
   return std::exchange(suffix, static_cast<uint32_t>(hash)) == static_cast<uint32_t>(hash);
 }
 
-RowCache::Entry* RowCache::create_entry(const PartitionKey& key, Bytes header, BlockView block) {
-  if (block.range == PositionRange()) {
-    scratch_.assign(header);
-    scratch_.append(block.entries);
-    return PackedPartition::create<Entry>(key, scratch_);
-  }
-  BlockList blocks;
-  if (!block.range.is_empty()) blocks.fill_gap(block, {block.range.start});
-  return PackedPartition::create<Entry>(key, header, &blocks);
+void RowCache::add_entry(Entry*& link, Entry* entry, uint64_t hash) {
+  link = entry;
+  entry->hash = hash;
+  limit_block_count(*entry);
+  policy_.insert_node(*entry, entry->get_memory_bytes());
+  enforce_capacity();
+}
+
+void RowCache::insert_partition(const HashedKey& key, Bytes partition) {
+  Entry*& link = find_link(key);
+  if (link != nullptr) return;
+  if (parse_partition(partition).is_empty() && !admit_absent_partition(key.hash)) return;
+  add_entry(link,
+            partition.size() <= kMaxUnsplitSize
+                ? PackedPartition::create<Entry>(key.key, partition, nullptr)
+                : PackedPartition::create<Entry>(key.key, partition),
+            key.hash);
 }
 
 void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point) {
   Entry*& entry = find_link(key);
-  if (entry == nullptr) {
-    const bool is_absent = block.entries.empty() && block.range == PositionRange() &&
-                           parse_partition(header).is_empty();
-    if (is_absent && !admit_absent_partition(key.hash)) return;
-    entry = create_entry(key.key, header, block);
-    entry->hash = key.hash;
-    const Ghost& ghost = ghosts_[get_ghost_index(key.hash)];
-    entry->is_in_main_queue = ghost.hash_suffix == static_cast<uint32_t>(key.hash) &&
-                              ghost_count_ - ghost.eviction_number < entry_count_;
-    get_queue(*entry).entries.push_back(*entry);
-    ++entry_count_;
-  } else {
-    if (block.range.is_empty() || entry->get_blocks() == nullptr) return;
-    get_queue(*entry).bytes -= entry->get_memory_bytes();
+  if (entry == nullptr && block.range == PositionRange()) {
+    scratch_.assign(header);
+    scratch_.append(block.entries);
+    insert_partition(key, scratch_);
+  } else if (entry == nullptr) {
+    BlockList blocks;
+    if (!block.range.is_empty()) blocks.fill_gap(block, {block.range.start});
+    add_entry(entry, PackedPartition::create<Entry>(key.key, header, &blocks), key.hash);
+  } else if (!block.range.is_empty() && entry->get_blocks() != nullptr) {
     entry->get_blocks()->fill_gap(block, point);
     entry->heads.handle_gap_filled();
-  }
-  limit_block_count(*entry);
-  get_queue(*entry).bytes += entry->get_memory_bytes();
-  enforce_capacity();
-  // While there is free capacity, the overflow of the small queue fills the main queue.
-  while (small_.bytes > capacity_bytes_ / kSmallQueueDivisor &&
-         main_.bytes + table_bytes_ <
-             capacity_bytes_ - 2 * (capacity_bytes_ / kSmallQueueDivisor)) {
-    move_to_main_queue(small_.entries.front());
+    limit_block_count(*entry);
+    update_size(*entry);
+    enforce_capacity();
   }
 }
 
 void RowCache::apply_change(const HashedKey& key, Bytes change) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return;
-  Queue& queue = get_queue(*entry);
-  queue.bytes -= entry->get_memory_bytes();
-  if (entry->heads.is_valid()) {
+  if (entry->heads.is_valid() && !entry->heads.try_splice_row(*entry, change, scratch_)) {
     store_heads(entry, entry->heads.merge_change(entry->get_contents(), change, scratch_, heads_));
   }
   replace_entry(entry, PackedPartition::merge_change(*entry, change, scratch_));
   limit_block_count(*entry);
-  queue.bytes += entry->get_memory_bytes();
+  update_size(*entry);
   enforce_capacity();
 }
 
@@ -195,8 +188,8 @@ Task<> RowCache::visit_partitions(
     }
     for (const Entry* entry : step) {
       for (; entry != nullptr; entry = entry->next_in_bucket) {
-        visit_partition(
-            {entry->get_key(), entry->frequency, entry->heads.get_group_component_count()});
+        visit_partition({entry->get_key(), policy_.get_read_count(*entry),
+                         entry->heads.get_group_component_count()});
       }
     }
     co_await yield_if_needed();
@@ -218,38 +211,29 @@ Task<> RowCache::remove_span(TokenSpan span) {
 }
 
 void RowCache::enforce_capacity() {
-  for (size_t step = 0; step < kMaxEvictionSteps && is_over_capacity(); ++step) evict_partition();
+  for (size_t count = 0; count < kMaxEvictionCount && is_over_capacity(); ++count)
+    evict_partition();
 }
 
-void RowCache::move_to_main_queue(Entry& entry) {
-  get_queue(entry).bytes -= entry.get_memory_bytes();
-  if (entry.is_in_main_queue && entry.get_blocks()) entry.get_blocks()->remove_unused_blocks();
-  entry.unlink();
-  entry.is_in_main_queue = true;
-  main_.entries.push_back(entry);
-  main_.bytes += entry.get_memory_bytes();
+size_t RowCache::trim_entry(CachePolicy::Node& node) {
+  const Entry& entry = static_cast<Entry&>(node);
+  if (BlockList* blocks = entry.get_blocks()) blocks->remove_unused_blocks();
+  return entry.get_memory_bytes();
 }
 
 void RowCache::evict_partition() {
-  for (size_t step = 0;; ++step) {
-    const bool uses_small_queue =
-        small_.bytes > capacity_bytes_ / kSmallQueueDivisor || main_.entries.empty();
-    Entry& entry = (uses_small_queue ? small_ : main_).entries.front();
-    if (entry.frequency == 0 || step == kMaxEvictionSteps) return remove_entry(entry);
-    entry.frequency = uses_small_queue ? 0 : entry.frequency - 1;
-    move_to_main_queue(entry);
-  }
+  destroy_entry(static_cast<Entry&>(policy_.evict_node(trim_entry)));
 }
 
 void RowCache::remove_entry(Entry& entry) {
-  if (!entry.is_in_main_queue) {
-    ghosts_[get_ghost_index(entry.hash)] = {static_cast<uint32_t>(entry.hash), ++ghost_count_};
-  }
+  policy_.remove_node(entry);
+  destroy_entry(entry);
+}
+
+void RowCache::destroy_entry(Entry& entry) {
   Entry** link = &buckets_[get_bucket(entry.hash)];
   while (*link != &entry) link = &(*link)->next_in_bucket;
   *link = entry.next_in_bucket;
-  get_queue(entry).bytes -= entry.get_memory_bytes();
-  --entry_count_;
   PackedPartition::destroy(&entry);
 }
 

@@ -7,8 +7,8 @@
 
 #include "base/checksum.h"
 #include "model/mutation.h"
-#include "runtime/intrusive_list.h"
 #include "runtime/task.h"
+#include "storage/memory/cache_policy.h"
 #include "storage/memory/group_heads.h"
 #include "storage/sstable/token_span.h"
 
@@ -20,17 +20,16 @@ struct HashedKey {
   uint64_t hash = 0;
 };
 
-// Merged partitions, whole or in part, with S3-FIFO eviction. The caller inserts only current data
-// and applies every write, so a cached header or block always equals the merge of all memtables
-// and SSTables. An absent partition is cached, as an empty one, only if it is read repeatedly.
-// Ownership: one core. A returned pointer is valid until the next call that adds or changes data.
+// Merged partitions, whole or in part, evicted by a CachePolicy. The caller inserts only current
+// data and applies every write, so a cached header or block always equals the merge of all
+// memtables and SSTables. An absent partition is cached, as an empty one, only if it is read
+// repeatedly. Ownership: one core. A returned pointer is valid until the next call that adds or
+// changes data.
 class RowCache {
  public:
-  static constexpr uint8_t kMaxFrequency = 3;
-
   struct PartitionUse {
     PartitionKey key;
-    uint8_t frequency = 0;
+    uint8_t read_count = 0;             // At most CachePolicy::kMaxReadCount.
     uint8_t group_component_count = 0;  // Not 0 if it is large and has grouped reads.
   };
 
@@ -53,7 +52,7 @@ class RowCache {
   void prefetch_contents(uint64_t hash) const;
   void prefetch_block(uint64_t hash, Bytes change) const;
   // Starts loading what insert_block() and the eviction that it causes touch.
-  void prefetch_insertion(uint64_t hash) const;
+  void prepare_insertion(uint64_t hash);
 
   // Serves `command`, or returns false. If it ends at a gap, `*uncached_ranges`, unless that is
   // null, gets the Slice::ranges that remain. It counts as a use of the partition.
@@ -65,6 +64,8 @@ class RowCache {
   // Adds `block` of a partition with the encoded `header`, unless `point` is cached already. The
   // block's range includes `point`, or is empty to add only the header.
   void insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point);
+  // Adds a whole encoded partition, unless any of it is cached already.
+  void insert_partition(const HashedKey& key, Bytes partition);
   // Merges the encoded partition `change` into what is cached of the partition.
   void apply_change(const HashedKey& key, Bytes change);
 
@@ -76,63 +77,49 @@ class RowCache {
   Task<> remove_span(TokenSpan span);
 
   // Lowering the capacity evicts nothing by itself.
-  void set_capacity(size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  void set_capacity(size_t capacity_bytes) {
+    policy_.set_capacity(capacity_bytes - std::min(capacity_bytes, get_table_bytes()));
+  }
   bool is_over_capacity() const {
-    return entry_count_ != 0 && get_memory_bytes() > capacity_bytes_;
+    return get_partition_count() != 0 && policy_.get_memory_bytes() > policy_.get_capacity_bytes();
   }
   // Evicts one partition, with a bounded amount of work. The cache must not be empty.
   void evict_partition();
 
-  size_t get_memory_bytes() const { return table_bytes_ + small_.bytes + main_.bytes; }
-  size_t get_partition_count() const { return entry_count_; }
+  size_t get_memory_bytes() const { return get_table_bytes() + policy_.get_memory_bytes(); }
+  size_t get_partition_count() const { return policy_.get_node_count(); }
 
  private:
-  struct Entry : PackedPartition, ListNode {
+  struct Entry : PackedPartition, CachePolicy::Node {
     Entry* next_in_bucket = nullptr;
-    uint64_t hash = 0;
     // If valid, they are the contents of a large partition.
     GroupHeads heads;
-    uint8_t frequency = 0;
-    bool is_in_main_queue = false;
-  };
-  struct Queue {
-    IntrusiveList<Entry> entries;
-    size_t bytes = 0;
-  };
-  // Remembers a key that was evicted from the small queue.
-  struct Ghost {
-    uint32_t hash_suffix = 0;
-    uint32_t eviction_number = 0;
   };
 
   static size_t scale_hash(uint64_t hash, size_t bound) {
     return (static_cast<__uint128_t>(hash) * bound) >> 64;
   }
   size_t get_bucket(uint64_t hash) const { return scale_hash(hash, buckets_.size()); }
-  size_t get_ghost_index(uint64_t hash) const { return scale_hash(hash, ghosts_.size()); }
-  Queue& get_queue(const Entry& entry) { return entry.is_in_main_queue ? main_ : small_; }
+  size_t get_table_bytes() const { return buckets_.size() * sizeof(void*); }
   // Returns the pointer that refers to the entry, or the null that ends its bucket.
   Entry*& find_link(const HashedKey& key);
   const Entry* find_entry_by_hash(uint64_t hash) const;
-  // `replacement` may be null. The queue's size is the caller's to update.
+  // `replacement` may be null. The caller then calls update_size().
   static void replace_entry(Entry*& entry, Entry* replacement);
   // Makes heads_ the contents of `entry` if `are_valid`, and otherwise just its header.
   void store_heads(Entry*& entry, bool are_valid);
   bool admit_absent_partition(uint64_t hash);
-  Entry* create_entry(const PartitionKey& key, Bytes header, BlockView block);
-  void move_to_main_queue(Entry& entry);
+  void add_entry(Entry*& link, Entry* entry, uint64_t hash);
+  void update_size(Entry& entry) { policy_.resize_node(entry, entry.get_memory_bytes()); }
+  static size_t trim_entry(CachePolicy::Node& node);
+  // `entry` must not be known to the policy.
+  void destroy_entry(Entry& entry);
   void remove_entry(Entry& entry);
   void enforce_capacity();
 
   const uint64_t hash_seed_;
   std::vector<Entry*> buckets_;
-  std::vector<Ghost> ghosts_;
-  const size_t table_bytes_;
-  size_t capacity_bytes_;
-  Queue small_;
-  Queue main_;
-  size_t entry_count_ = 0;
-  uint32_t ghost_count_ = 0;
+  CachePolicy policy_;
   // The hashes of the absent partitions that were read last.
   std::array<uint32_t, 2048> absent_hash_suffixes_{};
   ByteBuffer scratch_;

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Bytes kMagic = "WCSSTABL";
 constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kBlocksPerSlot = 4;
+constexpr size_t kSlotsPerExtension = 256;
 
 static_assert(std::has_unique_object_representations_v<LargePartition>);
 
@@ -42,30 +44,27 @@ BlockIndex find_partition_point(BlockIndex first, BlockIndex end, Predicate is_b
   return first;
 }
 
-// Interpolates the index of `token` among `count` tokens that are uniform over `span`.
-size_t estimate_index(Token token, TokenSpan span, size_t count) {
-  const double fraction = static_cast<double>(static_cast<uint64_t>(token) - span.first) /
-                          (static_cast<double>(static_cast<uint64_t>(span.last) - span.first) + 1);
-  return static_cast<size_t>(fraction * (count - 1));
+size_t get_slot_count(const SSTableIndex& index) {
+  return index.get_block_count() / kBlocksPerSlot + 1;
 }
 
-// A lower_bound() for the nearly uniform `tokens`, which touches two or three cache lines.
-std::vector<Token>::const_iterator find_lower_bound(const std::vector<Token>& tokens,
-                                                    TokenSpan span, Token token) {
-  constexpr size_t kFirstStep = 8;
-  if (token <= span.first) return tokens.begin();
-  if (token > span.last) return tokens.end();
-  size_t low = estimate_index(token, span, tokens.size());
-  size_t high = low;
-  for (size_t step = kFirstStep; tokens[low] >= token; step *= 2) {
-    high = low;
-    low -= std::min(low, step);
-  }
-  for (size_t step = kFirstStep; high < tokens.size() && tokens[high] < token; step *= 2) {
-    low = high;
-    high = std::min(high + step, tokens.size());
-  }
-  return std::lower_bound(tokens.begin() + low, tokens.begin() + high, token);
+// Does not decrease as `token`, which is within the index's span, increases.
+size_t get_slot(const SSTableIndex& index, Token token) {
+  const auto get_distance = [&](Token end) {
+    return static_cast<double>(static_cast<uint64_t>(end) - index.first_token);
+  };
+  const size_t count = get_slot_count(index);
+  const double slots_per_token = count / (get_distance(index.last_token) + 1);
+  return std::min(static_cast<size_t>(get_distance(token) * slots_per_token), count - 1);
+}
+
+std::vector<Token>::const_iterator find_lower_bound(const SSTableIndex& index, Token token) {
+  const auto begin = index.first_tokens.begin();
+  if (token <= index.first_token) return begin;
+  if (token > index.last_token) return index.first_tokens.end();
+  const size_t slot = get_slot(index, token);
+  return std::lower_bound(begin + index.slot_blocks[slot], begin + index.slot_blocks[slot + 1],
+                          token);
 }
 
 }  // namespace
@@ -78,21 +77,42 @@ TokenSpan SSTableIndex::get_token_span(BlockIndex block) const {
 }
 
 size_t SSTableIndex::get_memory_size() const {
-  size_t size = sizeof(*this);
+  size_t size = sizeof(*this) + slot_blocks.capacity() * sizeof(BlockIndex);
   visit_arrays(*this, [&](const auto& array) { size += array.capacity() * sizeof(array[0]); });
   return size;
 }
 
-void SSTableIndex::prefetch_token(Token token) const {
+bool SSTableIndex::extend_slots() {
+  const size_t full_size = get_slot_count(*this) + 1;
+  const size_t end = std::min(slot_blocks.size() + kSlotsPerExtension, full_size);
+  slot_blocks.reserve(full_size);
+  for (BlockIndex block = slot_blocks.empty() ? 0 : slot_blocks.back(); slot_blocks.size() < end;) {
+    if (block < get_block_count() && get_slot(*this, first_tokens[block]) < slot_blocks.size()) {
+      ++block;
+    } else {
+      slot_blocks.push_back(block);
+    }
+  }
+  return end < full_size;
+}
+
+void SSTableIndex::prefetch_filter_and_slot(Token token) const {
   filter.prefetch_token(token);
-  const size_t block = estimate_index(token, get_token_span(), get_block_count());
-  __builtin_prefetch(&first_tokens[block]);
-  __builtin_prefetch(&offsets_and_flags[block]);
+  __builtin_prefetch(&slot_blocks[get_slot(*this, token)]);
+}
+
+void SSTableIndex::prefetch_blocks(Token token) const {
+  const size_t slot = get_slot(*this, token);
+  for (const BlockIndex block :
+       {std::max<BlockIndex>(slot_blocks[slot], 1) - 1, slot_blocks[slot + 1]}) {
+    __builtin_prefetch(first_tokens.data() + block);
+    __builtin_prefetch(offsets_and_flags.data() + block);
+  }
 }
 
 BlockSpan SSTableIndex::find_blocks(TokenSpan span) const {
   const auto begin = first_tokens.begin();
-  auto first = find_lower_bound(first_tokens, get_token_span(), span.first);
+  auto first = find_lower_bound(*this, span.first);
   // A point lookup nearly always ends within one block, which saves the second search.
   auto end = first;
   if (end != first_tokens.end() && *end <= span.last) ++end;
@@ -203,6 +223,7 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
                       encoded.size());
   }
   index.first_token = index.first_tokens.front();
+  while (index.extend_slots()) continue;
   return index;
 }
 

@@ -47,12 +47,15 @@ struct SSTableIndex {
   Token first_token = 0;  // Repeats first_tokens[0], which saves a lookup one cache miss.
   Token last_token = 0;
   uint64_t data_size = 0;
+  BloomFilter filter;
+  // Not stored. The token span is cut into equal slots, and this has, for each slot and for the
+  // end, the first block that starts in or after it. A lookup thus searches about one cache line.
+  std::vector<BlockIndex> slot_blocks;
   std::vector<Token> first_tokens;          // One for each block; never empty.
   std::vector<uint64_t> offsets_and_flags;  // One for each block.
   std::vector<LargePartition> large_partitions;
   std::vector<uint32_t> string_ends;
   std::vector<char> string_bytes;
-  BloomFilter filter;
   PurgeStatistics purge_statistics;
 
   BlockIndex get_block_count() const { return first_tokens.size(); }
@@ -69,8 +72,12 @@ struct SSTableIndex {
   TokenSpan get_token_span(BlockIndex block) const;
   size_t get_memory_size() const;
 
-  // Starts to load the memory that a lookup of `token`, within get_token_span(), will use.
-  void prefetch_token(Token token) const;
+  // Adds a bounded number of slot_blocks, once the blocks are complete. Returns false when done.
+  bool extend_slots();
+
+  // The two stages of loading the memory that a lookup of `token`, within get_token_span(), uses.
+  void prefetch_filter_and_slot(Token token) const;
+  void prefetch_blocks(Token token) const;
   // Returns the blocks that may hold tokens of `span`. The first of them holds records.
   BlockSpan find_blocks(TokenSpan span) const;
   // Returns a lower bound, not below `token`, of the next stored token.

@@ -140,7 +140,7 @@ void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
   }
   purge_statistics_.add_data({.entries = entries});
   open_block(partition_.key.token, kIsRowBlock);
-  append_payload(entries);
+  append_bytes(entries);
   close_block();
   index_.large_partitions.back().row_blocks.end = index_.get_block_count();
 }
@@ -166,9 +166,9 @@ void SSTableWriter::add_record(const PartitionKey& key, Bytes header, Bytes entr
   }
   purge_statistics_.add_data(parse_partition(header));
   if (!entries.empty()) purge_statistics_.add_data({.entries = entries});
-  append_payload(record_prefix_);
-  append_payload(header);
-  append_payload(entries);
+  append_bytes(record_prefix_);
+  append_bytes(header);
+  append_bytes(entries);
   index_.table_id = key.table_id;
   index_.last_token = key.token;
   tokens_.push_back(key.token);
@@ -179,21 +179,29 @@ void SSTableWriter::open_block(Token token, uint8_t flags) {
   if (!is_empty() && token == index_.last_token) flags |= kContinuesLastToken;
   index_.first_tokens.push_back(token);
   index_.offsets_and_flags.push_back(size_ << SSTableIndex::kFlagBits | flags);
-  open_block_offset_ = size_;
+  start_checksum();
+}
+
+void SSTableWriter::start_checksum() {
+  open_block_offset_ = checksum_offset_ = size_;
   checksum_ = get_checksum_seed(salt_, size_);
 }
 
+// One call for a whole block is several times faster than one for each of its parts.
+void SSTableWriter::update_checksum() {
+  if (!open_block_offset_ || checksum_offset_ == size_) return;
+  checksum_ = compute_crc32c(
+      current_chunk_.view().substr(checksum_offset_ % kChunkSize, size_ - checksum_offset_),
+      checksum_);
+  checksum_offset_ = size_;
+}
+
 void SSTableWriter::close_block() {
+  update_checksum();
   if (!std::exchange(open_block_offset_, std::nullopt)) return;
   char checksum[kChecksumSize];
   store_little_endian(checksum, checksum_);
   append_bytes({checksum, kChecksumSize});
-}
-
-void SSTableWriter::append_payload(Bytes bytes) {
-  if (bytes.empty()) return;
-  checksum_ = compute_crc32c(bytes, checksum_);
-  append_bytes(bytes);
 }
 
 void SSTableWriter::append_bytes(Bytes bytes) {
@@ -204,7 +212,9 @@ void SSTableWriter::append_bytes(Bytes bytes) {
     std::memcpy(current_chunk_.data() + used, bytes.data(), count);
     bytes.remove_prefix(count);
     size_ += count;
-    if (used + count == kChunkSize) full_chunks_.push_back(std::move(current_chunk_));
+    if (used + count != kChunkSize) return;
+    update_checksum();
+    full_chunks_.push_back(std::move(current_chunk_));
   }
 }
 
@@ -259,6 +269,7 @@ Task<Result<>> SSTableWriter::append_index() {
   index_.data_size = size_;
   index_.purge_statistics = purge_statistics_.build_statistics();
   co_await build_filter();
+  while (index_.extend_slots()) co_await yield_if_needed();
   index_.first_tokens.shrink_to_fit();
   index_.offsets_and_flags.shrink_to_fit();
   co_await yield_if_needed();
@@ -266,13 +277,12 @@ Task<Result<>> SSTableWriter::append_index() {
   index_.string_ends.shrink_to_fit();
   index_.string_bytes.shrink_to_fit();
 
-  open_block_offset_ = size_;
-  checksum_ = get_checksum_seed(salt_, size_);
+  start_checksum();
   ByteBuffer header;
   for (const Bytes part : index_.encode_parts(header)) {
     for (size_t offset = 0; offset < part.size(); offset += kChunkSize) {
       co_await yield_if_needed();
-      append_payload(part.substr(offset, kChunkSize));
+      append_bytes(part.substr(offset, kChunkSize));
       if (is_buffer_full()) CO_RETURN_IF_ERROR(co_await write_buffered());
     }
   }

@@ -68,7 +68,8 @@ class SSTableWriter {
   void split_pending(Bytes end, bool keeps_last_block);
   void open_block(Token token, uint8_t flags);
   void close_block();
-  void append_payload(Bytes bytes);
+  void start_checksum();
+  void update_checksum();
   void append_bytes(Bytes bytes);
   Task<> build_filter();
   Task<Result<>> append_index();
@@ -89,7 +90,8 @@ class SSTableWriter {
 
   uint64_t size_ = 0;
   std::optional<uint64_t> open_block_offset_;
-  uint32_t checksum_ = 0;
+  uint32_t checksum_ = 0;  // Of the open block, up to checksum_offset_.
+  uint64_t checksum_offset_ = 0;
   AlignedBuffer current_chunk_;
   std::vector<AlignedBuffer> full_chunks_;
   size_t written_chunk_count_ = 0;

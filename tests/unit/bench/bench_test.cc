@@ -217,14 +217,13 @@ TEST(RunResult, FailsAboveOnePercentLateOrWithAWrongAnswer) {
 }
 
 TEST(RunResult, FailsIfABacklogGrowsBeyondItsBudget) {
-  RunResult run{
-      .metrics_before = ServerMetrics{.max_backlog_ratio = 0.2},
-      .metrics_after = ServerMetrics{.max_backlog_ratio = 0.9, .pending_record_count = 100}};
+  RunResult run{.metrics_before = ServerMetrics{.max_lag_ratio = 0.2},
+                .metrics_after = ServerMetrics{.max_lag_ratio = 0.9, .pending_record_count = 100}};
   run.statistics.seconds = {{.read_count = 1000, .write_count = 100}};
   EXPECT_TRUE(run.has_passed());
-  run.metrics_after->max_backlog_ratio = 1.2;
+  run.metrics_after->max_lag_ratio = 1.2;
   EXPECT_FALSE(run.has_passed());
-  run.metrics_before->max_backlog_ratio = 1.5;
+  run.metrics_before->max_lag_ratio = 1.5;
   EXPECT_TRUE(run.has_passed());
   run.metrics_after->pending_record_count = 1e6;
   EXPECT_EQ(run.find_growing_backlog(), "catch-up");

@@ -55,6 +55,66 @@ TEST_F(RowCacheTest, GhostAdmitsKeysWithLongReuseDistance) {
   EXPECT_GT(last_round_hit_count, 380);
 }
 
+// Each key is read ten times in a short period, and never again, which misleads read counts.
+TEST_F(RowCacheTest, WindowGrowsForShortLivedKeys) {
+  Random random(1);
+  std::vector<int> active_keys(300);
+  int next_key = 0;
+  for (int& key : active_keys) key = next_key++;
+  int miss_count = 0;
+  for (int count = 0; count < 200'000; ++count) {
+    int& key = active_keys[random.draw_below(active_keys.size())];
+    miss_count += !access_partition(std::to_string(key)) && count >= 100'000;
+    if (random.draw_bool(0.1)) key = next_key++;
+  }
+  // The first reads of the keys alone are 10,000 misses.
+  EXPECT_LT(miss_count, 14'000);
+}
+
+TEST_F(RowCacheTest, RareLargePartitionsDoNotEvictSmallOnes) {
+  const ByteBuffer large_row = encode_row(0, 0, 7000);
+  Random random(1);
+  int small_miss_count = 0;
+  for (int count = 0; count < 40'000; ++count) {
+    const uint64_t index = random.draw_below(600);
+    small_miss_count += !access_partition(fmt::format("small{}", index)) && count >= 20'000;
+    const std::string key_bytes = fmt::format("large{}", random.draw_below(6000));
+    const HashedKey key = cache_.hash_key(make_key(key_bytes));
+    if (!read_cached(key, {})) cache_.insert_partition(key, large_row);
+  }
+  EXPECT_LT(small_miss_count, 1000);
+}
+
+// Single rows are spliced into the contents, the blocks and the group heads.
+TEST_F(RowCacheTest, SingleRowWritesGiveSameResultAsMerge) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const std::string key_bytes = std::to_string(seed);
+    const HashedKey key = cache_.hash_key(make_key(key_bytes));
+    cache_.insert_partition(key, row_);
+    WorkloadGenerator generator(seed);
+    Random random(seed);
+    ByteBuffer whole(row_.view());
+    for (int count = 0; count < 300; ++count) {
+      const ByteBuffer change =
+          seed % 2 == 1 && random.draw_bool(0.05)
+              ? encode_changes(generator.draw_changes(12, 30))
+              : encode_row(random.draw_below(12), random.draw_below(30), random.draw_below(200));
+      cache_.apply_change(key, change);
+      const ByteBuffer previous = std::exchange(whole, {});
+      merge_partitions(std::array<Bytes, 2>{previous, change}, whole);
+      for (const uint8_t group_component_count : {0, 1}) {
+        const ReadCommand command{.slice = {.group_component_count = group_component_count}};
+        ReadResult actual;
+        ReadResult expected;
+        ASSERT_TRUE(cache_.read_partition(key, command, actual));
+        select_from_partition(command, whole, expected);
+        ASSERT_EQ(serialize(actual).view(), serialize(expected).view()) << seed << " " << count;
+      }
+    }
+    cache_.remove_partition(key);
+  }
+}
+
 TEST_F(RowCacheTest, AppendedPartitionKeepsOnlyBlocksThatAreRead) {
   const HashedKey key = cache_.hash_key(make_key("large"));
   cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});

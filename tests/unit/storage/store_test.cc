@@ -36,6 +36,19 @@ TEST_F(StoreTest, CachesAbsentPartitionOnSecondMissAndWritesThrough) {
   EXPECT_EQ(get_statistics().cache_hit_count, 2);
 }
 
+TEST_F(StoreTest, AnswersUnknownKeyWithoutSuspending) {
+  append_rows(make_key("flushed"), 1, 0, 1);
+  ASSERT_OK(flush_memtables());
+  append_rows(make_key("unflushed"), 1, 0, 1);
+  run_task([&] {
+    ReadResult result{.live_row_count = 1};
+    EXPECT_FALSE(store_->try_read_cached({make_key("flushed")}, result));
+    EXPECT_FALSE(store_->try_read_cached({make_key("unflushed")}, result));
+    EXPECT_TRUE(store_->try_read_cached({make_key("unknown")}, result));
+    EXPECT_EQ(result.live_row_count, 0);
+  });
+}
+
 TEST_F(StoreTest, ConcurrentMissesShareOneDiskRead) {
   const PartitionKey key = make_key("key");
   append_rows(key, 4, 0, 2);

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "runtime/intrusive_list.h"
+
+namespace widecore::storage {
+
+// Decides which entries a cache keeps: W-TinyLFU with a size-aware score and an adaptive window.
+// journal/cache-policy.md compares it with the alternatives.
+//
+// A new entry joins the *window*, which keeps recent entries. It leaves the window for the *main
+// queue* if its reads per byte exceed those of the worst entry that a sweep of that queue has
+// found. A *ghost* remembers the read count of an evicted entry. All counts are halved at the end
+// of each *epoch*. A miss of a recently evicted key enlarges the queue from which it was evicted.
+// Ownership: one core. The policy links nodes, but does not own them.
+class CachePolicy {
+ public:
+  static constexpr uint8_t kMaxReadCount = 31;
+
+  class Node : public ListNode {
+   public:
+    uint64_t hash = 0;
+
+   private:
+    friend class CachePolicy;
+    struct State {
+      uint64_t size_bytes : 40 = 0;
+      uint64_t read_count : 5 = 0;  // As of `epoch`.
+      uint64_t is_in_window : 1 = true;
+      uint64_t was_read : 1 = false;  // Since it last reached the end of the window.
+      uint64_t epoch : 8 = 0;
+      uint64_t trim_epoch : 8 = 0;
+    } state_;
+  };
+  // Frees the parts of an entry that were not used since the previous call, and returns its size.
+  using TrimFunction = absl::FunctionRef<size_t(Node&)>;
+
+  // The ghost table is sized once, for `max_capacity_bytes`, which is also the first capacity.
+  explicit CachePolicy(size_t max_capacity_bytes);
+
+  void set_capacity(size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  size_t get_capacity_bytes() const { return capacity_bytes_; }
+  // Of the nodes and the ghost table.
+  size_t get_memory_bytes() const {
+    return window_bytes_ + main_bytes_ + ghost_sets_.size() * sizeof(GhostSet);
+  }
+  size_t get_node_count() const { return node_count_; }
+  uint8_t get_read_count(const Node& node) const {
+    return decay_count(node.state_.read_count, node.state_.epoch);
+  }
+
+  void record_read(Node& node) {
+    node.state_.read_count = std::min<uint8_t>(get_read_count(node) + 1, kMaxReadCount);
+    node.state_.epoch = epoch_;
+    node.state_.was_read = true;
+    ++epoch_progress_;
+  }
+  // Adds the node of a key that was just missed. `node.hash` must be set.
+  void insert_node(Node& node, size_t size_bytes);
+  void resize_node(Node& node, size_t size_bytes);
+  // `replacement` takes the position, hash and size of `node`, which is then unlinked.
+  static void replace_node(Node& node, Node& replacement);
+  void remove_node(Node& node);
+  // Removes and returns the least useful node, with a bounded amount of work. There must be one.
+  Node& evict_node(TrimFunction trim_entry);
+
+  // Starts loading what the insertion of `hash` and the next eviction touch. Returns the node that
+  // is most likely to be evicted next, or null.
+  const Node* prepare_insertion(uint64_t hash, TrimFunction trim_entry);
+
+ private:
+  struct Ghost {
+    uint16_t hash_suffix = 0;
+    uint8_t read_count : 5 = 0;  // As of `epoch`.
+    uint8_t was_in_window : 1 = false;
+    uint8_t epoch = 0;
+    uint32_t evicted_units = 0;  // The value of evicted_units_ at its eviction.
+  };
+  struct alignas(64) GhostSet {
+    std::array<Ghost, 8> ghosts;
+  };
+
+  uint8_t decay_count(uint8_t count, uint8_t count_epoch) const {
+    return count >> std::min<uint8_t>(epoch_ - count_epoch, 5);
+  }
+  size_t& get_queue_bytes(const Node& node) {
+    return node.state_.is_in_window ? window_bytes_ : main_bytes_;
+  }
+  GhostSet& get_ghost_set(uint64_t hash);
+  // Returns the read count of the key's ghost, or 0, and removes the ghost.
+  uint8_t consume_ghost(uint64_t hash, size_t size_bytes);
+  void add_ghost(const Node& node);
+  double compute_score(const Node& node) const;
+  void advance_epoch_if_due();
+  void advance_sweep(TrimFunction trim_entry);
+  void move_to_main_queue(Node& node);
+  Node& select_victim(TrimFunction trim_entry);
+
+  std::vector<GhostSet> ghost_sets_;
+  size_t capacity_bytes_;
+  size_t window_target_bytes_;
+  IntrusiveList<Node> window_;
+  IntrusiveList<Node> main_;
+  // The node with the least score that the sweep has passed, if any. It counts as part of main_.
+  IntrusiveList<Node> main_victim_;
+  size_t sample_count_ = 0;  // The nodes from which main_victim_ was chosen.
+  size_t window_bytes_ = 0;
+  size_t main_bytes_ = 0;
+  size_t node_count_ = 0;
+  // The size of all that was evicted from the main queue and from the window. It wraps.
+  std::array<uint32_t, 2> evicted_units_{};
+  uint8_t epoch_ = 0;
+  size_t epoch_progress_ = 0;
+  int64_t epoch_growth_bytes_ = 0;
+};
+
+}  // namespace widecore::storage
