@@ -16,8 +16,8 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kPollInterval = 10ms;
-// Every witness observes its peers once a second.
-constexpr Duration kObservationDelay = 1500ms;
+// An idle witness observes four peers a second, and a cluster has at most seven nodes.
+constexpr Duration kObservationDelay = 2500ms;
 
 // Most of a log segment is sectors that were never used: zeros and a checksum.
 size_t measure_used_size(std::string_view path, std::string_view contents) {
