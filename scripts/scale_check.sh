@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the scale check of docs/scale.md with all nodes on this machine. It takes four minutes.
-# usage: scripts/scale_check.sh NODE_COUNT DIRECTORY    (11 to 250 nodes, and a new directory)
+# usage: scripts/scale_check.sh SIZE DIRECTORY    (11 to 250 nodes, and a new directory)
 source "$(dirname "$0")/common.sh"
 
 node_count=$1
@@ -8,7 +8,7 @@ directory=$2
 addresses=$(seq --separator , --format "${WIDECORE_ADDRESS_PREFIX:-127.0.0.}%g" "$node_count")
 mapfile -t cpus < <(python3 -c 'import os; print(*os.sched_getaffinity(0), sep="\n")')
 
-# usage: run_phase PHASE NODE_COUNT [OPTION...]
+# usage: run_phase PHASE SIZE [OPTION...]
 run_phase() {
   for ((index = 0; index < $2; index++)); do
     "$PYTHON_ENVIRONMENT/bin/python" tests/scale/node.py "$1" "${@:3}" --index $index \
@@ -20,6 +20,7 @@ run_phase() {
   wait
 }
 
+umask 077
 mkdir "$directory"
 od --address-radix=n --format=x8 --read-bytes=16 /dev/urandom | tr -d ' ' >"$directory/password"
 trap 'run_phase stop "$node_count"' EXIT
