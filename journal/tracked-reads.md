@@ -34,7 +34,7 @@ are noisy; the disk reads are not.
 1 to 2% of reads fall back to classic. On cached data there was **no measurable gain** (42.9 us per
 operation classic, 44.3 tracked, one run each at 120,000 operations/s). The guess that the second storage
 read mattered there was wrong: both protocols make the same exchange, and the kernel dominates. See
-`internode-batching.md`.
+`socket-batching.md`.
 
 ## Planted violations
 

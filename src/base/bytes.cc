@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <iterator>
+
+#include "base/block_pool.h"
 
 namespace widecore {
 
@@ -13,11 +16,16 @@ void ByteBuffer::grow(size_t min_capacity) {
 }
 
 void ByteBuffer::reallocate(size_t capacity) {
-  auto* data = static_cast<char*>(::operator new(capacity));
+  // Few distinct sizes keep the pool small.
+  if (capacity <= block_pool_detail::kMaxPooledBytes) capacity = std::bit_ceil(capacity);
+  auto* data = static_cast<char*>(allocate_pooled_block(capacity));
   if (size_ != 0) std::memcpy(data, data_, size_);
-  ::operator delete(std::exchange(data_, data));
+  if (data_ != nullptr) free_data();
+  data_ = data;
   capacity_ = capacity;
 }
+
+void ByteBuffer::free_data() { free_pooled_block(data_, capacity_); }
 
 std::string format_hex(Bytes bytes) {
   std::string text;

@@ -22,7 +22,9 @@ class ByteBuffer {
     ByteBuffer(std::move(other)).swap(*this);
     return *this;
   }
-  ~ByteBuffer() { ::operator delete(data_); }
+  ~ByteBuffer() {
+    if (data_ != nullptr) free_data();
+  }
 
   char* data() { return data_; }
   const char* data() const { return data_; }
@@ -65,6 +67,7 @@ class ByteBuffer {
  private:
   void grow(size_t min_capacity);
   void reallocate(size_t capacity);
+  void free_data();
 
   char* data_ = nullptr;
   size_t size_ = 0;

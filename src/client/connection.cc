@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kStreamCount = 32768;
 constexpr size_t kStreamFieldOffset = 2;
+constexpr Duration kSendInterval = 150us;
 constexpr size_t kMaxResponseSize = 256_MiB;
 
 }  // namespace
@@ -22,7 +23,9 @@ void PendingRequest::complete(Result<Response> outcome) {
 }
 
 Connection::Connection(Socket socket)
-    : socket_(std::move(socket)), address_(socket_.get_remote_address()) {}
+    : socket_(std::move(socket)), address_(socket_.get_remote_address()) {
+  socket_.set_batching_intervals({.send = kSendInterval});
+}
 
 Task<Result<std::shared_ptr<Connection>>> Connection::open(Socket socket,
                                                            protocol::Credentials credentials,

@@ -22,29 +22,39 @@ inline constexpr Bytes kMinPosition = "";
 inline constexpr Bytes kMaxPosition = "\xff";
 inline constexpr size_t kMaxFixedComponentSize = 32;
 
-// The positions from the boundary `start` up to, but excluding, the boundary `end`.
-struct PositionRange {
-  Bytes start = kMinPosition;
-  Bytes end = kMaxPosition;
-
-  bool is_empty() const { return start >= end; }
-  bool operator==(const PositionRange&) const = default;
-};
-
-inline PositionRange intersect_range(PositionRange left, PositionRange right) {
-  return {std::max(left.start, right.start), std::min(left.end, right.end)};
-}
-
 // Equals left.compare(right) in sign, and is faster for short strings.
 inline int compare_positions(Bytes left, Bytes right) {
   const size_t size = std::min(left.size(), right.size());
-  if (size < 8) return left.compare(right);
+  if (size < 8) {
+    for (size_t offset = 0; offset < size; ++offset) {
+      if (left[offset] != right[offset])
+        return static_cast<uint8_t>(left[offset]) - static_cast<uint8_t>(right[offset]);
+    }
+    return (left.size() > right.size()) - (left.size() < right.size());
+  }
   for (size_t offset = 0;; offset = std::min(offset + 8, size - 8)) {
     const auto left_word = load_big_endian<uint64_t>(left.data() + offset);
     const auto right_word = load_big_endian<uint64_t>(right.data() + offset);
     if (left_word != right_word) return left_word < right_word ? -1 : 1;
     if (offset == size - 8) return (left.size() > right.size()) - (left.size() < right.size());
   }
+}
+
+inline bool has_prefix(Bytes position, Bytes prefix) {
+  return compare_positions(position.substr(0, prefix.size()), prefix) == 0;
+}
+
+// The positions from the boundary `start` up to, but excluding, the boundary `end`.
+struct PositionRange {
+  Bytes start = kMinPosition;
+  Bytes end = kMaxPosition;
+
+  bool is_empty() const { return compare_positions(start, end) >= 0; }
+  bool operator==(const PositionRange&) const = default;
+};
+
+inline PositionRange intersect_range(PositionRange left, PositionRange right) {
+  return {std::max(left.start, right.start), std::min(left.end, right.end)};
 }
 
 // These append one component. `value` must already order as unsigned bytes; an empty value sorts

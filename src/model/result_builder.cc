@@ -61,12 +61,13 @@ void ResultBuilder::consume_block(Bytes block, PositionRange covered) {
     block = uncovered_entries;
   }
   const auto is_boundary_covered = [&] {
-    return slice_.is_reversed ? covered.start < get_boundary() : get_boundary() < covered.end;
+    return slice_.is_reversed ? compare_positions(covered.start, get_boundary()) < 0
+                              : compare_positions(get_boundary(), covered.end) < 0;
   };
-  WIDECORE_ASSERT(
-      is_boundary_covered() && covered.start <= get_boundary() && get_boundary() <= covered.end,
-      "covered=[{}, {}) does not include boundary={}", format_hex(covered.start),
-      format_hex(covered.end), format_hex(get_boundary()));
+  WIDECORE_ASSERT(is_boundary_covered() && compare_positions(covered.start, get_boundary()) <= 0 &&
+                      compare_positions(get_boundary(), covered.end) <= 0,
+                  "covered=[{}, {}) does not include boundary={}", format_hex(covered.start),
+                  format_hex(covered.end), format_hex(get_boundary()));
   EntryCursor entry(block);
   do {
     if (slice_.is_reversed) {
@@ -109,9 +110,18 @@ void ResultBuilder::read_forward(EntryCursor& entry, Bytes end) {
     entry.advance();
     if (!completes_group && !is_full) continue;
 
+    const Bytes group =
+        completes_group ? get_prefix(position, slice_.group_component_count) : Bytes();
+    if (!range_tombstone && !is_full) [[likely]] {
+      // The next row needs no boundary unless a range tombstone must be cut there.
+      while (entry.is_valid() && has_prefix(entry.get_position(), group)) entry.advance();
+      if (entry.is_valid() && !entry.get_range_tombstone() &&
+          compare_positions(entry.get_position(), end) < 0)
+        continue;
+    }
     if (range_tombstone || !completes_group) set_boundary_after(get_row_prefix(position));
     if (range_tombstone) writer_.append_marker(get_boundary(), range_tombstone);
-    if (completes_group) set_boundary_after(get_prefix(position, slice_.group_component_count));
+    if (completes_group) set_boundary_after(group);
     if (is_full) return finish_result(true);
     if (compare_positions(get_boundary(), end) >= 0) return;
     open_at_boundary();

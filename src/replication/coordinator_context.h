@@ -4,6 +4,7 @@
 #include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/hot_keys/read_coalescer.h"
 #include "replication/local_replica.h"
+#include "replication/read_batcher.h"
 #include "replication/replica_directory.h"
 
 namespace widecore::replication {
@@ -56,6 +57,7 @@ struct CoordinatorContext {
                          }};
   ReadCoalescer read_coalescer;
   Semaphore background_read_repair_slots{64};
+  ReadBatcher read_batcher{*this};
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
   uint64_t fence_count = 0;
 };

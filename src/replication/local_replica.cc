@@ -26,6 +26,7 @@ LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, Delivery
     : store_(store), deliveries_(deliveries), metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
   rpc.register_raw_handler(kReadVerb, std::bind_front(&LocalReplica::handle_read, this));
+  rpc.register_raw_handler(kCheckVerb, std::bind_front(&LocalReplica::handle_checks, this));
   rpc.register_raw_handler(kScanVerb, [this](const rpc::Responder& responder, Bytes payload) {
     metrics_.replica_scans.increment();
     spawn(kScanVerb.scheduling_class, serve_request(responder, kScanVerb, ByteBuffer(payload)));
@@ -84,6 +85,36 @@ void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
   } else {
     spawn(kReadVerb.scheduling_class, serve_request(responder, kReadVerb, ByteBuffer(payload)));
   }
+}
+
+void LocalReplica::handle_checks(const rpc::Responder& responder, Bytes payload) {
+  const Result<CheckMask> mask = check_keys(payload);
+  if (!mask) return responder.send_error(mask.error());
+  responder.send_response([&](ByteBuffer& output) { serialize_into(output, *mask); });
+}
+
+Result<CheckMask> LocalReplica::check_keys(Bytes payload) {
+  ByteReader reader(payload);
+  const uint64_t coordinator = reader.read_varint();
+  absl::InlinedVector<PartitionKey, kMaxCheckCount> keys;
+  while (!reader.is_at_end() && keys.size() < kMaxCheckCount) {
+    keys.push_back(read_checked_key(reader));
+    deliveries_.prefetch_last_write(keys.back());
+  }
+  if (reader.has_failed() || !reader.is_at_end() || !std::in_range<NodeId>(coordinator)) {
+    return make_error(ErrorCode::protocol_error, "malformed check request");
+  }
+  CheckMask mask = 0;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const PartitionKey& key = keys[index];
+    RETURN_IF_ERROR(validate_ownership(key.token));
+    // An error makes the coordinator ask another replica.
+    RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));
+    mask |= CheckMask{deliveries_.is_delivered(coordinator, deliveries_.get_last_write(key))}
+            << index;
+  }
+  metrics_.replica_checks.increment(std::popcount(mask));
+  return mask;
 }
 
 // Runs in the same task slice as the end of the read, so `result` is the partition's current state.

@@ -65,6 +65,8 @@ class LocalReplica final : private storage::WriteListener {
   void handle_write(const rpc::Responder& responder, Bytes payload);
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
   void handle_read(const rpc::Responder& responder, Bytes payload);
+  void handle_checks(const rpc::Responder& responder, Bytes payload);
+  Result<CheckMask> check_keys(Bytes payload);
   Task<> serve_request(rpc::Responder responder, rpc::Verb verb, ByteBuffer request);
   Task<Result<ByteBuffer>> execute_read(ByteBuffer payload, Semaphore::Permit permit);
   Task<Result<ByteBuffer>> execute_scan(ByteBuffer payload, Semaphore::Permit permit);

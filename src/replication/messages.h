@@ -16,6 +16,7 @@ inline constexpr rpc::Verb kScanVerb{66, rpc::Lane::bulk, SchedulingClass::scan}
 inline constexpr rpc::Verb kForwardVerb{67, rpc::Lane::foreground, SchedulingClass::read};
 inline constexpr rpc::Verb kWatermarkVerb{68, rpc::Lane::foreground, SchedulingClass::write};
 inline constexpr rpc::Verb kReplayVerb{69, rpc::Lane::bulk, SchedulingClass::catch_up};
+inline constexpr rpc::Verb kCheckVerb{70, rpc::Lane::foreground, SchedulingClass::read};
 
 inline uint64_t compute_digest(const ReadResult& result) {
   return compute_hash(result.partition,
@@ -24,12 +25,10 @@ inline uint64_t compute_digest(const ReadResult& result) {
 
 enum class ReadMode : uint8_t {
   // The response is empty if the replica's result has the expected digest, and otherwise a
-  // serialized
-  // ReadResult, so a mismatch needs no second round trip.
+  // serialized ReadResult, so a mismatch needs no second round trip.
   classic,
   // The response is kNothingPendingResponse, without a read, if the coordinator has synced all that
-  // the
-  // replica has of the partition. Otherwise it is that of a classic read.
+  // the replica has of the partition. Otherwise it is that of a classic read.
   check,
   // The response is a serialized ReadResult if the coordinator has synced all of it, and otherwise
   // empty.
@@ -59,6 +58,21 @@ inline ReadRequest read_read_request(ByteReader& reader) {
   auto fields = std::tie(request.expected_digest, request.mode, request.coordinator);
   deserialize_from(reader, fields);
   return request;
+}
+
+// A request of kCheckVerb is the coordinator's node id and up to kMaxCheckCount keys. Bit i of the
+// response is set if the coordinator has synced all that the replica has of key i.
+using CheckMask = uint64_t;
+inline constexpr size_t kMaxCheckCount = 64;
+
+// A check does not depend on the key's bytes.
+inline void append_checked_key(ByteBuffer& output, const PartitionKey& key) {
+  append_varint(output, key.table_id);
+  append_little_endian(output, key.token);
+}
+
+inline PartitionKey read_checked_key(ByteReader& reader) {
+  return {.table_id = reader.read_varint(), .token = reader.read_little_endian<Token>()};
 }
 
 }  // namespace widecore::replication

@@ -11,7 +11,7 @@ namespace {
 constexpr int kMaxWriteReconnectCount = 4;
 
 // Holds a typical result without growing.
-constexpr size_t kInitialResultCapacity = 3_KiB;
+constexpr size_t kInitialResultCapacity = 4_KiB;
 // A tracked read waits this long for its data replica before it tries others, within the hedge
 // budget. That costs reads of cold caches, so the delay is well above a disk read.
 constexpr Duration kDataReplicaTimeout = 1500us;
@@ -153,11 +153,20 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(context.plan_request(replica_map, key.token, options, Operation::read, plan));
   const NodeId local_node = plan.replicas[0].node;
-  const ReadStart start(context, key);
   ReadResult local_result;
   local_result.partition.reserve(kInitialResultCapacity);
   bool is_tracked = can_track_read(context, plan, command, options.consistency);
-  bool is_cached = context.local_replica.try_read_cached(command, local_result);
+  auto outcome = ReadBatcher::Outcome::unconfirmed;
+  if (is_tracked)
+    outcome = co_await context.read_batcher.try_read(plan, command, local_result, options.deadline);
+  if (outcome == ReadBatcher::Outcome::confirmed) {
+    context.metrics.local_tracked_reads.increment();
+    co_return local_result;
+  }
+
+  const ReadStart start(context, key);
+  bool is_cached = outcome != ReadBatcher::Outcome::uncached &&
+                   context.local_replica.try_read_cached(command, local_result);
 
   if (is_tracked && !is_cached) {
     if (const size_t index = choose_data_replica(replica_map, plan, key)) {

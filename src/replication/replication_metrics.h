@@ -44,6 +44,9 @@ struct ReplicationMetrics {
   Counter& replica_writes = register_replica_request("write");
   Counter& replica_scans = register_replica_request("scan");
 
+  Counter& unconfirmed_reads =
+      register_counter("widecore_coordinator_unconfirmed_reads_total",
+                       "Cached reads that took a second round because their batched check failed.");
   Counter& hedges = register_counter("widecore_coordinator_hedges_total",
                                      "Reads sent to a spare replica after the hedge delay.");
   Counter& deferred_hedges = register_counter("widecore_coordinator_deferred_hedges_total",

@@ -10,7 +10,7 @@ namespace widecore::replication {
 
 // Collects the replicas' acknowledgements of one write. When its owner releases it, the round keeps
 // waiting for the remaining replicas in the background and then frees itself.
-class WriteRound final : private storage::WriteListener {
+class WriteRound final : public PoolAllocated, private storage::WriteListener {
  public:
   struct Releaser {
     void operator()(WriteRound* round) const { round->release_round(); }

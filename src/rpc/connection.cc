@@ -8,10 +8,6 @@ namespace widecore::rpc {
 namespace {
 
 constexpr Duration kLivenessInterval = 250ms;
-// The foreground load omits the kernel's share, so a core is already busy at this value.
-constexpr double kFullLoad = 0.3;
-constexpr double kMinAssumedLoad = 0.05;
-constexpr size_t kMaxRetainedBytes = 256_KiB;
 
 // Calls are refused when responses have filled the send queue to this multiple of its limit. The
 // reader never pauses instead, because two paused readers would deadlock.
@@ -23,7 +19,6 @@ Connection::Connection(Context& context, Peer& peer)
     : context_(context),
       peer_(peer),
       id_(++context.last_connection_id),
-      send_timer_([this] { send_held_output(); }),
       liveness_timer_([this] { check_liveness(); }) {
   context_.connection_count.add_value(1);
 }
@@ -56,17 +51,14 @@ Task<> Connection::run_outbound() {
   if (!socket) {
     close_connection(std::move(socket.error()));
   } else if (!close_reason_) {
-    socket_ = std::move(*socket);
-    is_connected_ = true;
-    send_held_output();
+    adopt_socket(std::move(*socket));
     co_await receive_frames();
   }
   fail_pending_calls();
 }
 
 Task<> Connection::run_inbound(Socket socket, Preamble preamble) {
-  socket_ = std::move(socket);
-  is_connected_ = true;
+  adopt_socket(std::move(socket));
   remote_instance_id_ = preamble.instance_id;
   const Acceptance acceptance{std::min(preamble.max_version, kProtocolVersion),
                               context_.instance_id};
@@ -83,42 +75,17 @@ void Connection::close_connection(Error reason) {
   log_debug("closed {}", reason.message);
   close_reason_ = std::move(reason);
   liveness_timer_.cancel();
-  send_timer_.cancel();
   socket_.close();
   peer_.detach_connection(*this, *close_reason_);
 }
 
-ByteBuffer& Connection::select_output() {
-  if (!is_connected_ || send_timer_.is_armed()) return held_output_;
-  ByteBuffer& output = socket_.get_output();
-  if (!output.empty()) return output;  // A send is due anyway.
-  if (get_cached_time() < next_send_time_) {
-    send_timer_.arm_at(next_send_time_);
-    return held_output_;
+void Connection::adopt_socket(Socket socket) {
+  socket_ = std::move(socket);
+  is_connected_ = true;
+  if (peer_.get_lane() == Lane::foreground) {
+    socket_.set_batching_intervals({.send = context_.options.max_send_interval});
   }
-  schedule_next_send();
-  return output;
-}
-
-void Connection::send_held_output() {
-  ByteBuffer& output = socket_.get_output();
-  if (output.empty()) {
-    output.swap(held_output_);
-  } else {
-    output.append(held_output_);
-  }
-  held_output_.clear();
-  if (held_output_.capacity() > kMaxRetainedBytes) held_output_ = {};
-  schedule_next_send();
-}
-
-// A send costs the kernel more than several requests cost this process, so a busy core trades a
-// little latency for larger batches. See journal/internode-batching.md.
-void Connection::schedule_next_send() {
-  if (peer_.get_lane() != Lane::foreground) return;
-  const double load = std::clamp(get_foreground_load() / kFullLoad, kMinAssumedLoad, 1.0);
-  next_send_time_ = get_cached_time() +
-                    std::chrono::duration_cast<Duration>(load * context_.options.max_send_interval);
+  socket_.get_output().append(std::exchange(held_output_, {}));
 }
 
 Task<> Connection::receive_frames() {

@@ -66,7 +66,8 @@ class Connection {
   bool send_frame(const Frame& header, Serializer&& append_payload) {
     context_.sent_frames.increment();
     is_reply_due_ |= header.kind != FrameKind::pong;
-    return append_frame(select_output(), header, append_payload);
+    return append_frame(is_connected_ ? socket_.get_output() : held_output_, header,
+                        append_payload);
   }
 
   // Makes `call` pending and returns its id.
@@ -94,9 +95,7 @@ class Connection {
     uint32_t generation = 0;  // Distinguishes a late response from one to the slot's next call.
   };
 
-  ByteBuffer& select_output();
-  void send_held_output();
-  void schedule_next_send();
+  void adopt_socket(Socket socket);
   Task<> receive_frames();
   void dispatch_frame(const Frame& frame);
   void dispatch_request(const Frame& frame);
@@ -113,10 +112,7 @@ class Connection {
   const uint64_t id_;
   Socket socket_;
   bool is_connected_ = false;
-  // Frames that wait for the socket to connect, or for `send_timer_`.
-  ByteBuffer held_output_;
-  MonotonicTime next_send_time_;
-  Timer send_timer_;
+  ByteBuffer held_output_;  // Frames that wait for the socket to connect.
   std::optional<uint64_t> remote_instance_id_;
   std::optional<Error> close_reason_;
   std::vector<CallSlot> slots_;

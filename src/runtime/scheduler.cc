@@ -42,4 +42,8 @@ void scheduler_detail::AdmissionTurn::await_suspend(std::coroutine_handle<> hand
   get_current_core().schedule_admission({handle, get_scheduling_class()});
 }
 
+void scheduler_detail::PhaseEnd::await_suspend(std::coroutine_handle<> handle) const {
+  get_current_core().schedule_at_phase_end({handle, get_scheduling_class()});
+}
+
 }  // namespace widecore

@@ -13,7 +13,7 @@ namespace widecore {
 // Selects the CPU and disk priority of a task. A task keeps its class across awaits, and the tasks
 // that it awaits or spawns inherit it. The main task starts in `system`.
 enum class SchedulingClass : uint8_t {
-  // Foreground: one FIFO queue that runs in every loop iteration.
+  // Foreground: these run in every loop iteration, and share its time equally.
   system,
   read,
   write,
@@ -81,6 +81,12 @@ struct AdmissionTurn {
   void await_resume() const noexcept {}
 };
 
+struct PhaseEnd {
+  bool await_ready() const noexcept { return false; }
+  void await_suspend(std::coroutine_handle<> handle) const;
+  void await_resume() const noexcept {}
+};
+
 template <typename T>
 DetachedTask run_detached(Task<T> task) {
   static_cast<void>(co_await task);
@@ -104,6 +110,10 @@ SchedulingClass exchange_scheduling_class(SchedulingClass scheduling_class);
 // but it also lets all other foreground tasks run first. An overloaded core then finishes the
 // requests that it has, its peers' among them, and leaves the excess unread.
 [[nodiscard]] inline scheduler_detail::AdmissionTurn wait_for_admission_turn() { return {}; }
+
+// Awaitable, for a foreground task that batches the work of others: it continues after the other
+// foreground tasks of this loop iteration, and before their output is sent.
+[[nodiscard]] inline scheduler_detail::PhaseEnd wait_for_phase_end() { return {}; }
 
 // Runs `task` in `scheduling_class` and continues in the caller's class.
 template <typename T>

@@ -46,7 +46,8 @@ Task<Result<ByteBuffer>> AcceptedConnection::read_preamble(size_t size, Duration
 }
 
 bool Socket::InputAwaiter::await_ready() {
-  stream.prepare_input();
+  // Moving the staged input resumes receiving, so it waits until the reader needs it.
+  if (stream.get_input_size() < min_bytes) stream.prepare_input();
   return stream.get_input_size() >= min_bytes || !stream.can_receive();
 }
 
@@ -89,9 +90,18 @@ void Socket::consume_input(size_t size) {
   stream_->consumed_bytes_ += size;
 }
 
+void Socket::set_batching_intervals(BatchingIntervals intervals) {
+  stream_->set_batching_intervals(intervals);
+}
+
 ByteBuffer& Socket::get_output() {
   stream_->request_flush();
   return stream_->output_;
+}
+
+void Socket::expedite_output() {
+  stream_->next_send_time_ = {};
+  stream_->request_flush();
 }
 
 size_t Socket::get_unsent_bytes() const { return stream_->get_unsent_bytes(); }

@@ -19,6 +19,15 @@ class ListenerHandle;
 class SocketStream;
 class UnattachedSocket;
 
+// A send or a receive costs the kernel more than several requests cost this process, so a busy core
+// trades latency for larger batches. These are the least times between two of them on one socket
+// when its core is fully loaded. They shrink with the load, to nothing on a lightly loaded core.
+// See journal/socket-batching.md.
+struct BatchingIntervals {
+  Duration send{};
+  Duration receive{};
+};
+
 // A connection that belongs to no core yet, so it may be moved to another core. Destruction closes
 // it.
 class AcceptedConnection {
@@ -76,10 +85,15 @@ class Socket {
   Bytes get_input() const;
   void consume_input(size_t size);
 
-  // Bytes appended to the returned buffer are sent at the end of this loop iteration, in one send.
-  // It may already hold other messages. Call again after every suspension. Once the connection has
-  // ended, output is discarded.
+  // Call it before the first wait_for_input(). By default both intervals are zero.
+  void set_batching_intervals(BatchingIntervals intervals);
+
+  // Bytes appended to the returned buffer are sent at the end of this loop iteration, or of the
+  // send interval, in one send. It may already hold other messages. Call again after every
+  // suspension. Once the connection has ended, output is discarded.
   ByteBuffer& get_output();
+  // Ends the current send interval.
+  void expedite_output();
   // The bytes that the kernel has not accepted yet. Writers bound this themselves.
   size_t get_unsent_bytes() const;
   // Waits until get_unsent_bytes() is at most `max_unsent_bytes`. Returns false if the connection

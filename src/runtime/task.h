@@ -7,6 +7,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/block_pool.h"
+
 namespace widecore {
 
 template <typename T = void>
@@ -14,13 +16,7 @@ class Task;
 
 namespace task_detail {
 
-// Allocates coroutine frames from the thread's size-class free lists.
-struct PooledFrame {
-  static void* operator new(size_t size);
-  static void operator delete(void* frame, size_t size) noexcept;
-};
-
-struct PromiseBase : PooledFrame {
+struct PromiseBase : PoolAllocated {
   struct FinalAwaiter : std::suspend_always {
     template <typename Promise>
     std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) noexcept {
@@ -104,7 +100,7 @@ class [[nodiscard]] Task {
 // The return type of a coroutine that starts when it is called and frees itself when it ends. It
 // is the cheaper form of spawn(), with one frame instead of two.
 struct DetachedTask {
-  struct promise_type : task_detail::PooledFrame {
+  struct promise_type : PoolAllocated {
     DetachedTask get_return_object() noexcept { return {}; }
     std::suspend_never initial_suspend() noexcept { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }

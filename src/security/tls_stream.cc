@@ -28,6 +28,11 @@ class TlsStream final : public SocketStream {
     tasks_.spawn(send_records(bytes.substr(0, kMaxStepBytes)));
   }
   void resume_receiving() override { input_capacity_.notify_all(); }
+  // Sends are batched before encryption, into one record.
+  void set_batching_intervals(BatchingIntervals intervals) override {
+    SocketStream::set_batching_intervals({.send = intervals.send});
+    transport_.set_batching_intervals({.receive = intervals.receive});
+  }
   void close_transport() override {
     transport_.close();
     input_capacity_.notify_all();

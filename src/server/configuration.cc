@@ -105,6 +105,9 @@ std::vector<Setting> build_settings() {
       define_setting("max_frame_size", &C::max_frame_size, {64_KiB}, {256_MiB},
                      "The largest CQL request. At most 1/32 of memory_per_core takes effect."),
       define_setting(
+          "cql_batching_interval_us", &C::cql_batching_interval_us, 0, 10000,
+          "The time between a fully loaded core's sends to a client. It shrinks with the load."),
+      define_setting(
           "internode_send_interval_us", &C::internode_send_interval_us, 0, 10000,
           "The time between a fully loaded core's sends to a replica. It shrinks with the load."),
       define_setting("tracked_reads", &C::tracked_reads,

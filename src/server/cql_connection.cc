@@ -263,7 +263,12 @@ void CqlConnection::record_latency(const RequestState& state) {
   Histogram& histogram = operation == OperationKind::read           ? metrics.read_latency
                          : operation <= OperationKind::logged_batch ? metrics.write_latency
                                                                     : metrics.other_latency;
-  histogram.record_value(to_microseconds(get_monotonic_time() - state.start_time));
+  const Duration latency = get_monotonic_time() - state.start_time;
+  histogram.record_value(to_microseconds(latency));
+  // A read that has missed its batch would otherwise wait for a third interval.
+  if (operation == OperationKind::read && latency > server_.options_.batching_interval * 3 / 2) {
+    socket_.expedite_output();
+  }
 }
 
 void CqlConnection::send_event(const protocol::ServerEvent& event) {

@@ -138,6 +138,7 @@ void create_client_services(CoreServices& services, const Configuration& configu
                        configuration.shard_aware_port},
           .request_memory_bytes = request_memory_bytes,
           .max_frame_size = std::min(configuration.max_frame_size.bytes, request_memory_bytes),
+          .batching_interval = configuration.cql_batching_interval_us * 1us,
           .authenticator = services.security->authenticator.get(),
           .tls = configuration.cql_tls ? services.security->tls.get() : nullptr});
   publish_cluster_events(cluster, *services.cql_server);

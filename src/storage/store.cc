@@ -369,6 +369,10 @@ Task<> Store::wait_for_accepted_writes() {
   while (get_durable_sequence() < sequence) co_await components_.log.get_queue_progress().wait();
 }
 
+void Store::prefetch_read(const ReadCommand& command, PrefetchStage stage) const {
+  components_.cache.prefetch_read(command, stage);
+}
+
 bool Store::try_read_cached(const ReadCommand& command, ReadResult& result) {
   components_.assert_ownership(command.key.token);
   if (components_.live_tables.is_dropped(command.key.table_id)) return false;

@@ -9,6 +9,7 @@
 #include "runtime/task.h"
 #include "storage/log_record.h"
 #include "storage/lsm/lsm_options.h"
+#include "storage/memory/allocation.h"
 #include "storage/sstable/token_span.h"
 #include "storage/store_options.h"
 
@@ -64,6 +65,8 @@ class Store {
   // Completes when every write that is in the queue at the call is durable and visible.
   Task<> wait_for_accepted_writes();
 
+  // Starts loading what try_read_cached() touches into the CPU cache.
+  void prefetch_read(const ReadCommand& command, PrefetchStage stage) const;
   // Serves `command` if the row cache holds all that it needs, or if the partition is known not to
   // exist. Otherwise returns false, with `result` unspecified, and the caller uses
   // read_partition().

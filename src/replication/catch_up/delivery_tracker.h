@@ -77,10 +77,10 @@ class DeliveryTracker {
 
  private:
   // Reports leave with other traffic on a busy core; the delay bounds their rate.
-  static constexpr Duration kReportDelay = 2ms;
+  static constexpr Duration kReportDelay = 1ms;
 
-  // Partitions that share a slot only cause needless classic reads: about 1% at 50,000 writes/s.
-  static constexpr size_t kLastWriteSlotCount = 16384;
+  // Partitions that share a slot only cause needless classic reads: about 0.2% at 50,000 writes/s.
+  static constexpr size_t kLastWriteSlotCount = 65536;
 
   // The low bits of a token select its preferred replica, and the high bits its core.
   static size_t get_slot_index(const PartitionKey& key) {

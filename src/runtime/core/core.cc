@@ -11,12 +11,17 @@ constexpr Duration kTimeSlice = 80us;
 constexpr Duration kMaxForegroundPhase = 200us;
 // A core whose other foreground work never ends still runs one admission slice this often.
 constexpr Duration kMaxAdmissionDelay = 500us;
+constexpr Duration kForcedAdmissionSlice = 20us;
 // Bounds an iteration also when the clock stands still, as it does in a simulation.
 constexpr size_t kMaxTasksPerPhase = 1024;
 constexpr Duration kMinChargedTime = 1us;
 constexpr Duration kLoadWindow = 10ms;
+// Batching starts at the first foreground load, and has its full intervals from the second.
+constexpr double kMinBatchingLoad = 0.3;
+constexpr double kFullBatchingLoad = 0.8;
 constexpr uint32_t kForegroundShares = 1000;
 constexpr uint32_t kDefaultShares = 100;
+constexpr size_t kFirstBackgroundIndex = std::to_underlying(SchedulingClass::flush);
 
 }  // namespace
 
@@ -28,17 +33,16 @@ Core::Core(Backend& backend, const CoreIdentity& identity)
 void Core::schedule_task(ReadyTask task) {
   if (this != current_core) [[unlikely]]
     backend_.handle_external_wakeup();
-  if (!is_background(task.scheduling_class)) {
-    foreground_tasks_.push_back(task);
-    return;
-  }
-  BackgroundQueue& queue = background_queues_[std::to_underlying(task.scheduling_class)];
+  const bool is_foreground = !is_background(task.scheduling_class);
+  ClassQueue& queue = queues_[std::to_underlying(task.scheduling_class)];
   if (queue.tasks.empty()) {
     // A class earns no credit while it has no work.
-    queue.virtual_time = std::max(queue.virtual_time, foreground_virtual_time_ - kTimeSlice);
+    const Duration current_time =
+        is_foreground ? last_class_virtual_time_ : foreground_virtual_time_ - kTimeSlice;
+    queue.virtual_time = std::max(queue.virtual_time, current_time);
   }
   queue.tasks.push_back(task.handle);
-  ++background_task_count_;
+  ++(is_foreground ? foreground_task_count_ : background_task_count_);
 }
 
 void Core::schedule_admission(ReadyTask task) {
@@ -53,8 +57,8 @@ void Core::schedule_flush(SocketStream& stream) {
 }
 
 bool Core::has_ready_work() const {
-  return !foreground_tasks_.empty() || !admission_tasks_.empty() || background_task_count_ > 0 ||
-         !sockets_to_flush_.empty();
+  return foreground_task_count_ > 0 || !admission_tasks_.empty() || !phase_end_tasks_.empty() ||
+         background_task_count_ > 0 || !sockets_to_flush_.empty();
 }
 
 void Core::run_task(ReadyTask task) {
@@ -68,6 +72,42 @@ void Core::run_task(ReadyTask task) {
   if (run_time > longest_task_.run_time) longest_task_ = {run_time, task.scheduling_class};
 }
 
+size_t Core::select_class_index(size_t first, size_t end) const {
+  size_t selected = end;
+  for (size_t index = first; index < end; ++index) {
+    if (queues_[index].tasks.empty()) continue;
+    if (selected == end || queues_[index].virtual_time < queues_[selected].virtual_time)
+      selected = index;
+  }
+  return selected;
+}
+
+// The classes get equal time. In one queue, a task that serves many requests, as the commit log's
+// does, would get one slice for each round of all reads, and never catch up under overload.
+void Core::run_next_foreground_task() {
+  const size_t class_index = select_class_index(0, kFirstBackgroundIndex);
+  ClassQueue& queue = queues_[class_index];
+  const std::coroutine_handle<> handle = queue.tasks.front();
+  queue.tasks.pop_front();
+  --foreground_task_count_;
+  last_class_virtual_time_ = queue.virtual_time;
+  const MonotonicTime start = cached_time_;
+  slice_deadline_ = start + kTimeSlice;
+  run_task({handle, static_cast<SchedulingClass>(class_index)});
+  queue.virtual_time += std::max(cached_time_ - start, Duration(1));
+}
+
+void Core::run_next_admission_task() {
+  const ReadyTask task = admission_tasks_.front();
+  admission_tasks_.pop_front();
+  admission_deadline_ = cached_time_ + kMaxAdmissionDelay;
+  slice_deadline_ =
+      cached_time_ + (foreground_task_count_ == 0 ? kTimeSlice : kForcedAdmissionSlice);
+  is_admitting_ = true;
+  run_task(task);
+  is_admitting_ = false;
+}
+
 size_t Core::run_foreground() {
   cached_time_ = backend_.read_clock();
   current_class = SchedulingClass::system;
@@ -77,20 +117,24 @@ size_t Core::run_foreground() {
 
   const MonotonicTime phase_deadline = cached_time_ + kMaxForegroundPhase;
   size_t task_count = 0;
-  while (!(foreground_tasks_.empty() && admission_tasks_.empty()) && !is_stopped_) {
-    is_admitting_ = !admission_tasks_.empty() &&
-                    (foreground_tasks_.empty() || cached_time_ >= admission_deadline_);
-    if (is_admitting_) admission_deadline_ = cached_time_ + kMaxAdmissionDelay;
-    std::deque<ReadyTask>& tasks = is_admitting_ ? admission_tasks_ : foreground_tasks_;
-    const ReadyTask task = tasks.front();
-    tasks.pop_front();
-    slice_deadline_ = cached_time_ + kTimeSlice;
-    run_task(task);
-    is_admitting_ = false;
+  while ((foreground_task_count_ > 0 || !admission_tasks_.empty()) && !is_stopped_) {
+    if (!admission_tasks_.empty() &&
+        (foreground_task_count_ == 0 || cached_time_ >= admission_deadline_)) {
+      run_next_admission_task();
+    } else {
+      run_next_foreground_task();
+    }
     ++task_count;
     if (is_slice_expired_ || cached_time_ >= phase_deadline || task_count == kMaxTasksPerPhase) {
       break;
     }
+  }
+  for (size_t count = phase_end_tasks_.size(); count > 0 && !is_stopped_; --count, ++task_count) {
+    const ReadyTask task = phase_end_tasks_.front();
+    phase_end_tasks_.pop_front();
+    is_slice_expired_ = false;
+    slice_deadline_ = cached_time_ + kTimeSlice;
+    run_task(task);
   }
   has_run_foreground_ = task_count > 0;
   return task_count;
@@ -101,6 +145,7 @@ size_t Core::flush_sockets() {
   for (; !sockets_to_flush_.empty() && !is_stopped_; ++socket_count) {
     sockets_to_flush_.pop_front().flush_output();
   }
+  has_run_foreground_ |= socket_count > 0;
   return socket_count;
 }
 
@@ -114,25 +159,20 @@ void Core::account_foreground_time() {
   if (cached_time_ - load_window_start_ >= kLoadWindow) {
     foreground_load_ = std::min(
         1.0, to_seconds(load_window_busy_time_) / to_seconds(cached_time_ - load_window_start_));
+    // Batching lowers the load, so the factor follows slowly in order not to oscillate.
+    const double target_factor =
+        (foreground_load_ - kMinBatchingLoad) / (kFullBatchingLoad - kMinBatchingLoad);
+    batching_factor_ = std::clamp((3 * batching_factor_ + target_factor) / 4, 0.0, 1.0);
     load_window_start_ = cached_time_;
     load_window_busy_time_ = {};
   }
 }
 
-Core::BackgroundQueue* Core::select_background_queue() {
-  if (background_task_count_ == 0) return nullptr;
-  BackgroundQueue* selected = nullptr;
-  for (BackgroundQueue& queue : background_queues_) {
-    if (queue.tasks.empty()) continue;
-    if (selected == nullptr || queue.virtual_time < selected->virtual_time) selected = &queue;
-  }
-  return selected;
-}
-
 size_t Core::run_background_slice() {
   account_foreground_time();
-  BackgroundQueue* const queue = select_background_queue();
-  if (queue == nullptr) return 0;
+  if (background_task_count_ == 0) return 0;
+  const size_t class_index = select_class_index(kFirstBackgroundIndex, kSchedulingClassCount);
+  ClassQueue* const queue = &queues_[class_index];
   const bool has_had_share = queue->virtual_time > foreground_virtual_time_;
   if (has_had_share && has_run_foreground_) return 0;
   // Idle time is free, but it is given back as soon as I/O completes.
@@ -140,7 +180,6 @@ size_t Core::run_background_slice() {
   is_slice_preemptible_ = has_had_share;
   is_slice_expired_ = false;
 
-  const size_t class_index = queue - background_queues_.data();
   const MonotonicTime start = cached_time_ = backend_.read_clock();
   slice_deadline_ = start + kTimeSlice;
   size_t task_count = 0;

@@ -53,8 +53,10 @@ class Core {
   void schedule_task(ReadyTask task);
   // See wait_for_admission_turn().
   void schedule_admission(ReadyTask task);
+  // See wait_for_phase_end().
+  void schedule_at_phase_end(ReadyTask task) { phase_end_tasks_.push_back(task); }
   bool has_admission_turn() {
-    return (is_admitting_ || (foreground_tasks_.empty() && admission_tasks_.empty())) &&
+    return (is_admitting_ || (foreground_task_count_ == 0 && admission_tasks_.empty())) &&
            !should_yield();
   }
   void schedule_flush(SocketStream& stream);
@@ -70,6 +72,10 @@ class Core {
   const CoreIdentity& get_identity() const { return identity_; }
   MonotonicTime get_cached_time() const { return cached_time_; }
   double get_foreground_load() const { return foreground_load_; }
+  // See BatchingIntervals.
+  Duration scale_batching_interval(Duration interval) const {
+    return std::chrono::duration_cast<Duration>(interval * batching_factor_);
+  }
   const ClassStatistics& get_statistics(SchedulingClass scheduling_class) const {
     return statistics_[std::to_underlying(scheduling_class)];
   }
@@ -86,15 +92,19 @@ class Core {
   Event termination_signal;
 
  private:
-  struct BackgroundQueue {
+  struct ClassQueue {
     std::deque<std::coroutine_handle<>> tasks;
-    // Run time divided by shares; the queue with the least runs next.
+    // Run time, divided by shares for a background class. Within the foreground classes, and within
+    // the others, the queue with the least runs next.
     Duration virtual_time{};
   };
 
   void run_task(ReadyTask task);
   void account_foreground_time();
-  BackgroundQueue* select_background_queue();
+  void run_next_foreground_task();
+  void run_next_admission_task();
+  // Requires a task in one of the classes from `first` to before `end`.
+  size_t select_class_index(size_t first, size_t end) const;
 
   Backend& backend_;
   const CoreIdentity identity_;
@@ -102,11 +112,13 @@ class Core {
   TimerQueue timers_;
   IntrusiveList<SocketStream> sockets_to_flush_;
 
-  std::deque<ReadyTask> foreground_tasks_;
+  std::array<ClassQueue, kSchedulingClassCount> queues_;
+  size_t foreground_task_count_ = 0;
+  Duration last_class_virtual_time_{};  // Of the foreground class that ran last.
   std::deque<ReadyTask> admission_tasks_;
+  std::deque<ReadyTask> phase_end_tasks_;
   MonotonicTime admission_deadline_;
   bool is_admitting_ = false;
-  std::array<BackgroundQueue, kSchedulingClassCount> background_queues_;
   size_t background_task_count_ = 0;
   Duration foreground_virtual_time_{};
   bool has_run_foreground_ = false;
@@ -120,6 +132,7 @@ class Core {
   MonotonicTime load_window_start_;
   Duration load_window_busy_time_{};
   double foreground_load_ = 0;
+  double batching_factor_ = 0;
   std::array<ClassStatistics, kSchedulingClassCount> statistics_;
   LongestTask longest_task_;
   Histogram* slice_histogram_ = nullptr;

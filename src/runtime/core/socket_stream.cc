@@ -10,7 +10,9 @@ SocketStream::SocketStream(const SocketAddress& local_address, const SocketAddre
     : core_(get_current_core()),
       local_address_(local_address),
       remote_address_(remote_address),
-      read_timer_([this] { reader_.wake(); }) {}
+      read_timer_([this] { reader_.wake(); }),
+      send_timer_([this] { request_flush(); }),
+      receive_timer_([this] { resume_receiving(); }) {}
 
 void SocketStream::prepare_input() {
   const size_t remaining = get_input_size();
@@ -46,6 +48,12 @@ void SocketStream::deliver_input(Bytes bytes) {
   if (get_input_size() >= awaited_bytes_) wake_reader();
 }
 
+void SocketStream::defer_receiving() {
+  const Duration interval = core_.scale_batching_interval(intervals_.receive);
+  if (interval != Duration::zero() && can_receive())
+    receive_timer_.arm_at(core_.get_cached_time() + interval);
+}
+
 void SocketStream::wake_reader() {
   read_timer_.cancel();
   reader_.wake();
@@ -69,21 +77,35 @@ void SocketStream::close() {
   if (std::exchange(is_closed_, true)) return;
   handle_failure(ECONNABORTED);
   unlink();
+  send_timer_.cancel();
+  receive_timer_.cancel();
   close_transport();
 }
 
 void SocketStream::request_flush() {
   if (state_ == State::failed) [[unlikely]] {
     output_.clear();
-  } else if (!is_linked()) {
+  } else if (is_linked()) {
+    return;
+  } else if (core_.get_cached_time() >= next_send_time_ || output_.size() >= kMaxBatchBytes) {
     core_.schedule_flush(*this);
+  } else if (!send_timer_.is_armed()) {
+    send_timer_.arm_at(next_send_time_);
   }
 }
 
 void SocketStream::flush_output() {
   if (state_ == State::failed || !sending_.empty() || output_.empty()) return;
   sending_.swap(output_);
+  send_timer_.cancel();
+  next_send_time_ = core_.get_cached_time() + core_.scale_batching_interval(intervals_.send);
   start_send(sending_);
+  // The send acknowledges the waiting input. A receive at another time would send an empty segment
+  // for that, which costs as much as a send.
+  if (is_receiving_deferred()) {
+    receive_timer_.cancel();
+    resume_receiving();
+  }
 }
 
 void SocketStream::complete_send(size_t sent_bytes) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "runtime/socket_address.h"
+#include "runtime/socket.h"
 #include "runtime/synchronization.h"
 
 namespace widecore {
@@ -22,12 +22,20 @@ class SocketStream : public ListNode {
 
   // Sends a prefix of `bytes`, and later calls complete_send() or handle_failure().
   virtual void start_send(Bytes bytes) = 0;
-  // Called when is_input_full() may have become false.
+  // Called when is_input_full() or is_receiving_deferred() may have become false.
   virtual void resume_receiving() = 0;
   // Called once. Later deliveries and completions are ignored.
   virtual void close_transport() = 0;
   // Called after close_transport(); deletes the stream once no operation refers to it.
   virtual void release_stream() = 0;
+
+  virtual void set_batching_intervals(BatchingIntervals intervals) { intervals_ = intervals; }
+
+  // A transport that batches receives calls defer_receiving() after each one that emptied the
+  // kernel's buffer, and starts none while is_receiving_deferred().
+  bool batches_receives() const { return intervals_.receive != Duration::zero(); }
+  void defer_receiving();
+  bool is_receiving_deferred() const { return receive_timer_.is_armed(); }
 
   void deliver_input(Bytes bytes);
   void handle_end_of_input();
@@ -40,6 +48,8 @@ class SocketStream : public ListNode {
   friend class Socket;
   enum class State : uint8_t { open, input_ended, failed };
   static constexpr size_t kMaxStagedInputBytes = 256_KiB;
+  // A larger batch saves nothing more, so it is sent before the end of the interval.
+  static constexpr size_t kMaxBatchBytes = 64_KiB;
   // An empty buffer with a larger capacity is freed.
   static constexpr size_t kMaxRetainedBytes = 512_KiB;
 
@@ -70,6 +80,11 @@ class SocketStream : public ListNode {
   ByteBuffer sending_;
   size_t sent_bytes_ = 0;
   ConditionVariable output_drained_;
+
+  BatchingIntervals intervals_;
+  MonotonicTime next_send_time_;
+  Timer send_timer_;
+  Timer receive_timer_;
 };
 
 }  // namespace widecore

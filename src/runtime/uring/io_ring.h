@@ -23,6 +23,7 @@ class CompletionHandler {
 class IoRing {
  public:
   static constexpr uint16_t kReceiveBufferGroup = 0;
+  static constexpr size_t kReceiveBufferBytes = 16_KiB;
 
   IoRing() = default;
   IoRing(const IoRing&) = delete;
@@ -60,7 +61,6 @@ class IoRing {
   static constexpr unsigned kSubmissionEntries = 256;
   static constexpr unsigned kCompletionEntries = 2048;
   static constexpr unsigned kReceiveBufferCount = 128;
-  static constexpr size_t kReceiveBufferBytes = 16_KiB;
 
   bool needs_kernel_entry() const {
     return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) !=

@@ -12,6 +12,7 @@ namespace widecore {
 namespace {
 
 constexpr Duration kMaxSleep = 10s;
+constexpr Duration kWallClockSampleInterval = 1ms;
 constexpr size_t kMaxQueuedLogMessages = 1024;
 
 struct LogRecord {
@@ -197,7 +198,17 @@ void UringBackend::wait_for_events() {
   idle_time_ += now - start;
 }
 
-WallTime UringBackend::read_wall_clock() { return read_system_clock(); }
+WallTime UringBackend::read_wall_clock() {
+  const MonotonicTime now = read_clock();
+  if (now - wall_clock_sample_time_ >= kWallClockSampleInterval) {
+    wall_clock_sample_ = read_system_clock();
+    // A sample during which the thread lost its CPU is not reused.
+    if (read_clock() - now < 2us) wall_clock_sample_time_ = now;
+    return wall_clock_sample_;
+  }
+  return wall_clock_sample_ +
+         std::chrono::floor<std::chrono::microseconds>(now - wall_clock_sample_time_);
+}
 
 bool UringBackend::is_slice_expired(MonotonicTime deadline, bool is_preemptible) {
   const MonotonicTime now = read_clock();

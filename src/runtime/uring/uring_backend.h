@@ -97,6 +97,8 @@ class UringBackend final : public Backend {
   std::vector<Channel*> unpublished_channels_;
 
   // The end of the last iteration that ran a task; polling lasts from then.
+  WallTime wall_clock_sample_;
+  MonotonicTime wall_clock_sample_time_;
   MonotonicTime last_activity_time_;
   Duration idle_time_{};
   uint64_t iteration_count_ = 0;

@@ -111,11 +111,13 @@ class UringStream final : public SocketStream {
   }
 
   void resume_receiving() override {
-    if (receive_.is_pending || !can_receive() || is_input_full()) return;
+    if (receive_.is_pending || !can_receive() || is_input_full() || is_receiving_deferred()) return;
     receive_.is_pending = true;
     is_receive_cancelled_ = false;
     driver_.get_ring().queue_request(&receive_, [&](io_uring_sqe* entry) {
-      io_uring_prep_recv_multishot(entry, socket_.get(), nullptr, 0, 0);
+      io_uring_prep_recv(entry, socket_.get(), nullptr, 0, 0);
+      // The first receive starts before the owner can enable batching.
+      if (has_received_ && !batches_receives()) entry->ioprio |= IORING_RECV_MULTISHOT;
       entry->flags |= IOSQE_BUFFER_SELECT;
       entry->buf_group = IoRing::kReceiveBufferGroup;
     });
@@ -127,6 +129,8 @@ class UringStream final : public SocketStream {
       ++driver_.get_statistics().receive_count;
       driver_.get_statistics().received_bytes += bytes.size();
       deliver_input(bytes);
+      has_received_ = true;
+      if (!receive_.is_pending && bytes.size() < IoRing::kReceiveBufferBytes) defer_receiving();
     }
     if (result == 0) return handle_end_of_input();
     if (result < 0 && result != -ENOBUFS && result != -ECANCELED && result != -EINTR) {
@@ -161,6 +165,7 @@ class UringStream final : public SocketStream {
   FileDescriptor socket_;
   Request<&UringStream::handle_receive> receive_{*this};
   Request<&UringStream::handle_send> send_{*this};
+  bool has_received_ = false;
   bool is_receive_cancelled_ = false;
   bool is_shut_down_ = false;
   bool is_released_ = false;

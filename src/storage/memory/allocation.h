@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 
 namespace widecore::storage {
 
@@ -17,6 +18,10 @@ constexpr size_t get_allocation_size(size_t size) {
 constexpr bool is_allocation_reusable(size_t capacity, size_t size) {
   return size <= capacity && size >= capacity / 2;
 }
+
+// The dependent memory loads of a cached read. Each stage needs the previous one to have completed,
+// so run a stage for several reads before the next.
+enum class PrefetchStage : uint8_t { bucket, entry, index, rows };
 
 // Starts loading `size` bytes into the CPU cache, so that the misses of a linked traversal overlap.
 inline void prefetch_bytes(const void* address, size_t size) {

@@ -24,6 +24,10 @@ __uint128_t get_boundary_prefix(Bytes boundary) {
   return __uint128_t{load_big_endian<uint64_t>(bytes)} << 64 | load_big_endian<uint64_t>(bytes + 8);
 }
 
+size_t estimate_block_count(const Slice& slice) {
+  return std::min(slice.row_limit / kEstimatedRowsPerBlock + 1, kMaxPrefetchedBlockCount);
+}
+
 }  // namespace
 
 // One allocation: this header, the start and end boundaries, and the entries.
@@ -177,10 +181,16 @@ void BlockList::prefetch_blocks(size_t first_index, size_t count) const {
   }
 }
 
+void BlockList::prefetch_slice(const Slice& slice) const {
+  if (slice.is_reversed) return;
+  ByteReader ranges(slice.ranges);
+  prefetch_blocks(ranges.is_at_end() ? 0 : find_index({read_range(ranges).start}),
+                  estimate_block_count(slice));
+}
+
 bool BlockList::feed_builder(ResultBuilder& builder, const Slice& slice) {
   const bool is_sequential = slice.group_component_count == 0 && !slice.is_reversed;
-  const size_t prefetch_count =
-      std::min(slice.row_limit / kEstimatedRowsPerBlock + 1, kMaxPrefetchedBlockCount);
+  const size_t prefetch_count = estimate_block_count(slice);
   if (!is_sequential || !slice.ranges.empty()) prefetch_index();
   for (size_t index = 0, prefetch_end = 0; !builder.is_finished(); ++index) {
     const ReadPoint point = get_read_point(builder, slice.is_reversed);

@@ -45,6 +45,7 @@ class BlockList {
   // Each of these starts loading what the next step of an access needs.
   void prefetch_index() const;
   void prefetch_block(ReadPoint point) const { prefetch_blocks(find_index(point), 1); }
+  void prefetch_slice(const Slice& slice) const;
 
   // Removes the blocks that were neither inserted nor read since the previous call.
   void remove_unused_blocks();

@@ -75,6 +75,22 @@ void RowCache::prepare_insertion(uint64_t hash) {
   }
 }
 
+void RowCache::prefetch_read(const ReadCommand& command, PrefetchStage stage) const {
+  const uint64_t hash = hash_key(command.key).hash;
+  if (stage == PrefetchStage::bucket) return prefetch_bucket(hash);
+  if (stage == PrefetchStage::entry) return prefetch_entry(hash);
+  const Entry* entry = find_entry_by_hash(hash);
+  if (entry == nullptr) return;
+  const BlockList* blocks = entry->get_blocks();
+  if (blocks == nullptr || GroupHeads::can_serve_slice(command.slice)) {
+    if (stage == PrefetchStage::rows) entry->prefetch_contents();
+  } else if (stage == PrefetchStage::index) {
+    blocks->prefetch_index();
+  } else {
+    blocks->prefetch_slice(command.slice);
+  }
+}
+
 bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
                               ByteBuffer* uncached_ranges) {
   Entry*& entry = find_link(key);

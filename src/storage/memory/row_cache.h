@@ -51,6 +51,7 @@ class RowCache {
   void prefetch_entry(uint64_t hash) const;
   void prefetch_contents(uint64_t hash) const;
   void prefetch_block(uint64_t hash, Bytes change) const;
+  void prefetch_read(const ReadCommand& command, PrefetchStage stage) const;
   // Starts loading what insert_block() and the eviction that it causes touch.
   void prepare_insertion(uint64_t hash);
 

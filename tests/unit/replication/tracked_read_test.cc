@@ -87,6 +87,44 @@ TEST_F(TrackedReadTest, CheckerReturnsWriteThatDataReplicaMissed) {
   EXPECT_THAT(cluster.read_rows(0, key).value(), ElementsAre("new"));
 }
 
+TEST_F(TrackedReadTest, BatchedCheckRejectsOnlyKeyWithPendingWrite) {
+  constexpr int kKeyCount = 100;  // More than one batch holds.
+  constexpr int kChangedIndex = 70;
+  std::vector<std::string> keys;
+  for (int index = 0; index < kKeyCount; ++index) {
+    keys.push_back(find_preferred_key(0, index));
+    ASSERT_OK(cluster.write_partition(0, keys.back(), make_row_write(1, 1, 10, keys.back()), all));
+    for (int count = 0; count < 3; ++count) ASSERT_OK(cluster.read_rows(0, keys.back()));
+  }
+  cluster.simulation.run_for(1s);
+  partition_nodes(0, 2);
+  ASSERT_OK(cluster.write_partition(2, keys[kChangedIndex], make_row_write(1, 1, 20, "new")));
+
+  std::vector<ReadCommand> commands;
+  commands.reserve(keys.size());
+  for (const std::string& read_key : keys)
+    commands.push_back({.key = make_partition_key(read_key), .now = kNow});
+  const auto count_frames = [&] {
+    return cluster.read_metric(0, "widecore_rpc_sent_frames_total");
+  };
+  const double old_frame_count = count_frames();
+  const auto results = cluster.simulation.run_task(cluster.get_machine(0), [&] {
+    std::vector<Task<Result<ReadResult>>> reads;
+    reads.reserve(commands.size());
+    for (const ReadCommand& command : commands) {
+      reads.push_back(cluster.get_node(0).coordinators[0]->read(
+          cluster.get_replica_map(), command, ReplicaCluster::make_options(quorum)));
+    }
+    return when_all(std::move(reads));
+  });
+  for (int index = 0; index < kKeyCount; ++index) {
+    EXPECT_THAT(list_row_values({}, results[index].value()),
+                ElementsAre(index == kChangedIndex ? "new" : keys[index]));
+  }
+  EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_unconfirmed_reads_total"), 1);
+  EXPECT_LT(count_frames() - old_frame_count, kKeyCount / 4);
+}
+
 TEST_F(TrackedReadTest, CheckerRemembersPendingWriteAfterFlushAndRestart) {
   struct PostponedReplay : PurgeHooks {
     Result<> admit_mutation(const PartitionKey&, const MutationStamp& stamp) const override {

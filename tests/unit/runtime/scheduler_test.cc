@@ -30,6 +30,24 @@ TEST_P(SchedulerTest, LongChainOfReadyTasksDoesNotGrowTheStack) {
   });
 }
 
+TEST_P(SchedulerTest, TaskDoesNotQueueBehindAllTasksOfAnotherForegroundClass) {
+  run_test([]() -> Task<> {
+    constexpr int kReadCount = 100'000;
+    int finished_read_count = 0;
+    WaitGroup group;
+    const auto run_read = [&]() -> Task<> {
+      co_await yield_now();
+      ++finished_read_count;
+    };
+    for (int index = 0; index < kReadCount; ++index)
+      group.spawn(run_in_class(SchedulingClass::read, run_read()));
+    co_await run_in_class(SchedulingClass::write, invoke_as_task([] {}));
+    co_await yield_now();
+    EXPECT_LT(finished_read_count, kReadCount);
+    co_await group.wait();
+  });
+}
+
 TEST_P(SchedulerTest, ClassIsInheritedAcrossSuspensionsAndCores) {
   run_test([]() -> Task<> {
     const auto check_class = [](SchedulingClass expected) -> Task<> {

@@ -45,6 +45,49 @@ TEST_P(SocketTest, SlowReaderBlocksTheWriterAndReceivesEveryByte) {
   });
 }
 
+Task<> keep_core_busy() {
+  const MonotonicTime end = get_monotonic_time() + 100ms;
+  while (get_monotonic_time() < end) co_await yield_now();
+}
+
+TEST_P(SocketTest, IdleCoreDoesNotBatchSends) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    client.set_batching_intervals({1h, 1h});
+    for (size_t size = 1; size <= 3; ++size) {
+      client.get_output().append("x");
+      CO_ASSERT_TRUE(co_await server.wait_for_input(size, get_monotonic_time() + 10s));
+    }
+  });
+}
+
+TEST_P(SocketTest, BusyCoreHoldsOutputUntilItIsExpeditedOrLarge) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    client.set_batching_intervals({.send = 1h});
+    co_await keep_core_busy();
+    client.get_output().append("a");
+    CO_ASSERT_TRUE(co_await server.wait_for_input(1));
+    client.get_output().append("b");
+    EXPECT_FALSE(co_await server.wait_for_input(2, get_monotonic_time() + 10ms));
+    client.expedite_output();
+    CO_ASSERT_TRUE(co_await server.wait_for_input(2));
+    client.get_output().append(std::string(64_KiB, 'c'));
+    client.get_output().append("d");
+    CO_ASSERT_TRUE(co_await server.wait_for_input(64_KiB + 3));
+  });
+}
+
+TEST_P(SocketTest, SendEndsTheReceiveInterval) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    server.set_batching_intervals({.receive = 1h});
+    co_await keep_core_busy();
+    for (size_t size = 1; size <= 3; ++size) {
+      client.get_output().append("x");
+      server.get_output().append("y");
+      CO_ASSERT_TRUE(co_await server.wait_for_input(size, get_monotonic_time() + 10s));
+    }
+  });
+}
+
 TEST_P(SocketTest, InputViewStaysValidWhileMoreArrives) {
   run_with_connection([](Socket& client, Socket& server) -> Task<> {
     client.get_output().append("first");
