@@ -107,6 +107,10 @@ TEST_F(TrackedReadTest, BatchedCheckRejectsOnlyKeyWithPendingWrite) {
   const auto count_frames = [&] {
     return cluster.read_metric(0, "widecore_rpc_sent_frames_total");
   };
+  const auto count_unconfirmed_reads = [&] {
+    return cluster.read_metric(0, "widecore_coordinator_unconfirmed_reads_total");
+  };
+  const double old_unconfirmed_count = count_unconfirmed_reads();
   const double old_frame_count = count_frames();
   const auto results = cluster.simulation.run_task(cluster.get_machine(0), [&] {
     std::vector<Task<Result<ReadResult>>> reads;
@@ -121,7 +125,7 @@ TEST_F(TrackedReadTest, BatchedCheckRejectsOnlyKeyWithPendingWrite) {
     EXPECT_THAT(list_row_values({}, results[index].value()),
                 ElementsAre(index == kChangedIndex ? "new" : keys[index]));
   }
-  EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_unconfirmed_reads_total"), 1);
+  EXPECT_EQ(count_unconfirmed_reads() - old_unconfirmed_count, 1);
   EXPECT_LT(count_frames() - old_frame_count, kKeyCount / 4);
 }
 

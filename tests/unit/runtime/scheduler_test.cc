@@ -41,9 +41,10 @@ TEST_P(SchedulerTest, TaskDoesNotQueueBehindAllTasksOfAnotherForegroundClass) {
     };
     for (int index = 0; index < kReadCount; ++index)
       group.spawn(run_in_class(SchedulingClass::read, run_read()));
-    co_await run_in_class(SchedulingClass::write, invoke_as_task([] {}));
-    co_await yield_now();
-    EXPECT_LT(finished_read_count, kReadCount);
+    co_await run_in_class(SchedulingClass::write, invoke_as_task([&]() -> Task<> {
+                            co_await yield_now();
+                            EXPECT_LT(finished_read_count, kReadCount / 2);
+                          }));
     co_await group.wait();
   });
 }

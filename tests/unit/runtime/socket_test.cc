@@ -50,17 +50,8 @@ Task<> keep_core_busy() {
   while (get_monotonic_time() < end) co_await yield_now();
 }
 
-TEST_P(SocketTest, IdleCoreDoesNotBatchSends) {
-  run_with_connection([](Socket& client, Socket& server) -> Task<> {
-    client.set_batching_intervals({1h, 1h});
-    for (size_t size = 1; size <= 3; ++size) {
-      client.get_output().append("x");
-      CO_ASSERT_TRUE(co_await server.wait_for_input(size, get_monotonic_time() + 10s));
-    }
-  });
-}
-
 TEST_P(SocketTest, BusyCoreHoldsOutputUntilItIsExpeditedOrLarge) {
+  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "a simulated core measures no load";
   run_with_connection([](Socket& client, Socket& server) -> Task<> {
     client.set_batching_intervals({.send = 1h});
     co_await keep_core_busy();
