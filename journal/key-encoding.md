@@ -15,7 +15,7 @@ it could accept a write.
 | Comparable bytes plus the wire form | One byte comparison | Keys stored twice, and a rule to merge two spellings of one key |
 
 Only the chosen option was built. Its visible loss is the scale of a decimal key: 1.0 and 1.00 must
-be one row, so they have one encoding.
+be one row, so they have one encoding. exact-keys.md says how the scale was restored.
 
 ## Measurements
 

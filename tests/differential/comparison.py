@@ -15,7 +15,7 @@ from functools import cache, partial
 from random import Random
 
 from differential.client import Answer, Request, WireClient
-from differential.known_differences import Difference, explain_difference
+from differential.known_differences import INTERNAL_ERRORS, Difference, explain_difference
 from differential.schemas import USER_TYPE_DEFINITION, Column, Table, Type, draw_type
 from differential.statements import SHORT_TTL_S, StatementGenerator
 from harness.cluster import run_widecore
@@ -129,6 +129,8 @@ class SeedRun:
                 f"seed {self._seed}: {self._table.format_definition()}\n  {request}\n"
                 f"  Cassandra: {format_answer(expected)}\n  widecore:  {format_answer(actual)}"
             )
+        if expected.error_code in INTERNAL_ERRORS and request.text.startswith("BEGIN"):
+            return False  # Cassandra may have applied a part of the batch.
         return (expected.error_code is None) == (actual.error_code is None)
 
 

@@ -58,15 +58,19 @@ def has_other_routing(difference: Difference) -> bool:
     )
 
 
+def is_empty_aggregate(value: bytes | None) -> bool:
+    """Whether `value` is null or zero, also as JSON or as a JSON row."""
+    pattern = rb'\0*|null|0|\{("([^"\\]|\\.)*": "?(null|0|0\.0)"?(, )?)*\}'
+    return re.fullmatch(pattern, value or b"") is not None
+
+
 def has_skipped_check(difference: Difference) -> bool:
     return (
         difference.is_refused_only_by_widecore(
             "null value|unset value|has 0 bytes|Cannot page|is missing"
         )
         and difference.has_syntax(r" IN \(\)| IN \?| [<>]=? ")
-        and not any(
-            any(value.strip(b"\0") for value in row if value) for row in difference.expected.rows
-        )
+        and all(is_empty_aggregate(value) for row in difference.expected.rows for value in row)
     )
 
 
@@ -74,6 +78,10 @@ def has_null_bound(difference: Difference) -> bool:
     return difference.is_refused_only_by_widecore("null value") and difference.has_syntax(
         r"[<>]=? (null|\?)| IN \(.* ALLOW FILTERING"
     )
+
+
+def has_blob_for_tinyint(difference: Difference) -> bool:
+    return difference.is_refused_only_by_widecore(r"invalid value 0x\w* for .* of type tinyint")
 
 
 def has_needless_refusal(difference: Difference) -> bool:
@@ -128,6 +136,7 @@ EXPLANATIONS: dict[str, Callable[[Difference], bool]] = {
     "equal, except for the routing indexes of a statement with several keys": has_other_routing,
     "Cassandra skips checks once an IN list or a slice is empty": has_skipped_check,
     "Cassandra ignores a null bound, or a null in an IN filter": has_null_bound,
+    "Cassandra accepts a blob literal of any size as a tinyint": has_blob_for_tinyint,
     "Cassandra refuses a valid statement": has_needless_refusal,
     "Cassandra reads the whole ring for the token of the empty key": has_empty_key_token,
     "Cassandra prints a float with a needless digit": has_longer_float_text,

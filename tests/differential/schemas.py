@@ -1,5 +1,6 @@
 """Random tables, and random literals of their column types."""
 
+import re
 from dataclasses import dataclass
 from random import Random
 
@@ -61,7 +62,9 @@ class Type:
             keys = [self.parameters[0].draw_literal(random) for _ in range(random.randrange(4))]
             if self.name == "map":
                 value_type = self.parameters[1]
-                keys = [f"{key}: {value_type.draw_literal(random)}" for key in dict.fromkeys(keys)]
+                # Of two spellings of one key, such as {1, 2} and {2, 1}, Cassandra keeps either.
+                distinct = {frozenset(re.findall(r"[^{}, ]+", key)): key for key in keys}
+                keys = [f"{key}: {value_type.draw_literal(random)}" for key in distinct.values()]
             elements = ", ".join(keys)
             return f"[{elements}]" if self.name == "list" else f"{{{elements}}}"
         fields = [

@@ -32,14 +32,17 @@ class StatementGenerator:
         self._timestamp = 1000
         self._long_ttl_s = TTL_STEP_S
         self._uses_short_ttl = False
+        self._short_ttl_timestamps: set[int] = set()
         self._marker_probability = 0.0
         self._values: list[BoundValue] = []
 
     def draw_write(self, uses_short_ttl: bool = False) -> Request:
         self._begin_request()
         self._uses_short_ttl = uses_short_ttl
-        # Expiry during the statement would depend on the clocks, so it must not resolve a tie.
-        self._timestamp += 10 if uses_short_ttl else self._random.choice([0, 1, 1, 2])
+        step = 10 if uses_short_ttl else self._random.choice([0, 1, 1, 2])
+        self._timestamp = self._avoid_short_ttl_tie(self._timestamp + step)
+        if uses_short_ttl:
+            self._short_ttl_timestamps.add(self._timestamp)
         if self._draw_bool(0.9) or uses_short_ttl:
             text = self._draw_modification()
         else:
@@ -237,6 +240,10 @@ class StatementGenerator:
         kinds = [self._draw_insert, self._draw_update, self._draw_delete]
         return self._random.choices(kinds, [5, 4, 0 if self._uses_short_ttl else 2])[0]()
 
+    def _avoid_short_ttl_tie(self, timestamp: int) -> int:
+        """In Cassandra an expired cell wins a tie only once it has been turned into a tombstone."""
+        return timestamp + (timestamp in self._short_ttl_timestamps)
+
     def _draw_using_clause(self, allows_ttl: bool = True) -> str:
         if self._uses_short_ttl:
             return f" USING TTL {SHORT_TTL_S}"
@@ -245,7 +252,7 @@ class StatementGenerator:
             self._long_ttl_s += TTL_STEP_S
             options.append(f"TTL {self._format_term(INT, str(self._long_ttl_s))}")
         if self._draw_bool(0.2):
-            timestamp = self._timestamp - self._random.randrange(30)
+            timestamp = self._avoid_short_ttl_tie(self._timestamp - self._random.randrange(30))
             options.append(f"TIMESTAMP {self._format_term(BIGINT, str(timestamp))}")
         return f" USING {' AND '.join(options)}" if options else ""
 

@@ -16,6 +16,7 @@ from differential.schemas import Table
 from harness.cluster import ADDRESS_PREFIX, REPOSITORY_ROOT, LocalCluster, reserve_slot
 
 SEED_COUNT = int(os.environ.get("WIDECORE_DIFFERENTIAL_SEEDS", "0"))
+FIRST_SEED = int(os.environ.get("WIDECORE_DIFFERENTIAL_FIRST_SEED", "0"))
 requires_cassandra = pytest.mark.skipif(
     SEED_COUNT == 0, reason="WIDECORE_DIFFERENTIAL_SEEDS is not set"
 )
@@ -65,7 +66,8 @@ def test_cassandra_gives_the_recorded_answers(cassandra_address: str) -> None:
 def test_random_statements_have_equal_answers(
     shared_cluster: LocalCluster, cassandra_address: str
 ) -> None:
-    report = run_seeds(shared_cluster.nodes[0].address, cassandra_address, range(SEED_COUNT))
+    seeds = range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+    report = run_seeds(shared_cluster.nodes[0].address, cassandra_address, seeds)
     print(report.format_text())
     assert not report.differences
     assert report.outcomes["equal rows"] > report.outcomes.total() / 10

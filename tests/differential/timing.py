@@ -4,6 +4,7 @@ usage: PYTHONPATH=tests python -m differential.timing ADDRESS...
 Prints the median milliseconds of alternating runs as a Markdown table. Use one-node clusters.
 """
 
+import itertools
 import statistics
 import sys
 import time
@@ -14,16 +15,19 @@ from functools import partial
 from cassandra.cluster import Cluster, Session
 from cassandra.query import BatchStatement, BatchType
 
-WARMUP_COUNT = 20
 RUN_COUNT = 15
+# By input size. A JVM compiles a method only after thousands of calls.
+WARMUP_COUNTS = {2: 2000, 1000: 20}
+TABLE_COUNT = 1000
+SCHEMA_WARMUP_COUNT = 3
 Operation = Callable[[], object]
 
 
 @contextmanager
 def open_session(address: str) -> Iterator[Session]:
-    with Cluster([address], schema_metadata_enabled=False) as cluster:
+    with Cluster([address], schema_metadata_enabled=False, max_schema_agreement_wait=0) as cluster:
         session = cluster.connect()
-        session.default_timeout = 120
+        session.default_timeout = 600
         session.execute(
             "CREATE KEYSPACE timing WITH replication = "
             "{'class': 'SimpleStrategy', 'replication_factor': 1}"
@@ -80,23 +84,59 @@ def make_operations(session: Session, size: int) -> dict[str, Operation]:
     }
 
 
+def make_schema_operations(address: str, session: Session) -> dict[str, Operation]:
+    """The first operation creates one table in each run."""
+    table_names = (f"features_{index}" for index in itertools.count())
+    columns = ", ".join(f"v{index} text" for index in range(8))
+
+    def create_table() -> None:
+        session.execute(
+            f"CREATE TABLE {next(table_names)} (p int, c int, {columns}, PRIMARY KEY (p, c))"
+        )
+
+    def connect_driver() -> None:
+        with Cluster([address], control_connection_timeout=120) as cluster:
+            cluster.connect()
+
+    def make_query(text: str) -> Operation:
+        return lambda: list(session.execute(text))
+
+    return {
+        "CREATE TABLE": create_table,
+        "Connect and load the schema": connect_driver,
+        "DESCRIBE KEYSPACE": make_query("DESCRIBE KEYSPACE timing"),
+        "Count system_schema.columns": make_query("SELECT count(*) FROM system_schema.columns"),
+        "Unprepared read of one row": make_query("SELECT * FROM features_0 WHERE p = 0 AND c = 0"),
+    }
+
+
 def measure_milliseconds(operation: Operation) -> float:
     start = time.perf_counter()
     operation()
     return 1000 * (time.perf_counter() - start)
 
 
+def print_rows(operation_sets: list[dict[str, Operation]], warmup_count: int, suffix: str) -> None:
+    for name in operation_sets[0]:
+        runs = [
+            [measure_milliseconds(operations[name]) for operations in operation_sets]
+            for _ in range(warmup_count + RUN_COUNT)
+        ]
+        medians = map(statistics.median, zip(*runs[warmup_count:], strict=True))
+        cells = " | ".join(f"{median:.2f}" for median in medians)
+        print(f"| {name}{suffix} | {cells} |", flush=True)
+
+
 def print_table(addresses: list[str], sessions: list[Session]) -> None:
     print(f"| Operation | {' | '.join(addresses)} |\n|---|{'---:|' * len(addresses)}")
-    for size in (2, 1000):
-        operation_sets = [make_operations(session, size) for session in sessions]
-        for name in operation_sets[0]:
-            runs = [
-                [measure_milliseconds(operations[name]) for operations in operation_sets]
-                for _ in range(WARMUP_COUNT + RUN_COUNT)
-            ]
-            medians = map(statistics.median, zip(*runs[WARMUP_COUNT:], strict=True))
-            print(f"| {name} | {' | '.join(f'{median:.2f}' for median in medians)} |", flush=True)
+    for size, warmup_count in WARMUP_COUNTS.items():
+        print_rows([make_operations(session, size) for session in sessions], warmup_count, "")
+    operation_sets = list(map(make_schema_operations, addresses, sessions))
+    print_rows(operation_sets, SCHEMA_WARMUP_COUNT, ", 20 tables")
+    for operations in operation_sets:
+        for _ in range(TABLE_COUNT - SCHEMA_WARMUP_COUNT - RUN_COUNT):
+            operations["CREATE TABLE"]()
+    print_rows(operation_sets, SCHEMA_WARMUP_COUNT, f", {TABLE_COUNT} tables")
 
 
 if __name__ == "__main__":
