@@ -2,10 +2,13 @@
 
 import json
 import socket
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 from cassandra.cluster import Session
@@ -14,6 +17,7 @@ from harness.cluster import (
     ADDRESS_PREFIX,
     HTTP_OPENER,
     HTTP_PORT,
+    REPOSITORY_ROOT,
     ClusterOptions,
     LocalCluster,
     run_widecore,
@@ -145,3 +149,15 @@ def test_bench_checks_every_answer(shared_cluster: LocalCluster, variant: str) -
         result = run_widecore(*arguments)
         assert f" has {expected_user_count} loaded users" in result.stderr
         assert " 0 wrong answers" in result.stdout
+
+
+def test_plot_has_a_point_for_each_run(shared_cluster: LocalCluster) -> None:
+    arguments = ["bench", "bid-lookup-cached", "--hosts", shared_cluster.get_host_list(), "--json"]
+    arguments += ["--users=200", "--rate=600", "--warmup=0", "--duration=1", "--runs=2"]
+    report = run_widecore(*arguments, "--label=<new>").stdout
+    script = REPOSITORY_ROOT / "scripts/plot_latency.py"
+    plot = ElementTree.fromstring(
+        subprocess.check_output([sys.executable, script], input=report, text=True)
+    )
+    assert len(plot.findall("{*}circle")) == 2
+    assert "<new>" in [element.text for element in plot.findall("{*}text")]

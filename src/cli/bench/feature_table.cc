@@ -101,12 +101,14 @@ Task<Result<std::unique_ptr<FeatureTable>>> FeatureTable::open(const BenchOption
   co_return table;
 }
 
-Task<Result<client::ResultSet>> FeatureTable::read_rows(ReadRequest request) {
+Task<Result<client::ResultSet>> FeatureTable::read_rows(ReadRequest request, bool is_measured) {
+  client::RequestOptions options = request_options_;
+  if (!is_measured) options.timeout = kSetupTimeout;
   const UserKey key(dataset_.get_options().key_type, request.user);
   const Value values[] = {key.get_bytes(), dataset_.get_feature_name(request.feature)};
   co_return co_await session_->execute_prepared(
       selects_[static_cast<size_t>(request.kind)],
-      std::span(values).first(request.kind == ReadKind::history ? 2 : 1), request_options_);
+      std::span(values).first(request.kind == ReadKind::history ? 2 : 1), options);
 }
 
 protocol::ValueList FeatureTable::bind_insert(const UserKey& key, UserId user, uint32_t feature,

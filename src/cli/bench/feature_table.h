@@ -23,7 +23,8 @@ class FeatureTable {
                std::unique_ptr<client::Session> session);
 
   const client::Session& get_session() const { return *session_; }
-  Task<Result<client::ResultSet>> read_rows(ReadRequest request);
+  // An unmeasured read has the long timeout of the load.
+  Task<Result<client::ResultSet>> read_rows(ReadRequest request, bool is_measured = true);
   // Inserts the version, or deletes the feature if WriteTracker::is_deletion() says so.
   Task<Result<client::ResultSet>> write_row(UserId user, uint32_t feature, EventTime time);
   // Writes one loaded version of all features of `user` that have it.

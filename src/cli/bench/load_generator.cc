@@ -80,7 +80,8 @@ Task<Result<>> LoadGenerator::verify_users(UserId first_user, UserId end_user) {
     for (const ReadKind kind : {ReadKind::newest, ReadKind::first_rows}) {
       if (kind == ReadKind::newest && options_.traffic.newest_weight == 0) continue;
       const AnswerChecker checker(dataset_, tracker_, {kind, user}, freshness_);
-      CO_ASSIGN_OR_RETURN(const client::ResultSet rows, co_await table_->read_rows({kind, user}));
+      CO_ASSIGN_OR_RETURN(const client::ResultSet rows,
+                          co_await table_->read_rows({kind, user}, /*is_measured=*/false));
       CO_RETURN_IF_ERROR(checker.check_rows(rows));
     }
     co_return {};
