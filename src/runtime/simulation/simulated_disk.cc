@@ -82,6 +82,10 @@ void SimulatedDisk::corrupt_byte(std::string_view path, uint64_t offset) {
   data.write_bytes(offset, {&byte, 1}, true);
 }
 
+void SimulatedDisk::make_sector_unreadable(std::string_view path, uint64_t offset) {
+  get_inode(*filesystem_, path).data.make_unreadable(offset);
+}
+
 SimulatedDisk::Snapshot SimulatedDisk::take_snapshot() {
   return filesystem_->apply_power_loss(random_, options_.sector_bytes);
 }

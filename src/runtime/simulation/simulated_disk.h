@@ -49,6 +49,8 @@ class SimulatedDisk {
   void write_file(std::string_view path, Bytes contents);
   void remove_file(std::string_view path);
   void corrupt_byte(std::string_view path, uint64_t offset);
+  // Reads of the sector at `offset` fail with io_error until it is written again.
+  void make_sector_unreadable(std::string_view path, uint64_t offset);
 
   // The contents as after a power loss at this moment.
   Snapshot take_snapshot();

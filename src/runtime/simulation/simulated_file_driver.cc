@@ -66,7 +66,10 @@ Task<SystemResult<size_t>> SimulatedFileDriver::execute_request(SimulatedFileDat
   }
   co_await sleep_for(draw_latency());
   if (request.operation == DiskOperation::read) {
-    if (draw_failure(disk_.options_.read_error_probability)) co_return std::unexpected(EIO);
+    if (draw_failure(disk_.options_.read_error_probability) ||
+        !file.is_readable(request.offset, request.size)) {
+      co_return std::unexpected(EIO);
+    }
     co_return file.read_bytes(request.offset, {request.data, request.size});
   }
   if (!has_space_for(file, request.offset + request.size)) co_return std::unexpected(ENOSPC);

@@ -66,6 +66,8 @@ void SimulatedFileData::replace_page_unsynced(size_t index, Page page) {
 void SimulatedFileData::write_bytes(uint64_t offset, Bytes bytes, bool is_durable) {
   const uint64_t end = offset + bytes.size();
   if (end > size_) set_size(end);
+  unreadable_offsets_.erase(unreadable_offsets_.lower_bound(offset),
+                            unreadable_offsets_.lower_bound(end));
   if (is_durable) durable_size_ = std::clamp(durable_size_, end, size_);
   while (!bytes.empty()) {
     const size_t index = offset / kPageBytes;
@@ -112,6 +114,7 @@ SimulatedFileData SimulatedFileData::apply_power_loss(Random& random, size_t sec
   const double survival_probability = draw_survival_probability(random);
   SimulatedFileData result;
   result.pages_ = pages_;
+  result.unreadable_offsets_ = unreadable_offsets_;
   for (const auto& [index, unsynced] : unsynced_pages_) {
     for (size_t offset = 0; offset < kPageBytes; offset += sector_bytes) {
       if (random.draw_bool(survival_probability)) continue;

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,12 @@ class SimulatedFileData {
   // Returns the number of bytes before the end of the file.
   size_t read_bytes(uint64_t offset, std::span<char> destination) const;
   void write_bytes(uint64_t offset, Bytes bytes, bool is_durable);
+  // Reads that include the byte at `offset` fail until it is written again.
+  void make_unreadable(uint64_t offset) { unreadable_offsets_.insert(offset); }
+  bool is_readable(uint64_t offset, size_t size) const {
+    return unreadable_offsets_.lower_bound(offset) ==
+           unreadable_offsets_.lower_bound(offset + size);
+  }
   void set_size(uint64_t size);
   void sync_data();
   // The current unsynced pages stay unsynced until they are written again, as on Linux.
@@ -39,6 +46,7 @@ class SimulatedFileData {
 
   std::vector<Page> pages_;  // Never shrinks; bytes beyond `size_` are zero.
   std::map<size_t, UnsyncedPage> unsynced_pages_;
+  std::set<uint64_t> unreadable_offsets_;
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;
 };

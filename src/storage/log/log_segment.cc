@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "runtime/clock.h"
 #include "runtime/scheduler.h"
+#include "storage/salvaging_read.h"
 
 namespace widecore::storage {
 namespace {
@@ -222,12 +223,14 @@ Task<Result<>> create_log_marker(std::string directory, const LogSegment& segmen
 Task<Result<bool>> check_batch_damage(const LogSegment& segment, uint64_t offset,
                                       LogSequence min_sequence) {
   if (offset + kLogSectorSize > segment.file.get_size()) co_return false;
-  CO_ASSIGN_OR_RETURN(AlignedBuffer sectors, co_await segment.file.read_at(offset, kLogSectorSize));
+  CO_ASSIGN_OR_RETURN(AlignedBuffer sectors,
+                      co_await read_or_salvage_range(segment.file, offset, kLogSectorSize));
   if (!are_log_sectors_intact({segment.id, offset}, sectors.view())) co_return true;
   const BatchHeader header = load_batch_header(sectors.data());
   if (header.segment_id != segment.id || header.first_sequence < min_sequence) co_return false;
   if (offset + header.get_sectors_size() > segment.file.get_size()) co_return true;
-  CO_ASSIGN_OR_RETURN(sectors, co_await segment.file.read_at(offset, header.get_sectors_size()));
+  CO_ASSIGN_OR_RETURN(
+      sectors, co_await read_or_salvage_range(segment.file, offset, header.get_sectors_size()));
   co_return !are_log_sectors_intact({segment.id, offset}, sectors.view());
 }
 
@@ -276,7 +279,7 @@ Task<Result<std::optional<LogBatch>>> LogSegmentReader::read_next_batch(uint64_t
 
 Task<Result<>> LogSegmentReader::fill_buffer(size_t min_size, uint64_t end_offset) {
   const size_t size = std::min<uint64_t>(std::max(min_size, kTransferSize), end_offset - offset_);
-  CO_ASSIGN_OR_RETURN(buffer_, co_await segment_.file.read_at(offset_, size));
+  CO_ASSIGN_OR_RETURN(buffer_, co_await read_or_salvage_range(segment_.file, offset_, size));
   buffer_offset_ = offset_;
   co_return {};
 }

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "runtime/scheduler.h"
+#include "storage/salvaging_read.h"
 
 namespace widecore::storage {
 namespace {
@@ -30,8 +31,10 @@ AlignedBuffer encode_copy(uint64_t sequence_number, const ManifestContents& cont
 }
 
 Task<Result<DecodedCopy>> read_copy(std::string path) {
-  CO_ASSIGN_OR_RETURN(const ByteBuffer stored, co_await read_whole_file(path));
-  ByteReader reader(stored);
+  CO_ASSIGN_OR_RETURN(const File file, co_await open_file(path, OpenMode::read_only));
+  CO_ASSIGN_OR_RETURN(const AlignedBuffer stored,
+                      co_await read_or_salvage_range(file, 0, file.get_size()));
+  ByteReader reader(stored.view());
   const Bytes magic = reader.read_bytes(kMagic.size());
   const auto version = reader.read_little_endian<uint32_t>();
   const auto sequence_number = reader.read_little_endian<uint64_t>();

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "runtime/synchronization.h"
+#include "storage/salvaging_read.h"
 
 namespace widecore::storage {
 namespace {
@@ -54,8 +55,9 @@ Task<Result<std::shared_ptr<SSTable>>> SSTable::open_existing(SSTableContext& co
                                                               SSTableDescriptor descriptor) {
   const std::string path = context.file_pool.get_path(descriptor.file_number);
   CO_ASSIGN_OR_RETURN(File file, co_await open_file(path, OpenMode::read_write));
-  CO_ASSIGN_OR_RETURN(const AlignedBuffer stored,
-                      co_await file.read_at(descriptor.index_offset, descriptor.index_size));
+  CO_ASSIGN_OR_RETURN(
+      const AlignedBuffer stored,
+      co_await read_or_salvage_range(file, descriptor.index_offset, descriptor.index_size));
   const auto encoded = verify_checksum(stored.view(), descriptor.salt, descriptor.index_offset);
   if (!encoded) {
     co_return make_error(ErrorCode::corruption, "{}: checksum mismatch in the index at offset {}",
@@ -70,7 +72,7 @@ Task<Result<std::shared_ptr<SSTable>>> SSTable::open_existing(SSTableContext& co
 Task<Result<>> SSTable::load_chunk(size_t chunk_index) {
   const uint64_t offset = chunk_index * kChunkSize;
   const size_t size = std::min(kChunkSize, index_.data_size - offset);
-  CO_ASSIGN_OR_RETURN(AlignedBuffer data, co_await file_.read_at(offset, size));
+  CO_ASSIGN_OR_RETURN(AlignedBuffer data, co_await read_or_salvage_range(file_, offset, size));
   context_.background_read_bytes.increment(size);
   if (resident_copy_.is_selected(chunk_index)) {
     resident_copy_.offer_chunk(chunk_index, std::move(data));
@@ -87,7 +89,8 @@ Task<Result<>> SSTable::verify_stored_data(BlockSpan blocks) const {
       if (loaded) std::ignore = extent.get_payload(blocks.first);
     }
   }
-  const auto stored = co_await file_.read_at(descriptor_.index_offset, descriptor_.index_size);
+  const auto stored =
+      co_await read_or_salvage_range(file_, descriptor_.index_offset, descriptor_.index_size);
   if (!stored && stored.error().code != ErrorCode::corruption)
     co_return std::unexpected(stored.error());
   if (!stored || !verify_checksum(stored->view(), descriptor_.salt, descriptor_.index_offset)) {
@@ -117,8 +120,11 @@ Task<Result<>> Extent::load_from_disk() {
     context.foreground_read_bytes.increment(size);
     context.last_foreground_read_time = get_cached_time();
   }
-  Result<AlignedBuffer> data =
-      co_await sstable_->file_.read_at(sstable_->index_.get_offset(blocks_.first), size);
+  const uint64_t offset = sstable_->index_.get_offset(blocks_.first);
+  Result<AlignedBuffer> data = co_await sstable_->file_.read_at(offset, size);
+  if (!data && data.error().code == ErrorCode::io_error) [[unlikely]] {
+    data = co_await salvage_range(sstable_->file_, offset, size);
+  }
   if (!data) [[unlikely]] {
     if (data.error().code != ErrorCode::corruption) co_return std::unexpected(data.error());
     co_return report_corruption(blocks_, "the file ends");

@@ -156,6 +156,17 @@ TEST_F(CommitLogTest, ReportsZeroedTruncatedAndRemovedTail) {
   }
 }
 
+TEST_F(CommitLogTest, ReportsUnreadableSectorsAndReplaysTheRest) {
+  write_records(0, 10);
+  simulation_.run_for(1s);
+  for (const int index : {4, 9}) {
+    const Location location = locate_record(index);
+    disk_.make_sector_unreadable(location.path, location.offset);
+  }
+  expect_loss_until_cleared();
+  EXPECT_THAT(find_missing_records(10), testing::ElementsAre(4, 9));
+}
+
 // A copying tool turns blocks of zeros into holes, and a write into a hole fails on a full disk.
 TEST_F(CommitLogTest, SegmentsHaveNoSectorOfZeros) {
   write_records(0, 3);

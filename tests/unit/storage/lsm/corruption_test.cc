@@ -166,6 +166,40 @@ TEST_F(LsmCorruptionTest, FutureSSTableVersionIsRefused) {
   EXPECT_EQ(get_error_code(restart_tree()), ErrorCode::unsupported_version);
 }
 
+TEST_F(LsmCorruptionTest, UnreadableSectorLosesOnlyItsSpanAndCompactionContinues) {
+  disk_.make_sector_unreadable(path_, 20'000);
+  for (int row = 1; row < 12; ++row) ASSERT_OK(flush(make_user_batch(kUserCount, 6, row)));
+  wait_until_idle();
+  ASSERT_OK(run_task([&] { return tree_->compact_all(); }));
+  EXPECT_EQ(tree_->get_snapshot(kTable)->runs.size(), 1);
+  EXPECT_FALSE(get_lost_spans().empty());
+  // A sector of 4 KiB may overlap two blocks.
+  EXPECT_LE(count_failed_lookups(), 6);
+}
+
+TEST_F(LsmCorruptionTest, UnreadableIndexLosesTheFile) {
+  disk_.make_sector_unreadable(path_, descriptor_.index_offset + descriptor_.index_size / 2);
+  expect_file_is_lost_at_restart();
+}
+
+TEST_F(LsmCorruptionTest, UnreadableManifestCopyIsRestored) {
+  disk_.make_sector_unreadable(get_manifest_path(0), 30);
+  ASSERT_OK(restart_tree());
+  EXPECT_OK(check_model());
+}
+
+TEST_F(LsmCorruptionTest, FrequentReadErrorsLoseNothing) {
+  disk_.get_options().read_error_probability = 0.5;
+  for (int round = 0; round < 10; ++round) {
+    for (const auto& [key, expected] : model_) {
+      const auto actual = run_task([&] { return read_whole_partition(*tree_, key); });
+      EXPECT_TRUE(actual ? *actual == expected : actual.error().code == ErrorCode::io_error);
+    }
+  }
+  disk_.get_options().read_error_probability = 0;
+  EXPECT_OK(check_model());
+}
+
 TEST_F(LsmCorruptionTest, ReadErrorLosesNothing) {
   disk_.get_options().read_error_probability = 1;
   EXPECT_EQ(get_error_code(check_model()), ErrorCode::io_error);
