@@ -139,8 +139,15 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
 }
 
 void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
-  record_failure(attempt, error);
-  abandon_down_replicas(error);
+  // The connection may have led to an earlier process of the replica, so it gets a second one.
+  if (error.code == ErrorCode::connection_failed && attempt.target->is_live &&
+      !std::exchange(attempt.has_lost_connection, true)) {
+    attempt.state = State::unused;
+    if (is_adaptive()) attempt.target->replica->read_latency.record_failure();
+  } else {
+    record_failure(attempt, error);
+    abandon_down_replicas(error);
+  }
   start_required_attempts(get_monotonic_time());
 }
 

@@ -65,6 +65,7 @@ class ReadRound {
     const PlannedReplica* target = nullptr;
     Quorum::GroupIndex group = 0;
     State state = State::unused;
+    bool has_lost_connection = false;
     MonotonicTime start_time;
     ByteBuffer response;
     // Points into the task of a local request, which outlives a round that does not need it.

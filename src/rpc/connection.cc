@@ -205,6 +205,8 @@ void Connection::send_empty_frame(FrameKind kind) {
   send_frame({kind}, [](ByteBuffer&) {});
 }
 
+Duration Connection::get_idle_time() const { return idle_tick_count_ * kLivenessInterval; }
+
 void Connection::schedule_liveness_check() {
   // All connections of a core share their deadlines, so that an idle core wakes once per interval.
   const Duration now = get_monotonic_time().time_since_epoch();

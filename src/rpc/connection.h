@@ -57,6 +57,8 @@ class Connection {
   // True once the other side has identified itself.
   bool is_established() const { return remote_instance_id_.has_value(); }
   std::optional<uint64_t> get_remote_instance_id() const { return remote_instance_id_; }
+  // The time since the last traffic, rounded down.
+  Duration get_idle_time() const;
   size_t get_unsent_bytes() const {
     return held_output_.size() + (is_connected_ ? socket_.get_unsent_bytes() : 0);
   }

@@ -29,6 +29,7 @@ class Peer {
   bool is_connected() const {
     return active_ != nullptr && active_->is_established() && !is_banned_;
   }
+  Duration get_idle_time() const { return is_connected() ? active_->get_idle_time() : Duration(); }
   // True from a failed connection attempt until a connection is established.
   bool has_failed_to_connect() const { return reconnect_delay_ != Duration::zero(); }
   // True if the last connection attempt got no answer at all, so that nothing was sent on it.

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kPreambleTimeout = 5s;
 // The memory that a running handler is assumed to use besides its request.
 constexpr size_t kHandlerOverheadBytes = 4_KiB;
+// An empty call. The lane is that of the connection which it tests.
+constexpr Verb kProbeVerb{0, Lane::control, SchedulingClass::system};
+// Shorter than a machine takes to boot.
+constexpr Duration kMaxUnprobedIdleTime = 2s;
 
 class AwaitedCall final : public Call {
  public:
@@ -44,12 +48,28 @@ Task<> reject_connection(Socket socket, Error reason) {
   }
 }
 
+// If the peer has lost power and restarted, the connection is reset only by its next use. That must
+// not be a call, whose caller could not tell whether it ran.
+Task<> probe_connection(Peer& peer, MonotonicTime deadline) {
+  AwaitedCall probe(peer);
+  if (peer.start_call(kProbeVerb, probe, [](ByteBuffer&) {}) == SendStatus::queued) {
+    co_await probe.completed.wait_until(deadline);
+  }
+}
+
 }  // namespace
+
+RpcService::RpcService(RpcOptions options) : context_(std::move(options)) {
+  register_raw_handler(kProbeVerb, [](const Responder& responder, Bytes /*payload*/) {
+    responder.send_response([](ByteBuffer&) {});
+  });
+}
 
 Result<> RpcService::start_listening(std::vector<RpcService*> services_by_core) {
   WIDECORE_ASSERT(services_by_core.size() == get_core_count());
   const RpcOptions& options = context_.options;
-  ASSIGN_OR_RETURN(Listener listener, listen_on({options.get_bind_address(), options.address.port}));
+  ASSIGN_OR_RETURN(Listener listener,
+                   listen_on({options.get_bind_address(), options.address.port}));
   services_by_core_ = std::move(services_by_core);
   spawn(SchedulingClass::system, accept_connections(std::move(listener)));
   return {};
@@ -81,6 +101,7 @@ void RpcService::register_raw_handler(Verb verb, RawHandler handler) {
 Task<Result<ByteBuffer>> RpcService::call_raw(Endpoint endpoint, Verb verb, ByteBuffer payload,
                                               MonotonicTime deadline) {
   Peer& peer = get_peer(endpoint, verb.lane);
+  if (peer.get_idle_time() >= kMaxUnprobedIdleTime) co_await probe_connection(peer, deadline);
   // A connection attempt from before the end of a partition still times out, so bulk work, which is
   // expensive to abort, gets a second one.
   for (bool may_retry = verb.lane == Lane::bulk; get_monotonic_time() < deadline;

@@ -18,7 +18,7 @@ namespace widecore::rpc {
 // register_raw_handler() instead.
 class RpcService {
  public:
-  explicit RpcService(RpcOptions options) : context_(std::move(options)) {}
+  explicit RpcService(RpcOptions options);
 
   // Call on one core, with the instances of all cores by core id. A call whose verb has no handler
   // yet fails with not_ready. Errors: those of listen_on().
@@ -83,6 +83,10 @@ class RpcService {
   void close_connections(const SocketAddress& address, Lane lane);
   // Each verb has at most one handler, for both calls and one-way messages.
   void register_raw_handler(Verb verb, RawHandler handler);
+  // Returns the previous handler, so that a test can intercept a verb.
+  RawHandler replace_raw_handler(Verb verb, RawHandler handler) {
+    return std::exchange(context_.handlers[verb.id], std::move(handler));
+  }
   // Bounds the memory of handlers that suspend. Returns an empty permit, after answering
   // `overloaded`, if too many are running.
   Semaphore::Permit admit_call(const Responder& responder, size_t payload_size);

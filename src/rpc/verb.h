@@ -16,7 +16,8 @@ enum class Lane : uint8_t {
 inline constexpr size_t kLaneCount = 3;
 
 // A message type. Each module defines its own verbs as constants. Ids travel between nodes and are
-// never reused: 1 to 63 belong to `cluster`, 64 to 191 to `replication`, the rest to higher layers.
+// never reused: 0 belongs to `rpc`, 1 to 63 belong to `cluster`, 64 to 191 to `replication`, the
+// rest to higher layers.
 struct Verb {
   uint8_t id;
   Lane lane;

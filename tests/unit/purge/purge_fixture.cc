@@ -26,13 +26,7 @@ Result<std::vector<std::string>> PurgeFixture::execute_query(size_t node, std::s
     response = {};
     return services.query_processor->execute_request(session, request, response);
   };
-  // An idle connection to a node that lost power fails the first request that uses it.
-  Result<> outcome = run_on_node(node, send_request);
-  for (int retry = 0; retry < 4 && !outcome && outcome.error().message.contains("Connection reset");
-       ++retry) {
-    outcome = run_on_node(node, send_request);
-  }
-  RETURN_IF_ERROR(outcome);
+  RETURN_IF_ERROR(run_on_node(node, send_request));
   ASSIGN_OR_RETURN(const client::ResultSet rows,
                    client::ResultSet::decode(std::move(response.body)));
   std::vector<std::string> values(rows.get_row_count());

@@ -198,6 +198,23 @@ TEST_F(ReadTest, RandomDivergentReplicasMatchTheirFullMerge) {
   }
 }
 
+TEST_F(ReadTest, FirstRequestsAfterAPeersPowerLossSucceed) {
+  const std::function<bool()> requests[] = {
+      [&] {
+        return cluster.write_partition(0, kKey, make_row_write(1, 1, 10, "value"), all).has_value();
+      },
+      [&] { return cluster.read_rows(0, kKey, all).has_value(); },
+      [&] { return cluster.scan_page(0, {.table_id = kTableId}, all).has_value(); }};
+  for (const auto& send_request : requests) {
+    ASSERT_TRUE(send_request());
+    cluster.simulation.run_for(1s);
+    cluster.get_machine(1).cut_power();
+    cluster.start_node(1);
+    cluster.simulation.run_for(10s);
+    EXPECT_TRUE(send_request());
+  }
+}
+
 TEST_F(ReadTest, HealthyClusterRarelyHedgesAndUsesBothPeers) {
   measure_reads(500);
   const double initial_hedge_count = count_hedges();

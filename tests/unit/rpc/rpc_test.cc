@@ -227,6 +227,14 @@ TEST_F(RpcTest, ReplacesStaleConnectionWhenRestartedPeerConnects) {
   EXPECT_OK(call_server());
 }
 
+TEST_F(RpcTest, FirstCallOnAnIdleConnectionSurvivesThePeersPowerLoss) {
+  ASSERT_OK(call_server());
+  server.machine.cut_power();
+  simulation.run_for(3s);
+  server.start_services();
+  EXPECT_OK(call_server());
+}
+
 TEST_F(RpcTest, BoundsQueueTowardsPausedPeerAndKeepsOrder) {
   ASSERT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
   server.machine.pause_process();
