@@ -119,6 +119,7 @@ class BacklogSender {
       calls.reserve(batches_.size());
       for (const auto& [core, batch] : batches_) calls.push_back(send_batch(core, batch));
       CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(calls)));
+      CO_RETURN_IF_ERROR(co_await readdress_moved_writes());
       pending.complete_replay(peer_, *range, reader_.get_next_sequence());
       context_.deliveries.schedule_reports();
     }
@@ -128,7 +129,7 @@ class BacklogSender {
  private:
   Task<Result<>> fill_batches(LogSequence last, ReplayRange range) {
     batches_.clear();
-
+    moved_writes_.clear();
     for (size_t bytes = 0; bytes < kBatchBytes && reader_.get_next_sequence() <= last;) {
       CO_ASSIGN_OR_RETURN(const storage::LogRecord* record, co_await reader_.read_next_record());
       if (record == nullptr) {
@@ -164,9 +165,12 @@ class BacklogSender {
     write.metadata.is_own = false;
     write.metadata.stamp.is_replayed = true;
     // A former replica does not learn the range's purge fences, so it cannot tell what is too old.
-    if (const auto map = context_.directory.find_replica_map(write.mutation.key.table_id);
-        map != nullptr && std::ranges::count(map->list_joint_replicas(write.mutation.key.token),
-                                             metadata_->get_local_node_id()) == 0) {
+    NodeList owners;
+    if (const auto map = context_.directory.find_replica_map(write.mutation.key.table_id)) {
+      std::ranges::copy(map->list_joint_replicas(write.mutation.key.token),
+                        std::back_inserter(owners));
+    }
+    if (!owners.empty() && std::ranges::count(owners, metadata_->get_local_node_id()) == 0) {
       drop_writes(1, "this node no longer replicates them");
       return 0;
     }
@@ -179,6 +183,8 @@ class BacklogSender {
       return 0;
     }
 
+    // The peer still gets the write, because it may be an owner in metadata that is not here yet.
+    if (std::ranges::count(owners, peer_) == 0) add_moved_write(write, owners);
     CoreBatch& batch = batches_[metadata_->get_owning_core(peer_, record.mutation.key.token)];
     for (const NodeId other : peers) {
       if (std::ranges::count(batch.other_peers, other) == 0) batch.other_peers.push_back(other);
@@ -187,6 +193,23 @@ class BacklogSender {
     append_replicated_write(batch.writes, write);
     ++batch.write_count;
     return batch.writes.size() - previous_size;
+  }
+
+  // The range has left the peer since the write, which does not name the new owners.
+  void add_moved_write(const ReplicatedWrite& write, const NodeList& owners) {
+    ReplicatedWrite moved{write.mutation, {.stamp = write.metadata.stamp}};
+    std::ranges::copy_if(owners, std::back_inserter(moved.metadata.peers), [&](NodeId owner) {
+      return owner != metadata_->get_local_node_id() &&
+             std::ranges::count(write.metadata.peers, owner) == 0;
+    });
+    if (!moved.metadata.peers.empty()) append_replicated_write(moved_writes_, moved);
+  }
+
+  // Logs them again, which makes them pending for their new owners, even if those are down.
+  Task<Result<>> readdress_moved_writes() {
+    if (moved_writes_.empty()) co_return {};
+    CO_RETURN_IF_ERROR(co_await store_replayed_writes(context_, moved_writes_));
+    co_return {};
   }
 
   Task<Result<>> send_batch(CoreId core, const CoreBatch& batch) {
@@ -218,6 +241,7 @@ class BacklogSender {
   std::shared_ptr<const cluster::ClusterMetadata> metadata_;
   StreamId stream_id_ = kNoStream;
   std::map<CoreId, CoreBatch> batches_;
+  ByteBuffer moved_writes_;
 };
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "replication/coordinator.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace widecore::replication {
@@ -26,8 +27,14 @@ class TransitionTest : public RepairFixture {
   void run_copy_stage(uint32_t replication_factor) {
     const SchemaChange change =
         AlterKeyspace{"ks", ReplicationSettings{.replication_factor = replication_factor}};
+    run_copy_stage([&](CoreServices& node) { return node.cluster->change_schema(change); });
+  }
+  template <typename Function>
+  void run_copy_stage(Function start_change)
+    requires std::invocable<Function, CoreServices&>
+  {
     const auto alter_and_wait = [&](CoreServices& node) -> Task<> {
-      CO_ASSERT_OK(co_await node.cluster->change_schema(change));
+      CO_ASSERT_OK(co_await start_change(node));
       while (node.cluster->get_metadata()->get_topology().transition->stage ==
              cluster::TransitionStage::copy) {
         co_await sleep_for(100us);
@@ -53,6 +60,28 @@ TEST_F(TransitionTest, NewReplicasHaveTheDataBeforeTheyAreRead) {
   run_copy_stage(4);
   for (const auto& [key, index] : gaining_nodes)
     ASSERT_EQ(read_from_store(index, key), row_) << key;
+}
+
+TEST_F(TransitionTest, NewOwnerHasTheWritesThatWereHeldForARemovedNode) {
+  const cluster::RemoveNodes removal{{get_node_id(3)}};
+  machines_[3]->cut_power();
+  simulation_.run_for(10s);
+  const auto make_key = [](int number) { return fmt::format("held {}", number); };
+  for (int number = 0; number < kKeyCount; ++number) {
+    const std::string key = make_key(number);
+    ASSERT_OK(run_on_node(0, 0, [&](CoreServices& node) {
+      return node.coordinator->write(*node.cluster->get_metadata()->find_replica_map("ks"),
+                                     {{table_id_, compute_token(key), key}, row_},
+                                     {ConsistencyLevel::quorum, get_monotonic_time() + 2s});
+    }));
+  }
+  ASSERT_GT(read_metric(0, "widecore_catch_up_pending_records"), 0);
+  run_copy_stage([&](CoreServices& node) { return node.cluster->change_topology(removal); });
+  for (size_t index = 0; index < 3; ++index) {
+    for (int number = 0; number < kKeyCount; ++number) {
+      ASSERT_EQ(read_from_store(index, make_key(number)), row_) << index << " " << number;
+    }
+  }
 }
 
 TEST_F(TransitionTest, OnlyTheRemainingReplicaKeepsTheData) {

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "replication/catch_up/pending_writes.h"
+#include "replication/messages.h"
+#include "replication/replicated_write.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {
@@ -157,6 +159,56 @@ TEST_F(CatchUpTest, DamagedCursorFileReplaysWholeLogAndRequestsRepair) {
   heal_and_wait();
   EXPECT_EQ(count_missing_keys(2), 0);
   EXPECT_THAT(repaired_peers, testing::ElementsAre(cluster.get_node_id(2)));
+}
+
+TEST_F(CatchUpTest, RestartWithTruncatedAndCorruptBacklogSendsTheRestAndRequestsRepair) {
+  cluster.get_machine(2).kill_process();
+  write_keys(2000, 512);
+  cluster.get_machine(0).kill_process();
+  cluster.get_machine(1).cut_power();
+  SimulatedDisk& disk = cluster.get_machine(1).get_disk();
+  std::vector<std::string> paths = disk.list_files("/core0/log");
+  std::erase_if(paths, [&](const std::string& path) {
+    return disk.read_file(path)->find("xxxx", 200_KiB) == std::string::npos;
+  });
+  ASSERT_GE(paths.size(), 2);
+  disk.write_file(paths[0], disk.read_file(paths[0])->substr(0, 200_KiB + 100));
+  disk.corrupt_byte(paths[1], disk.read_file(paths[1])->find("xxxx", 100_KiB));
+  restart_node(1);
+  record_repairs(1);
+  cluster.start_node(2);
+  heal_and_wait();
+  EXPECT_THAT(count_missing_keys(2), testing::AllOf(testing::Gt(1), testing::Lt(100)));
+  EXPECT_TRUE(repaired_peers.contains(cluster.get_node_id(2)));
+  EXPECT_GT(cluster.read_metric(1, "widecore_catch_up_dropped_records_total"), 1);
+}
+
+// The write was addressed before its range moved from `former_owner` to `new_owner`, and arrives
+// after the copy. No repair function is set, so only a replay can deliver it.
+TEST(CatchUpOwnerTest, WriteHeldForAFormerOwnerReachesTheNewOwner) {
+  constexpr Bytes kKey = "moved";
+  ReplicaCluster cluster({{1}, {1}, {1}, {1}});
+  std::vector<size_t> nodes{0, 1, 2, 3};
+  std::ranges::partition(nodes, [&](size_t node) { return cluster.is_replica(node, kKey); });
+  const size_t holder = nodes[0];
+  const size_t new_owner = nodes[2];
+  const size_t former_owner = nodes[3];
+  const std::string row = make_row_write(1, 1, 10, "value");
+  ByteBuffer request;
+  append_replicated_write(
+      request, {{make_partition_key(kKey), row},
+                {.peers = {cluster.get_node_id(nodes[1]), cluster.get_node_id(former_owner)}}});
+  cluster.get_machine(new_owner).kill_process();
+  ASSERT_OK(cluster.simulation.run_task(cluster.get_machine(nodes[1]), [&] {
+    return cluster.get_node(nodes[1]).rpc_services[0]->call_raw(
+        cluster.get_node(holder).rpc_services[0]->get_local_endpoint(), kWriteVerb,
+        std::move(request), get_monotonic_time() + 1s);
+  }));
+  cluster.simulation.run_for(10s);
+  cluster.start_node(new_owner);
+  cluster.simulation.run_for(20s);
+  EXPECT_THAT(cluster.read_from_store(new_owner, kKey), testing::ElementsAre("value"));
+  for (const size_t node : nodes) EXPECT_EQ(cluster.read_metric(node, kPendingRecords), 0);
 }
 
 class CatchUpQuotaTest : public CatchUpTest {
