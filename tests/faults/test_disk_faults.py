@@ -1,5 +1,6 @@
 """Empty, old, damaged and full disks under load. The operator only runs `cluster start-node`."""
 
+import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,12 +13,14 @@ from faults.injection import (
     copy_data_directory,
     corrupt_stored_text,
     fill_filesystem,
+    kill_nodes,
     list_links_between,
     mount_small_filesystem,
     replace_data_directory,
 )
 from faults.scenario import Scenario
-from harness.cluster import Node
+from harness.cluster import Node, wait_until
+from harness.load import create_records_table, find_wrong_keys, write_records
 
 
 def damage_files(scenario: Scenario, node: Node, pattern: str) -> None:
@@ -65,6 +68,41 @@ def test_node_that_lost_data_does_not_form_a_stale_quorum(scenario: Scenario, da
     with block_links(list_links_between([holder], [lagging, victim])):
         assert scenario.read_all_at_quorum(victim) > 0.99
     scenario.check_final_state()
+
+
+def test_damage_to_the_last_log_record_is_not_hidden(scenario: Scenario) -> None:
+    """No witness of the damaged write is reachable, and no later record follows it."""
+    holder, lagging, victim = scenario.nodes
+    create_records_table(scenario.cluster.open_session())
+    lagging.kill_process()
+    scenario.wait_until_marked_down(holder, [lagging])
+    session = scenario.cluster.open_session(holder)
+    session.set_keyspace("ks")
+    write_records(session, range(19))
+    write_records(session, range(19, 20))
+    kill_nodes([holder, victim])
+    assert corrupt_stored_text(victim.data_directory, LOG_PATTERN, "value-19-") > 0
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(scenario.cluster.start_node, [lagging, victim]))
+    wait_until(
+        lambda: f"{holder.address}:7000 is down" in victim.read_log(),
+        "the victim waits for the other holder",
+    )
+    scenario.cluster.start_node(holder)
+    scenario.wait_until_healthy()
+    holder.kill_process()
+    session = scenario.cluster.open_session(victim)
+    session.set_keyspace("ks")
+    assert find_wrong_keys(session, range(20)) == []
+
+
+def test_sparse_copy_of_a_log_segment_has_no_hole(scenario: Scenario) -> None:
+    """A log write into a hole would fail on a full disk, and stop the node."""
+    paths = list(copy_data_directory(scenario.nodes[0]).rglob(LOG_PATTERN))
+    assert paths
+    for path in paths:
+        with path.open("rb") as file:
+            assert file.seek(0, os.SEEK_HOLE) == path.stat().st_size
 
 
 def test_node_restored_from_a_copy_catches_up(scenario: Scenario) -> None:

@@ -190,6 +190,25 @@ TEST_F(RecoveryTest, NodeWithATornWriteServesWhileOnePeerIsDead) {
   }
 }
 
+TEST_F(RecoveryTest, NodeWhoseDiskWasFullServesSoonAfterARestart) {
+  machines_[2]->cut_power();
+  get_disk().get_options().capacity_bytes = get_disk().get_used_bytes();
+  int key_count = 0;
+  Result<> written;
+  while ((written = write_at_quorum(0, std::to_string(key_count)))) ++key_count;
+  EXPECT_THAT(written.error().message,
+              testing::AnyOf(testing::HasSubstr("space"), testing::HasSubstr("reserve")));
+  machines_[1]->cut_power();
+  get_disk().get_options().capacity_bytes = 1_GiB;
+  const Duration start_time = simulation_.get_elapsed_time();
+  restart_and_watch_key("0");
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 5s);
+  for (int key = 0; key < key_count; ++key)
+    ASSERT_EQ(read_from_store(1, std::to_string(key)), row_);
+  simulation_.run_for(1s);
+  EXPECT_OK(write_at_quorum(0, "later"));
+}
+
 TEST_F(RecoveryTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
   machines_[2]->cut_power();
   const auto snapshot = get_disk().take_snapshot();

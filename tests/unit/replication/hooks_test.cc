@@ -50,6 +50,20 @@ TEST_F(HooksTest, RecoveringReplicaNeverAnswersReads) {
   EXPECT_OK(cluster.write_partition(1, kKey, kRow, all));
 }
 
+TEST_F(HooksTest, ReadFailsAtOnceIfOnlyADownReplicaCouldReplaceARecoveringOne) {
+  const RecoveringReplica recovering;
+  get_coordinator(0).set_recovery_hooks(recovering);
+  cluster.get_machine(2).cut_power();
+  cluster.simulation.run_for(10s);
+  // The reads span several connection attempts to node 2, which nothing answers.
+  for (int count = 0; count < 30; ++count) {
+    const Duration start_time = cluster.simulation.get_elapsed_time();
+    EXPECT_EQ(get_error_code(cluster.read_rows(1, kKey, quorum)), ErrorCode::unavailable);
+    EXPECT_LT(cluster.simulation.get_elapsed_time() - start_time, 10ms);
+    cluster.simulation.run_for(100ms);
+  }
+}
+
 TEST_F(HooksTest, FenceDiscardsAcknowledgementThatWasAlreadyCounted) {
   cluster.get_machine(2).kill_process();
   DiskOptions& disk = cluster.get_machine(0).get_disk().get_options();

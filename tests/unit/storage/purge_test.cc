@@ -94,6 +94,27 @@ TEST_F(PurgeTest, KeepsATombstoneThatCoversUnflushedData) {
   EXPECT_EQ(count_rows(key_), 0);
 }
 
+TEST_F(PurgeTest, PurgeableTombstoneCoversAnOlderRowInColdAndWarmReadsDuringItsFlush) {
+  delete_partition(key_, 5);
+  ASSERT_OK(flush_memtables());
+  horizon_ = kHorizon;
+  write_rows(key_, 1, {4});
+  bool is_compacted = false;
+  machine_.spawn_task([&]() -> Task<> {
+    co_await sleep_for(5ms);
+    is_compacted = (co_await store_->compact_sstables()).has_value();
+  });
+  for (int count = 0; count < 1000; ++count) {
+    for (const bool bypass_cache : {true, false}) {
+      ASSERT_THAT(decode_live_data(read_stored(key_, bypass_cache), kHorizon).rows,
+                  testing::IsEmpty());
+    }
+    simulation_.run_for(20us);
+  }
+  EXPECT_TRUE(is_compacted);
+  EXPECT_FALSE(has_partition_tombstone(key_));
+}
+
 TEST_F(PurgeTest, NewerUnflushedDataDoesNotBlockPurging) {
   delete_partition(key_, 5);
   ASSERT_OK(flush_memtables());
@@ -135,6 +156,9 @@ TEST_F(PurgeTest, CrashAtAnyPointOfPurgingResurrectsNothing) {
   }
   machine_.cut_power();
   const SimulatedDisk::Snapshot snapshot = machine_.get_disk().take_snapshot();
+  // Each step of the delay then lets one more file operation complete.
+  machine_.get_disk().get_options().min_latency = 100us;
+  machine_.get_disk().get_options().max_latency = 100us;
   bool has_completed = false;
   for (Duration delay = 0us; !has_completed; delay += 100us) {
     machine_.get_disk().restore_snapshot(snapshot);
