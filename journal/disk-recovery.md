@@ -30,3 +30,26 @@ each discarded its data and then copied from the others. A discard now needs eno
 
 **Found by the simulation.** A damaged layout file kept the node from starting. Catch-up used the metadata
 before it was loaded. Gossip reported nodes as up that a rolled-back topology did not have yet.
+
+## Several damaged replicas of a purged range
+
+Each had to discard before it could be a source, and none could discard while another was damaged, so they waited
+for `accept-data-loss`. That included the common case of a rebuild that finds a bad block on its source.
+
+| Option | Outcome |
+|---|---|
+| Merge the damaged copies | Resurrects rows whose tombstones were lost here and purged elsewhere. |
+| Keep only rows that are newer than the purge horizon | Cells store the client's timestamp, not their creation time, so a backfill would be lost. |
+| Discard once catch-up has delivered everything to an intact replica | Exact and free, but a repair mark voids it, and log damage and every earlier copy set one. |
+| Compare with an intact replica | Independent of marks, but a row that would be resurrected looks like a last copy. |
+
+The last two together were chosen. What remains is a node with a repair mark *and* a row that no intact replica
+has. Writes between the check and the discard survive only in the log, so the node waits for their delivery too.
+
+Wrong guess: that the comparison could read the intact replica as an ordinary repair does. If that replica has
+restarted, it refuses reads until it has pulled from the marked nodes, which refuse pulls until they have discarded.
+
+**An old disk served purged rows.** A damaged span refused pulls only if the *local* purge state showed a round.
+A copy of the disk from before the first round has no such state until its rebuild starts, and a restarted peer
+pulled a deleted row from it. The simulation found it at its 252nd seed once a rolled-back node could restart while
+other replicas were down.

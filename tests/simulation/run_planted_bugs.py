@@ -8,12 +8,21 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from dataclasses import dataclass, field
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 COPIED_PATHS = ("CMakeLists.txt", "CMakePresets.json", "cmake", "examples", "src", "tests")
 # A planted bug may leave a variable unused.
 WARNING_SUPPRESSION = '#pragma clang diagnostic ignored "-Weverything"\n'
+
+
+@dataclass
+class Bug:
+    """The changed source of each file, and the options that select the simulation's faults."""
+
+    sources: dict[str, str] = field(default_factory=dict)
+    options: list[str] = field(default_factory=list)
 
 
 def substitute_text(source: str, edit: dict[str, str]) -> str:
@@ -25,14 +34,18 @@ def substitute_text(source: str, edit: dict[str, str]) -> str:
     return result
 
 
-def load_bugs() -> dict[str, dict[str, str]]:
-    """Returns the changed source of each file of each bug."""
-    bugs: dict[str, dict[str, str]] = {}
+def load_bugs(names: list[str]) -> dict[str, Bug]:
+    """Returns the bugs with these names, or all."""
+    bugs: dict[str, Bug] = {}
     for edit in tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())["bug"]:
-        sources = bugs.setdefault(edit["name"], {})
+        if names and edit["name"] not in names:
+            continue
+        bug = bugs.setdefault(edit["name"], Bug())
         file = edit["file"]
-        source = sources.get(file) or WARNING_SUPPRESSION + (ROOT / file).read_text()
-        sources[file] = substitute_text(source, edit)
+        source = bug.sources.get(file) or WARNING_SUPPRESSION + (ROOT / file).read_text()
+        bug.sources[file] = substitute_text(source, edit)
+        if "faults" in edit:
+            bug.options = [f"--only={edit['faults']}"]
     return bugs
 
 
@@ -68,10 +81,10 @@ def build_program(directory: Path, name: str, sources: dict[str, str], job_count
     return program
 
 
-def find_failure(program: Path, seeds: str, job_count: int) -> str | None:
+def find_failure(program: Path, bug: Bug, seeds: str, job_count: int) -> str | None:
     """Returns the message of a failing seed, which starts with "seed N", if there is one."""
     simulation = subprocess.run(
-        [program, "--max-failures=1", f"--jobs={job_count}", f"--seeds={seeds}"],
+        [program, "--max-failures=1", f"--jobs={job_count}", f"--seeds={seeds}", *bug.options],
         capture_output=True,
         text=True,
         check=False,
@@ -89,19 +102,19 @@ def main() -> int:
         "--build-only", action="store_true", help="only leave the programs in DIRECTORY/programs"
     )
     arguments = parser.parse_args()
-    bugs = load_bugs()
+    bugs = load_bugs(arguments.names)
     if unknown_names := set(arguments.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
 
     copy_source(arguments.directory)
     unchanged_program = build_program(arguments.directory, "unchanged", {}, arguments.jobs)
     missed_count = 0
-    for name in arguments.names or bugs:
-        program = build_program(arguments.directory, name, bugs[name], arguments.jobs)
+    for name, bug in bugs.items():
+        program = build_program(arguments.directory, name, bug.sources, arguments.jobs)
         if arguments.build_only:
             continue
-        failure = find_failure(program, f"1-{arguments.seed_count}", arguments.jobs)
-        if failure and find_failure(unchanged_program, failure.split()[1], 1):
+        failure = find_failure(program, bug, f"1-{arguments.seed_count}", arguments.jobs)
+        if failure and find_failure(unchanged_program, bug, failure.split()[1], 1):
             sys.exit(f"the unchanged source fails too: {failure}")
         missed_count += failure is None
         print(f"{name}: {'MISSED' if failure is None else failure[:160]}", flush=True)

@@ -115,6 +115,9 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
                                                                    : store.compact_sstables());
         if (!result) log_info("{} failed: {}", get_fault_name(kind), result.error().message);
       });
+    case FaultKind::cache_eviction:
+      for (const size_t index : cluster_.list_active_nodes()) cluster_.evict_cached_rows(index);
+      return;
     case FaultKind::rotating_partition:
       return rotate_partitions();
     case FaultKind::hot_partition:

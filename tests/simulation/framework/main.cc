@@ -23,7 +23,7 @@ struct RunOptions {
   uint64_t max_failure_count = 20;
   bool verifies_replay = false;
   bool requires_coverage = false;
-  std::vector<FaultKind> faults = list_fault_kinds();
+  FaultSelection faults;
 };
 
 // In memory that the child processes share.
@@ -112,9 +112,11 @@ int main(int argument_count, char** arguments) {
   using namespace widecore::simulation;
   RunOptions options;
   std::map<std::string, FaultKind> faults_by_name;
-  for (const FaultKind kind : options.faults) faults_by_name.emplace(get_fault_name(kind), kind);
+  for (const FaultKind kind : options.faults.kinds)
+    faults_by_name.emplace(get_fault_name(kind), kind);
   std::vector<uint64_t> seeds;
   std::vector<std::string> excluded_faults;
+  std::vector<std::string> exact_faults;
 
   CLI::App application("Runs the deterministic simulation of whole clusters.");
   application.add_option("--seeds", seeds, "One seed, or the range FIRST-LAST")
@@ -131,10 +133,16 @@ int main(int argument_count, char** arguments) {
   application.add_option("--without", excluded_faults, "Fault kinds to leave out")
       ->delimiter(',')
       ->check(CLI::IsMember(faults_by_name));
+  application.add_option("--only", exact_faults, "The fault kinds of every seed")
+      ->delimiter(',')
+      ->check(CLI::IsMember(faults_by_name));
   CLI11_PARSE(application, argument_count, arguments);
 
   if (!seeds.empty()) options.seeds = {seeds.front(), seeds.back()};
+  if (!exact_faults.empty()) options.faults = {.kinds = {}, .is_exact = true};
+  for (const std::string& name : exact_faults)
+    options.faults.kinds.push_back(faults_by_name.at(name));
   for (const std::string& name : excluded_faults)
-    std::erase(options.faults, faults_by_name.at(name));
+    std::erase(options.faults.kinds, faults_by_name.at(name));
   return run_seeds(options);
 }

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kRestartTimeout = 10s;
 constexpr Duration kReconnectTimeout = 2s;
+// The replicas report their watermarks within 2 ms.
+constexpr Duration kWatermarkDelay = 10ms;
+// After this time, the witnesses no longer replay a write to a node that restarts.
+constexpr Duration kConfirmationDelay = 2500ms;
 
 // Refuses replayed writes with an error after which their sender tries again.
 class ReplayPostponement final : public replication::PurgeHooks {
@@ -41,15 +45,17 @@ class DivergenceSchedule {
       : faults_(faults), cluster_(cluster), settings_(settings) {}
 
   void run_steps() {
+    for (int64_t count = random_.draw_below(4); count > 0; --count) overtake_checks();
     for (const size_t node : nodes_) set_postponement(node, true);
     for (int64_t count = random_.draw_between(1, 3); count > 0; --count) {
       const size_t stale_node = draw_node();
       // Writes that stay on one node reach a second one only by read repair.
       const bool is_spread_by_reads = random_.draw_bool(0.5);
-      if (is_spread_by_reads) drop_messages(draw_node(), [this] { run_burst(1); });
+      if (is_spread_by_reads) drop_messages(draw_node(), [this] { start_writes(); });
       drop_messages(stale_node, [&] {
-        run_burst(is_spread_by_reads ? 0 : 1);
-        if (!is_spread_by_reads && random_.draw_bool(0.3)) restart_peer(stale_node);
+        if (is_spread_by_reads) return start_reads();
+        start_writes();
+        if (random_.draw_bool(0.4)) restart_peer(stale_node);
       });
       run_delayed_reads();
     }
@@ -68,9 +74,39 @@ class DivergenceSchedule {
     });
   }
 
-  void run_burst(double write_fraction) {
-    faults_.run_burst({4 * latency_, write_fraction, partition_, /*is_read_repeated=*/true});
-    simulation_.run_for(4 * latency_ + draw_duration(random_, 1ms, 20ms));
+  // A write that the stale node coordinates itself makes its reads classic, so there are few.
+  void start_writes() {
+    const std::optional<int> count = draw_element<std::optional<int>>(random_, {1, 2, {}});
+    run_burst({.write_fraction = 1, .request_count = count});
+  }
+  void start_reads() { run_burst({.write_fraction = 0, .is_read_repeated = true}); }
+  void run_burst(Burst burst) {
+    burst.window = 2 * latency_;
+    burst.partition = partition_;
+    faults_.run_burst(burst);
+    simulation_.run_for(4 * latency_);
+  }
+
+  // A write reaches the data replica, and the checker learns of that, while a check is in flight.
+  void overtake_checks() {
+    const size_t data_replica = draw_node();
+    const size_t checker = draw_node();
+    if (checker == data_replica) return;
+    log_info("delaying the checks of node{} by node{}", data_replica, checker);
+    const Duration write_delay = 10 * latency_;
+    const auto delay_input = [&](Duration delay) {
+      for (const size_t source : nodes_) set_link_delay(source, data_replica, delay);
+    };
+    simulation_.run_for(kWatermarkDelay);
+    delay_input(write_delay);
+    run_burst({.write_fraction = 1, .request_count = 1});
+    const Duration check_delay = write_delay + kWatermarkDelay;
+    delay_input(2 * check_delay);
+    set_link_delay(checker, data_replica, {});
+    set_link_delay(data_replica, checker, check_delay);
+    start_reads();
+    set_link_delays(data_replica, {});
+    simulation_.run_for(2 * check_delay);
   }
 
   // The messages between `node` and its peers during `action` are lost, not merely delayed.
@@ -84,22 +120,25 @@ class DivergenceSchedule {
     simulation_.run_for(draw_duration(random_, 1ms, 200ms));
   }
 
-  // A slow peer causes hedges, and lets a write overtake a check.
+  // A slow peer causes hedges.
   void run_delayed_reads() {
+    // A coordinator that misses its cache is the checker, and not the data replica.
+    if (random_.draw_bool(0.5)) {
+      for (const size_t node : nodes_) cluster_.evict_cached_rows(node);
+      simulation_.run_for(20 * latency_);
+    }
     const size_t slow_node = draw_node();
     const Duration delay = random_.draw_bool(0.3) ? 0ms : draw_duration(random_, 1ms, 400ms);
     log_info("delaying the messages of node{} by {} us", slow_node, to_microseconds(delay));
     set_link_delays(slow_node, delay);
-    if (random_.draw_bool(0.2)) {
-      for (const size_t node : nodes_) set_postponement(node, false);
-    }
-    run_burst(/*write_fraction=*/0);
+    start_reads();
     set_link_delays(slow_node, {});
   }
 
   void restart_peer(size_t stale_node) {
     const size_t node = draw_node();
     if (node == stale_node || !cluster_.is_serving(node)) return;
+    simulation_.run_for(kConfirmationDelay);
     log_info("restarting node{}", node);
     // Its verification needs the replay of the reachable witnesses.
     for (const size_t peer : nodes_) set_postponement(peer, peer == stale_node);
@@ -108,6 +147,11 @@ class DivergenceSchedule {
     simulation_.run_until([&] { return cluster_.is_verified(node); }, kRestartTimeout);
   }
 
+  void set_link_delay(size_t source, size_t destination, Duration delay) {
+    if (source == destination) return;
+    simulation_.set_link_delay(cluster_.get_machine(source), cluster_.get_machine(destination),
+                               delay);
+  }
   void set_link_delays(size_t node, Duration delay) {
     for_each_link(node, [&](const SimulatedMachine& source, const SimulatedMachine& destination) {
       simulation_.set_link_delay(source, destination, delay);

@@ -19,8 +19,8 @@ constexpr double kSnapshotProbability = 0.01;
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, const std::vector<FaultKind>& allowed_faults)
-      : simulation_(seed), settings_(draw_settings(simulation_.get_random(), allowed_faults)) {}
+  Scenario(uint64_t seed, const FaultSelection& faults)
+      : simulation_(seed), settings_(draw_settings(simulation_.get_random(), faults)) {}
 
   ScenarioOutcome run_all_phases() {
     log_info("{}", format_settings(settings_));
@@ -251,8 +251,8 @@ class Scenario {
 
 }  // namespace
 
-ScenarioOutcome run_scenario(uint64_t seed, const std::vector<FaultKind>& allowed_faults) {
-  return Scenario(seed, allowed_faults).run_all_phases();
+ScenarioOutcome run_scenario(uint64_t seed, const FaultSelection& faults) {
+  return Scenario(seed, faults).run_all_phases();
 }
 
 }  // namespace widecore::simulation

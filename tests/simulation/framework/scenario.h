@@ -21,7 +21,6 @@ struct ScenarioOutcome {
 
 // Runs one seed: forms a cluster, runs a checked workload under faults, ends the faults, and checks
 // durability, liveness and convergence.
-ScenarioOutcome run_scenario(uint64_t seed,
-                             const std::vector<FaultKind>& allowed_faults = list_fault_kinds());
+ScenarioOutcome run_scenario(uint64_t seed, const FaultSelection& faults = {});
 
 }  // namespace widecore::simulation

@@ -40,6 +40,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "slow_disk",
       "flush",
       "compaction",
+      "cache_eviction",
       "schema_change",
       "hot_partition",
       "disk_full",
@@ -75,7 +76,7 @@ Duration draw_duration(Random& random, Duration low, Duration high) {
   return std::min(high, base + Duration(random.draw_below(base.count())));
 }
 
-Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_faults) {
+Settings draw_settings(Random& random, const FaultSelection& faults) {
   Settings settings;
   const int node_count = draw_element(random, {3, 3, 3, 3, 4, 4, 5, 5, 6, 7});
   const bool has_equal_core_counts = random.draw_bool(0.3);
@@ -108,8 +109,9 @@ Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_fau
   settings.round_count = random.draw_between(360, 1000) / std::max(20, settings.max_burst_size);
   settings.max_round_gap = draw_element<Duration>(random, {50ms, 1s, 4s});
   for (const FaultKind kind : list_fault_kinds()) {
-    if (random.draw_bool(is_disk_loss(kind) || kind == FaultKind::replica_divergence ? 0.2 : 0.4) &&
-        std::ranges::count(allowed_faults, kind) > 0) {
+    const bool is_slow = is_disk_loss(kind) || kind == FaultKind::replica_divergence;
+    if ((random.draw_bool(is_slow ? 0.2 : 0.4) || faults.is_exact) &&
+        std::ranges::count(faults.kinds, kind) > 0) {
       settings.fault_kinds.push_back(kind);
     }
   }

@@ -27,6 +27,7 @@ enum class FaultKind : uint8_t {
   slow_disk,
   flush,
   compaction,
+  cache_eviction,
   schema_change,
   hot_partition,
   disk_full,
@@ -83,8 +84,13 @@ struct Settings {
   Duration get_operation_latency() const { return network.max_latency + max_disk_latency; }
 };
 
-// Draws only fault kinds that are in `allowed_faults`.
-Settings draw_settings(Random& random, const std::vector<FaultKind>& allowed_faults);
+// The fault kinds of a run.
+struct FaultSelection {
+  std::vector<FaultKind> kinds = list_fault_kinds();
+  bool is_exact = false;  // Otherwise each seed draws a subset.
+};
+
+Settings draw_settings(Random& random, const FaultSelection& faults);
 std::string format_settings(const Settings& settings);
 
 template <typename T>

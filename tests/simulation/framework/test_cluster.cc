@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "replication/recovery/recovery_service.h"
+#include "storage/store.h"
 
 namespace widecore::simulation {
 namespace {
@@ -181,6 +182,14 @@ void TestCluster::spawn_on_cores(size_t index,
     get_machine(index).spawn_task(
         [task, &node = get_node(index)]() -> Task<> { co_await task(node.get_services()); }, core);
   }
+}
+
+// A discard in any table removes its span of all tables from the cache.
+void TestCluster::evict_cached_rows(size_t index) {
+  spawn_on_cores(index, [](server::CoreServices& services) -> Task<> {
+    constexpr TableId kUnusedTableId = std::numeric_limits<TableId>::max();
+    std::ignore = co_await services.store->discard_span({}, kUnusedTableId);
+  });
 }
 
 Result<> TestCluster::run_on_stores(size_t index, Task<Result<>> (storage::Store::*operation)()) {

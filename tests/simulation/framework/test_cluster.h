@@ -58,6 +58,8 @@ class TestCluster {
   // Spawns `task` on every core of the node, if it is serving.
   void spawn_on_cores(size_t index, const std::function<Task<>(server::CoreServices&)>& task);
 
+  // Starts to flush the memtables and to empty the row caches, if the node is serving.
+  void evict_cached_rows(size_t index);
   // Runs `operation` on every core of a serving node. Errors: the first of a core.
   Result<> run_on_stores(size_t index, Task<Result<>> (storage::Store::*operation)());
   // Sums a metric over the cores of a running node.

@@ -45,7 +45,8 @@ void Workload::start_burst(const Burst& burst) {
     return burst.partition.value_or(random.draw_below(settings_.partition_count));
   };
   const int hot_partition = draw_partition();
-  for (int64_t count = random.draw_between(4, settings_.max_burst_size); count > 0; --count) {
+  for (int count = burst.request_count.value_or(random.draw_between(4, settings_.max_burst_size));
+       count > 0; --count) {
     pending_.spawn(run_operation(burst, random.draw_bool(0.7) ? hot_partition : draw_partition()));
   }
 }

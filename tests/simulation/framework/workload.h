@@ -24,6 +24,7 @@ struct Burst {
   std::optional<int> partition = {};  // If set, no request is for another one.
   // Most reads are the same statement, so that they can be coalesced.
   bool is_read_repeated = false;
+  std::optional<int> request_count = {};  // The default is random.
 };
 
 // Sends random statements through the client library and checks the replies against the history.
