@@ -1,12 +1,22 @@
 #!/usr/bin/env bash
-# Builds the client programs of tests/drivers into build/drivers. Debian 12's Go and Rust are too old
-# for the drivers, so `go` 1.24 and `cargo` 1.85, or newer ones, must be on the PATH.
+# Builds the client programs of tests/drivers into build/drivers. Debian 12's default Go and Rust are
+# too old for the drivers, so it gets newer ones from Debian unless the PATH has them.
 source "$(dirname "$0")/common.sh"
 
-for tool in go cargo; do
-  command -v $tool >/dev/null || { echo "error: $tool is not installed" >&2 && exit 1; }
-done
-install_packages maven openjdk-17-jdk-headless python3-venv
+# usage: has_minor_version MINIMUM COMMAND...     The command prints a version 1.MINOR.
+has_minor_version() {
+  [[ $("${@:2}" 2>/dev/null) =~ 1\.([0-9]+) ]] && ((BASH_REMATCH[1] >= $1))
+}
+
+if ! has_minor_version 23 go version; then
+  unpack_packages build/go bookworm-backports golang-1.23-go golang-1.23-src
+  PATH=$PWD/build/go/usr/lib/go-1.23/bin:$PATH
+fi
+if ! has_minor_version 85 cargo --version; then
+  install_packages cargo-web gcc
+  PATH=/usr/bin:$PATH
+fi
+install_packages ca-certificates maven openjdk-17-jdk-headless python3-venv
 output_directory=$PWD/build/drivers
 go -C tests/drivers/go build -o "$output_directory/go-client" .
 cargo build --quiet --locked --manifest-path tests/drivers/rust/Cargo.toml \

@@ -50,11 +50,23 @@ install_test_packages() {
   cp tests/requirements.txt $installed_requirements
 }
 
-# Unpacks Prometheus into build/prometheus. Installing the package would also start a service.
-unpack_prometheus() {
-  [[ ! -x build/prometheus/usr/bin/prometheus ]] || return 0
-  mkdir -p build/prometheus
-  (cd build/prometheus && apt-get -qq download prometheus && dpkg-deb --extract prometheus_*.deb .)
+# Unpacks Debian packages into DIRECTORY, unless that exists. Installing them might start a service
+# or replace the machine's toolchain.
+# usage: unpack_packages DIRECTORY SUITE PACKAGE...
+unpack_packages() {
+  [[ ! -d $1 ]] || return 0
+  local directory=$PWD/$1.incomplete package
+  rm -rf "$directory"
+  mkdir -p "$directory"/{lists/partial,root}
+  echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] http://deb.debian.org/debian $2 main" \
+    >"$directory/sources.list"
+  local apt_get=(apt-get -qq -o "Dir::Etc::SourceList=$directory/sources.list" -o Dir::Etc::SourceParts=-
+    -o "Dir::State::Lists=$directory/lists" -o "Dir::Cache=$directory" -o "APT::Sandbox::User=$(id -un)")
+  "${apt_get[@]}" update
+  (cd "$directory" && "${apt_get[@]}" download "${@:3}")
+  for package in "$directory"/*.deb; do dpkg-deb --extract "$package" "$directory/root"; done
+  mv "$directory/root" "$1"
+  rm -rf "$directory"
 }
 
 # usage: configure_preset PRESET [CMAKE_OPTION...]

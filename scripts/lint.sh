@@ -9,7 +9,8 @@ find src tests examples \( -name '*.h' -o -name '*.cc' \) -print0 |
 $PYTHON_ENVIRONMENT/bin/ruff format --check --quiet
 $PYTHON_ENVIRONMENT/bin/ruff check --quiet
 $PYTHON_ENVIRONMENT/bin/mypy
-$PYTHON_ENVIRONMENT/bin/shellcheck --external-sources --source-path=scripts scripts/*.sh .ci/run
+$PYTHON_ENVIRONMENT/bin/shellcheck --external-sources --source-path=scripts scripts/*.sh .ci/run \
+  tests/install/*.sh packaging/debian/{postinst,prerm}
 find src tests examples -name '*.cc' -print0 |
   xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build/dev --quiet --extra-arg=-fno-caret-diagnostics
 echo "Formatting and linters passed"

@@ -17,7 +17,7 @@ run_unit_tests() {
 }
 
 run_process_tests() {
-  [[ $1 != integration ]] || unpack_prometheus
+  [[ $1 != integration ]] || unpack_packages build/prometheus bookworm prometheus
   configure_preset dev
   cmake --build build/dev --target widecore bidder_example --parallel "$(nproc)"
   # Each worker runs one cluster of six cores at a time.

@@ -1,12 +1,13 @@
-# Built by the `fuzz` preset, which instruments all libraries. scripts/fuzz.sh runs them.
-if(WIDECORE_FUZZ)
-  foreach(name frame statement)
+# Built by the `fuzz` preset, which instruments all libraries. scripts/fuzz.sh runs them. Other
+# presets only compile the sources, which keeps them known to the linter.
+add_library(fuzzer_support STATIC damaged_store.cc seed_corpus.cc)
+target_link_libraries(fuzzer_support PUBLIC widecore_server widecore_test_support)
+foreach(name frame statement log sstable internode)
+  if(WIDECORE_FUZZ)
     add_executable(${name}_fuzzer ${name}_fuzzer.cc)
-    target_link_libraries(${name}_fuzzer PRIVATE widecore_cql)
     target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
-  endforeach()
-else()
-  # Keeps the sources compiling, and known to the linter.
-  add_library(fuzzer_objects OBJECT frame_fuzzer.cc statement_fuzzer.cc)
-  target_link_libraries(fuzzer_objects PRIVATE widecore_cql)
-endif()
+  else()
+    add_library(${name}_fuzzer OBJECT ${name}_fuzzer.cc)
+  endif()
+  target_link_libraries(${name}_fuzzer PRIVATE fuzzer_support)
+endforeach()

@@ -67,6 +67,26 @@ std::vector<Token>::const_iterator find_lower_bound(const SSTableIndex& index, T
                           token);
 }
 
+// Whether every lookup stays within the index and the data.
+bool is_consistent(const SSTableIndex& index) {
+  const BlockIndex block_count = index.get_block_count();
+  if (block_count == 0 || index.offsets_and_flags.size() != block_count ||
+      index.filter.words.size() < BloomFilter::kWordsPerLine ||
+      index.filter.probe_count > BloomFilter::kMaxProbeCount ||
+      index.first_tokens.back() > index.last_token || !std::ranges::is_sorted(index.first_tokens) ||
+      !std::ranges::is_sorted(index.offsets_and_flags) ||
+      index.get_offset(block_count - 1) > index.data_size ||
+      !std::ranges::is_sorted(index.string_ends) ||
+      (!index.string_ends.empty() && index.string_ends.back() > index.string_bytes.size())) {
+    return false;
+  }
+  return std::ranges::all_of(index.large_partitions, [&](const LargePartition& partition) {
+    const auto [first, end] = partition.row_blocks;
+    return 0 < first && first < end && end <= block_count &&
+           size_t{partition.key_string} + (end - first) <= index.string_ends.size();
+  });
+}
+
 }  // namespace
 
 TokenSpan SSTableIndex::get_token_span(BlockIndex block) const {
@@ -216,10 +236,8 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
     array.resize(count);
     std::memcpy(array.data(), bytes.data(), bytes.size());
   });
-  if (reader.has_failed() || !reader.is_at_end() || index.first_tokens.empty() ||
-      index.offsets_and_flags.size() != index.first_tokens.size() ||
-      index.filter.words.size() < BloomFilter::kWordsPerLine) {
-    return make_error(ErrorCode::corruption, "SSTable index of {} bytes has inconsistent counts",
+  if (reader.has_failed() || !reader.is_at_end() || !is_consistent(index)) {
+    return make_error(ErrorCode::corruption, "SSTable index of {} bytes is inconsistent",
                       encoded.size());
   }
   index.first_token = index.first_tokens.front();
