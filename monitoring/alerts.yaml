@@ -40,6 +40,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes; its disk is full or too slow."
+      - alert: WidecoreDiskFilling
+        expr: min by (instance) (widecore_disk_available_bytes / widecore_disk_bytes) < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% free disk space; delete snapshots or add capacity."
+      - alert: WidecoreRequestsShed
+        expr: sum by (instance, core) (rate(widecore_cql_shed_requests_total[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Core {{ $labels.core }} of {{ $labels.instance }} is overloaded and rejects requests."
       - alert: WidecoreDataDamaged
         expr: sum by (instance) (increase(widecore_lsm_corruptions_total[1h])) > 0
         labels: {severity: critical}

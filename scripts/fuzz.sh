@@ -15,7 +15,7 @@ run_fuzzer() {
   mkdir -p "$corpus"
   [[ $1 != statement ]] || split --lines=1 tests/fuzz/statement_seeds.cql "$corpus/seed-"
   if ! WIDECORE_FUZZ_CORPUS=$corpus ASAN_OPTIONS=detect_leaks=0 "build/fuzz/bin/$1_fuzzer" \
-    "${options[@]}" -max_len=2048 -timeout=60 -rss_limit_mb=4096 "-artifact_prefix=build/fuzz/$1-" \
+    "${options[@]}" -detect_leaks=0 -max_len=2048 -len_control=0 -timeout=60 -rss_limit_mb=4096 "-artifact_prefix=build/fuzz/$1-" \
     "$corpus" 2>"build/fuzz/$1.log"; then
     tail -n 60 "build/fuzz/$1.log" >&2
     return 1

@@ -18,6 +18,7 @@ Task<Result<>> make_failed_task(Error error) { co_return std::unexpected(std::mo
 
 void begin_response(Response& response, ConsistencyLevel consistency) {
   response.warnings.clear();
+  response.trace = {};
   response.error_context.operation = OperationKind::other;
   response.error_context.consistency = consistency;
 }

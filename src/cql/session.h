@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "protocol/error.h"
+#include "replication/request_trace.h"
 
 namespace widecore::cql {
 
@@ -29,6 +30,7 @@ struct Response {
   std::vector<std::string> warnings;
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.
   protocol::ErrorContext error_context;
+  replication::RequestTrace trace;
 };
 
 }  // namespace widecore::cql

@@ -20,7 +20,8 @@ ResultBuilder::ResultBuilder(const ReadCommand& command, const PartitionHeader& 
   append_header(result.partition, header);
   if (slice_.ranges.empty()) ranges_.emplace_back();
   for (ByteReader reader(slice_.ranges); !reader.is_at_end();) {
-    const PositionRange range = read_range(reader);
+    // A range from a peer may end beyond kMaxPosition.
+    const PositionRange range = intersect_range(read_range(reader), {});
     if (!range.is_empty()) ranges_.push_back(range);
   }
   if (!slice_.is_reversed) std::ranges::reverse(ranges_);

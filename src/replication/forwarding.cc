@@ -126,7 +126,9 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
   Error error;
   for (int round_count = 1;; ++round_count) {
     ReadRound round(context, targets, settings, append_request, options.deadline);
-    if (co_await round) {
+    co_await round;
+    round.record_wait(options.trace);
+    if (round.is_complete()) {
       const Bytes response = round.get_first_answer();
       if (response.starts_with(static_cast<char>(Outcome::success))) {
         co_return ByteBuffer(response.substr(1));

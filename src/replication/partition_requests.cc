@@ -72,7 +72,7 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
                                                        NodeId local_node,
                                                        PlannedReplica data_replica,
                                                        const ReadCommand& command,
-                                                       MonotonicTime deadline) {
+                                                       const RequestOptions& options) {
   if (!context.local_replica.is_nothing_pending(command.key, data_replica.node))
     co_return std::nullopt;
   ReplicaPlan plan{.replicas = {data_replica}};
@@ -87,8 +87,10 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
                   {.verb = kReadVerb,
                    .hedge_policy = &context.hedge_policy,
                    .data_replica_timeout = kDataReplicaTimeout},
-                  append_request, deadline);
-  if (!co_await round || round.get_first_answer().empty()) co_return std::nullopt;
+                  append_request, options.deadline);
+  co_await round;
+  round.record_wait(options.trace);
+  if (!round.is_complete() || round.get_first_answer().empty()) co_return std::nullopt;
   Result<ReadResult> result = deserialize<ReadResult>(round.get_first_answer());
   if (!result) co_return std::nullopt;
   co_return std::move(*result);
@@ -126,7 +128,9 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
         WriteRound::start_round(context, plan, mutation, stamp, options.deadline);
     if (!started) co_return context.report_failure(std::move(started.error()));
     round = std::move(*started);
+    const MonotonicTime start_time = get_cached_time();
     co_await round->wait_for_outcome();
+    round->record_wait(options.trace, start_time);
     if (round->has_succeeded()) continue;
     Error failure = round->describe_failure();
     // A timeout before the deadline means lost connections. A fence closes those of live replicas.
@@ -158,7 +162,7 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   bool is_tracked = can_track_read(context, plan, command, options.consistency);
   auto outcome = ReadBatcher::Outcome::unconfirmed;
   if (is_tracked)
-    outcome = co_await context.read_batcher.try_read(plan, command, local_result, options.deadline);
+    outcome = co_await context.read_batcher.try_read(plan, command, local_result, options);
   if (outcome == ReadBatcher::Outcome::confirmed) {
     context.metrics.local_tracked_reads.increment();
     co_return local_result;
@@ -171,7 +175,7 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   if (is_tracked && !is_cached) {
     if (const size_t index = choose_data_replica(replica_map, plan, key)) {
       std::optional<ReadResult> result = co_await read_from_data_replica(
-          context, local_node, plan.replicas[index], command, options.deadline);
+          context, local_node, plan.replicas[index], command, options);
       if (result) {
         context.metrics.remote_tracked_reads.increment();
         co_return std::move(*result);
@@ -200,7 +204,9 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
       round.add_known_answer(0);
       if (!round.is_complete()) request.expected_digest = compute_digest(local_result);
     }
-    if (!co_await round) {
+    co_await round;
+    round.record_wait(options.trace);
+    if (!round.is_complete()) {
       if (settings.data_replica_timeout) continue;
       co_return round.report_failure();
     }

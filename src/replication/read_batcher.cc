@@ -39,7 +39,7 @@ void ReadBatcher::add_read(Read& read) {
   context_.store.prefetch_read(read.command, storage::PrefetchStage::bucket);
   for (Batch* batch : open_batches_) {
     if (batch->reads.size() < kMaxCheckCount && have_same_replicas(batch->plan, read.plan)) {
-      batch->deadline = std::min(batch->deadline, read.deadline);
+      batch->deadline = std::min(batch->deadline, read.options.deadline);
       return batch->reads.push_back(&read);
     }
   }
@@ -47,7 +47,7 @@ void ReadBatcher::add_read(Read& read) {
 }
 
 Task<> ReadBatcher::run_batch(Read& first_read) {
-  Batch batch{first_read.plan, first_read.deadline, {&first_read}};
+  Batch batch{first_read.plan, first_read.options.deadline, {&first_read}};
   open_batches_.push_back(&batch);
   co_await wait_for_phase_end();
   std::erase(open_batches_, &batch);
@@ -110,6 +110,7 @@ Task<> ReadBatcher::check_reads(const Batch& batch) {
   }
   DeliveryTracker& deliveries = context_.deliveries;
   for (Read* read : batch.reads) {
+    round.record_wait(read->options.trace);
     const auto has_last_write = [&](NodeId checker) {
       return deliveries.is_delivered(checker, read->last_write);
     };

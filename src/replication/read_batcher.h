@@ -4,6 +4,7 @@
 
 #include "model/read_command.h"
 #include "replication/replica_directory.h"
+#include "replication/replication_options.h"
 
 namespace widecore::replication {
 
@@ -22,7 +23,7 @@ class ReadBatcher {
     const ReplicaPlan& plan;
     const ReadCommand& command;
     ReadResult& result;
-    MonotonicTime deadline;
+    const RequestOptions& options;
     LogSequence last_write = 0;
     Outcome outcome = Outcome::unconfirmed;
     Waiter waiter{};
@@ -39,8 +40,8 @@ class ReadBatcher {
 
   // Awaitable. `plan` has one group, and this core first.
   Read try_read(const ReplicaPlan& plan, const ReadCommand& command, ReadResult& result,
-                MonotonicTime deadline) {
-    return {*this, plan, command, result, deadline};
+                const RequestOptions& options) {
+    return {*this, plan, command, result, options};
   }
 
  private:

@@ -69,7 +69,9 @@ Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::read_replicas(
     append_read_request(output, request);
   };
   ReadRound round(context_, plan_, settings, append_request, options_.deadline);
-  if (!co_await round) co_return round.report_failure();
+  co_await round;
+  round.record_wait(options_.trace);
+  if (!round.is_complete()) co_return round.report_failure();
   co_return decode_answers(round, {});
 }
 
@@ -95,6 +97,7 @@ Task<> MismatchResolver::repair_in_background(CoordinatorContext& context, Repli
                                               Semaphore::Permit /*permit*/) {
   ByteReader reader(encoded_command);
   const ReadCommand command = read_read_command(reader);
+  options.trace = nullptr;
   MismatchResolver resolver(context, plan, command, options, start);
   std::ignore = co_await resolver.repair_result(reconciled, results, command.slice);
 }
@@ -215,7 +218,9 @@ Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan,
         WriteRound::start_round(context_, plan, {command_.key, part}, stamp, options_.deadline));
   }
   for (const WriteRound::Handle& round : rounds) {
+    const MonotonicTime start_time = get_cached_time();
     co_await round->wait_for_outcome();
+    round->record_wait(options_.trace, start_time);
     if (!round->has_succeeded()) co_return std::unexpected(round->describe_failure());
   }
   co_return {};

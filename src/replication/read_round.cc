@@ -43,6 +43,7 @@ bool ReadRound::await_ready() {
   if (quorum_.is_reached()) return true;
   const MonotonicTime now = get_monotonic_time();
   if (now >= deadline_) return true;
+  start_time_ = now;
   if (is_adaptive()) settings_.hedge_policy->record_read();
   start_required_attempts(now);
   return is_finished_;
@@ -130,6 +131,7 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
   const MonotonicTime now = get_monotonic_time();
   attempt.state = State::answered;
   attempt.response = std::move(response);
+  awaited_replica_ = attempt.target->replica;
   if (is_adaptive()) {
     attempt.target->replica->read_latency.record_answer(now - attempt.start_time);
     settings_.hedge_policy->record_latency(now - attempt.start_time);
@@ -168,6 +170,7 @@ void ReadRound::abandon_down_replicas(const Error& error) {
 
 void ReadRound::record_failure(Attempt& attempt, const Error& error) {
   attempt.state = State::failed;
+  awaited_replica_ = attempt.target->replica;
   if (is_adaptive()) attempt.target->replica->read_latency.record_failure();
   quorum_.record_failure(attempt.group, error);
 }
@@ -230,9 +233,11 @@ bool ReadRound::is_waiting_for_silent_replica(MonotonicTime now) const {
 
 void ReadRound::finish_round(MonotonicTime now) {
   is_finished_ = true;
+  duration_ = now - start_time_;
   timer_.cancel();
   for (Attempt& attempt : attempts_) {
     if (attempt.state != State::in_flight) continue;
+    if (quorum_.get_missing_count(attempt.group) > 0) awaited_replica_ = attempt.target->replica;
     attempt.cancel_call();
     if (attempt.local_task_link != nullptr) *attempt.local_task_link = nullptr;
     if (!is_adaptive()) continue;

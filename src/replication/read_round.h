@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "replication/coordinator_context.h"
+#include "replication/request_trace.h"
 
 namespace widecore::replication {
 
@@ -45,6 +46,14 @@ class ReadRound {
   bool await_ready();
   void await_suspend(std::coroutine_handle<> handle) { waiter_ = Waiter(handle); }
   bool await_resume() const { return is_complete(); }
+
+  // Adds the duration of the finished round to `trace`, which may be null.
+  void record_wait(RequestTrace* trace) const {
+    if (duration_ >= RequestTrace::kMinWait && trace != nullptr && awaited_replica_ != nullptr)
+        [[unlikely]] {
+      trace->record_wait(duration_, awaited_replica_->get_remote_endpoint());
+    }
+  }
 
   // Counts and returns the error for the client. Requires a round that failed.
   std::unexpected<Error> report_failure() const {
@@ -98,6 +107,10 @@ class ReadRound {
   absl::FixedArray<Attempt, 3> attempts_;
   Timer timer_;
   Duration budget_retry_interval_{};
+  MonotonicTime start_time_;
+  Duration duration_{};
+  // The replica that answered last, or in a failed round one that did not answer.
+  const Replica* awaited_replica_ = nullptr;
   Waiter waiter_;
   bool is_finished_ = false;
 };

@@ -28,6 +28,8 @@ struct ReplicationOptions {
   uint64_t max_backlog_bytes = 16_GiB;
 };
 
+struct RequestTrace;
+
 struct RequestOptions {
   // ANY is executed as ONE.
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
@@ -37,6 +39,8 @@ struct RequestOptions {
   bool has_blocking_read_repair = true;
   // For a write: the time from which its deletion and expiry times were computed.
   WallSeconds creation_time = 0;
+  // If not null, it receives the long waits. Work that outlives the request must not use it.
+  RequestTrace* trace = nullptr;
 };
 
 }  // namespace widecore::replication

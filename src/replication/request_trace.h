@@ -1,30 +1,43 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <span>
 
+#include "model/ids.h"
+#include "model/token.h"
 #include "rpc/endpoint.h"
 #include "runtime/clock.h"
 
 namespace widecore::replication {
 
-// What one request has waited for. Only the core that currently executes the request may use it, so
-// concurrent parts of a request each need their own.
+// What one request has waited for, for the slow-request log. Only the core that currently executes
+// the request may use it, so each concurrent part of a request needs its own.
 struct RequestTrace {
   // A shorter wait explains no slow request, and is not recorded.
   static constexpr Duration kMinWait = 500us;
 
-  Duration disk_wait{};  // For this node's storage.
-  Duration peer_wait{};  // For other nodes, including their queues and disks.
-  std::optional<rpc::Endpoint> last_peer;
+  TableId table_id = 0;
+  std::optional<Token> token;         // Of the partition, or of the one that took longest.
+  Duration disk_wait{};               // For this node's storage.
+  Duration peer_wait{};               // For other nodes, including their queues and disks.
+  std::optional<rpc::Endpoint> peer;  // The one that ended the last such wait.
 
-  // Adds the waits of the part that waited longest, which held up the request.
+  // `awaited_peer` is null for this node's storage.
+  void record_wait(Duration duration, const rpc::Endpoint* awaited_peer) {
+    (awaited_peer == nullptr ? disk_wait : peer_wait) += duration;
+    if (awaited_peer != nullptr) peer = *awaited_peer;
+  }
+
+  // Adds the part that waited longest, since it delayed the request.
   void add_concurrent_parts(std::span<const RequestTrace> parts) {
     const auto slowest = std::ranges::max_element(
         parts, {}, [](const RequestTrace& part) { return part.disk_wait + part.peer_wait; });
     if (slowest == parts.end()) return;
+    table_id = slowest->table_id;
+    token = slowest->token;
     disk_wait += slowest->disk_wait;
-    peer_wait += slowest->peer_wait;
-    if (slowest->last_peer) last_peer = slowest->last_peer;
+    if (slowest->peer) record_wait(slowest->peer_wait, &*slowest->peer);
   }
 };
 

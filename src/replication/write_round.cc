@@ -140,6 +140,7 @@ void WriteRound::mark_attempt_ended(Attempt& attempt, bool is_acknowledged) {
                                                                 *attempt.ticket, is_acknowledged);
   }
   context_.deliveries.schedule_reports();
+  if (!has_outcome_.is_set()) awaited_replica_ = attempt.target.replica;
   attempt.is_in_flight = false;
   --in_flight_count_;
   attempt.target.replica->unacknowledged_write_bytes -= charged_bytes_;
@@ -162,6 +163,7 @@ void WriteRound::cancel_remote_attempts() {
 }
 
 void WriteRound::handle_deadline() {
+  if (!has_outcome_.is_set()) awaited_replica_ = attempts_[0].target.replica;
   cancel_remote_attempts();
   has_outcome_.set();
   free_if_finished();

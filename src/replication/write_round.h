@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "replication/coordinator_context.h"
+#include "replication/request_trace.h"
 
 namespace widecore::replication {
 
@@ -27,6 +28,14 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   // Completes once the consistency level is reached, no write is in flight, too many have failed or
   // the round's deadline has expired.
   [[nodiscard]] ConditionVariable::Awaiter wait_for_outcome() { return has_outcome_.wait(); }
+  // Adds the time from `start_time` to the outcome to `trace`, which may be null.
+  void record_wait(RequestTrace* trace, MonotonicTime start_time) const {
+    const Duration duration = get_cached_time() - start_time;
+    if (duration >= RequestTrace::kMinWait && trace != nullptr && awaited_replica_ != nullptr)
+        [[unlikely]] {
+      trace->record_wait(duration, awaited_replica_->get_remote_endpoint());
+    }
+  }
   bool has_succeeded() const { return quorum_.is_reached(); }
   // Returns the error for the client. Requires !has_succeeded().
   Error describe_failure() const { return quorum_.describe_failure(/*is_write=*/true); }
@@ -70,6 +79,8 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   Quorum quorum_;
   absl::FixedArray<Attempt, 3> attempts_;
   size_t in_flight_count_ = 0;
+  // The replica that decided the outcome, or one that did not answer.
+  const Replica* awaited_replica_ = nullptr;
   Event has_outcome_;
   Timer deadline_timer_;
   bool is_released_ = false;

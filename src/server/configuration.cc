@@ -125,6 +125,8 @@ std::vector<Setting> build_settings() {
                      "The data that automatic repair compares on each core. 0 is unlimited."),
       define_setting("dropped_table_retention_s", &C::dropped_table_retention_s,
                      "How long DROP and TRUNCATE keep a snapshot. 0 keeps none."),
+      define_setting("slow_request_threshold_ms", &C::slow_request_threshold_ms,
+                     "A read or write that takes this long is logged. 0 disables this."),
       define_setting("log_level", &C::log_level, "debug, info, warning or error."),
   };
 }

@@ -43,6 +43,7 @@ Task<> CqlConnection::read_frames() {
   const MonotonicTime handshake_deadline = get_client_deadline();
   while (co_await socket_.wait_for_input(
       kFrameHeaderSize, phase_ == Phase::ready ? kNoDeadline : handshake_deadline)) {
+    const MonotonicTime arrival_time = get_cached_time();
     co_await wait_for_admission_turn();
     const FrameHeader header = protocol::decode_frame_header(socket_.get_input());
     if (const Result<> validity = check_header(header); !validity) [[unlikely]] {
@@ -72,6 +73,7 @@ Task<> CqlConnection::read_frames() {
 
     std::unique_ptr<RequestState> state = server_.acquire_request_state();
     state->stream = header.stream;
+    state->arrival_time = arrival_time;
     state->memory_permit = std::move(memory_permit);
     state->large_frame_permit = std::move(large_frame_permit);
     if (const Result<> result = dispatch_frame(header, body, std::move(state)); !result) {
@@ -223,7 +225,7 @@ DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<Request
     response.error_context.accepts_rate_limit_error = startup_options_.accepts_rate_limit_error;
     send_error(state->stream, result.error(), response.error_context);
   }
-  record_latency(*state);
+  record_latency(*state, result);
   server_.release_request_state(std::move(state));
   server_.requests_in_flight_.mark_done();
   requests_in_flight_.mark_done();
@@ -256,7 +258,7 @@ void CqlConnection::send_error(int16_t stream, const Error& error,
   protocol::append_error_frame(socket_.get_output(), stream, error, context);
 }
 
-void CqlConnection::record_latency(const RequestState& state) {
+void CqlConnection::record_latency(const RequestState& state, const Result<>& result) {
   using protocol::OperationKind;
   const OperationKind operation = state.response.error_context.operation;
   const CqlServer::Metrics& metrics = server_.metrics_;
@@ -268,6 +270,11 @@ void CqlConnection::record_latency(const RequestState& state) {
   // A read that has missed its batch would otherwise wait for a third interval.
   if (operation == OperationKind::read && latency > server_.options_.batching_interval * 3 / 2) {
     socket_.expedite_output();
+  }
+  const Duration queue_time = state.start_time - state.arrival_time;
+  if (server_.slow_requests_.is_slow(queue_time + latency)) [[unlikely]] {
+    server_.slow_requests_.record_request(
+        {queue_time, latency, state.response, result, socket_.get_remote_address()});
   }
 }
 

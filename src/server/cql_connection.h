@@ -47,7 +47,7 @@ class CqlConnection {
   DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
   void send_result(int16_t stream, const cql::Response& response);
   void send_error(int16_t stream, const Error& error, const protocol::ErrorContext& context = {});
-  void record_latency(const RequestState& state);
+  void record_latency(const RequestState& state, const Result<>& result);
 
   CqlServer& server_;
   Socket socket_;

@@ -8,6 +8,7 @@
 #include "protocol/handshake.h"
 #include "runtime/metrics.h"
 #include "runtime/socket.h"
+#include "server/slow_request_log.h"
 
 namespace widecore::security {
 class TlsContext;
@@ -33,6 +34,7 @@ struct CqlServerOptions {
   Duration batching_interval = 500us;      // See BatchingIntervals.
   Authenticator* authenticator = nullptr;  // Null: clients need not log in.
   security::TlsContext* tls = nullptr;     // Null: plaintext.
+  Duration slow_request_threshold{};
 };
 
 // The CQL connections of one core, and the resources that they share.
@@ -59,6 +61,7 @@ class CqlServer {
   // The buffers of one request. They are recycled, so a request normally allocates nothing.
   struct RequestState {
     int16_t stream = 0;
+    MonotonicTime arrival_time;
     MonotonicTime start_time;
     Semaphore::Permit memory_permit;
     Semaphore::Permit large_frame_permit;
@@ -91,6 +94,7 @@ class CqlServer {
   WaitGroup requests_in_flight_;
   bool is_draining_ = false;
   Metrics metrics_;
+  SlowRequestLog slow_requests_{cluster_, options_.slow_request_threshold};
 };
 
 }  // namespace widecore::server

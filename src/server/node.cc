@@ -140,7 +140,8 @@ void create_client_services(CoreServices& services, const Configuration& configu
           .max_frame_size = std::min(configuration.max_frame_size.bytes, request_memory_bytes),
           .batching_interval = configuration.cql_batching_interval_us * 1us,
           .authenticator = services.security->authenticator.get(),
-          .tls = configuration.cql_tls ? services.security->tls.get() : nullptr});
+          .tls = configuration.cql_tls ? services.security->tls.get() : nullptr,
+.slow_request_threshold = configuration.slow_request_threshold_ms});
   publish_cluster_events(cluster, *services.cql_server);
 }
 

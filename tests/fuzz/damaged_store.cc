@@ -1,5 +1,6 @@
 #include "fuzz/damaged_store.h"
 
+#include "runtime/aligned_buffer.h"
 #include "storage/store.h"
 #include "support/reference_partition.h"
 

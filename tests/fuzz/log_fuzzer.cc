@@ -1,4 +1,5 @@
 #include "fuzz/damaged_store.h"
+#include "model/partition_format.h"
 #include "storage/log/log_segment.h"
 
 // Reads the input as the records of a batch that has passed its checksum, and as edits to the files

@@ -2,13 +2,17 @@
 
 import json
 import re
+import signal
 import subprocess
+import time
 import urllib.parse
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
+from cassandra import ConsistencyLevel
+from cassandra.query import SimpleStatement
 
 from harness.cluster import HTTP_OPENER, HTTP_PORT, REPOSITORY_ROOT, LocalCluster, wait_until
 from harness.load import create_records_table, find_wrong_keys, write_records
@@ -74,3 +78,23 @@ def test_panels_have_data_and_alerts_follow_a_failure(
     wait_until(lambda: expected_alerts <= get_active_alerts(), "the alerts are pending")
     [group] = prometheus.fetch_data("rules")["groups"]
     assert {rule["health"] for rule in group["rules"]} == {"ok"}
+
+
+def test_slow_request_log_names_a_paused_peer(cluster: LocalCluster) -> None:
+    coordinator, _, peer = cluster.nodes
+    session = create_records_table(cluster.open_session(coordinator))
+    select = SimpleStatement(
+        "SELECT * FROM records WHERE key = 1234567890", consistency_level=ConsistencyLevel.ALL
+    )
+    pattern = rf"slow read: .* peer_ms=\d\d+.* peer={peer.address} .* table=ks.records token="
+
+    def is_read_logged() -> bool:
+        peer.send_signal(signal.SIGSTOP)
+        session.execute_async(select)
+        time.sleep(0.1)
+        peer.send_signal(signal.SIGCONT)
+        return re.search(pattern, coordinator.read_log()) is not None
+
+    wait_until(is_read_logged, "a read that waited for the peer is logged")
+    assert coordinator.sum_metric("widecore_cql_slow_requests_total", cause="peer") >= 1
+    assert "1234567890" not in coordinator.read_log()

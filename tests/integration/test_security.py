@@ -5,7 +5,10 @@ import secrets
 import socket
 import ssl
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -22,6 +25,7 @@ from harness.cluster import (
     HTTP_PORT,
     ClusterOptions,
     LocalCluster,
+    Node,
     create_keyspace,
     run_cluster,
     run_widecore,
@@ -276,6 +280,35 @@ def test_tls_on_every_port(encrypted: SecuredCluster, tmp_path: Path) -> None:
     bench = ["bench", "bid-lookup-cached", *load, "--duration=1", *login, "--tls-ca-file"]
     assert " 0 wrong answers" in run_widecore(*bench, tmp_path / "ca.pem").stdout
     assert "verify failed" in run_widecore(*bench, tmp_path / "untrusted.pem", check=False).stderr
+
+
+def measure_cpu_ticks(node: Node) -> Counter[bool]:
+    """Returns the CPU time of the node's threads, by whether they are the auxiliary thread."""
+    ticks: Counter[bool] = Counter()
+    for path in Path(f"/proc/{node.get_pid()}/task").glob("*/stat"):
+        with suppress(FileNotFoundError, ProcessLookupError):  # Kernel workers come and go.
+            name, _, fields = path.read_text().rpartition(")")
+            ticks["auxiliary" in name] += sum(map(int, fields.split()[11:13]))
+    return ticks
+
+
+def test_burst_of_handshakes_and_logins_stays_off_the_cores(
+    encrypted: SecuredCluster, tmp_path: Path
+) -> None:
+    node = encrypted.cluster.nodes[0]
+    context = ssl.create_default_context(cafile=tmp_path / "ca.pem")
+
+    def log_in(password: str) -> int:
+        with RawConnection(node.address, tls_context=context) as connection:
+            connection.send_startup(Opcode.AUTHENTICATE)
+            return connection.send_credentials("admin", password).opcode
+
+    ticks_before = measure_cpu_ticks(node)
+    with ThreadPoolExecutor(16) as executor:
+        opcodes = list(executor.map(log_in, [PASSWORD, PASSWORD, "wrong"] * 60))
+    assert opcodes == [Opcode.AUTH_SUCCESS, Opcode.AUTH_SUCCESS, Opcode.ERROR] * 60
+    ticks = measure_cpu_ticks(node) - ticks_before
+    assert ticks[True] > ticks[False]
 
 
 def test_certificates_are_reloaded_and_verified(encrypted: SecuredCluster, tmp_path: Path) -> None:

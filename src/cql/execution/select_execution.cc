@@ -32,8 +32,9 @@ Task<Result<T>> make_ready_task(T value) {
 // Issues the reads of one page, and passes their results to a PageBuilder.
 class SelectExecution {
  public:
-  SelectExecution(ExecutionServices& services, const PreparedStatement& statement)
+  SelectExecution(ExecutionServices& services, const PreparedStatement& statement, replication::RequestTrace& trace)
       : services_(services),
+trace_(trace),
         plan_(std::get<SelectPlan>(statement.plan->body)),
         replica_map_(statement.replica_maps[0].get()),
         context_{arena_, get_wall_microseconds()} {}
@@ -50,7 +51,7 @@ class SelectExecution {
   Task<Result<ReadResult>> read_single_partition() {
     page_->begin_partition(keys_[0]);
     command_ = make_command(keys_[0], ranges_);
-    return read_partition(command_);
+    return read_partition(command_, trace_);
   }
   Task<Result<>> read_all_partitions();
   Task<Result<>> continue_partition();
@@ -70,12 +71,17 @@ class SelectExecution {
             .now = get_wall_seconds(context_),
             .bypass_cache = plan_.bypasses_cache};
   }
-  Task<Result<ReadResult>> read_partition(const ReadCommand& command) {
+  Task<Result<ReadResult>> read_partition(const ReadCommand& command, replication::RequestTrace& trace) {
     if (system_table_) return make_ready_task(system_table_->read_partition(command));
+    trace.table_id = command.key.table_id;
+    trace.token = command.key.token;
+    request_options_.trace = &trace;
     return services_.coordinator.read(*replica_map_, command, request_options_);
   }
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& command) {
     if (system_table_) return make_ready_task(system_table_->scan_partitions(command));
+    trace_.table_id = command.table_id;
+    request_options_.trace = nullptr;  // A scan runs on several cores at once.
     return services_.coordinator.scan(*replica_map_, command, request_options_);
   }
   Task<Result<>> consume_partition(Bytes key, const ReadResult& result);
@@ -87,6 +93,7 @@ class SelectExecution {
   }
 
   ExecutionServices& services_;
+  replication::RequestTrace& trace_;
   const SelectPlan& plan_;
   const ReplicaMap* const replica_map_;
   std::optional<SystemTableReader> system_table_;
@@ -202,7 +209,7 @@ Task<Result<>> SelectExecution::continue_partition() {
     intersect_ranges(ranges_, get_unread_range(page_->get_slice({}), page_->get_boundary()),
                      unread_ranges);
     command_ = make_command(command_.key.bytes, unread_ranges);
-    CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command_));
+    CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command_, trace_));
     CO_RETURN_IF_ERROR(page_->consume_result(result));
     end_page_if_slow();
     co_await yield_if_needed();
@@ -231,8 +238,12 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
     }
     std::vector<Task<Result<ReadResult>>> reads;
     reads.reserve(commands.size());
-    for (const ReadCommand& command : commands) reads.push_back(read_partition(command));
+    std::vector<replication::RequestTrace> traces(commands.size());
+    for (size_t index = 0; index < commands.size(); ++index) {
+      reads.push_back(read_partition(commands[index], traces[index]));
+    }
     std::vector<Result<ReadResult>> results = co_await when_all(std::move(reads));
+    trace_.add_concurrent_parts(traces);
     for (Result<ReadResult>& result : results) {
       if (page_->is_page_complete()) break;
       if (!result) co_return std::unexpected(std::move(result.error()));
@@ -288,7 +299,7 @@ Task<Result<>> SelectExecution::read_all_partitions() {
 
 Task<Result<>> execute_select(ExecutionServices& services, StatementPointer statement,
                               const protocol::QueryParameters& parameters, Response& response) {
-  SelectExecution execution(services, *statement);
+  SelectExecution execution(services, *statement, response.trace);
   CO_RETURN_IF_ERROR(execution.bind_request(statement->plan->markers, parameters, response.body));
   if (execution.is_system_table()) [[unlikely]]
     co_await execution.load_system_table();

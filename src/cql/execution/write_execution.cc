@@ -23,8 +23,9 @@ constexpr size_t kMutationOverheadBytes = 64;
 class WriteSet {
  public:
   WriteSet(ExecutionServices& services, ConsistencyLevel consistency,
-           std::optional<Timestamp> default_timestamp)
+           std::optional<Timestamp> default_timestamp, replication::RequestTrace& trace)
       : services_(services),
+trace_(trace),
         context_{arena_, get_wall_microseconds()},
         consistency_(consistency),
         start_time_(get_cached_time()),
@@ -52,7 +53,7 @@ class WriteSet {
 
   // `operation` is the request's kind, and is set to the step that fails.
   Task<Result<>> apply_mutations(OperationKind& operation) {
-    return mutations_.size() == 1 ? write_mutation(mutations_[0]) : apply_all_mutations(operation);
+    return mutations_.size() == 1 ? write_mutation(mutations_[0], trace_) : apply_all_mutations(operation);
   }
 
  private:
@@ -73,12 +74,16 @@ class WriteSet {
             .deadline = start_time_ + timeout_,
             .creation_time = get_wall_seconds(context_)};
   }
-  Task<Result<>> write_mutation(const TableMutation& pending) {
-    return services_.coordinator.write(*pending.replica_map, pending.mutation,
-                                       get_request_options());
+  Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestTrace& trace) {
+    trace.table_id = pending.mutation.key.table_id;
+    trace.token = pending.mutation.key.token;
+    replication::RequestOptions options = get_request_options();
+    options.trace = &trace;
+    return services_.coordinator.write(*pending.replica_map, pending.mutation, options);
   }
 
   ExecutionServices& services_;
+  replication::RequestTrace& trace_;
   ValueArena arena_;
   EvaluationContext context_;
   BoundValues bound_values_;
@@ -226,10 +231,13 @@ Task<Result<>> WriteSet::write_all_mutations() {
   Result<> status;
   for (std::span<const TableMutation> rest = mutations_; !rest.empty() && status;) {
     std::vector<Task<Result<>>> writes;
-    for (; !rest.empty() && writes.size() < kMaxConcurrentWrites; rest = rest.subspan(1)) {
-      writes.push_back(write_mutation(rest[0]));
+    std::vector<replication::RequestTrace> traces(std::min(rest.size(), kMaxConcurrentWrites));
+    for (; writes.size() < traces.size(); rest = rest.subspan(1)) {
+      writes.push_back(write_mutation(rest[0], traces[writes.size()]));
     }
-    for (Result<>& result : co_await when_all(std::move(writes))) {
+    std::vector<Result<>> results = co_await when_all(std::move(writes));
+    trace_.add_concurrent_parts(traces);
+    for (Result<>& result : results) {
       may_be_applied = may_be_applied || result || result.error().code != ErrorCode::unavailable;
       if (!result && status) status = std::move(result);
     }
@@ -253,7 +261,7 @@ Task<Result<>> execute_modification(ExecutionServices& services, StatementPointe
                                     Response& response) {
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
   const ReplicaMap& replica_map = *statement->replica_maps[0];
-  WriteSet writes(services, parameters.consistency, parameters.default_timestamp);
+  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response.trace);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
   if (plan.needs_current_lists) {
@@ -269,7 +277,7 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPoi
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
   const auto& plan = std::get<BatchPlan>(statement->plan->body);
-  WriteSet writes(services, parameters.consistency, parameters.default_timestamp);
+  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response.trace);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
   CO_RETURN_IF_ERROR(writes.set_defaults(plan.using_plan));
@@ -284,7 +292,7 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPoi
 Task<Result<>> execute_batch_request(ExecutionServices& services,
                                      std::span<const StatementPointer> statements,
                                      const protocol::BatchRequest& request, Response& response) {
-  WriteSet writes(services, request.consistency, request.default_timestamp);
+  WriteSet writes(services, request.consistency, request.default_timestamp, response.trace);
   for (size_t index = 0; index < statements.size(); ++index) {
     const PreparedStatement& statement = *statements[index];
     const auto* plan = std::get_if<ModificationPlan>(&statement.plan->body);

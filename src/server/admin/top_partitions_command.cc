@@ -5,6 +5,7 @@
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
 #include "server/node.h"
+#include "server/table_names.h"
 
 namespace widecore::server {
 namespace {
@@ -12,15 +13,6 @@ namespace {
 using replication::PartitionRate;
 
 constexpr size_t kListedPartitionCount = 10;
-
-std::string find_table_name(const Schema& schema, TableId table_id) {
-  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
-    for (const auto& [table_name, table] : keyspace->tables) {
-      if (table->table_id == table_id) return fmt::format("{}.{}", keyspace_name, table_name);
-    }
-  }
-  return "(dropped)";
-}
 
 Task<Result<Json>> list_top_partitions(AdminCall& call) {
   const std::vector<std::vector<PartitionRate>> lists = co_await run_on_all_cores(

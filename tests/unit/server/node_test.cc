@@ -281,6 +281,49 @@ TEST_F(NodeTest, SnapshotOfDroppedTableWaitsForSpaceSurvivesPowerLossAndExpires)
   EXPECT_THAT(disk.list_files("/data/snapshots"), testing::IsEmpty());
 }
 
+TEST_F(NodeTest, SlowRequestsAreAttributedToTheDiskOrAPeer) {
+  start_nodes(2);
+  const auto count_slow_requests = [&](std::string cause) {
+    return simulation_.run_task(*machines_[0], [&] {
+      return get_metric_value("widecore_cql_slow_requests_total", {{"cause", cause}});
+    });
+  };
+  const auto execute_statement = [&](std::string_view text) {
+    run_client([&]() -> Task<> {
+      Socket socket = co_await open_connection();
+      EXPECT_TRUE(co_await execute_query(socket, text));
+    });
+  };
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    EXPECT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (0)"));
+  });
+  simulation_.run_for(5s);
+  const double initial_disk_count = count_slow_requests("disk");
+  const double initial_peer_count = count_slow_requests("peer");
+  execute_statement("INSERT INTO ks.t (k) VALUES (1)");
+
+  DiskOptions& disk = machines_[0]->get_disk().get_options();
+  const DiskOptions fast_disk = disk;
+  disk.min_latency = disk.max_latency = 50ms;
+  execute_statement("INSERT INTO ks.t (k) VALUES (2)");
+  disk = fast_disk;
+  EXPECT_EQ(count_slow_requests("disk"), initial_disk_count + 1);
+  EXPECT_EQ(count_slow_requests("peer"), initial_peer_count);
+
+  simulation_.run_for(5s);
+  simulation_.set_link_delay(*machines_[1], *machines_[0], 50ms);
+  execute_statement("INSERT INTO ks.t (k) VALUES (3)");
+  execute_statement("SELECT * FROM ks.t WHERE k = 3");
+  execute_statement("SELECT * FROM ks.t WHERE k IN (1, 2)");
+  execute_statement(
+      "BEGIN UNLOGGED BATCH INSERT INTO ks.t (k) VALUES (4) INSERT INTO ks.t (k) VALUES (5) "
+      "APPLY BATCH");
+  EXPECT_EQ(count_slow_requests("disk"), initial_disk_count + 1);
+  EXPECT_EQ(count_slow_requests("peer"), initial_peer_count + 4);
+}
+
 TEST_F(NodeTest, StatusNamesAPeerWhoseClockIsWrong) {
   start_nodes(2);
   machines_[1]->set_clock_skew(-3s);

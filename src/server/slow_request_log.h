@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+
+#include "base/result.h"
+#include "cql/session.h"
+#include "runtime/metrics.h"
+#include "runtime/socket_address.h"
+
+namespace widecore::cluster {
+class ClusterService;
+}
+
+namespace widecore::server {
+
+struct SlowRequest {
+  Duration queue_time{};      // From its arrival to its admission.
+  Duration execution_time{};  // From then to its response.
+  const cql::Response& response;
+  const Result<>& result;
+  const SocketAddress& client;
+};
+
+// Counts the slow reads and writes of one core by cause, and logs a bounded number of them. A line
+// has no statement text, key or value.
+class SlowRequestLog {
+ public:
+  // A `threshold` of zero disables it.
+  SlowRequestLog(const cluster::ClusterService& cluster, Duration threshold);
+
+  bool is_slow(Duration latency) const { return latency >= threshold_; }
+  void record_request(const SlowRequest& request);
+
+ private:
+  static constexpr std::array kCauseNames = {"queue", "disk", "peer", "other"};
+
+  const cluster::ClusterService& cluster_;
+  const Duration threshold_;
+  std::array<Counter*, kCauseNames.size()> counters_{};
+  MonotonicTime next_line_time_;
+  uint64_t omitted_count_ = 0;
+};
+
+}  // namespace widecore::server
