@@ -47,7 +47,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has less than 15% free disk space; delete snapshots or add capacity."
       - alert: WidecoreRequestsShed
-        expr: sum by (instance, core) (rate(widecore_cql_shed_requests_total[1m])) > 0
+        expr: sum by (instance, core) (rate(widecore_cql_admission_waits_total[1m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -9,15 +9,15 @@ namespace {
 
 std::string encode_sample_index() {
   constexpr int kShift = SSTableIndex::kFlagBits;
-  SSTableIndex index{.last_token = 30,
-                     .data_size = 400,
-                     .first_tokens = {10, 20, 20, 25},
-                     .offsets_and_flags = {kHasSeveralTokens,
-                                           100 << kShift | kIsRowBlock | kContinuesLastToken,
-                                           200 << kShift | kIsRowBlock | kContinuesLastToken,
-                                           300 << kShift | kHasSeveralTokens},
-                     .large_partitions = {{.token = 20, .row_blocks = {1, 3}}},
-                     .filter = BloomFilter::create_empty(1, 1)};
+  SSTableIndex index;
+  index.last_token = 30;
+  index.data_size = 400;
+  index.first_tokens = {10, 20, 20, 25};
+  index.offsets_and_flags = {kHasSeveralTokens, 100 << kShift | kIsRowBlock | kContinuesLastToken,
+                             200 << kShift | kIsRowBlock | kContinuesLastToken,
+                             300 << kShift | kHasSeveralTokens};
+  index.large_partitions = {{.token = 20, .row_blocks = {1, 3}}};
+  index.filter = BloomFilter::create_empty(1, 1);
   index.append_string("key");
   index.append_string("boundary");
   ByteBuffer header;

@@ -58,7 +58,13 @@ def make_query_frame(text: str, stream: int = 0, level: str = "ONE") -> Frame:
 
 
 class RawConnection:
-    def __init__(self, address: str, port: int = CQL_PORT, timeout_s: float = 60, tls_context: ssl.SSLContext | None = None) -> None:
+    def __init__(
+        self,
+        address: str,
+        port: int = CQL_PORT,
+        timeout_s: float = 60,
+        tls_context: ssl.SSLContext | None = None,
+    ) -> None:
         self.socket = socket.create_connection((address, port), timeout=timeout_s)
         if tls_context is not None:
             self.socket = tls_context.wrap_socket(self.socket, server_hostname=address)
