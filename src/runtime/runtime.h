@@ -22,6 +22,8 @@ struct RuntimeOptions {
   size_t memory_bytes_per_core = 0;
   // How long an idle core polls before it sleeps. Use 0 when cores share CPUs.
   Duration idle_poll_duration = 200us;
+  // The least time between two submissions to the disk when a core is fully loaded.
+  Duration disk_batching_interval = 0us;
   // A task that uses more CPU time without yielding is logged with a backtrace. 0 disables this.
   Duration stall_threshold = 0us;
   // Delivers SIGTERM and SIGINT to wait_for_termination_signal().

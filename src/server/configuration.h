@@ -48,6 +48,7 @@ struct Configuration {
   uint32_t storage_memory_percent = 75;
   bool tiered_compaction = false;
   std::chrono::microseconds idle_poll_us{200};
+  std::chrono::microseconds disk_batching_interval_us{300};
   std::chrono::microseconds stall_threshold_us{500};
 
   std::chrono::milliseconds read_timeout_ms{2000};

@@ -7,6 +7,8 @@ namespace {
 
 // Leaves 20 us of the 100 us bound for the work between two yield checks.
 constexpr Duration kTimeSlice = 80us;
+// A background class that is behind its share by more than a slice runs for up to this long.
+constexpr Duration kMaxBackgroundSlice = 300us;
 // Foreground tasks run for at most this long before their output is sent and I/O is polled.
 constexpr Duration kMaxForegroundPhase = 200us;
 // A core whose other foreground work never ends still runs one admission slice this often.
@@ -175,13 +177,15 @@ size_t Core::run_background_slice() {
   ClassQueue* const queue = &queues_[class_index];
   const bool has_had_share = queue->virtual_time > foreground_virtual_time_;
   if (has_had_share && has_run_foreground_) return 0;
+  // After a long iteration, one short slice would be far less than the class's share.
+  const Duration owed_time = (foreground_virtual_time_ - queue->virtual_time) * shares[class_index] / kForegroundShares;
   // Idle time is free, but it is given back as soon as I/O completes.
   foreground_virtual_time_ = std::max(foreground_virtual_time_, queue->virtual_time);
   is_slice_preemptible_ = has_had_share;
   is_slice_expired_ = false;
 
   const MonotonicTime start = cached_time_ = backend_.read_clock();
-  slice_deadline_ = start + kTimeSlice;
+  slice_deadline_ = start + std::clamp(owed_time, kTimeSlice, kMaxBackgroundSlice);
   size_t task_count = 0;
   while (!queue->tasks.empty() && !is_stopped_) {
     const std::coroutine_handle<> handle = queue->tasks.front();

@@ -90,7 +90,7 @@ class UringBackend final : public Backend {
   const FastClock clock_;
   Core core_;
   IoRing ring_;
-  UringFileDriver file_driver_{ring_, links_.file_client};
+  UringFileDriver file_driver_{ring_, links_.file_client, context_.options.disk_batching_interval};
   UringNetworkDriver network_driver_{ring_};
   WakeupPoll wakeup_poll_{*this};
   std::optional<StallDetector> stall_detector_;

@@ -29,26 +29,10 @@ SystemResult<FileDescriptor> open_directory(const std::string& path) {
   return descriptor;
 }
 
-void prepare_disk_request(io_uring_sqe* entry, int descriptor, const DiskRequest& request) {
-  switch (request.operation) {
-    case DiskOperation::read:
-      return io_uring_prep_read(entry, descriptor, request.data, request.size, request.offset);
-    case DiskOperation::write:
-    case DiskOperation::synced_write:
-      io_uring_prep_write(entry, descriptor, request.data, request.size, request.offset);
-      if (request.operation == DiskOperation::synced_write) entry->rw_flags = RWF_DSYNC;
-      return;
-    case DiskOperation::sync:
-      return io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
-    case DiskOperation::allocate:
-      return io_uring_prep_fallocate(entry, descriptor, 0, 0, request.size);
-  }
-}
-
 class UringFile final : public FileHandle {
  public:
-  UringFile(IoRing& ring, WorkerClient& worker, FileDescriptor descriptor)
-      : ring_(ring), worker_(worker), descriptor_(std::move(descriptor)) {}
+  UringFile(DiskBatcher& batcher, WorkerClient& worker, FileDescriptor descriptor)
+      : batcher_(batcher), worker_(worker), descriptor_(std::move(descriptor)) {}
 
   ~UringFile() override {
     if (current_core == nullptr) return;
@@ -62,9 +46,7 @@ class UringFile final : public FileHandle {
 
   Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
     while (true) {
-      const int result = co_await RingRequest(ring_, [&](io_uring_sqe* entry) {
-        prepare_disk_request(entry, descriptor_.get(), request);
-      });
+      const int result = co_await DiskBatcher::Request(batcher_, descriptor_.get(), request);
       if (result >= 0) co_return result;
       if (result != -EINTR && result != -EAGAIN) co_return std::unexpected(-result);
     }
@@ -75,7 +57,7 @@ class UringFile final : public FileHandle {
   }
 
  private:
-  IoRing& ring_;
+  DiskBatcher& batcher_;
   WorkerClient& worker_;
   FileDescriptor descriptor_;
 };
@@ -104,7 +86,7 @@ SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::
   RETURN_IF_ERROR(check_call(statx(descriptor.get(), "", AT_EMPTY_PATH,
                                    STATX_TYPE | STATX_SIZE | STATX_DIOALIGN, &status)));
   if (S_ISDIR(status.stx_mode)) return std::unexpected(EISDIR);
-  auto file = std::make_unique<UringFile>(ring_, worker_, std::move(descriptor));
+  auto file = std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor));
   file->size_bytes = status.stx_size;
   if ((status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0) {
     file->alignment =

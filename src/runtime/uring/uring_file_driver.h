@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "runtime/core/backend.h"
-#include "runtime/uring/io_ring.h"
+#include "runtime/uring/disk_batcher.h"
 #include "runtime/uring/worker_thread.h"
 
 namespace widecore {
@@ -12,7 +12,7 @@ namespace widecore {
 // closing included, runs on the core's own worker thread.
 class UringFileDriver final : public FileDriver {
  public:
-  UringFileDriver(IoRing& ring, WorkerClient& worker) : ring_(ring), worker_(worker) {}
+  UringFileDriver(IoRing& ring, WorkerClient& worker, Duration batching_interval) : batcher_(ring, batching_interval), worker_(worker) {}
 
   Task<> run_blocking_job(absl::FunctionRef<void()> job) override { return worker_.run_job(job); }
   SystemResult<std::unique_ptr<FileHandle>> open_file(const std::string& path,
@@ -29,7 +29,7 @@ class UringFileDriver final : public FileDriver {
   SystemResult<DiskSpace> get_disk_space(const std::string& path) override;
 
  private:
-  IoRing& ring_;
+  DiskBatcher batcher_;
   WorkerClient& worker_;
   std::vector<FileDescriptor> locked_directories_;  // Used by the worker thread.
 };

@@ -43,15 +43,21 @@ void Memtable::Leaf::sort_slots() const {
 
 // Without branches, so that the searches for a batch of keys overlap their cache misses.
 size_t Memtable::Table::find_last_leaf(Token token) const {
-  size_t index = 0;
+  uint32_t& hint = leaf_hints[get_tag(token) % leaf_hints.size()];
+  if (hint + 1 < first_tokens.size() && first_tokens[hint] <= token && token < first_tokens[hint + 1]) {
+    return hint;
+  }
+  uint32_t index = 0;
   for (size_t count = first_tokens.size(); count > 1; count -= count / 2) {
     index += first_tokens[index + count / 2] <= token ? count / 2 : 0;
   }
-  return index;
+  return hint = index;
 }
 
 size_t Memtable::Table::find_first_leaf(Token token) const {
-  return token == kMinToken ? 0 : find_last_leaf(token - 1);
+  size_t index = find_last_leaf(token);
+  while (index != 0 && first_tokens[index] == token) --index;
+  return index;
 }
 
 Memtable::~Memtable() {

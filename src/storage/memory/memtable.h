@@ -73,6 +73,8 @@ class Memtable {
   struct Table {
     std::vector<Token> first_tokens;
     std::vector<Leaf> leaves;
+    // Recent results of find_last_leaf(), by token, since an access repeats its prefetch's search.
+    mutable std::array<uint32_t, 64> leaf_hints{};
 
     // The first and the last leaf that may have `token`. The last one takes insertions.
     size_t find_first_leaf(Token token) const;

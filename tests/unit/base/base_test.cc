@@ -57,6 +57,15 @@ TEST(Checksum, MatchesTheCrc32cCheckValue) {
   EXPECT_EQ(compute_crc32c("6789", compute_crc32c("12345")), 0xe3069283);
 }
 
+TEST(Checksum, ShortAndLongInputsContinueEachOther) {
+  std::string bytes;
+  for (int index = 0; index < 700; ++index) bytes.push_back(static_cast<char>(index * 37));
+  for (size_t size = 0; size <= bytes.size(); ++size) {
+    EXPECT_EQ(compute_crc32c(bytes.substr(size), compute_crc32c(bytes.substr(0, size))),
+              compute_crc32c(bytes));
+  }
+}
+
 TEST(Histogram, BoundsQuantilesFromAbove) {
   Histogram histogram;
   for (uint64_t value = 1; value <= 100000; ++value) histogram.record_value(value);

@@ -10,14 +10,56 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "runtime/file.h"
 #include "runtime/metrics.h"
 #include "runtime/process.h"
+#include "runtime/synchronization.h"
 #include "support/coroutine_test.h"
 
 namespace widecore {
 namespace {
 
 Task<int> return_zero() { co_return 0; }
+
+// Makes each loop iteration take 1 ms of foreground time.
+Task<> saturate_core(const bool& is_stopped) {
+  while (!is_stopped) {
+    for (const MonotonicTime end = get_monotonic_time() + 1ms; get_monotonic_time() < end;) continue;
+    co_await yield_now();
+  }
+}
+
+// Both checks are lower bounds of durations, which a loaded machine only lengthens.
+TEST(RuntimeTest, SaturatedCoreBatchesDiskRequestsAndLengthensBackgroundSlices) {
+  const auto measure_slices = []() -> Task<Duration> {
+    Duration total{};
+    for (int count = 0; count < 20; ++count) {
+      co_await yield_now();
+      const MonotonicTime start = get_monotonic_time();
+      while (!should_yield()) continue;
+      total += get_monotonic_time() - start;
+    }
+    co_return total / 20;
+  };
+  EXPECT_OK(run_runtime({.disk_batching_interval = 20ms}, [&]() -> Task<int> {
+    const Result<File> file = co_await open_file("/proc/self/exe", OpenMode::read_only);
+    bool is_stopped = false;
+    WaitGroup load;
+    load.spawn(saturate_core(is_stopped));
+    set_scheduling_shares(SchedulingClass::compaction, 250);
+    EXPECT_GT(co_await run_in_class(SchedulingClass::compaction, measure_slices()), 160us);
+    for (int count = 0; count < 100; ++count) co_await yield_now();
+    const MonotonicTime start = get_monotonic_time();
+    for (int count = 0; count < 6 && file; ++count) {
+      const Result<AlignedBuffer> magic = co_await file->read_at(1, 3);
+      EXPECT_EQ(magic ? magic->view() : Bytes(), "ELF");
+    }
+    EXPECT_GT(get_monotonic_time() - start, 50ms);
+    is_stopped = true;
+    co_await load.wait();
+    co_return 0;
+  }));
+}
 
 TEST(RuntimeTest, RejectsInvalidOptions) {
   for (const RuntimeOptions& options : std::vector<RuntimeOptions>{{.core_count = 0},

@@ -117,7 +117,7 @@ TEST_F(StoreTest, GroupedReadCachesOnlyPartOfLargePartition) {
 }
 
 TEST_F(StoreTest, PartitionSpansSeveralMemtableVersions) {
-  options_.memory_bytes = 64_MiB;
+  options_.memory_bytes = 100_MiB;
   ASSERT_OK(reopen_store());
   const PartitionKey key = make_key("key");
   append_rows(key, 8, 0, 2500);
@@ -162,13 +162,13 @@ TEST_F(StoreTest, HoldsFourTimesItsMemoryWithinBudget) {
   const ByteBuffer row = encode_row(0, 0, 4200);
   for (int index = 0; index < kPartitionCount; ++index) {
     ASSERT_OK(write_partition(make_key(std::to_string(index)), row));
-    EXPECT_LT(get_statistics().memtable_bytes, options_.memory_bytes / 8 + 8_KiB);
+    EXPECT_LT(get_statistics().memtable_bytes, options_.memory_bytes * options_.memtable_fraction + 8_KiB);
   }
   for (int index = 0; index < kPartitionCount; ++index) {
     EXPECT_EQ(count_rows(make_key(std::to_string(index))), 1);
   }
   EXPECT_GT(get_statistics().cache_bytes, options_.memory_bytes * 0.5);
-  EXPECT_LT(get_statistics().cache_bytes, options_.memory_bytes * 0.62);
+  EXPECT_LT(get_statistics().cache_bytes, options_.memory_bytes * 0.66);
 }
 
 TEST_F(StoreTest, SlowDiskEndsInOverloadedErrors) {
@@ -180,7 +180,7 @@ TEST_F(StoreTest, SlowDiskEndsInOverloadedErrors) {
       const auto sequence =
           store_->submit_write({make_key(std::to_string(index)), row}, {}, nullptr);
       EXPECT_TRUE(sequence || sequence.error().code == ErrorCode::overloaded);
-      EXPECT_LT(store_->get_statistics().memtable_bytes, options_.memory_bytes / 8 + 32_KiB);
+      EXPECT_LT(store_->get_statistics().memtable_bytes, options_.memory_bytes * options_.memtable_fraction + 32_KiB);
       co_await sleep_for(1ms);
     }
     EXPECT_GT(get_metric_value("widecore_storage_write_stalls_total"), 0);

@@ -72,6 +72,28 @@ TEST_F(LsmCostTest, ContinualAppendsKeepOneReadAndRecycleFiles) {
             3 * (get_metric("widecore_sstable_files_created_total") - created_count));
 }
 
+TEST_F(LsmCostTest, BurstWithoutReadsIsRewrittenLessAndMergedAfterwards) {
+  load_users();
+  int row = 20;
+  // Returns the bytes that compaction writes during 30 flushes of about 8 MB/s.
+  const auto run_burst = [&](int lookups_per_flush) {
+    const double written_bytes = get_metric("widecore_compaction_written_bytes_total");
+    for (const int end_row = row + 30; row < end_row; ++row) {
+      EXPECT_OK(flush(make_user_batch(kUserCount, 1, row)));
+      if (lookups_per_flush != 0) measure_lookups(0, lookups_per_flush);
+      simulation_.run_for(20ms);
+    }
+    return get_metric("widecore_compaction_written_bytes_total") - written_bytes;
+  };
+  const double unread_bytes = run_burst(0);
+  EXPECT_GT(get_metric("widecore_compaction_backlog_ratio"), 2);
+  EXPECT_LT(get_metric("widecore_compaction_lag_ratio"), 1);
+  wait_until_idle();
+  EXPECT_EQ(measure_lookups(0, 100).read_count, 1);
+  EXPECT_GT(run_burst(10), 2 * unread_bytes);
+  EXPECT_OK(check_model());
+}
+
 TEST_F(LsmCostTest, FullCompactionNeedsLittleTemporarySpace) {
   options_.resident_budget_bytes = 64_MiB;
   ASSERT_OK(restart_tree());
