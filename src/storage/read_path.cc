@@ -88,8 +88,7 @@ Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefet
   memtables_.prefetch_unflushed(command.key);
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
                                                     command.key, prefetch_slice, policy));
-  const bool uses_cache =
-      !command.bypass_cache && !tree_.has_block_cache() && removal_count == removal_count_;
+  const bool uses_cache = !command.bypass_cache && removal_count == removal_count_;
   if (try_merge_whole_partition(command, pin, reader, uses_cache, result)) co_return {};
   co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
                                      removal_count, result);

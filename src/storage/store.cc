@@ -255,7 +255,6 @@ Task<> Store::Components::run_maintenance_loop() {
   while (true) {
     needs_maintenance.reset();
     cache.set_capacity(budget.cache_and_index_bytes -
-                       (tree->has_block_cache() ? budget.cache_and_index_bytes * 0.85 : 0) -
                        std::min(tree->get_index_bytes(), budget.cache_and_index_bytes));
     while (cache.is_over_capacity()) {
       cache.evict_partition();
@@ -322,10 +321,6 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
   lsm_options.checkpoint_after_loss = serialize(Checkpoint{.has_lost_data = true}).view();
   lsm_options.min_file_size = std::min(lsm_options.min_file_size, options.memory_bytes / 16);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<LsmTree> tree, co_await LsmTree::open_tree(lsm_options));
-  // An experiment: only large partitions then use the row cache.
-  if (std::getenv("WIDECORE_BLOCK_CACHE") != nullptr) {
-    tree->enable_block_cache(Budget(options).cache_and_index_bytes * 0.85);
-  }
   Result<Checkpoint> checkpoint;
   if (!tree->get_checkpoint().empty()) checkpoint = deserialize<Checkpoint>(tree->get_checkpoint());
   // Background tasks refer to the tree and the components, so neither is ever destroyed.
@@ -500,7 +495,7 @@ StoreStatistics Store::get_statistics() const {
                              .memtable_bytes = components_.memtables.get_memory_bytes(),
                              .cache_bytes = components_.cache.get_memory_bytes(),
                              .cached_partition_count = components_.cache.get_partition_count(),
-                             .is_disk_full = components_.disk_space_error.has_value()};
+.is_disk_full = components_.disk_space_error.has_value()};
   for (const auto& [table_id, version] : components_.tree->get_tables()) {
     statistics.sstable_bytes += version->get_size();
     statistics.lost_span_count += version->lost_spans.size();

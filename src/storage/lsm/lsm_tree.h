@@ -52,8 +52,6 @@ class LsmTree {
   void enable_purging(PurgeEnvironment environment) {
     compactor_.enable_purging(std::move(environment));
   }
-  void enable_block_cache(size_t capacity_bytes) { context_.block_cache.emplace(capacity_bytes); }
-  bool has_block_cache() const { return context_.block_cache.has_value(); }
   // Removes the files that are kept for recycling.
   Task<> remove_free_files() { return context_.file_pool.remove_surplus_files(0); }
 

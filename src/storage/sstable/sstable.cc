@@ -104,8 +104,6 @@ bool Extent::try_load_from_memory() {
   const SSTableIndex& index = sstable_->index_;
   auto copy =
       sstable_->resident_copy_.copy_range(index.get_offset(blocks_.first), index.get_size(blocks_));
-  if (auto& cache = sstable_->context_.block_cache; !copy && cache)
-    copy = cache->copy_extent(compute_identity_hash());
   if (!copy) return false;
   sstable_->context_.resident_read_count.increment();
   data_ = std::move(*copy);
@@ -132,8 +130,6 @@ Task<Result<>> Extent::load_from_disk() {
     co_return report_corruption(blocks_, "the file ends");
   }
   data_ = std::move(*data);
-  if (context.block_cache && !is_background(get_scheduling_class()))
-    context.block_cache->insert_extent(compute_identity_hash(), data_.view());
   co_return {};
 }
 

@@ -5,7 +5,6 @@
 #include <span>
 
 #include "runtime/clock.h"
-#include "storage/sstable/block_cache.h"
 #include "storage/sstable/file_pool.h"
 #include "storage/sstable/resident_copy.h"
 #include "storage/sstable/sstable_index.h"
@@ -20,7 +19,6 @@ struct SSTableContext {
 
   FilePool file_pool;
   ResidentBudget resident_budget;
-  std::optional<BlockCache> block_cache;
   // Called for each read that finds `span` of `sstable` corrupt.
   std::function<void(const SSTable& sstable, TokenSpan span)> report_corruption;
   MonotonicTime last_foreground_read_time = MonotonicTime::min();
@@ -133,9 +131,6 @@ class Extent {
   Result<Bytes> get_payload(BlockIndex block) const;
 
  private:
-  uint64_t compute_identity_hash() const {
-    return mix_bits(sstable_->descriptor_.salt + (uint64_t{blocks_.first} << 32 | blocks_.end));
-  }
   std::unexpected<Error> report_corruption(BlockSpan blocks, std::string_view reason) const;
 
   const SSTable* sstable_ = nullptr;
