@@ -53,8 +53,9 @@ std::vector<Setting> build_settings() {
                      "The ring has 2^N stripes, each divided among the cores. Equal on all nodes."),
       define_setting("listen_address", &C::listen_address,
                      "The address of every port. 0.0.0.0 or :: needs advertised_address."),
-      define_setting("advertised_address", &C::advertised_address,
-                     "The address by which peers and clients know this node. Empty selects listen_address."),
+      define_setting(
+          "advertised_address", &C::advertised_address,
+          "The address by which peers and clients know this node. Empty selects listen_address."),
       define_setting("cql_port", &C::cql_port, 1, UINT16_MAX,
                      "The CQL port. Drivers need it to be equal on all nodes."),
       define_setting("shard_aware_port", &C::shard_aware_port,

@@ -178,7 +178,8 @@ size_t Core::run_background_slice() {
   const bool has_had_share = queue->virtual_time > foreground_virtual_time_;
   if (has_had_share && has_run_foreground_) return 0;
   // After a long iteration, one short slice would be far less than the class's share.
-  const Duration owed_time = (foreground_virtual_time_ - queue->virtual_time) * shares[class_index] / kForegroundShares;
+  const Duration owed_time =
+      (foreground_virtual_time_ - queue->virtual_time) * shares[class_index] / kForegroundShares;
   // Idle time is free, but it is given back as soon as I/O completes.
   foreground_virtual_time_ = std::max(foreground_virtual_time_, queue->virtual_time);
   is_slice_preemptible_ = has_had_share;

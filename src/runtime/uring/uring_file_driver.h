@@ -12,7 +12,8 @@ namespace widecore {
 // closing included, runs on the core's own worker thread.
 class UringFileDriver final : public FileDriver {
  public:
-  UringFileDriver(IoRing& ring, WorkerClient& worker, Duration batching_interval) : batcher_(ring, batching_interval), worker_(worker) {}
+  UringFileDriver(IoRing& ring, WorkerClient& worker, Duration batching_interval)
+      : batcher_(ring, batching_interval), worker_(worker) {}
 
   Task<> run_blocking_job(absl::FunctionRef<void()> job) override { return worker_.run_job(job); }
   SystemResult<std::unique_ptr<FileHandle>> open_file(const std::string& path,

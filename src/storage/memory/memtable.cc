@@ -44,7 +44,8 @@ void Memtable::Leaf::sort_slots() const {
 // Without branches, so that the searches for a batch of keys overlap their cache misses.
 size_t Memtable::Table::find_last_leaf(Token token) const {
   uint32_t& hint = leaf_hints[get_tag(token) % leaf_hints.size()];
-  if (hint + 1 < first_tokens.size() && first_tokens[hint] <= token && token < first_tokens[hint + 1]) {
+  if (hint + 1 < first_tokens.size() && first_tokens[hint] <= token &&
+      token < first_tokens[hint + 1]) {
     return hint;
   }
   uint32_t index = 0;

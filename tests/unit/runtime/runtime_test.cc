@@ -24,7 +24,8 @@ Task<int> return_zero() { co_return 0; }
 // Makes each loop iteration take 1 ms of foreground time.
 Task<> saturate_core(const bool& is_stopped) {
   while (!is_stopped) {
-    for (const MonotonicTime end = get_monotonic_time() + 1ms; get_monotonic_time() < end;) continue;
+    for (const MonotonicTime end = get_monotonic_time() + 1ms; get_monotonic_time() < end;)
+      continue;
     co_await yield_now();
   }
 }

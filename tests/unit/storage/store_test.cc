@@ -162,7 +162,8 @@ TEST_F(StoreTest, HoldsFourTimesItsMemoryWithinBudget) {
   const ByteBuffer row = encode_row(0, 0, 4200);
   for (int index = 0; index < kPartitionCount; ++index) {
     ASSERT_OK(write_partition(make_key(std::to_string(index)), row));
-    EXPECT_LT(get_statistics().memtable_bytes, options_.memory_bytes * options_.memtable_fraction + 8_KiB);
+    EXPECT_LT(get_statistics().memtable_bytes,
+              options_.memory_bytes * options_.memtable_fraction + 8_KiB);
   }
   for (int index = 0; index < kPartitionCount; ++index) {
     EXPECT_EQ(count_rows(make_key(std::to_string(index))), 1);
@@ -180,7 +181,8 @@ TEST_F(StoreTest, SlowDiskEndsInOverloadedErrors) {
       const auto sequence =
           store_->submit_write({make_key(std::to_string(index)), row}, {}, nullptr);
       EXPECT_TRUE(sequence || sequence.error().code == ErrorCode::overloaded);
-      EXPECT_LT(store_->get_statistics().memtable_bytes, options_.memory_bytes * options_.memtable_fraction + 32_KiB);
+      EXPECT_LT(store_->get_statistics().memtable_bytes,
+                options_.memory_bytes * options_.memtable_fraction + 32_KiB);
       co_await sleep_for(1ms);
     }
     EXPECT_GT(get_metric_value("widecore_storage_write_stalls_total"), 0);
