@@ -129,6 +129,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
     if (state) co_return std::optional(std::move(*state));
     if (is_refusal(state.error())) co_return std::unexpected(std::move(state.error()));
     wait_reason_ = "no metadata leader has admitted the node: " + state.error().message;
+    if (state.error().code == ErrorCode::conflict) break;  // Only the leader answers so.
   }
   co_return std::optional<MetadataState>();
 }

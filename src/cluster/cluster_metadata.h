@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -59,11 +60,29 @@ enum class TransitionStage : uint8_t {
 // A join, a decommission, a removal, a replacement or a change of replication factor.
 struct Transition {
   Epoch start_epoch = 0;
-  Epoch stage_epoch = 0;
+  // Changes whenever the next placement may give a node a range that it did not give it before.
+  Epoch plan_epoch = 0;
+  Epoch stage_epoch = 0;  // Changes whenever the nodes must perform the stage again.
   TransitionStage stage = TransitionStage::copy;
   // The current settings of a keyspace whose schema already has the next ones.
   NameMap<ReplicationSettings> old_replication;
-  WIDECORE_FIELDS(start_epoch, stage_epoch, stage, old_replication)
+  WIDECORE_FIELDS(start_epoch, plan_epoch, stage_epoch, stage, old_replication)
+};
+
+// A range that got other replicas while one of its new replicas was suspended.
+struct MissedRange {
+  std::string keyspace;
+  Token first_token = 0;
+  Token last_token = 0;
+  bool is_gained = false;  // The suspended node was no replica before, so it lacks the data.
+  WIDECORE_FIELDS(keyspace, first_token, last_token, is_gained)
+};
+
+// Transitions proceed without a suspended node. Its placement may be outdated, so no node exchanges
+// data with it until it has resumed.
+struct Suspension {
+  std::vector<MissedRange> missed_ranges;
+  WIDECORE_FIELDS(missed_ranges)
 };
 
 // The nodes, and the settings that are fixed when the cluster is founded.
@@ -75,12 +94,19 @@ struct Topology {
   uint32_t tokens_per_node = 0;
   std::vector<NodeInfo> nodes;  // Indexed by NodeId.
   std::optional<Transition> transition;
-  WIDECORE_FIELDS(epoch, cluster_id, cluster_name, ignore_msb, tokens_per_node, nodes, transition)
+  std::map<NodeId, Suspension> suspensions;
+  Epoch placement_epoch = 0;  // Of the last change that may have affected a ReplicaMap.
+  WIDECORE_FIELDS(epoch, cluster_id, cluster_name, ignore_msb, tokens_per_node, nodes, transition,
+                  suspensions, placement_epoch)
 
   bool is_moving_data() const {
     return transition && transition->stage != TransitionStage::cleanup;
   }
   size_t count_participants() const;
+  // Whether the node exchanges data with the others, and performs the stages of transitions.
+  bool is_active(NodeId id) const {
+    return nodes[id].is_participant() && !suspensions.contains(id);
+  }
 
   // Both search linearly, and return nullptr if there is no such node or it is removed.
   const NodeInfo* find_node_by_address(const SocketAddress& address) const;

@@ -12,9 +12,23 @@ auto run_on_controller_core(Function function) {
   return run_in_class(SchedulingClass::system, run_on_core(0, std::move(function)));
 }
 
+// These nodes may be running, and must not complete requests with the placement that they have.
+std::set<SocketAddress> list_inactive_addresses(const Topology& topology) {
+  std::set<SocketAddress> addresses;
+  for (const NodeInfo& node : topology.nodes) {
+    if (!topology.is_active(node.id)) addresses.insert(node.address);
+  }
+  // The address of a removed node may be in use again.
+  for (const NodeInfo& node : topology.nodes) {
+    if (topology.is_active(node.id)) addresses.erase(node.address);
+  }
+  return addresses;
+}
+
 }  // namespace
 
-ClusterService::ClusterService(rpc::RpcService& rpc, ClusterOptions options) {
+ClusterService::ClusterService(rpc::RpcService& rpc, ClusterOptions options) : rpc_(rpc) {
+  rpc_.ban_all_addresses();  // The first metadata tells which nodes are active.
   if (get_core_id() == 0) {
     owned_controller_ = std::make_unique<ClusterController>(rpc, std::move(options));
   }
@@ -68,6 +82,9 @@ Task<ConsensusStatus> ClusterService::get_consensus_status() {
 
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
+  if (!previous || previous->get_topology().epoch != metadata_->get_topology().epoch) {
+    rpc_.set_banned_addresses(list_inactive_addresses(metadata_->get_topology()));
+  }
   const size_t node_count = metadata_->get_nodes().size();
   statuses_.resize(node_count);
   if (reported_statuses_.size() < node_count) reported_statuses_.resize(node_count);

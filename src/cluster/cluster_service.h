@@ -94,6 +94,7 @@ class ClusterService {
   void install_status(NodeId id, const NodeStatus& status);
   void refresh_status(NodeId id);
 
+  rpc::RpcService& rpc_;
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;

@@ -14,17 +14,18 @@ constexpr size_t kMaxNodeCount = std::numeric_limits<NodeId>::max();
 constexpr Duration kVoterCheckPeriodPerNode = 1ms;
 
 std::string describe_settings(const NodeInfo& node) {
-  return fmt::format("address={} client_address={} core_count={} datacenter={} rack={}",
+  return fmt::format("address={} client_address={} datacenter={} rack={}",
                      format_socket_address(node.address),
-                     format_socket_address(node.client_address), node.core_count, node.datacenter,
-                     node.rack);
+                     format_socket_address(node.client_address), node.datacenter, node.rack);
 }
 
-// A node at a member's address has lost its disk, and takes that member's id and tokens. New nodes
-// wait while a transition runs.
+// A node at a member's address has lost its disk, and takes that member's id and tokens.
 AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinRequest> requests) {
   AdmissionCommand command{topology.epoch};
   std::vector<RingNode> ring_nodes = topology.list_ring_nodes();
+  for (const NodeInfo& node : topology.nodes) {
+    if (!node.is_in_next_ring()) ring_nodes[node.id].tokens.clear();
+  }
   for (auto& [node, replaced_address] : requests) {
     const NodeInfo* predecessor = topology.find_node_by_address(node.address);
     if (predecessor != nullptr) {
@@ -32,7 +33,7 @@ AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinReques
       node.host_id = predecessor->host_id;
       node.state = predecessor->state;
       node.has_rejoined = true;
-    } else if (ring_nodes.size() < kMaxNodeCount && !topology.transition) {
+    } else if (ring_nodes.size() < kMaxNodeCount) {
       node.id = ring_nodes.size();
       ring_nodes.push_back({node.datacenter, node.rack});
       if (replaced_address) predecessor = topology.find_node_by_address(*replaced_address);
@@ -92,12 +93,14 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
   }
   const NodeInfo* member = state.topology->find_node_by_address(node.address);
   if (member != nullptr && member->is_participant()) return check_settings_unchanged(*member, node);
-  if (state.topology->transition) {
-    return make_error(ErrorCode::not_ready, "another topology change is in progress");
+  if (member != nullptr ||
+      !can_admit_nodes(*state.topology, request.replaced_address.has_value())) {
+    return make_error(ErrorCode::conflict, "another topology change is ending");
   }
   if (!request.replaced_address) return {};
   const NodeInfo* replaced = state.topology->find_node_by_address(*request.replaced_address);
   if (replaced == nullptr) return refuse_node("the node to replace is not a member");
+  if (!replaced->is_in_next_ring()) return refuse_node("the node to replace is leaving the ring");
   if (failure_detector_.is_node_up(replaced->id)) return refuse_node("the node to replace is up");
   if (replaced->datacenter != node.datacenter || replaced->rack != node.rack) {
     return refuse_node("the node to replace is in another datacenter or rack");

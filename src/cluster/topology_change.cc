@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/suspension.h"
+
 namespace widecore::cluster {
 namespace {
 
@@ -14,15 +16,44 @@ Result<> start_transition(Topology& topology) {
   if (topology.transition) {
     return make_error(ErrorCode::conflict, "another topology change is in progress");
   }
-  topology.transition = {.start_epoch = topology.epoch, .stage_epoch = topology.epoch};
+  topology.transition = {topology.epoch, topology.epoch, topology.epoch};
   return {};
 }
 
-Result<> set_departing_state(Topology& topology, NodeId id, MemberState state) {
-  if (id >= topology.nodes.size() || topology.nodes[id].state != MemberState::normal) {
-    return make_error(ErrorCode::invalid_argument, "node {} is not a member of the ring", id);
+// Every write has reached a quorum of the current replicas, so a transition can always copy again.
+Result<> start_or_extend_transition(Topology& topology) {
+  if (!topology.is_moving_data()) return start_transition(topology);
+  topology.transition->stage = TransitionStage::copy;
+  topology.transition->stage_epoch = topology.epoch;
+  return {};
+}
+
+void mark_node_removed(Topology& topology, NodeInfo& node) {
+  node.state = MemberState::removed;
+  node.tokens.clear();
+  topology.suspensions.erase(node.id);
+}
+
+void end_transition(Topology& topology) {
+  topology.transition.reset();
+  for (NodeInfo& node : topology.nodes) {
+    if (node.state == MemberState::leaving) mark_node_removed(topology, node);
   }
-  topology.nodes[id].state = state;
+}
+
+Result<> check_is_participant(const Topology& topology, NodeId id) {
+  if (id < topology.nodes.size() && topology.nodes[id].is_participant()) return {};
+  return make_error(ErrorCode::invalid_argument, "node {} is not a member of the ring", id);
+}
+
+Result<> mark_node_dead(Topology& topology, NodeId id) {
+  RETURN_IF_ERROR(check_is_participant(topology, id));
+  NodeInfo& node = topology.nodes[id];
+  if (node.state == MemberState::joining) {
+    mark_node_removed(topology, node);
+  } else {
+    node.state = MemberState::removing;
+  }
   return {};
 }
 
@@ -34,13 +65,14 @@ Result<> check_keyspace_is_safe(const Topology& topology, const KeyspaceSchema& 
   const auto is_dead = [&](NodeId id) { return topology.nodes[id].state == MemberState::removing; };
   for (size_t index = 0; index < old_map.get_ring().get_tokens().size(); ++index) {
     const std::span<const NodeId> replicas = old_map.get_range_replicas(index);
-    if (new_map.get_range_replicas(index).size() < replicas.size()) {
+    if (new_map.get_range_replicas(index).size() < std::min<size_t>(replicas.size(), factor)) {
       return make_error(ErrorCode::invalid_argument,
                         "too few nodes would remain for the replication factor {} of keyspace {}",
                         factor, keyspace.name);
     }
     const size_t dead_count = std::ranges::count_if(replicas, is_dead);
-    if (dead_count != 0 && (dead_count > factor / 2 || dead_count == replicas.size())) {
+    if (dead_count != 0 && (dead_count > old_map.get_settings().get_total_factor() / 2 ||
+                            dead_count == replicas.size())) {
       return make_error(ErrorCode::invalid_argument,
                         "acknowledged writes of keyspace {} may exist only on the dead nodes",
                         keyspace.name);
@@ -67,10 +99,11 @@ void start_cleanup(Topology& topology, bool (NodeInfo::*is_kept)() const) {
   for (NodeInfo& node : topology.nodes) {
     if ((node.*is_kept)()) {
       node.state = MemberState::normal;
-      continue;
+    } else if (node.state == MemberState::leaving) {
+      node.tokens.clear();
+    } else {
+      mark_node_removed(topology, node);
     }
-    node.tokens.clear();
-    if (node.state != MemberState::leaving) node.state = MemberState::removed;
   }
   topology.transition->stage = TransitionStage::cleanup;
   topology.transition->stage_epoch = topology.epoch;
@@ -80,41 +113,33 @@ void start_cleanup(Topology& topology, bool (NodeInfo::*is_kept)() const) {
 Result<> apply_change(Topology& topology, MetadataVersion& version,
                       const DecommissionNode& change) {
   RETURN_IF_ERROR(start_transition(topology));
-  RETURN_IF_ERROR(set_departing_state(topology, change.node, MemberState::leaving));
+  RETURN_IF_ERROR(check_is_participant(topology, change.node));
+  topology.nodes[change.node].state = MemberState::leaving;
   return check_transition_is_safe(topology, *version.schema);
 }
 
 Result<> apply_change(Topology& topology, MetadataVersion& version, const RemoveNodes& change) {
-  // A node that died during a cleanup would otherwise block it, and so its own removal.
-  if (topology.transition && topology.transition->stage == TransitionStage::cleanup) {
-    topology.transition.reset();
-    for (NodeInfo& node : topology.nodes) {
-      if (node.state == MemberState::leaving) node.state = MemberState::removed;
-    }
-  }
-  RETURN_IF_ERROR(start_transition(topology));
-  for (const NodeId id : change.nodes) {
-    RETURN_IF_ERROR(set_departing_state(topology, id, MemberState::removing));
-  }
+  RETURN_IF_ERROR(start_or_extend_transition(topology));
+  topology.transition->plan_epoch = topology.epoch;
+  for (const NodeId id : change.nodes) RETURN_IF_ERROR(mark_node_dead(topology, id));
   return check_transition_is_safe(topology, *version.schema);
 }
 
-Result<> apply_change(Topology& topology, MetadataVersion& /*version*/,
+Result<> apply_change(Topology& topology, MetadataVersion& version,
                       const AdvanceTransition& change) {
   if (!topology.transition || topology.transition->stage_epoch != change.stage_epoch) {
     return make_error(ErrorCode::conflict, "the stage of epoch {} has ended", change.stage_epoch);
   }
+  RETURN_IF_ERROR(check_ranges_can_move(topology, *version.schema));
   Transition& transition = *topology.transition;
   if (transition.stage == TransitionStage::copy) {
+    record_missed_ranges(topology, *version.schema);
     transition.stage = TransitionStage::handover;
     transition.stage_epoch = topology.epoch;
   } else if (transition.stage == TransitionStage::handover) {
     start_cleanup(topology, &NodeInfo::is_in_next_ring);
   } else {
-    topology.transition.reset();
-    for (NodeInfo& node : topology.nodes) {
-      if (node.state == MemberState::leaving) node.state = MemberState::removed;
-    }
+    end_transition(topology);
   }
   return {};
 }
@@ -134,9 +159,46 @@ Result<> apply_change(Topology& topology, MetadataVersion& version,
   return {};
 }
 
-std::shared_ptr<Topology> copy_topology(const MetadataVersion& current, Epoch epoch) {
+Result<> apply_change(Topology& topology, MetadataVersion& version, const SuspendNodes& change) {
+  if (!topology.transition) return make_error(ErrorCode::conflict, "no topology change is running");
+  for (const NodeId id : change.nodes) {
+    RETURN_IF_ERROR(check_is_participant(topology, id));
+    topology.suspensions.try_emplace(id);
+  }
+  topology.transition->stage_epoch = topology.epoch;
+  return check_ranges_can_move(topology, *version.schema);
+}
+
+Result<> apply_change(Topology& topology, MetadataVersion& /*version*/, const ResumeNode& change) {
+  if (change.placement_epoch != topology.placement_epoch) {
+    return make_error(ErrorCode::conflict, "the placement of epoch {} is outdated",
+                      change.placement_epoch);
+  }
+  if (topology.suspensions.erase(change.node) != 0 && topology.transition) {
+    topology.transition->stage_epoch = topology.epoch;
+  }
+  return {};
+}
+
+Result<> apply_change(Topology& topology, MetadataVersion& /*version*/,
+                      const ChangeCoreCount& change) {
+  RETURN_IF_ERROR(check_is_participant(topology, change.node));
+  if (change.core_count == 0) return make_error(ErrorCode::invalid_argument, "core_count is 0");
+  topology.nodes[change.node].core_count = change.core_count;
+  return {};
+}
+
+bool affects_placement(const TopologyChange& change) {
+  return !std::holds_alternative<SuspendNodes>(change) &&
+         !std::holds_alternative<ResumeNode>(change) &&
+         !std::holds_alternative<ChangeCoreCount>(change);
+}
+
+std::shared_ptr<Topology> copy_topology(const MetadataVersion& current, Epoch epoch,
+                                        bool changes_placement = true) {
   auto topology = std::make_shared<Topology>(*current.topology);
   topology->epoch = epoch;
+  if (changes_placement) topology->placement_epoch = epoch;
   return topology;
 }
 
@@ -175,7 +237,8 @@ Result<std::shared_ptr<const Topology>> change_replication(const MetadataVersion
 
 Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
                                               const TopologyChange& change, Epoch epoch) {
-  const std::shared_ptr<Topology> topology = copy_topology(current, epoch);
+  const std::shared_ptr<Topology> topology =
+      copy_topology(current, epoch, affects_placement(change));
   MetadataVersion version{current.schema, topology};
   RETURN_IF_ERROR(
       std::visit([&](const auto& body) { return apply_change(*topology, version, body); }, change));
@@ -202,6 +265,12 @@ Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
   return version;
 }
 
+bool can_admit_nodes(const Topology& topology, bool is_replacement) {
+  return !topology.transition || topology.transition->stage == TransitionStage::copy ||
+         (is_replacement && topology.is_moving_data());
+}
+
+// A further node in the next ring only takes ranges from the others, so their plan stays valid.
 Result<MetadataVersion> apply_admission(const MetadataVersion& current,
                                         const std::vector<NodeInfo>& nodes,
                                         const std::vector<NodeId>& replaced, Epoch epoch) {
@@ -219,10 +288,8 @@ Result<MetadataVersion> apply_admission(const MetadataVersion& current,
     }
   }
   if (needs_transition) {
-    RETURN_IF_ERROR(start_transition(*topology));
-    for (const NodeId id : replaced) {
-      RETURN_IF_ERROR(set_departing_state(*topology, id, MemberState::removing));
-    }
+    RETURN_IF_ERROR(start_or_extend_transition(*topology));
+    for (const NodeId id : replaced) RETURN_IF_ERROR(mark_node_dead(*topology, id));
     if (!replaced.empty()) RETURN_IF_ERROR(check_transition_is_safe(*topology, *current.schema));
   }
   return MetadataVersion{current.schema, topology};

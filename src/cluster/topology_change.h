@@ -15,7 +15,7 @@ struct DecommissionNode {
   WIDECORE_FIELDS(node)
 };
 
-// Rebuilds the ranges of dead nodes from their surviving replicas.
+// Rebuilds the ranges of dead nodes from their surviving replicas. It extends a running transition.
 struct RemoveNodes {
   std::vector<NodeId> nodes;
   WIDECORE_FIELDS(nodes)
@@ -33,9 +33,30 @@ struct CancelTransition {
   WIDECORE_FIELDS(start_epoch)
 };
 
+// Lets the running transition proceed without nodes that are down, if that is safe.
+struct SuspendNodes {
+  std::vector<NodeId> nodes;
+  WIDECORE_FIELDS(nodes)
+};
+
+// Ends the suspension of a node whose cores all use the placement of `placement_epoch`, and that
+// has durably recorded its missed ranges.
+struct ResumeNode {
+  NodeId node = 0;
+  Epoch placement_epoch = 0;
+  WIDECORE_FIELDS(node, placement_epoch)
+};
+
+// Tells the peers which core of a restarted node owns a token.
+struct ChangeCoreCount {
+  NodeId node = 0;
+  uint32_t core_count = 0;
+  WIDECORE_FIELDS(node, core_count)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
-using TopologyChange =
-    std::variant<DecommissionNode, RemoveNodes, AdvanceTransition, CancelTransition>;
+using TopologyChange = std::variant<DecommissionNode, RemoveNodes, AdvanceTransition,
+                                    CancelTransition, SuspendNodes, ResumeNode, ChangeCoreCount>;
 
 // The schema and the topology after a change.
 struct MetadataVersion {
@@ -46,6 +67,7 @@ struct MetadataVersion {
 // Applies `change` as the entry `epoch`. The result depends only on the arguments.
 // Errors: conflict: another transition is running, or the named one is not.
 //         invalid_argument: the change would lose data or replicas, or names no member.
+//         unavailable: the transition needs a node that is down.
 Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
                                               const TopologyChange& change, Epoch epoch);
 
@@ -54,8 +76,12 @@ Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
 Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
                                             const SchemaChange& change, Epoch epoch);
 
-// Adds `nodes`, or replaces the members with their ids, and starts a transition if that moves data
-// or if nodes are `replaced`. Errors: as apply_topology_change().
+// Whether new nodes can be admitted now. They share a transition that is still copying, and a
+// replacement also one that is handing over.
+bool can_admit_nodes(const Topology& topology, bool is_replacement);
+
+// Adds `nodes`, or replaces the members with their ids, and starts or extends a transition if that
+// moves data or if nodes are `replaced`. Errors: as apply_topology_change().
 Result<MetadataVersion> apply_admission(const MetadataVersion& current,
                                         const std::vector<NodeInfo>& nodes,
                                         const std::vector<NodeId>& replaced, Epoch epoch);

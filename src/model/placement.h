@@ -137,6 +137,12 @@ class ReplicaMap {
   // Null unless ranges are moving.
   const ReplicaMap* get_next_placement() const { return options_.next_placement.get(); }
   bool are_reads_joint() const { return options_.are_reads_joint; }
+  // Whether the range has other replicas in the next placement.
+  bool is_range_moving(size_t range_index) const {
+    return options_.next_placement != nullptr &&
+           !std::ranges::is_permutation(get_range_replicas(range_index),
+                                        options_.next_placement->get_range_replicas(range_index));
+  }
   // The replicas of `token`, followed by those that only the next placement has.
   absl::InlinedVector<NodeId, 8> list_joint_replicas(Token token) const;
   // The ascending indexes of the ranges that `node` replicates in this placement or the next.

@@ -64,33 +64,80 @@ Quorum::GroupIndex find_group(const cluster::ClusterMetadata& metadata,
                        settings.datacenter_factors.find(metadata.get_node(node).datacenter));
 }
 
-// Raises the required counts so that any sufficient subset of `nodes`, the replicas of both
-// placements, satisfies `consistency` in each placement.
-Result<> require_joint_quorum(const cluster::ClusterMetadata& metadata,
-                              const ReplicaMap& replica_map, Token token,
-                              std::span<const NodeId> nodes, ConsistencyLevel consistency,
-                              Operation operation, Quorum& quorum) {
-  if (!nodes.empty() && std::ranges::max(nodes) >= metadata.get_nodes().size()) {
-    return make_error(ErrorCode::unavailable, "this core does not know a joining node yet");
-  }
-  for (const ReplicaMap* placement : {&replica_map, replica_map.get_next_placement()}) {
-    const ReplicationSettings& settings = placement->get_settings();
-    Quorum part;
-    ASSIGN_OR_RETURN(const Scope scope, add_groups(settings, metadata.get_local_node().datacenter,
-                                                   consistency, operation, part));
-    for (const NodeId node : nodes) {
-      const Quorum::GroupIndex group = find_group(metadata, settings, scope, node);
-      if (group == Quorum::kNoGroup ||
-          std::ranges::count(placement->get_replicas(token), node) != 0)
-        continue;
-      part.raise_required_count(group, part.get_missing_count(group) + 1);
+// Chooses which replicas of a moving range count, and how many of them a request needs, so that any
+// sufficient subset satisfies the consistency level in the current and in the next placement.
+class JointQuorumPlanner {
+ public:
+  JointQuorumPlanner(const cluster::ClusterMetadata& metadata, const ReplicaMap& replica_map,
+                     Token token)
+      : metadata_(metadata),
+        placements_{&replica_map, replica_map.get_next_placement()},
+        token_(token) {}
+
+  // `plan` has its replicas and its empty groups. A replica that only one placement has raises the
+  // required count, so it is better left out if another replica is down.
+  void require_both_quorums(ConsistencyLevel consistency, Operation operation,
+                            ReplicaPlan& plan) const {
+    ReplicaPlan staying_plan = plan;
+    for (size_t index = 0; index < plan.replicas.size(); ++index) {
+      const PlannedReplica& replica = plan.replicas[index];
+      if (!replica.is_live) plan.replicas[index].group = Quorum::kNoGroup;
+      if (!replica.is_live || (!replica.replica->is_local() && !is_staying(replica.node))) {
+        staying_plan.replicas[index].group = Quorum::kNoGroup;
+      }
     }
-    for (Quorum::GroupIndex group = 0; group < part.get_group_count(); ++group) {
-      quorum.raise_required_count(group, part.get_missing_count(group));
+    const int spare_count = raise_required_counts(consistency, operation, plan);
+    if (raise_required_counts(consistency, operation, staying_plan) >= spare_count) {
+      plan = std::move(staying_plan);
+    }
+    if (operation != Operation::write) {
+      const auto uncounted =
+          std::ranges::remove_if(plan.replicas, [](const PlannedReplica& replica) {
+            return replica.group == Quorum::kNoGroup && !replica.replica->is_local();
+          });
+      plan.replicas.erase(uncounted.begin(), uncounted.end());
+    }
+    for (PlannedReplica& replica : plan.replicas) {
+      replica.is_preferred = plan.quorum.add_member(replica.group, replica.is_live);
     }
   }
-  return {};
-}
+
+ private:
+  bool is_replica(const ReplicaMap& placement, NodeId node) const {
+    return std::ranges::count(placement.get_replicas(token_), node) != 0;
+  }
+  bool is_staying(NodeId node) const {
+    return is_replica(*placements_[0], node) && is_replica(*placements_[1], node);
+  }
+
+  // Returns how many of the counted replicas may fail, which is negative if too few are counted.
+  int raise_required_counts(ConsistencyLevel consistency, Operation operation,
+                            ReplicaPlan& plan) const {
+    for (const ReplicaMap* placement : placements_) {
+      Quorum part;
+      std::ignore = add_groups(placement->get_settings(), metadata_.get_local_node().datacenter,
+                               consistency, operation, part);
+      for (const PlannedReplica& replica : plan.replicas) {
+        if (replica.group == Quorum::kNoGroup || is_replica(*placement, replica.node)) continue;
+        part.raise_required_count(replica.group, part.get_missing_count(replica.group) + 1);
+      }
+      for (Quorum::GroupIndex group = 0; group < part.get_group_count(); ++group) {
+        plan.quorum.raise_required_count(group, part.get_missing_count(group));
+      }
+    }
+    int spare_count = std::numeric_limits<int>::max();
+    for (Quorum::GroupIndex group = 0; group < plan.quorum.get_group_count(); ++group) {
+      const auto member_count =
+          static_cast<int>(std::ranges::count(plan.replicas, group, &PlannedReplica::group));
+      spare_count = std::min(spare_count, member_count - plan.quorum.get_missing_count(group));
+    }
+    return spare_count;
+  }
+
+  const cluster::ClusterMetadata& metadata_;
+  const std::array<const ReplicaMap*, 2> placements_;
+  const Token token_;
+};
 
 }  // namespace
 
@@ -117,12 +164,15 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
 
   std::span<const NodeId> nodes = replica_map.get_replicas(token);
   absl::InlinedVector<NodeId, 8> joint_nodes;
-  if (replica_map.get_next_placement() != nullptr &&
-      (operation == Operation::write || replica_map.are_reads_joint())) [[unlikely]] {
+  const bool is_joint = replica_map.get_next_placement() != nullptr &&
+                        (operation == Operation::write || replica_map.are_reads_joint()) &&
+                        replica_map.is_range_moving(replica_map.get_ring().find_range_index(token));
+  if (is_joint) [[unlikely]] {
     joint_nodes = replica_map.list_joint_replicas(token);
     nodes = joint_nodes;
-    RETURN_IF_ERROR(require_joint_quorum(metadata, replica_map, token, nodes, consistency,
-                                         operation, plan.quorum));
+    if (!nodes.empty() && std::ranges::max(nodes) >= metadata.get_nodes().size()) {
+      return make_error(ErrorCode::unavailable, "this core does not know a joining node yet");
+    }
   }
   size_t index = std::ranges::find(nodes, metadata.get_local_node_id()) - nodes.begin();
   for (size_t count = 0; count < nodes.size(); ++count, ++index) {
@@ -146,7 +196,11 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
     target.is_behind = node_id < is_node_behind_.size() && is_node_behind_[node_id] != 0;
     target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
     target.group = find_group(metadata, settings, scope, node_id);
-    target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
+    if (!is_joint) target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
+  }
+  if (is_joint) [[unlikely]] {
+    JointQuorumPlanner(metadata, replica_map, token)
+        .require_both_quorums(consistency, operation, plan);
   }
   if (!plan.quorum.is_available()) return std::unexpected(plan.quorum.describe_unavailability());
   return {};
@@ -205,7 +259,7 @@ Replica& ReplicaDirectory::get_remote_replica(NodeId node_id, CoreId core) {
 // The state of this core's own connection is more recent than the failure detector's.
 bool ReplicaDirectory::is_replica_live(NodeId node, const Replica& replica) const {
   if (replica.is_local() || replica.peer->is_connected()) return true;
-  return cluster_.is_node_up(node) && !replica.peer->is_backing_off();
+  return cluster_.is_node_up(node) && !replica.peer->is_backing_off() && !replica.peer->is_banned();
 }
 
 }  // namespace widecore::replication

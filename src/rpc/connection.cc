@@ -152,7 +152,8 @@ void Connection::dispatch_request(const Frame& frame) {
                           fmt::format("{} has no handler for verb {}",
                                       format_endpoint(context_.local_endpoint), frame.verb_id)});
   } else if (peer_.is_banned_) [[unlikely]] {
-    responder.send_error({ErrorCode::not_ready, "the sender has been removed from the cluster"});
+    responder.send_error(
+        {ErrorCode::not_ready, "the sender is removed or suspended, or the receiver is starting"});
   } else if (is_call && get_unsent_bytes() >
                             kResponseQueueFactor * context_.options.max_unsent_bytes) [[unlikely]] {
     responder.send_error({ErrorCode::overloaded, "the internode response queue is full"});

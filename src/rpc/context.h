@@ -54,6 +54,7 @@ struct Context {
   const Endpoint local_endpoint{options.address, get_core_id()};
   const uint64_t instance_id = get_random()();
   std::set<SocketAddress> banned_addresses;
+  bool bans_all_addresses = false;
   uint64_t last_connection_id = 0;
   std::array<RawHandler, 256> handlers;
 

@@ -8,8 +8,7 @@ namespace widecore::rpc {
 
 Error Peer::describe_send_failure(SendStatus status) const {
   if (is_banned_) {
-    return {ErrorCode::connection_failed,
-            format_endpoint(endpoint_) + " has been removed from the cluster"};
+    return {ErrorCode::connection_failed, format_endpoint(endpoint_) + " is removed or suspended"};
   }
   if (status == SendStatus::unreachable) return connect_error_;
   if (status == SendStatus::congested) {

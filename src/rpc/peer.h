@@ -22,7 +22,8 @@ class Peer {
   Lane get_lane() const { return lane_; }
   // Call after Context::banned_addresses has changed.
   void refresh_ban() {
-    is_banned_ = lane_ != Lane::control && context_.banned_addresses.contains(endpoint_.address);
+    is_banned_ = lane_ != Lane::control && (context_.bans_all_addresses ||
+                                            context_.banned_addresses.contains(endpoint_.address));
   }
   bool is_banned() const { return is_banned_; }
   // True if the remote process has answered on a connection that is still open.

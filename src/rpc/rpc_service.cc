@@ -87,6 +87,7 @@ void RpcService::close_connections(const SocketAddress& address, Lane lane) {
 
 void RpcService::set_banned_addresses(std::set<SocketAddress> addresses) {
   context_.banned_addresses = std::move(addresses);
+  context_.bans_all_addresses = false;
   for (auto& [key, peer] : peers_) {
     peer.refresh_ban();
     if (peer.is_banned()) peer.close_established_connections();

@@ -76,6 +76,8 @@ class RpcService {
 
   // Exchanges no calls, responses or messages with these nodes, except on the control lane.
   void set_banned_addresses(std::set<SocketAddress> addresses);
+  // Bans every address until set_banned_addresses(). Call it before any peer is used.
+  void ban_all_addresses() { context_.bans_all_addresses = true; }
 
   // A tree lookup: hot paths keep the reference.
   Peer& get_peer(const Endpoint& endpoint, Lane lane);

@@ -2,15 +2,12 @@
 
 #include "base/sealed_record.h"
 #include "runtime/file.h"
+#include "server/core_redistribution.h"
 
 namespace widecore::server {
 namespace {
 
 constexpr RecordFormat kLayoutFormat{"WCSHARDS", 1};
-
-std::string get_layout_path(const std::string& data_directory) {
-  return data_directory + "/sharding";
-}
 
 Task<Result<uint32_t>> count_stores(std::string data_directory) {
   for (CoreId core = 0;; ++core) {
@@ -38,6 +35,10 @@ std::string get_purge_state_path(const std::string& data_directory) {
   return data_directory + "/purge_state";
 }
 
+std::string get_layout_path(const std::string& data_directory) {
+  return data_directory + "/sharding";
+}
+
 std::string get_metadata_directory(const std::string& data_directory) {
   return data_directory + "/metadata";
 }
@@ -46,6 +47,14 @@ Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory) {
   const std::string path = get_layout_path(data_directory);
   CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
   co_return unseal_record<ShardingLayout>(kLayoutFormat, contents, path);
+}
+
+Result<> check_same_stripes(const std::string& data_directory, ShardingLayout stored,
+                            ShardingLayout layout) {
+  if (stored.ignore_msb == layout.ignore_msb) return {};
+  return make_error(ErrorCode::invalid_configuration,
+                    "{} was written with sharding_ignore_msb={}, but the setting is {}",
+                    data_directory, stored.ignore_msb, layout.ignore_msb);
 }
 
 Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout) {
@@ -57,15 +66,9 @@ Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout la
                          "write and that no other node uses",
                          locked.error().message);
   }
+  CO_RETURN_IF_ERROR(co_await retire_outdated_stores(data_directory, layout));
   const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
-  if (stored == layout) co_return Result<>();
-  if (stored) {
-    co_return make_error(
-        ErrorCode::invalid_configuration,
-        "{} was written with cores={} and sharding_ignore_msb={}, but the settings are {} and {}",
-        data_directory, stored->core_count, stored->ignore_msb, layout.core_count,
-        layout.ignore_msb);
-  }
+  if (stored) co_return Result<>();
   if (stored.error().code != ErrorCode::not_found && stored.error().code != ErrorCode::corruption) {
     co_return std::unexpected(stored.error());
   }

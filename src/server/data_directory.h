@@ -19,15 +19,21 @@ struct ShardingLayout {
 };
 
 std::string get_store_directory(const std::string& data_directory, CoreId core);
+std::string get_layout_path(const std::string& data_directory);
 std::string get_metadata_directory(const std::string& data_directory);
 std::string get_repair_state_path(const std::string& data_directory);
 std::string get_recovery_state_path(const std::string& data_directory);
 std::string get_purge_state_path(const std::string& data_directory);
 
-// Creates the directory if it is absent, locks it, and records `layout` in a new one.
+// Creates the directory if it is absent, locks it, and records `layout`. Stores of another core
+// count are moved aside: see import_retired_stores().
 // Errors: conflict: another process uses the directory.
-//         invalid_configuration: its files have another layout. corruption, io_error, disk_full.
+//         invalid_configuration: its files have another ignore_msb. corruption, io_error,
+//         disk_full.
 Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout);
+// Errors: invalid_configuration: the layouts differ in ignore_msb.
+Result<> check_same_stripes(const std::string& data_directory, ShardingLayout stored,
+                            ShardingLayout layout);
 // Errors: not_found, corruption, io_error.
 Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory);
 

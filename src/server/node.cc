@@ -9,11 +9,13 @@
 #include "replication/purge/purge_service.h"
 #include "replication/recovery/recovery_service.h"
 #include "replication/repair/repair_scheduler.h"
+#include "replication/streaming/stream_source.h"
 #include "replication/topology/topology_service.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
 #include "server/admin/health.h"
 #include "server/backup/dropped_tables.h"
+#include "server/core_redistribution.h"
 #include "server/cql_acceptor.h"
 #include "server/cql_server.h"
 #include "server/data_directory.h"
@@ -67,7 +69,7 @@ Task<Result<>> run_on_all_cores_until_error(Function function) {
 rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreSecurity& security) {
   return {.cluster_name = configuration.cluster_name,
           .address = {configuration.get_advertised_address(), configuration.internode_port},
-.bind_address = configuration.listen_address,
+          .bind_address = configuration.listen_address,
           .cluster_secret = security.cluster_secret,
           .tls = configuration.internode_tls ? security.tls.get() : nullptr,
           .max_send_interval = configuration.internode_send_interval_us * 1us};
@@ -117,6 +119,8 @@ void create_repair_service(CoreServices& services) {
       *services.rpc, *services.cluster, *services.store, *services.coordinator,
       replication::RepairOptions{.chunk_bytes = static_cast<uint32_t>(chunk_bytes)});
   services.coordinator->set_repair_function([&services](NodeId peer) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(replication::check_repair_can_complete(*services.cluster->get_metadata(),
+                                                              *services.recovery_gate, peer));
     CO_RETURN_IF_ERROR(co_await services.repair->repair_with_peer(peer));
     co_return Result<>();
   });
@@ -181,12 +185,12 @@ Task<Result<>> Node::start() {
   CO_RETURN_IF_ERROR(co_await check_ports_are_free());
   CO_ASSIGN_OR_RETURN(Listener http_listener, co_await open_listener(kHttpPort));
   spawn(serve_http(*this, std::move(http_listener)));
+  CO_RETURN_IF_ERROR(co_await open_stores());
   CO_RETURN_IF_ERROR(co_await create_replica_services());
   CO_RETURN_IF_ERROR(co_await create_purge_service());
   CO_RETURN_IF_ERROR(co_await create_recovery_service());
   CO_RETURN_IF_ERROR(co_await join_cluster());
   co_await get_services().purge->start_service();
-  CO_RETURN_IF_ERROR(co_await get_services().recovery->start_service());
   CO_RETURN_IF_ERROR(co_await join_ring());
   dropped_tables_ = std::make_unique<DroppedTableService>(*this);
   CO_RETURN_IF_ERROR(co_await dropped_tables_->start_service());
@@ -220,12 +224,20 @@ Task<Result<>> Node::create_security_services() {
   co_return Result<>();
 }
 
+Task<Result<>> Node::open_stores() {
+  CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(get_services().store, co_await open_store(configuration_));
+    co_return Result<>();
+  }));
+  const std::vector<storage::Store*> stores = collect_services(&CoreServices::store);
+  co_return co_await import_retired_stores(configuration_.data_directory, stores);
+}
+
 Task<Result<>> Node::create_replica_services() {
   CO_ASSIGN_OR_RETURN(const cluster::ClusterOptions cluster_options,
                       co_await make_cluster_options(configuration_));
   CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {
     CoreServices& services = get_services();
-    CO_ASSIGN_OR_RETURN(services.store, co_await open_store(configuration_));
     services.rpc =
         std::make_unique<rpc::RpcService>(make_rpc_options(configuration_, *services.security));
     services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
@@ -274,11 +286,15 @@ Task<Result<>> Node::create_recovery_service() {
                      core.repair.get(), core.recovery_gate.get(), core.purge_gate.get(),
                      core.rpc.get()});
   }
+  co_await run_on_all_cores([&] {
+    get_services().stream_source =
+        std::make_unique<replication::StreamSource>(cores[get_core_id()]);
+  });
   CoreServices& services = get_services();
   services.recovery = std::make_unique<replication::RecoveryService>(
       *services.rpc, std::move(cores), *services.purge,
       get_recovery_state_path(configuration_.data_directory));
-  return services.recovery->load_state();
+  co_return co_await services.recovery->load_state();
 }
 
 Task<Result<>> Node::join_cluster() {
@@ -294,9 +310,11 @@ Task<Result<>> Node::join_cluster() {
 
 Task<Result<>> Node::join_ring() {
   CoreServices& services = get_services();
-  services.topology =
-      std::make_unique<replication::TopologyService>(services.recovery->get_context());
-  return services.topology->start_service();
+  services.topology = std::make_unique<replication::TopologyService>(
+      services.recovery->get_context(), configuration_.read_timeout_ms);
+  co_await services.topology->start_service();
+  CO_RETURN_IF_ERROR(co_await services.recovery->start_service());
+  co_return co_await services.topology->join_ring();
 }
 
 Task<> Node::drain_after_removal() {

@@ -24,6 +24,7 @@ class PurgeGate;
 class PurgeService;
 class RecoveryGate;
 class RecoveryService;
+class StreamSource;
 class TopologyService;
 }  // namespace widecore::replication
 namespace widecore::cql {
@@ -47,6 +48,7 @@ struct CoreServices {
   std::unique_ptr<replication::RecoveryGate> recovery_gate;
   std::unique_ptr<replication::Coordinator> coordinator;
   std::unique_ptr<replication::RepairService> repair;
+  std::unique_ptr<replication::StreamSource> stream_source;
   std::unique_ptr<replication::PurgeService> purge;        // On core 0 only.
   std::unique_ptr<replication::RecoveryService> recovery;  // On core 0 only.
   std::unique_ptr<replication::TopologyService> topology;  // On core 0 only.
@@ -90,6 +92,7 @@ class Node {
   Task<Result<Listener>> open_listener(PortSetting port) const;
   Task<Result<>> check_ports_are_free() const;
   Task<Result<>> create_security_services();
+  Task<Result<>> open_stores();
   Task<Result<>> create_replica_services();
   Task<Result<>> create_purge_service();
   Task<Result<>> create_recovery_service();

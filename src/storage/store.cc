@@ -9,6 +9,7 @@
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
 #include "storage/read_path.h"
+#include "storage/store_paths.h"
 
 namespace widecore::storage {
 namespace {
@@ -22,9 +23,6 @@ constexpr size_t kBusyBatchRecordCount = 4;
 constexpr size_t kMaxHotKeyFileBytes = 1_MiB;
 constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
-
-std::string get_log_directory(const std::string& directory) { return directory + "/log"; }
-std::string get_sstable_directory(const std::string& directory) { return directory + "/sstables"; }
 
 // The division of StoreOptions::memory_bytes, and the sizes that follow from it.
 struct Budget {
@@ -451,6 +449,25 @@ Task<Result<>> Store::discard_span(TokenSpan span, std::optional<TableId> table_
   co_return {};
 }
 
+LsmTree& Store::get_tree() { return *components_.tree; }
+
+Task<Result<>> Store::import_batch(TableId table_id, FileBatch batch,
+                                   std::function<Result<>()> check_precondition) {
+  const TokenSpan span = batch.span;
+  CO_RETURN_IF_ERROR(
+      co_await components_.tree->import_batch(table_id, std::move(batch), check_precondition));
+  co_await components_.remove_cached_span(span);
+  co_return {};
+}
+
+uint64_t Store::get_stored_bytes(TableId table_id, TokenSpan span) const {
+  uint64_t size_bytes = 0;
+  for (const auto& run : components_.tree->get_snapshot(table_id)->runs) {
+    size_bytes += run->copy_span(span).size_bytes;
+  }
+  return size_bytes;
+}
+
 bool Store::has_lost_data() const { return components_.flusher.has_lost_data(); }
 
 Task<Result<>> Store::clear_data_loss() { return components_.flusher.clear_data_loss(); }
@@ -495,7 +512,7 @@ StoreStatistics Store::get_statistics() const {
                              .memtable_bytes = components_.memtables.get_memory_bytes(),
                              .cache_bytes = components_.cache.get_memory_bytes(),
                              .cached_partition_count = components_.cache.get_partition_count(),
-.is_disk_full = components_.disk_space_error.has_value()};
+                             .is_disk_full = components_.disk_space_error.has_value()};
   for (const auto& [table_id, version] : components_.tree->get_tables()) {
     statistics.sstable_bytes += version->get_size();
     statistics.lost_span_count += version->lost_spans.size();

@@ -16,6 +16,8 @@
 namespace widecore::storage {
 
 class LogCursor;
+class LsmTree;
+struct FileBatch;
 
 struct StoreStatistics {
   uint64_t write_count = 0;
@@ -113,6 +115,14 @@ class Store {
   // at the call, and possibly writes that complete during it. Records of losses remain. Errors:
   // disk_full, io_error; the data may or may not be discarded.
   Task<Result<>> discard_span(TokenSpan span = {}, std::optional<TableId> table_id = {});
+
+  // For a SpanExport, and for the files of a batch.
+  LsmTree& get_tree();
+  // See LsmTree::import_batch(). Reads of the batch's span may miss its data until this completes.
+  Task<Result<>> import_batch(TableId table_id, FileBatch batch,
+                              std::function<Result<>()> check_precondition);
+  // The size of the SSTable blocks that may hold tokens of `span`.
+  uint64_t get_stored_bytes(TableId table_id, TokenSpan span) const;
 
   const std::string& get_directory() const;
   LogSequence get_durable_sequence() const;

@@ -155,8 +155,9 @@ class LocalCluster:
             *(f"--set={name}={value}" for name, value in settings.items()),
         )
 
-    def start_node(self, node: Node) -> None:
-        self.run_cluster_command("start-node", "--node", node.number)
+    def start_node(self, node: Node, *arguments: str) -> None:
+        """Returns when the node serves."""
+        self.run_cluster_command("start-node", "--node", node.number, *arguments)
 
     def declare_node(self) -> Node:
         """Returns a further node, which is not started."""

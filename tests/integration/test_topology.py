@@ -1,9 +1,16 @@
 """Topology changes under load, with the commands that an operator runs."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-from harness.cluster import ClusterOptions, LocalCluster, run_widecore, wait_until
-from harness.load import WriteLoad, create_records_table, find_wrong_keys
+from cassandra import Unavailable, WriteTimeout
+
+from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
+from harness.load import WriteLoad, create_records_table, find_wrong_keys, write_records
+
+
+def get_topology_change(node: Node) -> str:
+    return str(node.run_admin_command("status")["topology_change"])
 
 
 def test_no_write_is_lost_when_all_original_replicas_leave(
@@ -38,3 +45,63 @@ def test_no_write_is_lost_when_all_original_replicas_leave(
     assert find_wrong_keys(session, load.acknowledged_keys) == []
     peers = {str(row.peer) for row in session.execute("SELECT peer FROM system.peers")}
     assert peers == {first.address, fifth.address}
+
+
+def test_decommissioned_node_completes_the_writes_that_it_has_accepted(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=4, cores_per_node=1))
+    leaving = cluster.nodes[3]
+    with WriteLoad(create_records_table(cluster.open_session(leaving))) as load:
+        load.wait_for_writes(500)
+        progress = run_widecore("admin", "--host", leaving.address, "decommission")
+    assert "copying ranges" in progress.stdout + progress.stderr
+    assert [error for error in load.errors if isinstance(error, WriteTimeout | Unavailable)] == []
+    session = cluster.open_session(cluster.nodes[0])
+    session.set_keyspace("ks")
+    assert find_wrong_keys(session, load.acknowledged_keys) == []
+
+
+def test_join_reports_the_node_that_it_needs_and_can_be_cancelled(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(cores_per_node=1))
+    first, _, third = cluster.nodes
+    session = create_records_table(cluster.open_session(first))
+    write_records(session, range(200))
+    third.kill_process()
+    joining = cluster.declare_node()
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_node, joining)
+        reason = f"{third.address}:7000 is down, and is needed because it gives up a range"
+        wait_until(lambda: reason in get_topology_change(first), "the join reports its reason")
+        assert first.run_admin_command("cancel-topology-change") == {"node_count": 3}
+        assert "has been removed from the cluster" in str(start.exception())
+    assert find_wrong_keys(session, range(200)) == []
+
+
+def test_replication_factor_and_core_count_change(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(cores_per_node=1))
+    first, _, third = cluster.nodes
+    session = create_records_table(cluster.open_session(first), replication_factor=1)
+    write_records(session, range(2000))
+    for node in cluster.nodes:
+        node.run_admin_command("flush")
+
+    def change_replication_factor(factor: int) -> None:
+        session.execute(
+            "ALTER KEYSPACE ks WITH replication = "
+            f"{{'class': 'NetworkTopologyStrategy', 'replication_factor': {factor}}}"
+        )
+        wait_until(lambda: get_topology_change(first) == "", "the change has ended")
+
+    change_replication_factor(3)
+    third.kill_process()
+    assert len(third.list_stored_tokens()) == 2000
+    cluster.start_node(third, "--cores-per-node=2")
+    members = first.run_admin_command("status")["nodes"]
+    assert {node["address"]: node["core_count"] for node in members}[third.address] == 2
+    change_replication_factor(1)
+    assert find_wrong_keys(session, range(2000)) == []

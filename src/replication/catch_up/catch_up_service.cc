@@ -15,31 +15,24 @@ constexpr Duration kMetadataPollInterval = 10ms;
 constexpr Duration kRecoveryRetryDelay = 1s;
 constexpr Duration kRepairRetryDelay = 5s;
 
-LogSequence get_min_cursor(const CursorState& state) {
-  LogSequence min_cursor = state.default_cursor;
-  for (const auto& [peer, cursor] : state.lagging_cursors)
-    min_cursor = std::min(min_cursor, cursor);
-  return min_cursor;
-}
-
 }  // namespace
 
 CatchUpService::CatchUpService(CoordinatorContext& context)
     : context_(context),
       deliveries_(context.deliveries),
-      path_(context.store.get_directory() + "/catch_up_cursors"),
+      path_(get_cursor_path(context.store.get_directory())),
       start_sequence_(context.store.get_durable_sequence() + 1) {
   register_replay_handler(context_);
   register_metric_function(
       "widecore_catch_up_pending_records",
       "Commit log records from the oldest one that some replica may lack.", [this] {
         return static_cast<double>(context_.store.get_durable_sequence() + 1 -
-                                   std::max<LogSequence>(get_min_cursor(capture_state()), 1));
+                                   std::max<LogSequence>(capture_state().get_min_cursor(), 1));
       });
   register_metric_function("widecore_catch_up_retained_log_bytes",
                            "Commit log bytes that hold pending records.", [this] {
                              return static_cast<double>(context_.store.get_log_bytes_from(
-                                 get_min_cursor(capture_state())));
+                                 capture_state().get_min_cursor()));
                            });
   register_metric_function(
       "widecore_catch_up_peers_needing_repair", "Peers for which writes were dropped.",
@@ -85,6 +78,7 @@ Task<> CatchUpService::run_service() {
     co_await sleep_for(kRecoveryRetryDelay);
   }
   deliveries_.set_unrecovered_sequence(storage::kRetainNothing);
+  is_backlog_recovered_ = true;
   spawn(run_checkpoint_loop());
   while (true) {
     start_peer_tasks();
@@ -105,6 +99,9 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
     mark_all_peers_for_repair(loaded.error().message);
   }
   CursorState state = loaded.value_or(CursorState());
+  if (std::erase(state.peers_needing_repair, kAllPeers) != 0) {
+    mark_all_peers_for_repair("the core count has changed");
+  }
   for (const NodeId peer : state.peers_needing_repair) deliveries_.mark_for_repair(peer);
 
   bool has_streamed_rows = false;
@@ -206,22 +203,31 @@ Task<> CatchUpService::run_repair(NodeId peer) {
 }
 
 Task<> CatchUpService::run_checkpoint_loop() {
-  std::optional<CursorState> saved_state;
   while (true) {
     forget_removed_peers();
     co_await enforce_quota();
-    const CursorState state = capture_state();
-    checkpoint_cursor_ = state.default_cursor;
-    if (state != saved_state) {
-      const Result<> saved = co_await save_cursor_state(path_, state);
-      if (!saved && saved_state) log_warning("cannot save log cursors: {}", saved.error().message);
-      saved_state = saved ? std::optional(state) : std::nullopt;
-    }
-    // The log is released even if saving failed, since a full disk needs that to recover. A restart
-    // then finds records missing after its outdated cursors, and requests a repair.
-    context_.store.set_log_retention(get_min_cursor(state));
+    static_cast<void>(co_await save_checkpoint());
     co_await sleep_for(kCheckpointInterval);
   }
+}
+
+Task<Result<>> CatchUpService::save_checkpoint() {
+  if (!is_backlog_recovered_) {
+    co_return make_error(ErrorCode::not_ready, "the backlog of missed writes is still being read");
+  }
+  const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
+  const CursorState state = capture_state();
+  checkpoint_cursor_ = state.default_cursor;
+  Result<> saved;
+  if (state != saved_state_) {
+    saved = co_await save_cursor_state(path_, state);
+    if (!saved && saved_state_) log_warning("cannot save log cursors: {}", saved.error().message);
+    saved_state_ = saved ? std::optional(state) : std::nullopt;
+  }
+  // The log is released even if saving failed, since a full disk needs that to recover. A restart
+  // then finds records missing after its outdated cursors, and requests a repair.
+  context_.store.set_log_retention(state.get_min_cursor());
+  co_return saved;
 }
 
 Task<> CatchUpService::enforce_quota() {

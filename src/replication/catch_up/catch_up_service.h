@@ -35,6 +35,9 @@ class CatchUpService {
   uint64_t count_repair_marks(NodeId peer) const {
     return needs_repair(peer) ? deliveries_.get_repair_marks().at(peer) : 0;
   }
+  // Makes the cursors and the repair marks durable now.
+  // Errors: not_ready: the backlog of earlier processes is still being read. disk_full, io_error.
+  Task<Result<>> save_checkpoint();
 
  private:
   LogSequence& get_confirmed_cursor(NodeId peer);
@@ -64,6 +67,9 @@ class CatchUpService {
   LogSequence checkpoint_cursor_ = start_sequence_;
   // The end of the log at the previous tick. A peer whose cursor is below it is behind.
   LogSequence previous_tick_sequence_ = 0;
+  bool is_backlog_recovered_ = false;
+  Semaphore checkpoint_mutex_{1};
+  std::optional<CursorState> saved_state_;
   std::set<NodeId> replaying_peers_;
   std::set<NodeId> repairing_peers_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -10,6 +11,9 @@
 
 namespace widecore::replication {
 
+// In CursorState::peers_needing_repair, it stands for every peer.
+inline constexpr NodeId kAllPeers = std::numeric_limits<NodeId>::max();
+
 // The durable part of one core's pending set. An outdated copy only causes duplicate deliveries.
 struct CursorState {
   // The records from this sequence on are examined again after a restart.
@@ -19,8 +23,13 @@ struct CursorState {
   std::vector<NodeId> peers_needing_repair;
   WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_needing_repair)
 
+  LogSequence get_min_cursor() const;
   bool operator==(const CursorState&) const = default;
 };
+
+inline std::string get_cursor_path(const std::string& store_directory) {
+  return store_directory + "/catch_up_cursors";
+}
 
 // Errors: not_found, io_error, corruption, unsupported_version.
 Task<Result<CursorState>> load_cursor_state(std::string path);

@@ -174,9 +174,7 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
     if (!context_.missed_purge_rounds.overlaps_span(part.table_id, part.span)) {
       context_.missed_purge_rounds.add_span(part.table_id, part.span);
     }
-    for (uint32_t core = 0; core < context_.cores.size(); ++core) {
-      context_.add_loss({core, part.table_id, part.span, true});
-    }
+    context_.add_loss_on_all_cores({0, part.table_id, part.span, true});
   }
   if (!is_behind) co_return Result<>();
   log_warning("this disk is older than the purge horizon of {}, and will be rebuilt",

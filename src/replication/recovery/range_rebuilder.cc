@@ -1,6 +1,7 @@
 #include "replication/recovery/range_rebuilder.h"
 
 #include "base/logging.h"
+#include "cluster/suspension.h"
 #include "replication/purge/purge_service.h"
 #include "replication/recovery/concurrent_copies.h"
 #include "replication/recovery/redundancy_check.h"
@@ -73,6 +74,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   const Semaphore::Permit permit = co_await round_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await import_storage_losses());
   if (context_.state.losses.empty()) co_return 0;
+  round_gain_count_ = context_.state.gain_count;
   if (!accepts_data_loss && !can_list_tables()) {
     co_return make_error(ErrorCode::not_ready, "no peer has confirmed the local schema yet");
   }
@@ -96,10 +98,11 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   // The replicas that were left out still consider their writes delivered to this node.
   if (!std::ranges::all_of(jobs, &Job::has_all_sources)) co_await request_repair_with_all_peers();
 
+  StreamPlanner streams(context_);
   std::vector<Task<Result<>>> core_tasks;
   core_tasks.reserve(context_.cores.size());
   for (uint32_t core = 0; core < context_.cores.size(); ++core) {
-    core_tasks.push_back(run_core_jobs(core, jobs));
+    core_tasks.push_back(run_core_jobs(core, jobs, streams));
   }
   const Result<> outcome = co_await when_all_succeed(std::move(core_tasks));
   if (context_.state.losses.empty()) {
@@ -150,16 +153,33 @@ bool RangeRebuilder::can_list_tables() const {
          context_.get_metadata()->get_epoch() >= context_.witness_epoch;
 }
 
+// Every write of a gained range has reached a quorum of its current replicas.
+void RangeRebuilder::omit_needless_sources(Job& job) const {
+  std::erase_if(job.sources,
+                [&](NodeId id) { return std::ranges::count(job.range.gaining_replicas, id) != 0; });
+  const auto metadata = context_.get_metadata();
+  const cluster::Topology& topology = metadata->get_topology();
+  const auto is_suspended = [&](NodeId id) { return !topology.is_active(id); };
+  if (std::ranges::any_of(job.sources, is_suspended) &&
+      cluster::check_range_can_move(topology, *job.range.placement, job.loss.span.last)) {
+    std::erase_if(job.sources, is_suspended);
+    job.needs_complete_sources = true;
+  }
+}
+
 // Also rewrites the losses so that each lies in one replicated range of an existing table.
 std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_loss) {
   const auto metadata = context_.get_metadata();
-  const auto is_down = [&](NodeId id) { return !context_.get_cluster().is_node_up(id); };
+  const auto is_down = [&](NodeId id) {
+    return !context_.get_cluster().is_node_up(id) || !metadata->get_topology().is_active(id);
+  };
   const std::vector<ReplicatedSpan> replicated_spans = list_replicated_spans(*metadata);
   context_.state.losses = split_losses(context_.state.losses, replicated_spans);
   std::vector<Job> jobs;
   for (const Loss& loss : context_.state.losses) {
     const ReplicatedSpan& range = find_overlapping_spans(replicated_spans, loss).front();
-    Job job{loss, range, range.other_replicas};
+    Job job{loss, range, range.other_replicas, metadata->get_topology().placement_epoch};
+    if (range.is_gained) omit_needless_sources(job);
     const auto down_source = std::ranges::find_if(job.sources, is_down);
     if (job.sources.empty()) {
       wait_reason_ = "a table has no other replica; see the admin command accept-data-loss";
@@ -257,24 +277,36 @@ Task<Result<>> RangeRebuilder::discard_span(const Loss& loss) {
 }
 
 // A job that fails does not stop the others, which may have other sources.
-Task<Result<>> RangeRebuilder::run_core_jobs(uint32_t core, const std::vector<Job>& jobs) {
-  return run_concurrently(std::span(jobs), [this, core](const Job& job) -> Task<Result<>> {
-    const auto is_up = [&](NodeId id) { return context_.get_cluster().is_node_up(id); };
-    if (job.loss.core != core || !std::ranges::all_of(job.sources, is_up)) co_return Result<>();
-    co_return co_await run_job(job);
-  });
+Task<Result<>> RangeRebuilder::run_core_jobs(uint32_t core, const std::vector<Job>& jobs,
+                                             StreamPlanner& streams) {
+  return run_concurrently(
+      std::span(jobs), [this, core, &streams](const Job& job) -> Task<Result<>> {
+        const auto is_up = [&](NodeId id) { return context_.get_cluster().is_node_up(id); };
+        if (job.loss.core != core || !std::ranges::all_of(job.sources, is_up)) co_return Result<>();
+        // The next round plans with the new placement, which may not have the span any more.
+        if (job.placement_epoch != context_.get_metadata()->get_topology().placement_epoch) {
+          co_return Result<>();
+        }
+        co_return co_await run_job(job, streams);
+      });
 }
 
-Task<Result<>> RangeRebuilder::run_job(const Job& job) {
+Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
   const Loss& loss = job.loss;
   const RepairScope scope{loss.span, {loss.table_id}};
-  for (const NodeId source : job.sources) {
+  const std::vector<NodeId> row_sources =
+      co_await streams.stream_span(loss, job.range, job.sources);
+  for (const NodeId source : row_sources) {
     CO_RETURN_IF_ERROR(co_await run_on_core(loss.core, [&] {
-      return context_.cores[loss.core].repair->pull_from_peer(source, scope);
+      RepairService& repair = *context_.cores[loss.core].repair;
+      return job.needs_complete_sources ? repair.pull_from_complete_peer(source, scope)
+                                        : repair.pull_from_peer(source, scope);
     }));
   }
   // If a purge round ended meanwhile, the next round discards the span and copies it again.
   if (needs_discard(loss)) co_return Result<>();
+  // The span may have been given up and gained again, which needs a copy that starts later.
+  if (context_.state.gain_count != round_gain_count_) co_return Result<>();
   std::erase(context_.state.losses, loss);
   rebuilt_spans_.increment();
   co_await context_.publish_restrictions();

@@ -5,6 +5,7 @@
 
 #include "replication/recovery/disk_verifier.h"
 #include "replication/recovery/recovery_context.h"
+#include "replication/streaming/stream_planner.h"
 
 namespace widecore::replication {
 
@@ -30,7 +31,10 @@ class RangeRebuilder {
     Loss loss;
     ReplicatedSpan range;
     std::vector<NodeId> sources;
+    cluster::Epoch placement_epoch = 0;
     bool has_all_sources = false;
+    // Set if a suspended replica is left out, so that the others must have lost nothing.
+    bool needs_complete_sources = false;
   };
 
   Task<> run_rebuild_loop();
@@ -38,6 +42,7 @@ class RangeRebuilder {
   Task<Result<size_t>> run_round(bool accepts_data_loss);
   Task<Result<>> import_storage_losses();
   bool can_list_tables() const;
+  void omit_needless_sources(Job& job) const;
   std::vector<Job> plan_jobs(bool accepts_data_loss);
   Task<> request_repair_with_all_peers();
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);
@@ -47,12 +52,13 @@ class RangeRebuilder {
   // Returns false if the span may hold the last copy of an acknowledged write.
   Task<Result<bool>> discard_if_safe(const Job& job);
   Task<Result<>> discard_span(const Loss& loss);
-  Task<Result<>> run_core_jobs(uint32_t core, const std::vector<Job>& jobs);
-  Task<Result<>> run_job(const Job& job);
+  Task<Result<>> run_core_jobs(uint32_t core, const std::vector<Job>& jobs, StreamPlanner& streams);
+  Task<Result<>> run_job(const Job& job, StreamPlanner& streams);
 
   RecoveryContext& context_;
   DiskVerifier& verifier_;
   Semaphore round_mutex_{1};
+  uint64_t round_gain_count_ = 0;  // RecoveryState::gain_count when the round began.
   std::string wait_reason_;
   Counter& rebuilt_spans_ = register_counter("widecore_recovery_rebuilt_spans_total",
                                              "Lost spans that were copied from other replicas.");

@@ -1,15 +1,10 @@
 #include "replication/recovery/recovery_context.h"
 
 #include "base/logging.h"
-#include "base/sealed_record.h"
+#include "replication/catch_up/catch_up_service.h"
 #include "runtime/file.h"
 
 namespace widecore::replication {
-namespace {
-
-constexpr RecordFormat kStateFormat{"WCRS", 1};
-
-}  // namespace
 
 RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
                                  std::vector<RecoveryCore> recovery_cores,
@@ -24,14 +19,13 @@ RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
 Task<Result<>> RecoveryContext::load_state() {
   const LogPositions positions = co_await run_on_cores(
       [](const RecoveryCore& core) { return core.store->get_durable_sequence(); });
-  const Result<ByteBuffer> contents = co_await read_whole_file(state_path_);
-  Result<RecoveryState> loaded =
-      contents ? unseal_record<RecoveryState>(kStateFormat, *contents, state_path_)
-               : std::unexpected(contents.error());
+  Result<RecoveryState> loaded = co_await load_recovery_state(state_path_);
   if (loaded) {
     state = std::move(*loaded);
-    if (!state.boots.empty() &&
-        !has_reached_positions(positions, state.boots.back().log_positions)) {
+    if (state.is_layout_changing()) {
+      for (const Loss& loss : std::exchange(state.losses, {})) add_loss_on_all_cores(loss);
+    } else if (!state.boots.empty() &&
+               !has_reached_positions(positions, state.boots.back().log_positions)) {
       add_total_loss(true, "a commit log ends before a position that it had synced");
     }
   } else if (loaded.error().code == ErrorCode::not_found &&
@@ -49,11 +43,13 @@ Task<Result<>> RecoveryContext::load_state() {
 
 Task<Result<>> RecoveryContext::save_state() {
   const Semaphore::Permit permit = co_await save_mutex_.acquire();
-  ByteBuffer contents = seal_record(kStateFormat, state);
+  const uint64_t gain_count = state.gain_count;
+  ByteBuffer contents = seal_recovery_state(state);
   if (contents.view() == saved_contents_.view()) co_return Result<>();
   saved_contents_.clear();
   CO_RETURN_IF_ERROR(co_await replace_file(state_path_, contents));
   saved_contents_ = std::move(contents);
+  saved_gain_count_ = gain_count;
   co_return Result<>();
 }
 
@@ -80,17 +76,30 @@ Task<Result<>> RecoveryContext::commit_losses() {
   co_return co_await save_state();
 }
 
+Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers) {
+  if (peers.empty()) co_return Result<>();
+  for (const Result<>& saved : co_await run_on_cores([&](const RecoveryCore& core) {
+         for (const NodeId peer : peers) core.coordinator->request_repair(peer);
+         return core.coordinator->get_catch_up().save_checkpoint();
+       })) {
+    CO_RETURN_IF_ERROR(saved);
+  }
+  co_return Result<>();
+}
+
 void RecoveryContext::add_loss(const Loss& loss) {
   if (std::ranges::count(state.losses, loss) == 0) state.losses.push_back(loss);
+}
+
+void RecoveryContext::add_loss_on_all_cores(Loss loss) {
+  for (loss.core = 0; loss.core < cores.size(); ++loss.core) add_loss(loss);
 }
 
 void RecoveryContext::add_total_loss(bool is_damaged, std::string_view reason) {
   log_warning("this node has lost data, and will copy it from the other replicas: {}", reason);
   total_losses_.increment();
   has_total_loss_ = true;
-  for (uint32_t core = 0; core < cores.size(); ++core) {
-    add_loss({.core = core, .is_damaged = is_damaged});
-  }
+  add_loss_on_all_cores({.is_damaged = is_damaged});
 }
 
 Task<DiskPosition> RecoveryContext::capture_position() {
@@ -99,6 +108,7 @@ Task<DiskPosition> RecoveryContext::capture_position() {
   DiskPosition& boot = state.boots.back();
   std::ranges::transform(positions, boot.log_positions, boot.log_positions.begin(),
                          std::ranges::max);
+  boot.gain_count = saved_gain_count_;
   co_return boot;
 }
 

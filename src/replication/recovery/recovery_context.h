@@ -44,7 +44,10 @@ class RecoveryContext {
 
   // Publishes and saves the losses that were added to the state, and wakes the rebuilder.
   Task<Result<>> commit_losses();
+  // Durably notes on all cores that `peers` may lack data that no replay will deliver.
+  Task<Result<>> request_repairs(std::set<NodeId> peers);
   void add_loss(const Loss& loss);
+  void add_loss_on_all_cores(Loss loss);
   void add_total_loss(bool is_damaged, std::string_view reason);
   // Whether this process has called add_total_loss(), which covers all earlier boots.
   bool has_total_loss() const { return has_total_loss_; }
@@ -102,6 +105,7 @@ class RecoveryContext {
   Semaphore save_mutex_{1};
   Semaphore publication_mutex_{1};
   ByteBuffer saved_contents_;
+  uint64_t saved_gain_count_ = 0;
   bool has_total_loss_ = false;
   Counter& total_losses_ = register_counter("widecore_recovery_disk_losses_total",
                                             "Times that the disk was found empty, old or damaged.");

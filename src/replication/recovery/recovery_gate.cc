@@ -26,8 +26,9 @@ RecoveryGate::RecoveryGate(const PurgeGate& purge_gate) : purge_gate_(purge_gate
 }
 
 bool RecoveryGate::can_serve_reads(TableId table_id, Token first, Token last) const {
-  return is_unrestricted_ || (!restrictions_.unverified.overlaps_span(table_id, {first, last}) &&
-                              !restrictions_.lost.overlaps_span(table_id, {first, last}));
+  return is_unrestricted_ ||
+         (!is_suspended_ && !restrictions_.unverified.overlaps_span(table_id, {first, last}) &&
+          !restrictions_.lost.overlaps_span(table_id, {first, last}));
 }
 
 bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) const {
@@ -39,7 +40,13 @@ bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) co
 
 void RecoveryGate::install_restrictions(const Restrictions& restrictions) {
   restrictions_ = restrictions;
-  is_unrestricted_ = restrictions.unverified.is_empty() && restrictions.lost.is_empty();
+  set_suspended(is_suspended_);
+}
+
+void RecoveryGate::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  is_unrestricted_ =
+      !is_suspended && restrictions_.unverified.is_empty() && restrictions_.lost.is_empty();
 }
 
 }  // namespace widecore::replication

@@ -48,10 +48,13 @@ class RecoveryGate final : public RecoveryHooks {
   bool can_serve_pulls(TableId table_id, Token first, Token last) const override;
 
   void install_restrictions(const Restrictions& restrictions);
+  // A suspended node serves no reads: see cluster::Suspension.
+  void set_suspended(bool is_suspended);
 
  private:
   const PurgeGate& purge_gate_;
   Restrictions restrictions_;
+  bool is_suspended_ = false;
   bool is_unrestricted_ = false;
 };
 

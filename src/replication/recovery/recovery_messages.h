@@ -57,4 +57,15 @@ struct ReplayWaitRequest {
   WIDECORE_FIELDS(cluster_id, node)
 };
 
+// To a witness of `peer`. It completes when `peer` has all that the receiver stores of the ranges
+// that they share, with the receiver's losses. Errors: not_ready: that cannot be confirmed soon.
+struct DeliveryWaitRequest {
+  static constexpr rpc::Verb kVerb{121, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::vector<Loss>;
+
+  Uuid cluster_id;
+  NodeId peer = 0;
+  WIDECORE_FIELDS(cluster_id, peer)
+};
+
 }  // namespace widecore::replication

@@ -3,7 +3,24 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/sealed_record.h"
+#include "runtime/file.h"
+
 namespace widecore::replication {
+namespace {
+
+constexpr RecordFormat kStateFormat{"WCRS", 1};
+
+}  // namespace
+
+Task<Result<RecoveryState>> load_recovery_state(std::string path) {
+  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
+  co_return unseal_record<RecoveryState>(kStateFormat, contents, path);
+}
+
+ByteBuffer seal_recovery_state(const RecoveryState& state) {
+  return seal_record(kStateFormat, state);
+}
 
 bool has_reached_positions(const LogPositions& positions, const LogPositions& required) {
   return std::ranges::equal(positions, required, std::greater_equal());
@@ -23,7 +40,8 @@ bool RecoveryState::includes_position(const DiskPosition& witnessed) const {
     return true;
   }
   const auto boot = std::ranges::find(boots, witnessed.boot_id, &DiskPosition::boot_id);
-  return boot != boots.end() && has_reached_positions(boot->log_positions, witnessed.log_positions);
+  return boot != boots.end() && gain_count >= witnessed.gain_count &&
+         has_reached_positions(boot->log_positions, witnessed.log_positions);
 }
 
 void RecoveryState::mark_boot_recovered(uint64_t boot_id) {

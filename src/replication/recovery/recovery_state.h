@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/placement.h"
+#include "runtime/task.h"
 #include "storage/log_record.h"
 #include "storage/sstable/token_span.h"
 
@@ -22,7 +23,8 @@ struct DiskPosition {
   uint64_t boot_id = 0;      // Random, and new for each process.
   uint64_t boot_number = 0;  // Counts the processes that used this disk, from 1.
   LogPositions log_positions;
-  WIDECORE_FIELDS(boot_id, boot_number, log_positions)
+  uint64_t gain_count = 0;  // See RecoveryState::gain_count.
+  WIDECORE_FIELDS(boot_id, boot_number, log_positions, gain_count)
 
   bool operator==(const DiskPosition&) const = default;
 };
@@ -59,13 +61,16 @@ struct RecoveryState {
   bool is_rebuilding = false;
   // The last position at which each peer was observed.
   std::map<NodeId, DiskPosition> witnessed_positions;
-  // The start epoch of the last transition whose gained ranges were added to `losses`.
-  uint64_t copying_transition_epoch = 0;
+  // The last Transition::plan_epoch whose gained ranges were added to `losses`.
+  uint64_t copying_plan_epoch = 0;
   // False until a witness is told of the last boot. Such a boot is not kept, so that a crash loop
   // does not evict the boots that witnesses know.
   bool is_last_boot_witnessed = true;
+  // Counts the times that gained ranges were added to `losses`. Their files bypass the commit log,
+  // so its positions would not reveal a disk from before a gain.
+  uint64_t gain_count = 0;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
-                  copying_transition_epoch, is_last_boot_witnessed)
+                  copying_plan_epoch, is_last_boot_witnessed, gain_count)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);
@@ -73,6 +78,14 @@ struct RecoveryState {
   // A boot that is no longer in the history counts as lost.
   bool includes_position(const DiskPosition& witnessed) const;
   void mark_boot_recovered(uint64_t boot_id);
+  // True from a change of core count until the next start_boot(). The cores of `losses` are then
+  // those of an earlier count.
+  bool is_layout_changing() const { return !boots.empty() && boots.back().log_positions.empty(); }
 };
+
+// Errors: not_found, corruption, io_error, unsupported_version.
+Task<Result<RecoveryState>> load_recovery_state(std::string path);
+// Returns the contents of the file.
+ByteBuffer seal_recovery_state(const RecoveryState& state);
 
 }  // namespace widecore::replication

@@ -19,7 +19,8 @@ std::vector<ReplicatedSpan> list_keyspace_spans(const cluster::ClusterMetadata& 
     const auto replicas = replica_map->list_joint_replicas(span.last);
     const std::span<const NodeId> current = replica_map->get_replicas(span.last);
     const ReplicaMap* next = replica_map->get_next_placement();
-    ReplicatedSpan& part = spans.emplace_back(ReplicatedSpan{.span = span});
+    ReplicatedSpan& part =
+        spans.emplace_back(ReplicatedSpan{.span = span, .placement = replica_map});
     part.current_replica_count = current.size();
     part.is_moving = next && !std::ranges::is_permutation(current, next->get_replicas(span.last));
     const auto is_leaving = [&](NodeId id) {

@@ -14,6 +14,7 @@ namespace widecore::replication {
 struct ReplicatedSpan {
   TableId table_id = 0;
   TokenSpan span;
+  std::shared_ptr<const ReplicaMap> placement;
   std::vector<NodeId> other_replicas;    // Without dead nodes that are being removed.
   std::vector<NodeId> gaining_replicas;  // Those of them that only the next placement has.
   size_t current_replica_count = 0;

@@ -25,6 +25,8 @@ void Witness::start() {
       [this](rpc::Endpoint, FenceRequest request) { return handle_fence(request); });
   context_.rpc.register_call_handler<ReplayWaitRequest>(
       [this](rpc::Endpoint, ReplayWaitRequest request) { return handle_replay_wait(request); });
+  context_.rpc.register_call_handler<DeliveryWaitRequest>(
+      [this](rpc::Endpoint, DeliveryWaitRequest request) { return handle_delivery_wait(request); });
   spawn(SchedulingClass::system, run_observation_loop());
 }
 
@@ -170,10 +172,31 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
     state.replay_positions = co_await rewind_cursors(request.node, state.replay_limit);
   }
-  const LogPositions last_positions = *state.replay_positions;
+  CO_ASSIGN_OR_RETURN(const bool needs_repair,
+                      co_await wait_for_delivery(request.node, *state.replay_positions, deadline));
+  co_return ReplayWaitResponse{needs_repair};
+}
+
+// The observation moves the cursors back if the peer has restarted.
+Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitRequest request) {
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.peer));
+  if (!context_.unverified.is_empty() || !context_.pending_pull_sources.empty()) {
+    co_return make_error(ErrorCode::not_ready, "the disk has not been verified");
+  }
+  std::vector<Loss> losses = context_.state.losses;
+  CO_RETURN_IF_ERROR(co_await observe_peer(request.peer, co_await capture_cursors()));
+  const LogPositions positions = (co_await context_.capture_position()).log_positions;
+  CO_ASSIGN_OR_RETURN(const bool needs_repair,
+                      co_await wait_for_delivery(request.peer, positions,
+                                                 get_monotonic_time() + kReplayWaitTimeout));
+  if (needs_repair) co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
+  co_return losses;
+}
+
+Task<Result<bool>> Witness::wait_for_delivery(NodeId peer, LogPositions positions,
+                                              MonotonicTime deadline) {
   const auto is_replayed = [&](const RecoveryCore& core) -> uint8_t {
-    return core.coordinator->get_catch_up().get_cursor(request.node) >
-           last_positions[get_core_id()];
+    return core.coordinator->get_catch_up().get_cursor(peer) > positions[get_core_id()];
   };
   while (std::ranges::min(co_await context_.run_on_cores(is_replayed)) == 0) {
     if (get_monotonic_time() >= deadline) {
@@ -182,9 +205,9 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     co_await sleep_for(kReplayPollPeriod);
   }
   const auto needs_repair = [&](const RecoveryCore& core) -> uint8_t {
-    return core.coordinator->get_catch_up().needs_repair(request.node);
+    return core.coordinator->get_catch_up().needs_repair(peer);
   };
-  co_return ReplayWaitResponse{std::ranges::max(co_await context_.run_on_cores(needs_repair)) != 0};
+  co_return std::ranges::max(co_await context_.run_on_cores(needs_repair)) != 0;
 }
 
 }  // namespace widecore::replication

@@ -51,6 +51,10 @@ class Witness {
 
   Task<Result<FenceResponse>> handle_fence(FenceRequest request);
   Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
+  Task<Result<std::vector<Loss>>> handle_delivery_wait(DeliveryWaitRequest request);
+  // Waits until `peer` has the log up to `positions`. Returns whether it needs a repair all the
+  // same. Errors: not_ready: `deadline` has expired.
+  Task<Result<bool>> wait_for_delivery(NodeId peer, LogPositions positions, MonotonicTime deadline);
 
   RecoveryContext& context_;
   std::map<NodeId, PeerState> peers_;

@@ -79,6 +79,11 @@ Task<Result<RepairSummary>> RepairService::pull_from_peer(NodeId peer, RepairSco
                       synchronize_scope(RepairMode::pull, std::move(scope), peer));
 }
 
+Task<Result<RepairSummary>> RepairService::pull_from_complete_peer(NodeId peer, RepairScope scope) {
+  return run_in_class(SchedulingClass::catch_up,
+                      synchronize_scope(RepairMode::pull_complete, std::move(scope), peer));
+}
+
 Task<Result<RepairSummary>> RepairService::repair_with_peer(NodeId peer, RepairScope scope) {
   return run_in_class(SchedulingClass::catch_up,
                       synchronize_scope(RepairMode::repair, std::move(scope), peer));

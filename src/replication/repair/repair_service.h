@@ -43,6 +43,8 @@ class RepairService {
   // Copies what `peer` has and this core lacks, in the parts of `scope` that both nodes replicate.
   // Where this core has little or nothing, that is plain streaming.
   Task<Result<RepairSummary>> pull_from_peer(NodeId peer, RepairScope scope = {});
+  // Errors also: not_ready, corruption: `peer` may have lost data of `scope`.
+  Task<Result<RepairSummary>> pull_from_complete_peer(NodeId peer, RepairScope scope);
   // Like pull_from_peer(), in both directions. Catch-up calls it after it dropped writes.
   Task<Result<RepairSummary>> repair_with_peer(NodeId peer, RepairScope scope = {});
   // The result has differences if this core holds data that `peer` neither has nor supersedes. Both

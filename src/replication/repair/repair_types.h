@@ -37,10 +37,11 @@ struct RepairScope {
 };
 
 enum class RepairMode : uint8_t {
-  repair,     // Every participant gets what any other has.
-  pull,       // Only the local replica is written to.
-  compare,    // Nothing is written. Rows are transferred and compared, and differences listed.
-  inclusion,  // Nothing is written. It ends at the first local data that the one peer lacks.
+  repair,         // Every participant gets what any other has.
+  pull,           // Only the local replica is written to.
+  compare,        // Nothing is written. Rows are transferred and compared, and differences listed.
+  inclusion,      // Nothing is written. It ends at the first local data that the one peer lacks.
+  pull_complete,  // Like `pull`, but it fails unless the source has all of its data.
 };
 
 // What repair compares and transfers as a unit.

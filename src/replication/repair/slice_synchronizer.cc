@@ -94,9 +94,10 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
   const uint32_t chunk_bytes = context_.options.chunk_bytes;
   const PurgeHooks& purge_hooks = context_.coordinator.get_purge_hooks();
   const bool accepts_incomplete_data =
-      job_.mode == RepairMode::pull || job_.mode == RepairMode::inclusion;
+      job_.mode != RepairMode::repair && job_.mode != RepairMode::compare;
   Step step{
-      .selection = {bounds_, 2 * chunk_bytes, get_random()(), accepts_incomplete_data},
+      .selection = {bounds_, 2 * chunk_bytes, get_random()(),
+                    accepts_incomplete_data && job_.mode != RepairMode::pull_complete},
       .stamp = {.source = MutationSource::repair,
                 .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s),
                 .purge_epoch = purge_hooks.get_range_purge_epoch(job_.span.first, job_.span.last)}};

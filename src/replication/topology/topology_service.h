@@ -3,25 +3,31 @@
 #include <functional>
 #include <string>
 
-#include "replication/topology/transition_participant.h"
+#include "replication/topology/transition_leader.h"
 
 namespace widecore::replication {
 
-// Takes part in topology transitions, and leads them while the local node leads the metadata log.
-// See docs/topology.md. One instance per node, used on core 0 only.
+// The local node's part in changes of the topology: see docs/topology.md. One instance per node,
+// used on core 0 only.
 class TopologyService {
  public:
   using ProgressCallback = std::function<void(std::string_view)>;
 
-  explicit TopologyService(RecoveryContext& context) : context_(context) {}
+  // `read_timeout` bounds the duration of the reads that this node coordinates.
+  TopologyService(RecoveryContext& context, Duration read_timeout)
+      : context_(context), read_timeout_(read_timeout) {}
 
+  // Call before RecoveryService::start_service(), whose witnesses cannot reach the node until it
+  // has reported a new core count and ended a suspension. The first needs the metadata quorum.
+  Task<> start_service();
   // Call after RecoveryService::start_service(). Completes once the local node is in the ring,
   // which for a joining node is after it has copied its ranges. Errors: invalid_configuration: the
   // node has been removed.
-  Task<Result<>> start_service();
+  Task<Result<>> join_ring();
 
   // Starts `change` and waits for the end of its transition.
   // Errors: those of ClusterService::change_topology(). conflict: the transition was cancelled.
+  //         unavailable: the transition would need a node that is down.
   Task<Result<>> execute_change(cluster::TopologyChange change, ProgressCallback report_progress);
 
   // Completes when the local node is no longer a member. `drain_clients` is awaited first, once the
@@ -29,18 +35,21 @@ class TopologyService {
   Task<> wait_until_removed(std::function<Task<>()> drain_clients);
 
   // One line about the running transition, or an empty string if there is none.
-  std::string describe_transition() const;
+  Task<std::string> describe_transition();
 
  private:
-  Task<> run_leader_loop();
-  // Returns false if the stage has ended or the local node no longer leads.
-  Task<bool> complete_step(cluster::Epoch stage_epoch, StageStep step);
-  Task<bool> is_leading_stage(cluster::Epoch stage_epoch);
+  Task<> report_core_count();
+  Task<> run_resumption_loop();
+  Task<Result<>> resume_local_node();
+  Task<> wait_for_cleanup();
+  Result<> check_live_nodes_suffice(const cluster::TopologyChange& change) const;
 
   RecoveryContext& context_;
-  TransitionParticipant participant_{context_};
+  const Duration read_timeout_;
   ConditionVariable metadata_changed_;
-  std::string wait_reason_;  // Known only on the leader.
+  TransitionParticipant participant_{context_};
+  TransitionLeader leader_{context_, participant_, metadata_changed_};
+  bool has_joined_ring_ = false;
 };
 
 }  // namespace widecore::replication

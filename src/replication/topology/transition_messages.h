@@ -11,7 +11,13 @@ enum class StageStep : uint8_t {
   work,
 };
 
-// From the metadata leader to core 0 of every participant. It starts the step if necessary, and
+inline std::string_view describe_stage(cluster::TransitionStage stage) {
+  constexpr std::string_view kDescriptions[] = {"copying ranges", "handing ranges over",
+                                                "cleaning up"};
+  return kDescriptions[std::to_underlying(stage)];
+}
+
+// From the metadata leader to core 0 of every active node. It starts the step if necessary, and
 // succeeds once the step is complete. Errors: not_ready: it is not complete yet.
 struct StageRequest {
   static constexpr rpc::Verb kVerb{115, rpc::Lane::control, SchedulingClass::system};
@@ -21,6 +27,15 @@ struct StageRequest {
   cluster::Epoch stage_epoch = 0;
   StageStep step = StageStep::barrier;
   WIDECORE_FIELDS(cluster_id, stage_epoch, step)
+};
+
+// To core 0 of the metadata leader. The response says what the present step is waiting for.
+struct WaitReasonRequest {
+  static constexpr rpc::Verb kVerb{116, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::string;
+
+  Uuid cluster_id;
+  WIDECORE_FIELDS(cluster_id)
 };
 
 }  // namespace widecore::replication

@@ -14,18 +14,6 @@ constexpr Duration kRetryDelay = 50ms;
 // Reads that were planned with the old placement have expired after this time.
 constexpr Duration kReleasedRangeGuardTime = 10min;
 
-// A node that is removed while it is alive must not complete writes with the placement that it has.
-void ban_removed_nodes(rpc::RpcService& rpc, const cluster::ClusterMetadata& metadata) {
-  std::set<SocketAddress> addresses;
-  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
-    if (!node.is_participant()) addresses.insert(node.address);
-  }
-  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
-    if (node.is_participant()) addresses.erase(node.address);
-  }
-  rpc.set_banned_addresses(std::move(addresses));
-}
-
 // Returns the tokens of each table that the local node does not replicate.
 std::map<TableId, std::vector<TokenSpan>> list_foreign_spans(
     const cluster::ClusterMetadata& metadata) {
@@ -40,6 +28,29 @@ std::map<TableId, std::vector<TokenSpan>> list_foreign_spans(
     remainder.subtract_span(part.span, [&](TokenSpan span) { table_spans.push_back(span); });
   }
   return spans;
+}
+
+// A gained span is a loss that recovery fills. It counts as damaged, because late writes from when
+// the node last had the span may have survived its cleanup.
+void add_gained_span(RecoveryContext& context, TableId table_id, TokenSpan span) {
+  context.add_loss_on_all_cores({0, table_id, span, true});
+  ++context.state.gain_count;
+}
+
+// Losses in other spans do not delay the transition.
+Result<> check_moving_spans_are_complete(const RecoveryContext& context,
+                                         std::span<const ReplicatedSpan> parts) {
+  const auto is_unverified = [&](const ReplicatedSpan& part) {
+    return part.is_moving && context.unverified.overlaps_span(part.table_id, part.span);
+  };
+  if (std::ranges::any_of(parts, is_unverified)) {
+    return make_error(ErrorCode::not_ready, "no other replica has verified its disk");
+  }
+  const size_t loss_count = std::ranges::count_if(context.state.losses, [&](const Loss& loss) {
+    return std::ranges::any_of(find_overlapping_spans(parts, loss), &ReplicatedSpan::is_moving);
+  });
+  if (loss_count == 0) return {};
+  return make_error(ErrorCode::not_ready, "{} spans are left to copy", loss_count);
 }
 
 Task<Result<>> pull_span(RepairService& repair, const ReplicatedSpan& part) {
@@ -61,14 +72,22 @@ std::set<NodeId> list_new_partners(const cluster::ClusterMetadata& metadata) {
 
 }  // namespace
 
-Task<> TransitionParticipant::start() {
-  co_await context_.run_on_cores([](const RecoveryCore& core) {
-    ban_removed_nodes(*core.rpc, *core.cluster->get_metadata());
-    core.cluster->add_metadata_listener([&core](const auto& old_metadata, const auto& metadata) {
-      if (old_metadata.get_topology().epoch == metadata.get_topology().epoch) return;
-      ban_removed_nodes(*core.rpc, metadata);
-    });
-  });
+Result<> check_repair_can_complete(const cluster::ClusterMetadata& metadata,
+                                   const RecoveryHooks& local_state, NodeId peer) {
+  for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
+    if (std::ranges::count(part.other_replicas, peer) == 0) continue;
+    const bool is_peer_copying = std::ranges::count(part.gaining_replicas, peer) != 0 &&
+                                 metadata.get_topology().transition->stage == TransitionStage::copy;
+    if (is_peer_copying ||
+        !local_state.can_serve_reads(part.table_id, part.span.first, part.span.last)) {
+      return make_error(ErrorCode::not_ready, "tokens {} to {} are being copied", part.span.first,
+                        part.span.last);
+    }
+  }
+  return {};
+}
+
+void TransitionParticipant::start() {
   context_.rpc.register_call_handler<StageRequest>(
       [this](rpc::Endpoint, StageRequest request) -> Task<Result<std::monostate>> {
         CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
@@ -110,38 +129,32 @@ Task<> TransitionParticipant::run_work(std::shared_ptr<Work> work) {
   const Semaphore::Permit permit = co_await work_mutex_.acquire();
   while (const Metadata metadata = find_stage_metadata(work->stage_epoch)) {
     const TransitionStage stage = metadata->get_topology().transition->stage;
+    if (stage == TransitionStage::copy) unrelated_plan_epoch_.reset();
     const Result<> outcome =
         co_await (stage == TransitionStage::copy       ? copy_ranges(metadata)
                   : stage == TransitionStage::handover ? hand_over_ranges(metadata)
-                                                       : discard_released_ranges(metadata));
+                                                       : clean_up_ranges(metadata));
     if (outcome) co_return work->completion.set();
     work->last_error = outcome.error().message;
     co_await sleep_for(kRetryDelay);
   }
 }
 
-// A gained range is a loss that recovery fills. It counts as damaged, because late writes from when
-// the node last had the range may have survived its cleanup.
 Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
   const cluster::Transition& transition = *metadata->get_topology().transition;
   RecoveryState& state = context_.state;
-  if (std::exchange(state.copying_transition_epoch, transition.start_epoch) !=
-      transition.start_epoch) {
-    for (const ReplicatedSpan& part : list_replicated_spans(*metadata)) {
-      for (uint32_t core = 0; part.is_gained && core < context_.cores.size(); ++core) {
-        context_.add_loss({core, part.table_id, part.span, true});
-      }
+  const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
+  if (std::exchange(state.copying_plan_epoch, transition.plan_epoch) != transition.plan_epoch) {
+    for (const ReplicatedSpan& part : parts) {
+      if (part.is_gained) add_gained_span(context_, part.table_id, part.span);
     }
     context_.released = {};
     context_.has_new_losses.set();
     co_await context_.publish_restrictions();
   }
   CO_RETURN_IF_ERROR(co_await context_.save_state());
-  if (!state.losses.empty() || !context_.unverified.is_empty()) {
-    co_return make_error(ErrorCode::not_ready, "{} spans are left to copy", state.losses.size());
-  }
+  CO_RETURN_IF_ERROR(check_moving_spans_are_complete(context_, parts));
   // With a lower replication factor, the replicas that stay may not intersect every old quorum.
-  const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
   for (const auto& [keyspace, settings] : transition.old_replication) {
     const std::vector<TableId> table_ids =
         RepairScope().select_tables(*metadata->get_schema().find_keyspace(keyspace));
@@ -159,11 +172,7 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
     }
   }
   // Tracked reads between a new pair of replicas need a repair first.
-  const std::set<NodeId> partners = list_new_partners(*metadata);
-  co_await context_.run_on_cores([&](const RecoveryCore& core) {
-    for (const NodeId partner : partners) core.coordinator->request_repair(partner);
-  });
-  co_return Result<>();
+  co_return co_await context_.request_repairs(list_new_partners(*metadata));
 }
 
 // A read of the old replicas may have returned a write that a new one has not received yet.
@@ -173,9 +182,10 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
   for (const ReplicatedSpan& part : parts) {
     if (part.is_moving) peers.insert(part.other_replicas.begin(), part.other_replicas.end());
   }
+  std::erase_if(peers, [&](NodeId peer) { return !metadata->get_topology().is_active(peer); });
   const cluster::Transition& transition = *metadata->get_topology().transition;
   if (std::ranges::none_of(parts, &ReplicatedSpan::is_moving)) {
-    unrelated_transition_epoch_ = transition.start_epoch;
+    unrelated_plan_epoch_ = transition.plan_epoch;
   }
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
   const auto is_delivered = [&](const RecoveryCore& core) -> uint8_t {
@@ -192,13 +202,18 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
   co_return Result<>();
 }
 
-Task<Result<>> TransitionParticipant::discard_released_ranges(Metadata metadata) {
-  const cluster::Transition& transition = *metadata->get_topology().transition;
+Task<Result<>> TransitionParticipant::clean_up_ranges(Metadata metadata) {
   // After this stage the peers refuse a leaving node, which would fail its unfinished requests.
   if (metadata->get_local_node().state == cluster::MemberState::leaving && !are_clients_drained_) {
     co_return make_error(ErrorCode::not_ready, "the node is draining its clients");
   }
-  if (unrelated_transition_epoch_ == transition.start_epoch) co_return Result<>();
+  if (unrelated_plan_epoch_ == metadata->get_topology().transition->plan_epoch)
+    co_return Result<>();
+  co_return co_await discard_released_ranges();
+}
+
+Task<Result<>> TransitionParticipant::discard_released_ranges() {
+  const Metadata metadata = context_.get_metadata();
   const auto foreign_spans = list_foreign_spans(*metadata);
   context_.released = {};
   for (const auto& [table_id, spans] : foreign_spans) {
@@ -206,11 +221,16 @@ Task<Result<>> TransitionParticipant::discard_released_ranges(Metadata metadata)
   }
   co_await context_.publish_restrictions();
   guard_timer_.arm_after(kReleasedRangeGuardTime);
+  const cluster::Epoch placement_epoch = metadata->get_topology().placement_epoch;
   const auto discard_spans = [&](const RecoveryCore& core) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await core.store->flush_memtables());
     for (const auto& [table_id, spans] : foreign_spans) {
       for (const TokenSpan span : spans) {
         // A later transition may be giving the span back.
-        if (core.cluster->get_metadata()->get_topology().is_moving_data()) co_return Result<>();
+        if (core.cluster->get_metadata()->get_topology().placement_epoch != placement_epoch) {
+          co_return Result<>();
+        }
+        if (core.store->get_stored_bytes(table_id, span) == 0) continue;
         CO_RETURN_IF_ERROR(co_await core.store->discard_span(span, table_id));
       }
     }
@@ -220,6 +240,25 @@ Task<Result<>> TransitionParticipant::discard_released_ranges(Metadata metadata)
     CO_RETURN_IF_ERROR(result);
   }
   co_return Result<>();
+}
+
+Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
+  const Semaphore::Permit permit = co_await work_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await pass_barrier(metadata->get_epoch()));
+  std::set<NodeId> partners;
+  for (const cluster::MissedRange& range :
+       metadata->get_topology().suspensions.at(metadata->get_local_node_id()).missed_ranges) {
+    const auto keyspace = metadata->get_schema().find_keyspace(range.keyspace);
+    if (keyspace == nullptr) continue;
+    if (partners.empty()) partners = list_replica_neighbors(*metadata);
+    if (!range.is_gained) continue;
+    for (const TableId table_id : RepairScope().select_tables(*keyspace)) {
+      add_gained_span(context_, table_id, {range.first_token, range.last_token});
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+  CO_RETURN_IF_ERROR(co_await context_.request_repairs(partners));
+  co_return co_await discard_released_ranges();
 }
 
 TransitionParticipant::Metadata TransitionParticipant::find_stage_metadata(

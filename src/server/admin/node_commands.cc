@@ -68,6 +68,9 @@ Task<Result<Json>> execute_status(AdminCall& call) {
                  {"version", WIDECORE_VERSION},
                  {"cluster_name", configuration.cluster_name},
                  {"data_directory", configuration.data_directory}};
+  if (node.get_services().topology != nullptr) {
+    status["topology_change"] = co_await node.get_services().topology->describe_transition();
+  }
   if (node.get_state() == NodeState::starting) co_return status;
   cluster::ClusterService& cluster = *node.get_services().cluster;
   status["metadata_epoch"] = cluster.get_metadata()->get_epoch();
@@ -80,7 +83,6 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   status["problems"] = health.problems;
   status["is_safe_to_stop"] = health.stop_hazards.empty();
   status["stop_hazards"] = health.stop_hazards;
-  status["topology_change"] = node.get_services().topology->describe_transition();
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
   co_return status;
@@ -102,6 +104,9 @@ std::string format_status(const Json& status) {
                                                    {"State", status.at("state")},
                                                    {"Version", status.at("version")},
                                                    {"Cluster", status.at("cluster_name")}};
+  if (!status.value("topology_change", "").empty()) {
+    summary.push_back({"Topology", status.at("topology_change")});
+  }
   if (!status.contains("nodes")) return format_table(summary);
   const auto format_size = [&](const char* key) {
     return format_byte_count(status.at("storage").at(key));
@@ -119,8 +124,6 @@ std::string format_status(const Json& status) {
   summary.push_back({"Safe to stop", status.at("is_safe_to_stop")
                                          ? "yes"
                                          : "NO, these would fail: " + join_texts("stop_hazards")});
-  if (status.at("topology_change") != "")
-    summary.push_back({"Topology", status.at("topology_change")});
   std::vector<std::vector<std::string>> members = {
       {"ADDRESS", "STATUS", "RING", "DATACENTER", "RACK", "CORES", "METADATA", "HOST ID"}};
   for (const Json& node : status.at("nodes")) {

@@ -91,6 +91,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   for (LogSegment* segment : reusable_segments) {
     CO_RETURN_IF_ERROR(co_await check_tail(*segment, 0, end_sequence, record_loss));
   }
+  if (options_.is_retired) co_return {};
 
   for (LogSegment& segment : segments) {
     if (segment.first_sequence != 0) {

@@ -21,6 +21,8 @@ struct CommitLogOptions {
   size_t max_recycled_segment_count = 0;
   // The first value of set_retention().
   LogSequence first_retained_sequence = 0;
+  // The log is only recovered, and may be destroyed afterwards. The sizes above are then unused.
+  bool is_retired = false;
 };
 
 // The durable part of a segment.

@@ -28,6 +28,10 @@ Task<Result<CompactionOutput>> CompactionStep::merge_inputs() {
     CO_ASSIGN_OR_RETURN(const bool has_partition, co_await scanner_.advance_partition());
     if (!has_partition) break;
     const PartitionKey& key = scanner_.get_key();
+    if (token_filter_ && !token_filter_(key.token)) {
+      co_await yield_if_needed();
+      continue;
+    }
     if (writer_.is_full_before(key, target_file_size_) ||
         (purger_.is_full() && key.token != previous_token_)) {
       span_.last = key.token - 1;

@@ -24,6 +24,8 @@ class CompactionStep {
                  SSTableWriterOptions options, Purger& purger,
                  absl::FunctionRef<double()> get_rate);
 
+  // Omits the partitions whose token a non-empty `filter` rejects.
+  void set_token_filter(std::function<bool(Token)> filter) { token_filter_ = std::move(filter); }
   // Errors: corruption, disk_full, io_error.
   Task<Result<CompactionOutput>> merge_inputs();
 
@@ -37,6 +39,7 @@ class CompactionStep {
   const uint64_t target_file_size_;
   const absl::FunctionRef<double()> get_rate_;
   Purger& purger_;
+  std::function<bool(Token)> token_filter_;
   TableScanner scanner_;
   SSTableWriter writer_;
   ByteBuffer merged_;

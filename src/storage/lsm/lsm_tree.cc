@@ -10,22 +10,6 @@ constexpr Duration kFileReleaseDelay = 10ms;
 // Free files are kept for recycling up to this fraction of the data, or two files.
 constexpr uint64_t kDataBytesPerFreeByte = 32;
 
-// Removes `span` of the SSTable with `salt` from `version`, and returns the spans that it lost.
-std::vector<TokenSpan> remove_corrupt_span(TableVersion& version, uint64_t salt, TokenSpan span) {
-  std::vector<TokenSpan> lost_spans;
-  for (const auto& run : RunList(version.runs)) {
-    for (const RunFile& file : run->get_files_from(span.first)) {
-      if (file.span.first > span.last) break;
-      if (file.sstable->get_descriptor().salt != salt) continue;
-      Run remainder = version.copy_run(run->id);
-      remainder.remove_span(lost_spans.emplace_back(file.span.intersect_with(span)));
-      version.store_run(std::move(remainder));
-    }
-  }
-  version.lost_spans.insert(version.lost_spans.end(), lost_spans.begin(), lost_spans.end());
-  return lost_spans;
-}
-
 }  // namespace
 
 LsmTree::LsmTree(LsmOptions options)
@@ -112,6 +96,19 @@ Task<Result<>> LsmTree::add_runs(std::vector<std::shared_ptr<SSTable>> sstables,
   co_return {};
 }
 
+Task<Result<>> LsmTree::import_batch(TableId table_id, FileBatch batch,
+                                     absl::FunctionRef<Result<>()> check_precondition) {
+  if (batch.runs.empty()) co_return {};
+  co_await wait_for_capacity();
+  // A running step would remove the batch from its input runs.
+  const Semaphore::Permit permit = co_await compactor_.pause_steps();
+  CO_RETURN_IF_ERROR(check_precondition());
+  co_return co_await versions_.commit_edit([&](VersionEdit& edit) {
+    add_batch_to_version(std::move(batch), edit.edit_table(table_id),
+                         [this] { return versions_.allocate_run_id(); });
+  });
+}
+
 Task<Result<>> LsmTree::compact_all() {
   const Semaphore::Permit permit = co_await full_compaction_mutex_.acquire();
   std::vector<TableId> table_ids;
@@ -127,7 +124,7 @@ Task<> LsmTree::discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan 
   if (!pending_discards_.emplace(salt, span.first, span.last).second) co_return;
   std::vector<TokenSpan> lost_spans;
   const Result<> committed = co_await versions_.commit_edit([&](VersionEdit& edit) {
-    lost_spans = remove_corrupt_span(edit.edit_table(table_id), salt, span);
+    lost_spans = edit.edit_table(table_id).remove_corrupt_span(salt, span);
   });
   pending_discards_.erase({salt, span.first, span.last});
   if (!committed) {

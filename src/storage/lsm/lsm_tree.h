@@ -6,6 +6,7 @@
 #include "storage/lsm/compactor.h"
 #include "storage/lsm/partition_reader.h"
 #include "storage/lsm/run_writer.h"
+#include "storage/lsm/span_export.h"
 #include "storage/lsm/table_scanner.h"
 
 namespace widecore::storage {
@@ -46,6 +47,11 @@ class LsmTree {
   // Durably discards the table's data, and any that is committed for it until the next restart.
   Task<Result<>> drop_table(TableId table_id) { return versions_.drop_table(table_id); }
 
+  // Durably and atomically adds `batch`, whose files belong to get_context(), unless
+  // `check_precondition` fails. Nothing is purged between that call and the commit.
+  Task<Result<>> import_batch(TableId table_id, FileBatch batch,
+                              absl::FunctionRef<Result<>()> check_precondition);
+  SSTableContext& get_context() { return context_; }
   // Atomically removes `span` from all runs of all tables. Lost spans remain.
   Task<Result<>> discard_span(TokenSpan span, std::optional<TableId> only_table_id = {});
   // Call once. Until then compaction purges nothing.
@@ -66,6 +72,7 @@ class LsmTree {
 
  private:
   friend class RunWriter;
+  friend class SpanExport;
 
   explicit LsmTree(LsmOptions options);
   void register_metrics();

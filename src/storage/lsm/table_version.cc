@@ -35,6 +35,16 @@ std::optional<Token> Run::find_next_token(Token token) const {
   return std::nullopt;
 }
 
+Run Run::copy_span(TokenSpan span) const {
+  Run part{.id = id};
+  for (const RunFile& file : get_files_from(span.first)) {
+    if (file.span.first > span.last) break;
+    RunFile file_part(file.sstable, file.span.intersect_with(span));
+    if (file_part.size_bytes != 0) part.add_file(std::move(file_part));
+  }
+  return part;
+}
+
 void Run::add_file(RunFile file) {
   const auto next = std::ranges::lower_bound(files, file.span.first, {}, get_last_token);
   WIDECORE_ASSERT(next == files.end() || next->span.first > file.span.last,
@@ -91,6 +101,21 @@ Result<> TableVersion::check_span_is_intact(TokenSpan span) const {
     }
   }
   return {};
+}
+
+std::vector<TokenSpan> TableVersion::remove_corrupt_span(uint64_t salt, TokenSpan span) {
+  std::vector<TokenSpan> added_spans;
+  for (const auto& run : RunList(runs)) {
+    for (const RunFile& file : run->get_files_from(span.first)) {
+      if (file.span.first > span.last) break;
+      if (file.sstable->get_descriptor().salt != salt) continue;
+      Run remainder = copy_run(run->id);
+      remainder.remove_span(added_spans.emplace_back(file.span.intersect_with(span)));
+      store_run(std::move(remainder));
+    }
+  }
+  lost_spans.insert(lost_spans.end(), added_spans.begin(), added_spans.end());
+  return added_spans;
 }
 
 void TableVersion::store_run(Run run) {

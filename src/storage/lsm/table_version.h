@@ -40,6 +40,8 @@ struct Run {
   const RunFile* find_file(Token token) const;
   // Returns a lower bound, not below `token`, of the next stored token.
   std::optional<Token> find_next_token(Token token) const;
+  // Returns the parts of the files that lie in `span`, as a run with the same id.
+  Run copy_span(TokenSpan span) const;
 
   // The span of `file` must not be in use.
   void add_file(RunFile file);
@@ -64,6 +66,9 @@ struct TableVersion {
   // Errors: corruption: `span` overlaps a lost span.
   Result<> check_span_is_intact(TokenSpan span) const;
 
+  // Removes `span` of the SSTable with `salt`, and returns the spans that this adds to
+  // `lost_spans`.
+  std::vector<TokenSpan> remove_corrupt_span(uint64_t salt, TokenSpan span);
   // Adds `run`, in place of any with its id.
   void store_run(Run run);
   // Returns a copy of the run `id`, which is empty if there is none.

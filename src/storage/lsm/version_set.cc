@@ -51,11 +51,11 @@ Task<Result<>> VersionSet::recover_table(const ManifestTable& stored,
                                          std::set<uint64_t>& used_numbers) {
   TableVersion version{.lost_spans = stored.lost_spans,
                        .compaction_cursor = stored.compaction_cursor};
+  // Several spans, also of different runs, may refer to one file.
+  std::map<uint64_t, Result<std::shared_ptr<SSTable>>> opened;
   for (const ManifestRun& stored_run : stored.runs) {
     next_run_id_ = std::max(next_run_id_, stored_run.id + 1);
     Run run{.id = stored_run.id};
-    // Several spans of a run may refer to one file.
-    std::map<uint64_t, Result<std::shared_ptr<SSTable>>> opened;
     for (const ManifestFile& file : stored_run.files) {
       const uint64_t number = file.descriptor.file_number;
       if (used_numbers.insert(number).second) {

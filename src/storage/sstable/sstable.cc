@@ -1,5 +1,7 @@
 #include "storage/sstable/sstable.h"
 
+#include <ranges>
+
 #include "base/checksum.h"
 #include "runtime/synchronization.h"
 #include "storage/salvaging_read.h"
@@ -97,6 +99,39 @@ Task<Result<>> SSTable::verify_stored_data(BlockSpan blocks) const {
     context_.report_corruption(*this, index_.get_token_span());
   }
   co_return {};
+}
+
+Task<Result<ByteBuffer>> SSTable::read_verified_bytes(uint64_t offset, size_t size) const {
+  const uint64_t file_size = descriptor_.index_offset + descriptor_.index_size;
+  if (size == 0 || offset > file_size || size > file_size - offset) {
+    co_return make_error(ErrorCode::invalid_argument, "{} has no {} bytes at offset {}",
+                         file_.get_path(), size, offset);
+  }
+  ByteBuffer bytes;
+  bytes.reserve(size);
+  if (offset < index_.data_size) {
+    const auto count_blocks_before = [&](uint64_t end_offset) -> BlockIndex {
+      const auto blocks = std::views::iota(BlockIndex{0}, index_.get_block_count());
+      const auto is_before = [&](BlockIndex block) {
+        return index_.get_offset(block) < end_offset;
+      };
+      return std::ranges::partition_point(blocks, is_before) - blocks.begin();
+    };
+    Extent extent(*this, {count_blocks_before(offset + 1) - 1, count_blocks_before(offset + size)});
+    const BlockSpan blocks = extent.get_blocks();
+    CO_RETURN_IF_ERROR(co_await extent.load_from_disk());
+    for (BlockIndex block = blocks.first; block < blocks.end; ++block) {
+      CO_RETURN_IF_ERROR(extent.get_payload(block));
+    }
+    bytes.append(extent.get_stored_bytes().substr(offset - index_.get_offset(blocks.first), size));
+  }
+  if (bytes.size() < size) {
+    // Whoever opens the copy verifies the index.
+    CO_ASSIGN_OR_RETURN(const AlignedBuffer rest,
+                        co_await file_.read_at(offset + bytes.size(), size - bytes.size()));
+    bytes.append(rest.view());
+  }
+  co_return bytes;
 }
 
 bool Extent::try_load_from_memory() {

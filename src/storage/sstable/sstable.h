@@ -99,6 +99,9 @@ class SSTable {
   // Reads `blocks` and the index from disk, and reports each corrupt part to the context.
   // Errors: io_error.
   Task<Result<>> verify_stored_data(BlockSpan blocks) const;
+  // Returns a part of the file, after verifying the blocks that it overlaps.
+  // Errors: corruption, io_error. invalid_argument: the part ends after the index.
+  Task<Result<ByteBuffer>> read_verified_bytes(uint64_t offset, size_t size) const;
 
  private:
   friend class Extent;
@@ -129,6 +132,8 @@ class Extent {
   Task<Result<>> load_from_disk();
   // Verifies a block of a loaded extent and returns its payload. Errors: corruption.
   Result<Bytes> get_payload(BlockIndex block) const;
+  // The blocks of a loaded extent with their checksums, unverified.
+  Bytes get_stored_bytes() const { return data_.view(); }
 
  private:
   std::unexpected<Error> report_corruption(BlockSpan blocks, std::string_view reason) const;

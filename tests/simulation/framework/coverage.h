@@ -12,7 +12,7 @@ struct CoverageProbe {
   std::string_view protocol_label = {};
 };
 
-inline constexpr std::array<CoverageProbe, 9> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 10> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
@@ -22,6 +22,7 @@ inline constexpr std::array<CoverageProbe, 9> kCoverageProbes = {{
     {"replayed batches", "widecore_cql_replayed_batches_total"},
     {"purge rounds", "widecore_purge_rounds_total"},
     {"rebuilt spans", "widecore_recovery_rebuilt_spans_total"},
+    {"streamed bytes", "widecore_streaming_received_bytes_total"},
 }};
 
 }  // namespace widecore::simulation

@@ -11,6 +11,7 @@ using cluster::MemberState;
 
 constexpr size_t kPermanentNodeCount = 2;
 constexpr size_t kMaxAddedNodeCount = 3;
+constexpr uint32_t kMaxCoreCount = 3;
 constexpr Duration kCommandTimeout = 20s;
 
 }  // namespace
@@ -21,8 +22,14 @@ void TopologyOperator::start_operation() {
   if (topology.is_moving_data() && !replacement_node_ && random_.draw_bool(0.3)) {
     return submit_change(cluster::CancelTransition{topology.transition->start_epoch});
   }
-  if (!is_settled()) return;
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  if (random_.draw_bool(0.2)) return change_core_count(nodes[random_.draw_below(nodes.size())]);
+  if (topology.is_moving_data() && added_node_count_ < kMaxAddedNodeCount &&
+      random_.draw_bool(0.3)) {
+    ++added_node_count_;
+    cluster_.add_node({});
+  }
+  if (!is_settled()) return;
   const size_t node = nodes[random_.draw_between(kPermanentNodeCount, nodes.size() - 1)];
   const NodeId id = find_member(node)->id;
   const bool can_shrink =
@@ -60,7 +67,7 @@ void TopologyOperator::continue_operations() {
     if (member->is_participant() && !cluster_.is_active(index)) removal.nodes.push_back(member->id);
   }
   if (removal.nodes.empty() || replacement_node_) return;
-  if (topology.is_moving_data()) {
+  if (topology.is_moving_data() && random_.draw_bool(0.5)) {
     submit_change(cluster::CancelTransition{topology.transition->start_epoch});
   } else {
     submit_change(std::move(removal));
@@ -74,6 +81,18 @@ Result<> TopologyOperator::finish_operations() {
     submit_replication_factor(settings_.replication_factor);
   }
   return make_error(ErrorCode::not_ready, "a topology change is unfinished");
+}
+
+void TopologyOperator::change_core_count(size_t index) {
+  if (!cluster_.is_serving(index)) return;
+  SimulatedMachine& machine = cluster_.get_machine(index);
+  do {
+    machine.cut_power();
+    machine.set_core_count(random_.draw_between(1, kMaxCoreCount));
+    log_info("restarting node{} with {} cores", index, machine.get_options().core_count);
+    cluster_.start_node(index);
+    cluster_.get_simulation().run_for(draw_duration(random_, 100us, 200ms));
+  } while (machine.is_running() && random_.draw_bool(0.5));
 }
 
 bool TopologyOperator::refresh_view() {

@@ -10,7 +10,7 @@
 namespace widecore::simulation {
 
 // Does what an operator does: adds, decommissions, removes and replaces nodes, changes the
-// replication factor, and cancels these operations. Nodes 0 and 1 stay, as seeds.
+// replication factor and core counts, and cancels these operations. Nodes 0 and 1 stay, as seeds.
 class TopologyOperator {
  public:
   TopologyOperator(TestCluster& cluster, const Settings& settings)
@@ -26,6 +26,8 @@ class TopologyOperator {
  private:
   using Command = std::function<Task<Result<>>(cluster::ClusterService&)>;
 
+  // Restarts the node, and may do so again while it moves its data.
+  void change_core_count(size_t index);
   // Selects the serving node that has the newest metadata. Returns false if none serves.
   bool refresh_view();
   const cluster::NodeInfo* find_member(size_t index) const;

@@ -30,6 +30,7 @@ void RepairFixture::start_node(size_t index) {
     server::Configuration configuration = configuration_;
     configuration.listen_address = machines_[index]->get_address();
     nodes_[index] = new server::Node(configuration);
+    first_cores_[index] = &nodes_[index]->get_services();
     return nodes_[index]->run_until_terminated();
   });
 }

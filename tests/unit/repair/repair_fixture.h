@@ -43,6 +43,7 @@ class RepairFixture : public testing::Test {
   server::Configuration configuration_{.data_directory = "/data", .repair_interval_s = 0s};
   std::vector<SimulatedMachine*> machines_;
   std::vector<server::Node*> nodes_;
+  std::map<size_t, const server::CoreServices*> first_cores_;  // By index of `nodes_`.
   TableId table_id_ = 0;
 
  private:

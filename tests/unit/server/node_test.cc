@@ -225,15 +225,15 @@ TEST_F(NodeTest, RegisteredClientLearnsOfAPeerStoppingAndStarting) {
   });
 }
 
-TEST_F(NodeTest, RefusesToStartWithAnotherCoreCount) {
+TEST_F(NodeTest, RefusesToStartWithOtherStripes) {
   start_nodes(1);
   machines_[0]->cut_power();
-  machines_[0]->set_core_count(2);
-  const Result<> result = simulation_.run_task(*machines_[0], [&]() -> Task<Result<>> {
-    co_return co_await Node(nodes_[0]->get_configuration()).start();
-  });
+  Configuration configuration = nodes_[0]->get_configuration();
+  ++configuration.sharding_ignore_msb;
+  const Result<> result = simulation_.run_task(
+      *machines_[0], [&]() -> Task<Result<>> { co_return co_await Node(configuration).start(); });
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("was written with cores=1"));
+  EXPECT_THAT(result.error().message, HasSubstr("was written with sharding_ignore_msb="));
 }
 
 TEST_F(NodeTest, SnapshotOfDroppedTableWaitsForSpaceSurvivesPowerLossAndExpires) {

@@ -1,0 +1,55 @@
+#include "replication/streaming/stream_planner.h"
+
+#include "base/logging.h"
+#include "replication/streaming/stream_receiver.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kDeliveryTimeout = 5s;
+
+}  // namespace
+
+Task<std::vector<NodeId>> StreamPlanner::stream_span(const Loss& loss, const ReplicatedSpan& range,
+                                                     std::vector<NodeId> sources) {
+  if (sources.empty()) co_return sources;
+  const NodeId source = sources[get_random().draw_below(sources.size())];
+  ReplicatedSpan part = range;
+  part.span = loss.span;
+  const auto run_receiver = [&](auto step) {
+    return run_on_core(
+        loss.core, [&, step]() -> std::invoke_result_t<decltype(step), StreamReceiver&> {
+          StreamReceiver receiver(context_.cores[loss.core], source, part);
+          co_return co_await run_in_class(SchedulingClass::catch_up, (receiver.*step)());
+        });
+  };
+  if (!(co_await run_receiver(&StreamReceiver::check_is_worthwhile)).value_or(false)) {
+    co_return sources;
+  }
+  std::vector<NodeId> remaining_sources;
+  for (const NodeId other : sources) {
+    if (other == source) continue;
+    if (!co_await check_delivery(other, source, loss)) remaining_sources.push_back(other);
+  }
+  const Result<> copied = co_await run_receiver(&StreamReceiver::copy_files);
+  if (copied) co_return remaining_sources;
+  log_info("copying tokens {} to {} by rows, since {} sent no files: {}", loss.span.first,
+           loss.span.last, context_.format_node(source), copied.error().message);
+  co_return sources;
+}
+
+Task<bool> StreamPlanner::check_delivery(NodeId holder, NodeId peer, const Loss& loss) {
+  const Semaphore::Permit permit = co_await delivery_mutex_.acquire();
+  const auto [entry, is_new] = deliveries_.try_emplace({holder, peer});
+  std::optional<TableSpans>& holder_losses = entry->second;
+  if (is_new) {
+    const Result<std::vector<Loss>> losses =
+        co_await context_.call_node(holder, DeliveryWaitRequest{.peer = peer}, kDeliveryTimeout);
+    if (!losses) co_return false;
+    holder_losses.emplace();
+    for (const Loss& lost : *losses) holder_losses->add_span(lost.table_id, lost.span);
+  }
+  co_return holder_losses && !holder_losses->overlaps_span(loss.table_id, loss.span);
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "replication/recovery/recovery_context.h"
+#include "replication/streaming/stream_messages.h"
+#include "storage/lsm/span_export.h"
+
+namespace widecore::replication {
+
+// Serves the SSTables of one core to the cores that copy them. A stream that is not used for a
+// minute ends. Ownership: the constructing core, until the process ends.
+class StreamSource {
+ public:
+  // Registers the handlers.
+  explicit StreamSource(const RecoveryCore& core);
+
+ private:
+  struct Stream {
+    storage::SpanExport span_export;
+    std::map<uint64_t, std::shared_ptr<storage::SSTable>> batch_files;  // By file number.
+    MonotonicTime last_use_time;
+    Semaphore batch_mutex{1};
+  };
+
+  Task<Result<uint64_t>> open_stream(OpenStreamRequest request);
+  Task<Result<std::optional<StreamedBatch>>> prepare_next_batch(NextBatchRequest request);
+  Task<Result<ByteBuffer>> read_file_part(FilePartRequest request);
+  Result<std::shared_ptr<Stream>> use_stream(uint64_t stream_id);
+  void close_idle_streams();
+
+  const RecoveryCore core_;
+  std::map<uint64_t, std::shared_ptr<Stream>> streams_;
+  Timer idle_timer_{[this] { close_idle_streams(); }};
+  Counter& sent_bytes_ = register_counter("widecore_streaming_sent_bytes_total",
+                                          "SSTable bytes sent to nodes that copy a range.");
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,142 @@
+#include "replication/topology/transition_leader.h"
+
+#include "base/logging.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kStageRequestTimeout = 3s;
+constexpr Duration kWaitReasonTimeout = 1s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kLeaderPollPeriod = 200ms;
+// A node that is down for a shorter time is waited for, since a suspension delays its return.
+constexpr Duration kSuspensionDelay = 3s;
+constexpr Duration kRefusalRetryDelay = 1s;
+
+}  // namespace
+
+void TransitionLeader::start() {
+  context_.rpc.register_call_handler<WaitReasonRequest>(
+      [this](rpc::Endpoint, WaitReasonRequest request) -> Task<Result<std::string>> {
+        CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
+        co_return describe_wait();
+      });
+  spawn(SchedulingClass::system, run_loop());
+}
+
+Task<std::string> TransitionLeader::fetch_wait_reason() {
+  const std::optional<NodeId> leader =
+      (co_await context_.get_cluster().get_consensus_status()).leader;
+  if (!leader || leader == context_.get_metadata()->get_local_node_id()) co_return describe_wait();
+  co_return (co_await context_.call_node(*leader, WaitReasonRequest{}, kWaitReasonTimeout))
+      .value_or(std::string());
+}
+
+std::string TransitionLeader::describe_wait() const {
+  if (!refusal_.empty()) return refusal_;
+  for (const auto& [id, answer] : unfinished_nodes_) {
+    if (answer.empty()) continue;
+    const size_t other_count = unfinished_nodes_.size() - 1;
+    return fmt::format("waiting for {}: {}{}", context_.format_node(id), answer,
+                       other_count == 0 ? "" : fmt::format("; and for {} more", other_count));
+  }
+  return {};
+}
+
+Task<> TransitionLeader::run_loop() {
+  while (true) {
+    const std::optional<cluster::Transition> transition =
+        context_.get_metadata()->get_topology().transition;
+    if (!transition) {
+      down_times_.clear();
+      co_await metadata_changed_.wait();
+      continue;
+    }
+    const cluster::Epoch stage_epoch = transition->stage_epoch;
+    Duration delay = kLeaderPollPeriod;
+    if (co_await complete_step(stage_epoch, StageStep::barrier) &&
+        co_await complete_step(stage_epoch, StageStep::work)) {
+      const Result<> advanced =
+          co_await context_.get_cluster().change_topology(cluster::AdvanceTransition{stage_epoch});
+      if (advanced) {
+        log_info("topology change: finished {}", describe_stage(transition->stage));
+        continue;
+      }
+      refusal_ = advanced.error().message;
+      delay = kRefusalRetryDelay;
+    }
+    const auto& current = context_.get_metadata()->get_topology().transition;
+    if (current && current->stage_epoch == stage_epoch) {
+      static_cast<void>(co_await metadata_changed_.wait_for(delay));
+    }
+    refusal_.clear();
+  }
+}
+
+Task<bool> TransitionLeader::complete_step(cluster::Epoch stage_epoch, StageStep step) {
+  if (!co_await is_leading_stage(stage_epoch)) co_return false;
+  const auto metadata = context_.get_metadata();
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (metadata->get_topology().is_active(node.id)) unfinished_nodes_.try_emplace(node.id);
+  }
+  const auto request_step = [&](NodeId id) -> Task<> {
+    const StageRequest request{.stage_epoch = stage_epoch, .step = step};
+    const Result<std::monostate> outcome =
+        co_await (id == metadata->get_local_node_id()
+                      ? local_participant_.complete_step(request)
+                      : context_.call_node(id, request, kStageRequestTimeout));
+    if (outcome) {
+      unfinished_nodes_.erase(id);
+    } else {
+      unfinished_nodes_[id] = outcome.error().message;
+      log_debug("the topology change waits for node {}: {}", id, outcome.error().message);
+    }
+  };
+  do {
+    WaitGroup requests;
+    for (const auto& [id, answer] : std::map(unfinished_nodes_)) {
+      requests.spawn(request_step(id));
+      co_await yield_if_needed();
+    }
+    co_await requests.wait();
+    if (unfinished_nodes_.empty()) break;
+    co_await suspend_down_nodes();
+    co_await sleep_for(kRetryDelay);
+  } while (co_await is_leading_stage(stage_epoch));
+  refusal_.clear();
+  co_return std::exchange(unfinished_nodes_, {}).empty();
+}
+
+// Also a node that has completed the step, since others may need it as a source.
+Task<> TransitionLeader::suspend_down_nodes() {
+  const auto metadata = context_.get_metadata();
+  const MonotonicTime now = get_monotonic_time();
+  cluster::SuspendNodes suspension;
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (!metadata->get_topology().is_active(node.id) ||
+        context_.get_cluster().is_node_up(node.id)) {
+      down_times_.erase(node.id);
+    } else if (now - down_times_.try_emplace(node.id, now).first->second >= kSuspensionDelay) {
+      suspension.nodes.push_back(node.id);
+    }
+  }
+  if (suspension.nodes.empty()) co_return refusal_.clear();
+  if (now < next_suspension_time_) co_return;
+  next_suspension_time_ = now + kRefusalRetryDelay;
+  const Result<> suspended = co_await context_.get_cluster().change_topology(suspension);
+  refusal_ = suspended ? "" : suspended.error().message;
+  if (!suspended) co_return;
+  for (const NodeId id : suspension.nodes) {
+    log_info("topology change: proceeding without {}, which is down", context_.format_node(id));
+  }
+}
+
+Task<bool> TransitionLeader::is_leading_stage(cluster::Epoch stage_epoch) {
+  const cluster::ConsensusStatus consensus = co_await context_.get_cluster().get_consensus_status();
+  const auto metadata = context_.get_metadata();
+  const std::optional<cluster::Transition>& transition = metadata->get_topology().transition;
+  if (!transition || transition->stage_epoch != stage_epoch) co_return false;
+  co_return consensus.leader == metadata->get_local_node_id();
+}
+
+}  // namespace widecore::replication

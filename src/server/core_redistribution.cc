@@ -1,0 +1,240 @@
+#include "server/core_redistribution.h"
+
+#include "base/logging.h"
+#include "replication/catch_up/cursor_file.h"
+#include "replication/recovery/layout_change.h"
+#include "runtime/file.h"
+#include "storage/lsm/span_export.h"
+#include "storage/retired_store.h"
+
+namespace widecore::server {
+namespace {
+
+// A generation is a directory with the layout file and the stores of one core count.
+constexpr std::string_view kGenerationPrefix = "retired";
+constexpr std::string_view kUnfinishedGenerationName = "retiring";
+// A store gets this name before it is removed, so that no partly removed store is imported.
+constexpr std::string_view kImportedStoreName = "imported";
+
+Task<Result<std::vector<std::string>>> list_generations(std::string data_directory) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(data_directory));
+  std::vector<std::string> paths;
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.is_directory && entry.name.starts_with(kGenerationPrefix)) {
+      paths.push_back(fmt::format("{}/{}", data_directory, entry.name));
+    }
+  }
+  co_return paths;
+}
+
+Task<Result<>> rename_durably(std::string old_path, std::string new_path) {
+  CO_RETURN_IF_ERROR(co_await rename_file(old_path, new_path));
+  CO_RETURN_IF_ERROR(co_await sync_directory(get_parent_directory(new_path)));
+  co_return co_await sync_directory(get_parent_directory(old_path));
+}
+
+// Returns the cores of `generation` whose stores exist, with the size of their SSTables and logs.
+Task<Result<std::map<CoreId, uint64_t>>> measure_stores(std::string generation,
+                                                        uint32_t core_count) {
+  std::map<CoreId, uint64_t> sizes;
+  for (CoreId core = 0; core < core_count; ++core) {
+    std::vector<std::string> directories = {get_store_directory(generation, core)};
+    CO_ASSIGN_OR_RETURN(const bool has_store, co_await check_path_exists(directories[0]));
+    if (!has_store) continue;
+    uint64_t& size_bytes = sizes[core];
+    for (size_t index = 0; index < directories.size(); ++index) {
+      CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directories[index]));
+      for (const DirectoryEntry& entry : entries) {
+        size_bytes += entry.size_bytes;
+        if (entry.is_directory) directories.push_back(directories[index] + "/" + entry.name);
+      }
+    }
+  }
+  co_return sizes;
+}
+
+// Records a damaged log in the recovery state.
+Task<Result<storage::RetiredLogBounds>> inspect_store(std::string data_directory,
+                                                      std::string generation, CoreId core) {
+  const std::string directory = get_store_directory(generation, core);
+  const auto record_loss = [&](std::string reason) {
+    log_error("{} has lost writes: {}", directory, reason);
+    return replication::record_retired_losses(get_recovery_state_path(data_directory),
+                                              {{.core = core, .is_damaged = true}});
+  };
+  co_return co_await storage::inspect_retired_store(directory, record_loss);
+}
+
+// The layout file moves last: while it is here, some stores may be too.
+Task<Result<>> finish_retirement(std::string data_directory) {
+  const std::string generation = fmt::format("{}/{}", data_directory, kUnfinishedGenerationName);
+  CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await check_path_exists(generation));
+  if (!is_unfinished) co_return {};
+  const Result<ShardingLayout> layout = co_await read_sharding_layout(data_directory);
+  if (layout) {
+    CO_ASSIGN_OR_RETURN(const auto stores,
+                        co_await measure_stores(data_directory, layout->core_count));
+    for (const auto& [core, size_bytes] : stores) {
+      CO_RETURN_IF_ERROR(co_await rename_durably(get_store_directory(data_directory, core),
+                                                 get_store_directory(generation, core)));
+    }
+    CO_RETURN_IF_ERROR(
+        co_await rename_durably(get_layout_path(data_directory), get_layout_path(generation)));
+  } else if (layout.error().code != ErrorCode::not_found) {
+    co_return std::unexpected(layout.error());
+  }
+  co_return co_await rename_durably(
+      generation, fmt::format("{}/{}{:016x}", data_directory, kGenerationPrefix, get_random()()));
+}
+
+// Imports the stores of one generation.
+class GenerationImporter {
+ public:
+  GenerationImporter(std::string data_directory, std::string generation, uint32_t core_count,
+                     std::span<storage::Store* const> stores)
+      : data_directory_(std::move(data_directory)),
+        generation_(std::move(generation)),
+        core_count_(core_count),
+        stores_(stores) {}
+
+  // Stores are imported together as far as half of the free space allows.
+  Task<Result<>> import_stores() {
+    CO_ASSIGN_OR_RETURN(auto sizes, co_await measure_stores(generation_, core_count_));
+    while (!sizes.empty()) {
+      log_info("moving data from {} cores to {}: {} stores are left", core_count_, stores_.size(),
+               sizes.size());
+      CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await get_disk_space(generation_));
+      std::vector<CoreId> group;
+      for (uint64_t group_bytes = 0; !sizes.empty(); sizes.erase(sizes.begin())) {
+        group_bytes += sizes.begin()->second;
+        if (!group.empty() && group_bytes > space.available_bytes / 2) break;
+        group.push_back(sizes.begin()->first);
+      }
+      for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await carry_over_backlog(core));
+      CO_RETURN_IF_ERROR(co_await copy_stores(group));
+      for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await remove_store(core));
+    }
+    co_return {};
+  }
+
+ private:
+  std::pair<CoreId, CoreId> find_new_cores(CoreId old_core) const {
+    return storage::find_overlapping_cores(old_core, core_count_, stores_.size());
+  }
+
+  // The new logs get the unflushed records, and replay them to their peers. If a peer may lack
+  // anything else, only a repair can deliver it.
+  Task<Result<>> carry_over_backlog(CoreId old_core) const {
+    CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
+                        co_await inspect_store(data_directory_, generation_, old_core));
+    const Result<replication::CursorState> cursors = co_await replication::load_cursor_state(
+        replication::get_cursor_path(get_store_directory(generation_, old_core)));
+    if (cursors && cursors->peers_needing_repair.empty() &&
+        cursors->get_min_cursor() > bounds.flushed_sequence) {
+      co_return {};
+    }
+    const replication::CursorState state{.peers_needing_repair = {replication::kAllPeers}};
+    const auto [first_core, last_core] = find_new_cores(old_core);
+    for (CoreId core = first_core; core <= last_core; ++core) {
+      CO_RETURN_IF_ERROR(co_await replication::save_cursor_state(
+          replication::get_cursor_path(get_store_directory(data_directory_, core)), state));
+    }
+    co_return {};
+  }
+
+  // In each pass, an old store is read by one of the new cores that own some of its tokens.
+  Task<Result<>> copy_stores(const std::vector<CoreId>& old_cores) const {
+    using Losses = std::vector<replication::Loss>;
+    const auto run_pass = [&](CoreId pass) -> Task<Result<Losses>> {
+      Losses losses;
+      for (const CoreId old_core : old_cores) {
+        const auto [first_core, last_core] = find_new_cores(old_core);
+        if (get_core_id() != first_core + pass || get_core_id() > last_core) continue;
+        CO_ASSIGN_OR_RETURN(
+            const std::vector<storage::LostSpan> lost_spans,
+            co_await storage::import_retired_store(get_store_directory(generation_, old_core),
+                                                   *stores_[get_core_id()]));
+        for (const storage::LostSpan& lost : lost_spans) {
+          losses.push_back({old_core, lost.table_id, lost.span, true});
+        }
+      }
+      co_return losses;
+    };
+    for (CoreId pass = 0; pass < stores_.size(); ++pass) {
+      for (Result<Losses>& losses : co_await run_on_all_cores([&] { return run_pass(pass); })) {
+        CO_RETURN_IF_ERROR(losses);
+        CO_RETURN_IF_ERROR(co_await replication::record_retired_losses(
+            get_recovery_state_path(data_directory_), std::move(*losses)));
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<>> remove_store(CoreId old_core) const {
+    const std::string path = fmt::format("{}/{}{}", generation_, kImportedStoreName, old_core);
+    CO_RETURN_IF_ERROR(co_await rename_durably(get_store_directory(generation_, old_core), path));
+    co_return co_await remove_directory_tree(path);
+  }
+
+  const std::string data_directory_;
+  const std::string generation_;
+  const uint32_t core_count_;
+  const std::span<storage::Store* const> stores_;
+};
+
+// Returns nothing if the generation has been imported, and only partly removed.
+Task<Result<std::optional<ShardingLayout>>> read_generation_layout(std::string generation) {
+  const Result<ShardingLayout> layout = co_await read_sharding_layout(generation);
+  if (layout) co_return std::optional(*layout);
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(generation));
+  const auto is_imported = [](const DirectoryEntry& entry) {
+    return entry.name.starts_with(kImportedStoreName);
+  };
+  if (std::ranges::all_of(entries, is_imported)) co_return std::nullopt;
+  co_return std::unexpected(layout.error());
+}
+
+}  // namespace
+
+Task<Result<>> retire_outdated_stores(std::string data_directory, ShardingLayout layout) {
+  CO_RETURN_IF_ERROR(co_await finish_retirement(data_directory));
+  CO_ASSIGN_OR_RETURN(const auto generations, co_await list_generations(data_directory));
+  for (const std::string& generation : generations) {
+    CO_ASSIGN_OR_RETURN(const auto retired, co_await read_generation_layout(generation));
+    if (retired) CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *retired, layout));
+  }
+  const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
+  if (!stored && stored.error().code == ErrorCode::io_error)
+    co_return std::unexpected(stored.error());
+  if (!stored || *stored == layout) co_return {};
+  CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *stored, layout));
+  replication::LogPositions positions;
+  for (CoreId core = 0; core < stored->core_count; ++core) {
+    CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
+                        co_await inspect_store(data_directory, data_directory, core));
+    positions.push_back(bounds.last_sequence);
+  }
+  CO_RETURN_IF_ERROR(co_await replication::record_layout_change(
+      get_recovery_state_path(data_directory), positions));
+  CO_RETURN_IF_ERROR(
+      co_await create_directories(fmt::format("{}/{}", data_directory, kUnfinishedGenerationName)));
+  co_return co_await finish_retirement(data_directory);
+}
+
+Task<Result<>> import_retired_stores(std::string data_directory,
+                                     std::span<storage::Store* const> stores) {
+  CO_ASSIGN_OR_RETURN(const auto generations, co_await list_generations(data_directory));
+  for (const std::string& generation : generations) {
+    // A killed process may have left the rename of an imported store unsynced.
+    CO_RETURN_IF_ERROR(co_await sync_directory(generation));
+    CO_ASSIGN_OR_RETURN(const auto layout, co_await read_generation_layout(generation));
+    if (layout) {
+      GenerationImporter importer(data_directory, generation, layout->core_count, stores);
+      CO_RETURN_IF_ERROR(co_await importer.import_stores());
+    }
+    CO_RETURN_IF_ERROR(co_await remove_directory_tree(generation));
+  }
+  co_return {};
+}
+
+}  // namespace widecore::server

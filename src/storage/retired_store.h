@@ -1,0 +1,25 @@
+#pragma once
+
+#include "storage/log/commit_log.h"
+#include "storage/store.h"
+
+// Reads the directory of a Store that was written with another core count. No Store may have it
+// open, and calls for one directory must not overlap.
+namespace widecore::storage {
+
+struct RetiredLogBounds {
+  LogSequence flushed_sequence = 0;
+  LogSequence last_sequence = 0;
+};
+
+// `record_loss` is as in CommitLog::recover_records(), and is also called for an earlier loss.
+// Errors: io_error, unsupported_version, and those of `record_loss`.
+Task<Result<RetiredLogBounds>> inspect_retired_store(std::string directory,
+                                                     CommitLog::LossRecorder record_loss);
+
+// Durably copies the data whose tokens `store` owns into it. Unflushed records keep their origin.
+// Repeating it changes no result. Returns the spans that are incomplete because of corruption.
+// Call inspect_retired_store() first. Errors: disk_full, io_error, unsupported_version.
+Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, Store& store);
+
+}  // namespace widecore::storage

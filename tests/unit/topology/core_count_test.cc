@@ -1,0 +1,116 @@
+#include "unit/topology/topology_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr std::string_view kDiskLosses = "widecore_recovery_disk_losses_total";
+constexpr std::string_view kRebuiltSpans = "widecore_recovery_rebuilt_spans_total";
+
+class CoreCountTest : public TopologyFixture {
+ protected:
+  static constexpr size_t kNode = 2;
+
+  void SetUp() override {
+    start_cluster({1, 1, 2});
+    write_all_keys(1);
+    compact_node(kNode);
+  }
+
+  void start_with_cores(uint32_t core_count) {
+    if (machines_[kNode]->is_running()) machines_[kNode]->cut_power();
+    machines_[kNode]->set_core_count(core_count);
+    start_node(kNode);
+  }
+  void wait_for_recovery() {
+    ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(kNode); }, 1min));
+  }
+  bool has_retired_files() {
+    return std::ranges::any_of(machines_[kNode]->get_disk().list_files(),
+                               [](const std::string& path) { return path.contains("/retir"); });
+  }
+};
+
+TEST_F(CoreCountTest, NodeKeepsItsDataAndServesWithTheNewCount) {
+  int version = 1;
+  for (const uint32_t core_count : {3, 1, 4}) {
+    write_all_keys(++version);
+    simulation_.run_for(5s);
+    start_with_cores(core_count);
+    wait_for_recovery();
+    EXPECT_EQ(read_metric(kNode, kDiskLosses) + read_metric(kNode, kRebuiltSpans), 0);
+    EXPECT_FALSE(has_retired_files());
+    expect_stored_keys(kNode, version);
+    for (int key = 0; key < kKeyCount; key += 10) {
+      EXPECT_EQ(read_partition(0, key, ConsistencyLevel::all), make_partition(key, version));
+    }
+  }
+}
+
+TEST_F(CoreCountTest, PowerLossAtAnyTimeLosesNothing) {
+  write_all_keys(2);
+  simulation_.run_for(5s);
+  simulation_.isolate_machine(*machines_[kNode]);
+  int interruption_count = 0;
+  for (Duration delay = 100us; delay < 300ms; delay += delay / 8) {
+    start_with_cores(simulation_.get_random().draw_between(1, 4));
+    simulation_.run_for(delay);
+    interruption_count += has_retired_files();
+  }
+  EXPECT_GT(interruption_count, 10);
+  simulation_.heal_network();
+  wait_for_recovery();
+  EXPECT_EQ(read_metric(kNode, kDiskLosses) + read_metric(kNode, kRebuiltSpans), 0);
+  EXPECT_EQ(read_metric(kNode, "widecore_repair_stored_bytes_total"), 0);
+  expect_stored_keys(kNode, 2);
+}
+
+TEST_F(CoreCountTest, WritesThatAPeerMissedStillReachIt) {
+  int version = 1;
+  for (const bool is_flushed : {false, true}) {
+    ++version;
+    simulation_.run_for(5s);
+    compact_node(kNode);
+    simulation_.isolate_machine(*machines_[kNode]);
+    const int key_count = 50;
+    for (int key = 0; key < key_count; ++key) {
+      ASSERT_OK(write_partition(kNode, key, make_partition(key, version), ConsistencyLevel::one));
+    }
+    if (is_flushed) compact_node(kNode);
+    start_with_cores(is_flushed ? 1 : 3);
+    simulation_.run_for(10s);
+    simulation_.heal_network();
+    wait_for_recovery();
+    simulation_.run_for(20s);
+    for (int key = 0; key < key_count; ++key) {
+      ASSERT_TRUE(read_from_store(0, std::to_string(key)) == make_partition(key, version)) << key;
+    }
+  }
+}
+
+TEST_F(CoreCountTest, CorruptBlockIsCopiedFromTheOtherReplicas) {
+  simulation_.run_for(5s);
+  SimulatedDisk& disk = machines_[kNode]->get_disk();
+  for (const std::string& path : disk.list_files()) {
+    if (path.ends_with(".sst")) disk.corrupt_byte(path, 10);
+  }
+  start_with_cores(3);
+  wait_for_recovery();
+  EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0);
+  expect_stored_keys(kNode, 1);
+}
+
+TEST_F(CoreCountTest, OldDiskIsStillDetected) {
+  SimulatedDisk& disk = machines_[kNode]->get_disk();
+  const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
+  write_all_keys(2);
+  simulation_.run_for(10s);
+  machines_[kNode]->cut_power();
+  disk.restore_snapshot(old_disk);
+  start_with_cores(3);
+  wait_for_recovery();
+  EXPECT_EQ(read_metric(kNode, kDiskLosses), 1);
+  expect_stored_keys(kNode, 2);
+}
+
+}  // namespace
+}  // namespace widecore::replication

@@ -1,0 +1,77 @@
+#include "unit/topology/topology_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr std::string_view kReceivedBytes = "widecore_streaming_received_bytes_total";
+constexpr std::string_view kStoredRowBytes = "widecore_repair_stored_bytes_total";
+
+// The parameter is the core count of the node that copies; the sources have two cores.
+class StreamingTest : public TopologyFixture, public testing::WithParamInterface<uint32_t> {
+ protected:
+  // Version 1 is in the base runs, and version 2 partly in upper runs and partly in memtables.
+  void SetUp() override {
+    start_cluster({2, 2, 2});
+    write_all_keys(1);
+    for (size_t index = 0; index < nodes_.size(); ++index) compact_node(index);
+    write_all_keys(2);
+    simulation_.run_for(5s);
+  }
+
+  // The node keeps its metadata, and so its vote.
+  void start_with_empty_stores(size_t index) {
+    machines_[index]->cut_power();
+    SimulatedDisk& disk = machines_[index]->get_disk();
+    for (const std::string& path : disk.list_files()) {
+      if (path.starts_with("/data/core")) disk.remove_file(path);
+    }
+    machines_[index]->set_core_count(GetParam());
+    start_node(index);
+  }
+};
+
+TEST_P(StreamingTest, EmptyStoresAreRebuiltFromTheFilesOfOneReplica) {
+  start_with_empty_stores(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(2); }, 1min));
+  EXPECT_GT(read_metric(2, kReceivedBytes), kKeyCount * 2_KiB);
+  EXPECT_LT(read_metric(2, kStoredRowBytes), kKeyCount * 2_KiB / 4);
+  restart_node(2);
+  expect_stored_keys(2, 2);
+}
+
+TEST_P(StreamingTest, WritesThatTheFileSourceLacksAreCopiedFromTheOtherReplica) {
+  simulation_.partition_machines(*machines_[0], *machines_[1]);
+  write_all_keys(3);
+  start_with_empty_stores(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(2); }, 1min));
+  EXPECT_GT(read_metric(2, kReceivedBytes), 0);
+  expect_stored_keys(2, 3);
+}
+
+TEST_P(StreamingTest, CorruptBlockOfASourceIsNotCopied) {
+  for (const std::string& path : machines_[1]->get_disk().list_files()) {
+    if (path.ends_with(".sst")) machines_[1]->get_disk().corrupt_byte(path, 10);
+  }
+  const size_t joining = add_node(GetParam());
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(joining); }, 1min));
+  expect_stored_keys(joining, 2);
+  EXPECT_EQ(read_metric(joining, "widecore_lsm_corruptions_total"), 0);
+}
+
+TEST_P(StreamingTest, CopySurvivesPowerLossesOfBothSides) {
+  const size_t joining = add_node(GetParam());
+  for (const size_t victim : {joining, size_t{1}, joining}) {
+    while (read_metric(joining, kReceivedBytes) == 0 && !is_serving(joining)) {
+      simulation_.run_for(1ms);
+    }
+    machines_[victim]->cut_power();
+    start_node(victim);
+  }
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(joining); }, 1min));
+  expect_stored_keys(joining, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(CoreCounts, StreamingTest, testing::Values(2, 3));
+
+}  // namespace
+}  // namespace widecore::replication
