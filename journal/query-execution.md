@@ -70,3 +70,16 @@ indexes, 805 internal errors of Cassandra, 337 other known differences and none 
 known differences were collected from the same seeds, so new seeds may show further ones.
 
 The stock drivers found one more: the Rust driver sends `CQL_VERSION` 4.0.0, which was refused.
+
+## Work that held a core
+
+- **Large statements and schema listings** could not yield: the parser is recursive, and a coroutine for
+  each grammar rule would tax every small statement. They read only immutable data, so above a size they
+  run on the auxiliary thread. With 1,000 tables, counting `system_schema.columns` takes 17 ms.
+- **Each schema change** decoded the whole schema on every core, a stall of 2.1 to 2.6 ms with 1,000 tables.
+  A core now copies only changed tables, and yields. Busy time per `CREATE TABLE` in three alternating runs:
+  2.6 to 2.7 ms instead of 5.6 to 6.5 ms on the second core, and 13 to 17 instead of 18 to 21 ms on core 0,
+  which still serializes the whole schema twice without yielding.
+- **Wrong guess: a small logged batch is slower than in Cassandra** (16.5 against 9.3 ms). That run had a
+  disk on which a sync took 7 ms, and such a batch needs two in series. A later run gave 1.9 against 5.3 ms
+  with no change to the batch code.

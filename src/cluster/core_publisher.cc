@@ -7,11 +7,29 @@ namespace widecore::cluster {
 namespace {
 
 // Each core decodes its own copy, so that no reference count is shared between cores.
-template <typename T>
-std::shared_ptr<const T> decode_copy(Bytes serialized) {
-  Result<T> value = deserialize<T>(serialized);
+std::shared_ptr<const Topology> decode_topology(Bytes serialized) {
+  Result<Topology> value = deserialize<Topology>(serialized);
   WIDECORE_ASSERT(value.has_value());
-  return std::make_shared<const T>(std::move(*value));
+  return std::make_shared<const Topology>(std::move(*value));
+}
+
+// Returns this core's own copy of `source`. It shares the unchanged tables with `previous`, the
+// core's current schema, so a change of one table does not copy all others.
+Task<std::shared_ptr<const Schema>> copy_schema(const Schema& source, const Schema* previous) {
+  auto schema = std::make_shared<Schema>(source);
+  schema->roles = std::make_shared<RoleMap>(*source.roles);
+  for (auto& [keyspace_name, keyspace] : schema->keyspaces) {
+    auto copy = std::make_shared<KeyspaceSchema>(*keyspace);
+    for (auto& [name, table] : copy->tables) {
+      auto existing = previous != nullptr ? previous->find_table(keyspace_name, name) : nullptr;
+      const bool is_unchanged =
+          existing && existing->version == table->version && existing->uuid == table->uuid;
+      table = is_unchanged ? std::move(existing) : std::make_shared<TableSchema>(*table);
+      co_await yield_if_needed();
+    }
+    keyspace = std::move(copy);
+  }
+  co_return schema;
 }
 
 }  // namespace
@@ -22,16 +40,16 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
       !published || published->get_schema().change_count != state.schema->change_count;
   const bool is_topology_new =
       !published || published->get_topology().epoch != state.topology->epoch;
-  const ByteBuffer schema = is_schema_new ? serialize(*state.schema) : ByteBuffer();
   const ByteBuffer topology = is_topology_new ? serialize(*state.topology) : ByteBuffer();
   co_await run_on_all_cores([&, epoch = state.epoch]() -> Task<> {
     co_await yield_if_needed();
     ClusterService& service = *services_by_core_[get_core_id()];
     const ClusterMetadata* previous = service.get_metadata().get();
+    auto schema = previous != nullptr ? previous->share_schema() : nullptr;
+    if (is_schema_new) schema = co_await copy_schema(*state.schema, schema.get());
     auto metadata = std::make_shared<ClusterMetadata>(
-        epoch, is_schema_new ? decode_copy<Schema>(schema) : previous->share_schema(),
-        is_topology_new ? decode_copy<Topology>(topology) : previous->share_topology(),
-        local_node_id_);
+        epoch, std::move(schema),
+        is_topology_new ? decode_topology(topology) : previous->share_topology(), local_node_id_);
     co_await metadata->compute_placement(previous);
     co_await yield_if_needed();
     service.install_metadata(std::move(metadata));
