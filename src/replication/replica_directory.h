@@ -29,7 +29,9 @@ struct Replica {
   std::vector<PromisedWatermark> promised_watermarks;
 
   bool is_local() const { return peer == nullptr; }
-  const rpc::Endpoint* get_remote_endpoint() const { return peer ? &peer->get_endpoint() : nullptr; }
+  const rpc::Endpoint* get_remote_endpoint() const {
+    return peer ? &peer->get_endpoint() : nullptr;
+  }
 };
 
 struct PlannedReplica {

@@ -145,7 +145,7 @@ void create_client_services(CoreServices& services, const Configuration& configu
           .batching_interval = configuration.cql_batching_interval_us * 1us,
           .authenticator = services.security->authenticator.get(),
           .tls = configuration.cql_tls ? services.security->tls.get() : nullptr,
-.slow_request_threshold = configuration.slow_request_threshold_ms});
+          .slow_request_threshold = configuration.slow_request_threshold_ms});
   publish_cluster_events(cluster, *services.cql_server);
 }
 

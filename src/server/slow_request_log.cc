@@ -18,10 +18,10 @@ double to_milliseconds(Duration duration) { return to_seconds(duration) * 1000; 
 SlowRequestLog::SlowRequestLog(const cluster::ClusterService& cluster, Duration threshold)
     : cluster_(cluster), threshold_(threshold == Duration::zero() ? Duration::max() : threshold) {
   for (size_t index = 0; index < counters_.size(); ++index) {
-    counters_[index] = &register_counter(
-        "widecore_cql_slow_requests_total",
-        "Reads and writes above slow_request_threshold_ms, by what took longest.",
-        {{"cause", kCauseNames[index]}});
+    counters_[index] =
+        &register_counter("widecore_cql_slow_requests_total",
+                          "Reads and writes above slow_request_threshold_ms, by what took longest.",
+                          {{"cause", kCauseNames[index]}});
   }
 }
 
@@ -42,9 +42,9 @@ void SlowRequestLog::record_request(const SlowRequest& request) {
   }
   next_line_time_ =
       std::max(next_line_time_, now - (kMaxBurstLineCount - 1) * kLineInterval) + kLineInterval;
-  std::string line = fmt::format(
-      "slow {}: total_ms={:.1f}", context.operation == OperationKind::read ? "read" : "write",
-      to_milliseconds(request.queue_time + request.execution_time));
+  std::string line = fmt::format("slow {}: total_ms={:.1f}",
+                                 context.operation == OperationKind::read ? "read" : "write",
+                                 to_milliseconds(request.queue_time + request.execution_time));
   for (size_t index = 0; index < durations.size(); ++index) {
     line += fmt::format(" {}_ms={:.1f}", kCauseNames[index], to_milliseconds(durations[index]));
   }

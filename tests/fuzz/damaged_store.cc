@@ -74,7 +74,8 @@ void DamagedStore::apply_edits(Bytes input) {
     } else if (kind == EditKind::zero_sector) {
       contents.replace(sector_offset, kSectorSize, kSectorSize, '\0');
     } else if (kind == EditKind::copy_sector) {
-      const std::string sector = contents.substr(align_down(argument * kSectorSize % size, kSectorSize), kSectorSize);
+      const std::string sector =
+          contents.substr(align_down(argument * kSectorSize % size, kSectorSize), kSectorSize);
       contents.replace(sector_offset, sector.size(), sector);
     }
     contents.resize(kind == EditKind::truncate ? offset : size);

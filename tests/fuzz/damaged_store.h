@@ -13,8 +13,8 @@ class DamagedStore {
   // Only the files below `subdirectory` of the store will be damaged.
   explicit DamagedStore(std::string_view subdirectory);
 
-  // Applies the edits that `input` encodes to a copy of the files, and opens the store. Asserts that
-  // each read and scan fails or returns exactly what was written.
+  // Applies the edits that `input` encodes to a copy of the files, and opens the store. Asserts
+  // that each read and scan fails or returns exactly what was written.
   void check_damage(Bytes input);
 
  private:

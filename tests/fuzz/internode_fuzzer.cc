@@ -10,8 +10,8 @@
 #include "server/admin/admin_client.h"
 #include "server/node.h"
 
-// Sends the input, a verb id and a payload, to a node of a simulated cluster as a peer's call with a
-// valid checksum. With verb id 0 the payload goes out as it is, in place of frames. The seeds are
+// Sends the input, a verb id and a payload, to a node of a simulated cluster as a peer's call with
+// a valid checksum. With verb id 0 the payload goes out as it is, in place of frames. The seeds are
 // the requests that the nodes send each other through relays while the cluster starts and works.
 //
 // Raft and gossip assume that peers follow the protocol, so their messages are only decoded.
@@ -184,7 +184,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   using namespace widecore::cluster;
   if (size == 0) return 0;
   const Bytes payload(data + 1, size - 1);
-  if (const auto verb_id = static_cast<uint8_t>(data[0]); verb_id == 0 || verb_id > kLastClusterVerb) {
+  if (const auto verb_id = static_cast<uint8_t>(data[0]);
+      verb_id == 0 || verb_id > kLastClusterVerb) {
     get_cluster().send_input({data, size});
   } else {
     decode_cluster_message<RaftMessage, LogUpdate, Command, JoinRequest, ProbeRequest,

@@ -32,9 +32,10 @@ Task<Result<T>> make_ready_task(T value) {
 // Issues the reads of one page, and passes their results to a PageBuilder.
 class SelectExecution {
  public:
-  SelectExecution(ExecutionServices& services, const PreparedStatement& statement, replication::RequestTrace& trace)
+  SelectExecution(ExecutionServices& services, const PreparedStatement& statement,
+                  replication::RequestTrace& trace)
       : services_(services),
-trace_(trace),
+        trace_(trace),
         plan_(std::get<SelectPlan>(statement.plan->body)),
         replica_map_(statement.replica_maps[0].get()),
         context_{arena_, get_wall_microseconds()} {}
@@ -71,7 +72,8 @@ trace_(trace),
             .now = get_wall_seconds(context_),
             .bypass_cache = plan_.bypasses_cache};
   }
-  Task<Result<ReadResult>> read_partition(const ReadCommand& command, replication::RequestTrace& trace) {
+  Task<Result<ReadResult>> read_partition(const ReadCommand& command,
+                                          replication::RequestTrace& trace) {
     if (system_table_) return make_ready_task(system_table_->read_partition(command));
     trace.table_id = command.key.table_id;
     trace.token = command.key.token;

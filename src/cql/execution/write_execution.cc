@@ -25,7 +25,7 @@ class WriteSet {
   WriteSet(ExecutionServices& services, ConsistencyLevel consistency,
            std::optional<Timestamp> default_timestamp, replication::RequestTrace& trace)
       : services_(services),
-trace_(trace),
+        trace_(trace),
         context_{arena_, get_wall_microseconds()},
         consistency_(consistency),
         start_time_(get_cached_time()),
@@ -53,7 +53,8 @@ trace_(trace),
 
   // `operation` is the request's kind, and is set to the step that fails.
   Task<Result<>> apply_mutations(OperationKind& operation) {
-    return mutations_.size() == 1 ? write_mutation(mutations_[0], trace_) : apply_all_mutations(operation);
+    return mutations_.size() == 1 ? write_mutation(mutations_[0], trace_)
+                                  : apply_all_mutations(operation);
   }
 
  private:

@@ -16,12 +16,13 @@ void check_enter_result(int result) {
 }
 
 std::unexpected<Error> make_setup_error(std::string_view step, int result) {
-  return make_error(ErrorCode::io_error,
-                    "{}: {}; widecore needs Linux 6.1 or later, io_uring allowed by seccomp and "
-                    "kernel.io_uring_disabled, and 64 KiB of `ulimit -l` per core; Docker's default "
-                    "seccomp profile blocks io_uring, so pass one that allows io_uring_setup, "
-                    "io_uring_enter and io_uring_register with --security-opt seccomp=FILE",
-                    step, std::generic_category().message(-result));
+  return make_error(
+      ErrorCode::io_error,
+      "{}: {}; widecore needs Linux 6.1 or later, io_uring allowed by seccomp and "
+      "kernel.io_uring_disabled, and 64 KiB of `ulimit -l` per core; Docker's default "
+      "seccomp profile blocks io_uring, so pass one that allows io_uring_setup, "
+      "io_uring_enter and io_uring_register with --security-opt seccomp=FILE",
+      step, std::generic_category().message(-result));
 }
 
 }  // namespace

@@ -72,10 +72,11 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
   }
   const WallTime peer_time{health->wall_microseconds * 1us};
   if (peer_time < start_time - kMaxClockSkew || peer_time > get_wall_time() + kMaxClockSkew) {
-    health->problems.push_back(fmt::format(
-        "has a clock offset of {:+.1f} s from this node",
-        (static_cast<double>(health->wall_microseconds) -
-         static_cast<double>(start_time.time_since_epoch().count())) / 1e6));
+    health->problems.push_back(
+        fmt::format("has a clock offset of {:+.1f} s from this node",
+                    (static_cast<double>(health->wall_microseconds) -
+                     static_cast<double>(start_time.time_since_epoch().count())) /
+                        1e6));
   }
   co_return std::move(*health);
 }

@@ -74,7 +74,8 @@ Task<Result<>> DroppedTableService::start_service() {
     if (&old_metadata.get_schema() != &metadata.get_schema()) apply_schema(metadata.get_schema());
   });
   register_metric_function("widecore_pending_snapshots",
-                           "Dropped or truncated tables whose snapshot is not written yet.", [this] { return count_pending_snapshots(); });
+                           "Dropped or truncated tables whose snapshot is not written yet.",
+                           [this] { return count_pending_snapshots(); });
   spawn(SchedulingClass::system, run_publication_loop());
   spawn(SchedulingClass::scan, run_snapshot_loop());
   co_return Result<>();
@@ -170,7 +171,8 @@ Task<Result<>> DroppedTableService::delete_snapshot(std::string name) {
     CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
     CO_RETURN_IF_ERROR(co_await sync_directory(get_parent_directory(directory)));
   }
-  if (std::erase_if(state_.tables, [&](const auto& table) { return table.snapshot_name == name; })) {
+  if (std::erase_if(state_.tables,
+                    [&](const auto& table) { return table.snapshot_name == name; })) {
     has_unpublished_change_.set();
   } else if (!is_present) {
     co_return make_error(ErrorCode::not_found, "snapshot {} does not exist", name);

@@ -64,10 +64,10 @@ Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string
   for (const TableId table_id : table_ids) {
     std::optional<replication::DataBoundary> start = replication::DataBoundary();
     while (start) {
-      CO_ASSIGN_OR_RETURN(replication::DataChunk chunk,
-                          co_await load_chunk(*services.store, *services.purge_gate,
-                                              {.table_id = table_id, .start = *start}, kRecordBytes,
-                                              policy));
+      CO_ASSIGN_OR_RETURN(
+          replication::DataChunk chunk,
+          co_await load_chunk(*services.store, *services.purge_gate,
+                              {.table_id = table_id, .start = *start}, kRecordBytes, policy));
       start = std::move(chunk.cut);
       const uint64_t previous_size = file.get_size();
       CO_RETURN_IF_ERROR(
@@ -107,8 +107,8 @@ Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMet
   return {};
 }
 
-// Writes the tables of `schema`. `original` is the metadata that must still apply at the end, or null
-// to save whatever the node has.
+// Writes the tables of `schema`. `original` is the metadata that must still apply at the end, or
+// null to save whatever the node has.
 Task<Result<>> write_snapshot_files(Node& node, const std::string& directory, const Schema& schema,
                                     const cluster::ClusterMetadata* original,
                                     ProgressCounter& progress) {
