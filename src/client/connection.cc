@@ -6,7 +6,6 @@ namespace widecore::client {
 namespace {
 
 constexpr size_t kStreamCount = 32768;
-constexpr size_t kStreamFieldOffset = 2;
 constexpr Duration kSendInterval = 150us;
 constexpr size_t kMaxResponseSize = 256_MiB;
 
@@ -51,6 +50,7 @@ Task<Result<>> Connection::perform_handshake(const protocol::Credentials& creden
   protocol::append_startup_frame(
       frame, 0,
       {.accepts_rate_limit_error = supported.rate_limit_error_code == protocol::kRateLimitErrorCode,
+       .accepts_hot_key_hint = true,
        .driver_name = "widecore"});
   CO_ASSIGN_OR_RETURN(response, co_await call(frame, deadline));
   if (response.opcode == protocol::Opcode::authenticate && !credentials.username.empty()) {
@@ -81,10 +81,7 @@ void Connection::send_request(Bytes frame, PendingRequest& request) {
   free_streams_.pop_back();
   streams_[request.stream_] = {true, &request};
   if (in_flight_count_++ == 0) last_progress_time_ = get_cached_time();
-  ByteBuffer& output = socket_.get_output();
-  output.append(frame);
-  store_big_endian(output.data() + output.size() - frame.size() + kStreamFieldOffset,
-                   request.stream_);
+  protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
 }
 
 Task<Result<Response>> Connection::call(Bytes frame, MonotonicTime deadline) {
@@ -115,7 +112,10 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
   if (header.opcode == protocol::Opcode::error) {
     request->complete(std::unexpected(protocol::decode_error(parts.message)));
   } else {
-    request->complete(Response{header.opcode, ByteBuffer(parts.message)});
+    const bool is_partition_hot =
+        !parts.custom_payload.empty() &&
+        protocol::find_custom_payload_value(parts.custom_payload, protocol::kHotKeyPayloadKey);
+    request->complete(Response{header.opcode, ByteBuffer(parts.message), is_partition_hot});
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/connection_health.h"
 #include "protocol/event.h"
 #include "protocol/frame.h"
 #include "protocol/handshake.h"
@@ -15,6 +16,7 @@ namespace widecore::client {
 struct Response {
   protocol::Opcode opcode = protocol::Opcode::error;
   ByteBuffer message;
+  bool is_partition_hot = false;
 };
 
 class Connection;
@@ -55,6 +57,7 @@ class Connection {
   bool is_open() const { return socket_.is_open(); }
   const SocketAddress& get_address() const { return address_; }
   const protocol::ShardingInfo& get_sharding() const { return sharding_; }
+  ConnectionHealth& get_health() { return health_; }
   // How long requests have been outstanding without any response arriving.
   Duration get_silence_duration(MonotonicTime now) const {
     return in_flight_count_ == 0 ? Duration() : now - last_progress_time_;
@@ -88,6 +91,7 @@ class Connection {
   std::vector<int16_t> free_streams_;
   size_t in_flight_count_ = 0;
   MonotonicTime last_progress_time_;
+  ConnectionHealth health_;
   EventHandler event_handler_;
 };
 

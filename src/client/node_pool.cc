@@ -11,8 +11,9 @@ bool is_open(const std::shared_ptr<Connection>& slot) { return slot && slot->is_
 
 }  // namespace
 
-const std::shared_ptr<Connection>* NodePool::find_connection(Token token) {
-  const size_t core = get_owning_core(token, sharding_.shard_count, sharding_.ignored_msb_count);
+const std::shared_ptr<Connection>* NodePool::find_connection(Token token, uint32_t core_offset) {
+  size_t core = get_owning_core(token, sharding_.shard_count, sharding_.ignored_msb_count);
+  if (core_offset != 0) core = (core + core_offset) % sharding_.shard_count;
   size_t index = core * connections_per_core_ + request_count_++ % connections_per_core_;
   for (size_t attempt = 0; attempt < slots_.size(); ++attempt) {
     if (is_open(slots_[index])) return &slots_[index];

@@ -19,8 +19,9 @@ class NodePool {
   ~NodePool() { close(); }
 
   const SocketAddress& get_address() const { return address_; }
-  // Returns an open connection, if possible to the core that owns `token`, or null.
-  const std::shared_ptr<Connection>* find_connection(Token token);
+  // Returns null, or an open connection: if possible to the core that is `core_offset` cores after
+  // the one that owns `token`.
+  const std::shared_ptr<Connection>* find_connection(Token token, uint32_t core_offset = 0);
 
   // Closes connections that have been silent for `max_silence`, and opens the missing ones. It
   // returns at once while an earlier call is still running.

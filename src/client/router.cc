@@ -9,6 +9,11 @@ constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kRefreshInterval = 60s;
 constexpr size_t kMaxRouteSize = 3;
 
+constexpr Duration kSpreadDuration = 2s;
+constexpr size_t kMaxHotKeyCount = 16;
+// This many consecutive reads go to one core, so that they can share a send and an execution.
+constexpr uint32_t kSpreadRunLength = 32;
+
 }  // namespace
 
 Task<Result<>> Router::start() {
@@ -104,6 +109,7 @@ Task<> Router::maintain_connections() {
         (get_cached_time() >= next_refresh_time_ || !control_connection_->is_open())) {
       refresh.spawn(refresh_topology());
     }
+    std::erase_if(hot_keys_, [](const HotKey& key) { return key.expiry_time < get_cached_time(); });
     for (const auto& pool : pools_) {
       if (pool) spawn(NodePool::restore_connections(pool, options_.max_silence));
     }
@@ -111,10 +117,42 @@ Task<> Router::maintain_connections() {
   co_await refresh.wait();
 }
 
-Route Router::select_route(std::string_view keyspace, Token token, Duration max_silence) {
+void Router::spread_reads(Token token) {
+  if (!options_.spreads_hot_keys) return;
+  const MonotonicTime expiry_time = get_cached_time() + kSpreadDuration;
+  if (const auto key = std::ranges::find(hot_keys_, token, &HotKey::token);
+      key != hot_keys_.end()) {
+    key->expiry_time = expiry_time;
+  } else if (hot_keys_.size() < kMaxHotKeyCount) {
+    hot_keys_.push_back({token, expiry_time});
+  }
+}
+
+uint32_t Router::select_spread_destination(Token token) {
+  const auto key = std::ranges::find(hot_keys_, token, &HotKey::token);
+  if (key == hot_keys_.end()) return 0;
+  if (key->read_count++ % kSpreadRunLength == 0)
+    key->destination = static_cast<uint32_t>(get_random()());
+  return key->destination;
+}
+
+const Connection* Router::find_owner(std::string_view keyspace, Token token) const {
+  const auto map = topology_.replica_maps.find(keyspace);
+  if (map == topology_.replica_maps.end()) return nullptr;
+  const std::span<const NodeId> replicas = map->second.get_replicas(token);
+  if (replicas.empty()) return nullptr;
+  const auto& pool = pools_[replicas[get_preferred_replica_index(token, replicas.size())]];
+  const auto* connection = pool ? pool->find_connection(token) : nullptr;
+  return connection == nullptr ? nullptr : connection->get();
+}
+
+Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
+                           Duration max_silence) {
   Route route;
+  uint32_t core_offset = 0;
   const auto add_node = [&](size_t node) {
-    const auto* connection = pools_[node] ? pools_[node]->find_connection(token) : nullptr;
+    const auto* connection =
+        pools_[node] ? pools_[node]->find_connection(token, core_offset) : nullptr;
     if (connection != nullptr) route.push_back(*connection);
   };
   if (const auto map = topology_.replica_maps.find(keyspace); map != topology_.replica_maps.end()) {
@@ -122,6 +160,11 @@ Route Router::select_route(std::string_view keyspace, Token token, Duration max_
     size_t index = options_.prefers_one_replica
                        ? get_preferred_replica_index(token, replicas.size())
                        : get_random().draw_below(replicas.size());
+    if (const uint32_t destination = is_read ? select_spread_destination(token) : 0;
+        destination != 0 && !replicas.empty()) {
+      index = destination % replicas.size();
+      core_offset = destination / replicas.size();
+    }
     for (size_t count = 0; count < replicas.size() && route.size() < kMaxRouteSize; ++count) {
       add_node(replicas[index]);
       if (++index == replicas.size()) index = 0;
@@ -133,10 +176,13 @@ Route Router::select_route(std::string_view keyspace, Token token, Duration max_
       add_node((first + count) % pools_.size());
     }
   }
-  const auto responsive = std::ranges::find_if(route, [&](const auto& connection) {
-    return connection->get_silence_duration(get_cached_time()) < max_silence;
-  });
-  std::ranges::rotate(route, responsive);
+  const MonotonicTime now = get_cached_time();
+  const auto is_healthy = [&](const std::shared_ptr<Connection>& connection) {
+    return connection->get_silence_duration(now) < max_silence &&
+           !(options_.min_hedge_delay && connection->get_health().is_avoided(now));
+  };
+  std::ranges::rotate(route, std::ranges::find_if(route, is_healthy));
+  if (route.size() == kMaxRouteSize && !is_healthy(route[1])) std::swap(route[1], route[2]);
   return route;
 }
 

@@ -21,12 +21,25 @@ class Router {
   Task<> close();
 
   // The replicas of `token` come first. `keyspace` is empty for a request without a known key.
-  // Connections that have been silent for `max_silence` come last.
-  Route select_route(std::string_view keyspace, Token token, Duration max_silence);
+  // A connection that is avoided, or has been silent for `max_silence`, does not come first.
+  Route select_route(std::string_view keyspace, Token token, bool is_read, Duration max_silence);
+  // For a while, reads of `token` go to any core of any of its replicas.
+  void spread_reads(Token token);
+  // Returns a connection to the core that owns `token` on its preferred replica, or null.
+  const Connection* find_owner(std::string_view keyspace, Token token) const;
   Task<Result<>> refresh_topology();
   const Topology& get_topology() const { return topology_; }
 
  private:
+  struct HotKey {
+    Token token = 0;
+    MonotonicTime expiry_time;
+    uint32_t read_count = 0;
+    uint32_t destination = 0;  // Random; it selects the replica and the core.
+  };
+
+  // Returns 0 unless `token` is spread.
+  uint32_t select_spread_destination(Token token);
   Task<Result<>> open_control_connection();
   Task<> maintain_connections();
 
@@ -37,6 +50,7 @@ class Router {
   Topology topology_;
   std::vector<std::shared_ptr<NodePool>> pools_;  // By NodeId; null in other datacenters.
   std::shared_ptr<Connection> control_connection_;
+  std::vector<HotKey> hot_keys_;
   Semaphore refresh_mutex_{1};
   MonotonicTime next_refresh_time_;
   Event is_closing_;

@@ -1,24 +1,27 @@
 #include "client/session.h"
 
-#include "model/key_codec.h"
+#include "protocol/routing.h"
 
 namespace widecore::client {
 namespace {
 
 constexpr Duration kSchemaPollInterval = 50ms;
 constexpr Duration kNever = 24h;
+// A write waits for a disk sync, and a duplicate costs more than that of a read.
+constexpr int kWriteHedgeFactor = 4;
 
 std::optional<Token> compute_routing_token(const protocol::PreparedResult& metadata,
                                            std::span<const Value> values) {
-  absl::InlinedVector<Bytes, 4> components;
-  for (const uint16_t index : metadata.partition_key_indexes) {
-    if (index >= values.size() || index >= metadata.bind_columns.size()) return std::nullopt;
-    components.push_back(values[index].get_bytes());
-  }
-  if (components.size() == 1) return compute_token(components[0]);
-  ByteBuffer key;
-  if (components.empty() || !append_partition_key(key, components)) return std::nullopt;
-  return compute_token(key);
+  ByteBuffer buffer;
+  const std::optional<Bytes> key = protocol::find_routing_key(
+      metadata.partition_key_indexes,
+      values.first(std::min(values.size(), metadata.bind_columns.size())), buffer);
+  return key ? std::optional(compute_token(*key)) : std::nullopt;
+}
+
+// Whether the node did not execute the request, and another one might.
+bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::not_ready || code == ErrorCode::unavailable;
 }
 
 Task<Result<>> prepare_again(Connection& connection,
@@ -46,7 +49,7 @@ Task<Result<std::unique_ptr<Session>>> Session::connect(SessionOptions options) 
 }
 
 Duration Session::get_hedge_delay() const {
-  return std::max(options_.min_hedge_delay.value_or(kNever), 4 * mean_latency_);
+  return std::max(options_.min_hedge_delay.value_or(kNever), 4 * median_latency_);
 }
 
 int64_t Session::get_timestamp(const RequestOptions& options) {
@@ -78,10 +81,19 @@ Session::Request Session::create_request(const RequestOptions& options,
     request.is_idempotent |= !metadata.result_columns.empty();
     token = compute_routing_token(metadata, values);
     if (token) keyspace = metadata.bind_columns[metadata.partition_key_indexes[0]].keyspace;
+    if (!metadata.result_columns.empty()) request.read_token = token;
   }
-  request.route = router_.select_route(
-      keyspace, token ? *token : static_cast<Token>(get_random()()), get_hedge_delay());
+  request.route =
+      router_.select_route(keyspace, token ? *token : static_cast<Token>(get_random()()),
+                           request.read_token.has_value(), get_hedge_delay());
   return request;
+}
+
+void Session::record_success(const Request& request, const Response& response, Duration latency) {
+  if (!request.read_token) return;
+  request.route[0]->get_health().record_read(latency > get_hedge_delay(), get_cached_time());
+  median_latency_ += (latency > median_latency_ ? median_latency_ : -median_latency_) / 128;
+  if (response.is_partition_hot) router_.spread_reads(*request.read_token);
 }
 
 // Keeps one attempt in flight, or two after a hedge. The first success wins.
@@ -99,17 +111,18 @@ Task<Result<Response>> Session::send_request(const Request& request) {
   };
   start_attempt(0);
   int remaining_prepare_count = 3;
+  bool may_be_applied = false;
   while (true) {
     const bool can_hedge = request.is_idempotent && connections[1] == nullptr &&
                            next_route_index < request.route.size();
-    const MonotonicTime hedge_time = get_cached_time() + (can_hedge ? get_hedge_delay() : kNever);
+    const Duration hedge_delay = get_hedge_delay() * (request.read_token ? 1 : kWriteHedgeFactor);
+    const MonotonicTime hedge_time = get_cached_time() + (can_hedge ? hedge_delay : kNever);
     if (!co_await completion.wait_until(std::min(request.deadline, hedge_time))) {
       if (get_cached_time() >= request.deadline) {
         co_return make_error(ErrorCode::timeout, "no response from {} before the deadline",
                              format_socket_address(connections[0]->get_address()));
       }
-      if (can_hedge &&
-          connections[0]->get_silence_duration(get_cached_time()) >= get_hedge_delay()) {
+      if (can_hedge && connections[0]->get_silence_duration(get_cached_time()) >= hedge_delay) {
         start_attempt(1);
       }
       continue;
@@ -119,12 +132,16 @@ Task<Result<Response>> Session::send_request(const Request& request) {
       std::optional<Result<Response>> outcome = attempts[index].take_outcome();
       if (!outcome) continue;
       if (outcome->has_value()) {
-        mean_latency_ += (get_cached_time() - start_time - mean_latency_) / 64;
+        record_success(request, **outcome, get_cached_time() - start_time);
         co_return std::move(*outcome);
       }
       const ErrorCode code = outcome->error().code;
-      const bool can_retry = code == ErrorCode::not_ready ||
-                             (code == ErrorCode::connection_failed && request.is_idempotent);
+      if (is_refusal(code)) connections[index]->get_health().record_refusal(get_cached_time());
+      const bool is_applied_nowhere =
+          is_refusal(code) || code == ErrorCode::rate_limited || code == ErrorCode::unprepared;
+      may_be_applied |= !is_applied_nowhere && !request.read_token;
+      const bool can_retry =
+          is_refusal(code) || (code == ErrorCode::connection_failed && request.is_idempotent);
       if (code == ErrorCode::unprepared && remaining_prepare_count-- > 0) {
         CO_RETURN_IF_ERROR(
             co_await prepare_again(*connections[index], request.statements, request.deadline));
@@ -132,10 +149,8 @@ Task<Result<Response>> Session::send_request(const Request& request) {
       } else if (can_retry && next_route_index < request.route.size()) {
         start_attempt(index);
       } else if (!attempts[1 - index].is_in_flight()) {
-        // A hedged write may have been applied by the other attempt, so the outcome is unknown.
-        if (code == ErrorCode::unavailable && next_route_index > 1) {
-          outcome->error().code = ErrorCode::timeout;
-        }
+        // The error must not deny what an earlier attempt may have applied.
+        if (is_applied_nowhere && may_be_applied) outcome->error().code = ErrorCode::timeout;
         co_return std::move(*outcome);
       }
     }

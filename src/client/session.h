@@ -55,6 +55,7 @@ class Session {
                                         RequestOptions options = {});
 
   const Topology& get_topology() const { return router_.get_topology(); }
+  const Router& get_router() const { return router_; }
 
  private:
   struct Request {
@@ -62,6 +63,7 @@ class Session {
     Route route;
     MonotonicTime deadline;
     bool is_idempotent = false;
+    std::optional<Token> read_token;  // Set for a read of a known partition.
     // Prepared again on a node that does not know them.
     absl::InlinedVector<const PreparedStatement*, 1> statements;
   };
@@ -73,13 +75,15 @@ class Session {
                                               const RequestOptions& options);
   int64_t get_timestamp(const RequestOptions& options);
   Duration get_hedge_delay() const;
+  void record_success(const Request& request, const Response& response, Duration latency);
   Task<Result<Response>> send_request(const Request& request);
   Task<Result<ResultSet>> fetch_result(Request request);
 
   const SessionOptions options_;
   Router router_;
   int64_t last_timestamp_ = 0;
-  Duration mean_latency_{};
+  // Of reads. Unlike a mean, it does not grow with the latency of one slow node.
+  Duration median_latency_ = 250us;
 };
 
 }  // namespace widecore::client

@@ -25,11 +25,14 @@ struct SessionOptions {
   uint32_t connections_per_core = 1;
   // Sends each key to the same replica while it responds. If false, the replica is random.
   bool prefers_one_replica = true;
+  // Sends the reads of a key that the server reports as hot to all cores of all its replicas.
+  bool spreads_hot_keys = true;
   Duration connect_timeout = 2s;
   // A connection with outstanding requests and no response for this long is replaced.
   Duration max_silence = 30s;
   // An idempotent request is also sent to the next replica once its connection has been silent for
-  // this long, or for four times the mean latency if that is longer. Nothing disables hedging.
+  // this long, or for four times the median latency if that is longer; a write waits four times
+  // as long. Nothing disables hedging and the avoidance of slow connections.
   std::optional<Duration> min_hedge_delay = 1ms;
 };
 

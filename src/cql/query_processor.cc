@@ -7,6 +7,8 @@
 #include "cql/execution/write_execution.h"
 #include "cql/statement_registry.h"
 #include "cql/system/system_tables.h"
+#include "protocol/routing.h"
+#include "replication/coordinator.h"
 #include "runtime/cross_core.h"
 
 namespace widecore::cql {
@@ -103,6 +105,23 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     return make_failed_task(make_unprepared_error(request.statement_id, response).error());
   }
   return execute_statement(std::move(statement), session, request.parameters, response);
+}
+
+std::optional<OperationKind> QueryProcessor::try_reject_hot_key(
+    const protocol::ExecuteRequest& request) {
+  const StatementPointer statement = statements_->find_statement(request.statement_id);
+  if (statement == nullptr || !request.parameters.value_names.empty()) return std::nullopt;
+  const StatementPlan& plan = *statement->plan;
+  const bool is_write = std::holds_alternative<ModificationPlan>(plan.body);
+  if (!is_write && !std::holds_alternative<SelectPlan>(plan.body)) return std::nullopt;
+  ByteBuffer buffer;
+  const std::optional<Bytes> key =
+      protocol::find_routing_key(plan.routing_markers, request.parameters.values, buffer);
+  if (!key || !services_->coordinator.try_reject_request(
+                  {plan.tables[0]->table_id, compute_token(*key), *key}, is_write)) {
+    return std::nullopt;
+  }
+  return is_write ? OperationKind::write : OperationKind::read;
 }
 
 // A failure leaves the statement unknown here, and the client then prepares it again.

@@ -51,6 +51,11 @@ class QueryProcessor {
   Task<Result<>> execute_request(Session& session, const protocol::BatchRequest& request,
                                  Response& response);
 
+  // Call only while the core sheds hot keys. Returns the kind of `request` if it must fail with
+  // rate_limited. This costs a small fraction of the same rejection in execute_request().
+  std::optional<protocol::OperationKind> try_reject_hot_key(
+      const protocol::ExecuteRequest& request);
+
  private:
   Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,
                                    Session& session, const protocol::QueryParameters& parameters,

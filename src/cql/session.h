@@ -28,6 +28,8 @@ struct Response {
   // On success, the body of the RESULT message. Its capacity may be reused for the next request.
   ByteBuffer body;
   std::vector<std::string> warnings;
+  // The request read one partition, and this core receives many reads of it.
+  bool is_partition_hot = false;
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.
   protocol::ErrorContext error_context;
   replication::RequestTrace trace;

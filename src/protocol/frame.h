@@ -82,6 +82,12 @@ inline void finish_frame(ByteBuffer& output, size_t frame_offset) {
                              output.size() - frame_offset - kFrameHeaderSize);
 }
 
+// Appends the whole `frame` under another stream id.
+inline void append_frame_copy(ByteBuffer& output, int16_t stream, Bytes frame) {
+  output.append(frame);
+  store_big_endian(output.data() + output.size() - frame.size() + 2, stream);
+}
+
 // An uncompressed frame body, split into its optional prefix and its message.
 struct FrameBody {
   Bytes custom_payload;  // An encoded [bytes map]; empty if the frame has none.

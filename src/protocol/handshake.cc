@@ -16,6 +16,7 @@ constexpr const char* kShardCountKey = "SCYLLA_NR_SHARDS";
 constexpr const char* kIgnoredMsbCountKey = "SCYLLA_SHARDING_IGNORE_MSB";
 constexpr const char* kShardAwarePortKey = "SCYLLA_SHARD_AWARE_PORT";
 constexpr const char* kRateLimitErrorKey = "SCYLLA_RATE_LIMIT_ERROR";
+constexpr const char* kHotKeyHintKey = "WIDECORE_HOT_KEY_HINT";
 constexpr std::string_view kErrorCodePrefix = "ERROR_CODE=";
 
 // Parses the number after `prefix` in the first value of `key`.
@@ -87,6 +88,7 @@ void append_startup_frame(ByteBuffer& output, int16_t stream, const StartupOptio
   StringMap map = {{kCqlVersionKey, "3.0.0"}};
   if (options.uses_lz4) map[kCompressionKey] = "lz4";
   if (options.accepts_rate_limit_error) map[kRateLimitErrorKey] = "";
+  if (options.accepts_hot_key_hint) map[kHotKeyHintKey] = "";
   if (!options.driver_name.empty()) map[kDriverNameKey] = options.driver_name;
   const size_t offset = begin_request_frame(output, stream, Opcode::startup);
   append_string_map(output, map);
@@ -109,6 +111,7 @@ Result<StartupOptions> decode_startup(Bytes body) {
   }
   return StartupOptions{.uses_lz4 = !compression.empty(),
                         .accepts_rate_limit_error = map.contains(kRateLimitErrorKey),
+                        .accepts_hot_key_hint = map.contains(kHotKeyHintKey),
                         .driver_name = map[kDriverNameKey]};
 }
 

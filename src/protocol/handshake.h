@@ -13,6 +13,9 @@ namespace widecore::protocol {
 constexpr std::string_view kCqlVersion = "3.4.5";
 constexpr std::string_view kPartitionerName = "org.apache.cassandra.dht.Murmur3Partitioner";
 
+// The custom payload key of a result whose partition should be read from any core of any replica.
+constexpr std::string_view kHotKeyPayloadKey = "widecore.hot";
+
 struct ShardingInfo {
   uint32_t shard = 0;  // The core that serves this connection.
   uint32_t shard_count = 1;
@@ -29,6 +32,7 @@ struct SupportedOptions {
 struct StartupOptions {
   bool uses_lz4 = false;
   bool accepts_rate_limit_error = false;
+  bool accepts_hot_key_hint = false;  // See kHotKeyPayloadKey.
   std::string driver_name;
 };
 

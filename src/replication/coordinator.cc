@@ -7,6 +7,33 @@
 #include "replication/range_scan.h"
 
 namespace widecore::replication {
+namespace {
+
+// Each read of a replica that is behind would wait for a read repair.
+Task<Result<ReadResult>> read_from_other_replicas(CoordinatorContext& context,
+                                                  const ReplicaMap& replica_map,
+                                                  const ReadCommand& command,
+                                                  RequestOptions options) {
+  Result<ReadResult> result = co_await forward_read(context, replica_map, command, options);
+  if (result || result.error().code == ErrorCode::rate_limited) co_return result;
+  co_return co_await coordinate_read(context, replica_map, command, options);
+}
+
+// Passes a read to the core that owns its token, and from there to another node if necessary.
+Task<Result<ReadResult>> relay_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                    const ReadCommand& command, RequestOptions options) {
+  const Token token = command.key.token;
+  const CoreId core = context.directory.get_local_owning_core(token);
+  const bool is_replica = context.directory.is_local_node_replica(replica_map, token);
+  return run_on_core(core, [=, &owner = *context.contexts_by_core[core], &replica_map, &command] {
+    if (!is_replica) return forward_read(owner, replica_map, command, options);
+    return owner.is_behind() && can_forward_read(owner, replica_map, token, options.consistency)
+               ? read_from_other_replicas(owner, replica_map, command, options)
+               : coordinate_read(owner, replica_map, command, options);
+  });
+}
+
+}  // namespace
 
 struct Coordinator::Components {
   // Returns the task of `coordinate(context)` on the core that owns `token`.
@@ -15,17 +42,9 @@ struct Coordinator::Components {
     const CoreId core = context.directory.get_local_owning_core(token);
     if (core == core_id) [[likely]]
       return coordinate(context);
-    return run_on_core(
-        core, [target = contexts_by_core[core], coordinate] { return coordinate(*target); });
-  }
-
-  Task<Result<ReadResult>> read_partition(const ReplicaMap& replica_map, const ReadCommand& command,
-                                          bool is_replica, RequestOptions options) {
-    return run_on_owning_core(
-        command.key.token, [=, &replica_map, &command](CoordinatorContext& owner) {
-          return is_replica ? coordinate_read(owner, replica_map, command, options)
-                            : forward_read(owner, replica_map, command, options);
-        });
+    return run_on_core(core, [target = context.contexts_by_core[core], coordinate] {
+      return coordinate(*target);
+    });
   }
 
   // Returns whether this node is a replica.
@@ -43,7 +62,6 @@ struct Coordinator::Components {
   CoordinatorContext context;
   CatchUpService catch_up{context};
   const CoreId core_id = get_core_id();
-  std::vector<CoordinatorContext*> contexts_by_core;
 };
 
 Coordinator::Coordinator(rpc::RpcService& rpc, cluster::ClusterService& cluster,
@@ -57,7 +75,7 @@ Coordinator::~Coordinator() = default;
 void Coordinator::connect_cores(std::vector<Coordinator*> coordinators_by_core) {
   std::vector<LocalReplica*> replicas_by_core;
   for (Coordinator* coordinator : coordinators_by_core) {
-    components_->contexts_by_core.push_back(&coordinator->components_->context);
+    components_->context.contexts_by_core.push_back(&coordinator->components_->context);
     replicas_by_core.push_back(&coordinator->components_->context.local_replica);
   }
   components_->context.local_replica.connect_cores(std::move(replicas_by_core));
@@ -76,15 +94,20 @@ Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutati
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
   const bool is_replica = components_->count_route(replica_map, command.key.token);
-  return components_->read_partition(replica_map, command, is_replica, options);
+  CoordinatorContext& context = components_->context;
+  if (is_replica && !context.is_behind() &&
+      context.directory.get_local_owning_core(command.key.token) == components_->core_id)
+      [[likely]] {
+    return coordinate_read(context, replica_map, command, options);
+  }
+  // The readers of a hot key on this core share one message to its owner.
+  return admit_read(relay_read, context, replica_map, command, options);
 }
 
 Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,
                                            const ScanCommand& command, RequestOptions options) {
   const auto read_partition = [&](const ReadCommand& read_command) {
-    const bool is_replica =
-        components_->context.directory.is_local_node_replica(replica_map, read_command.key.token);
-    return components_->read_partition(replica_map, read_command, is_replica, options);
+    return relay_read(components_->context, replica_map, read_command, options);
   };
   co_return co_await coordinate_scan(components_->context, replica_map, command, options,
                                      read_partition);
@@ -92,6 +115,18 @@ Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,
 
 std::vector<PartitionRate> Coordinator::list_top_partitions() const {
   return components_->context.hot_keys.list_top_partitions();
+}
+
+bool Coordinator::is_hot_key(const PartitionKey& key) const {
+  return components_->context.hot_keys.is_hot(key);
+}
+
+bool Coordinator::try_reject_request(const PartitionKey& key, bool is_write) {
+  return components_->context.hot_keys.try_reject_request(key, is_write);
+}
+
+void Coordinator::set_overload_probe(HotKeyMonitor::OverloadProbe is_overloaded) {
+  components_->context.hot_keys.set_overload_probe(std::move(is_overloaded));
 }
 
 void Coordinator::set_recovery_hooks(const RecoveryHooks& hooks) {

@@ -64,8 +64,12 @@ class Coordinator {
   Task<Result<ScanResult>> scan(const ReplicaMap& replica_map, const ScanCommand& command,
                                 RequestOptions options);
 
-  // The partitions that this core has recently coordinated most often, in descending order.
+  // The partitions that this core has recently received most often, in descending order.
   std::vector<PartitionRate> list_top_partitions() const;
+  bool is_hot_key(const PartitionKey& key) const;
+  // See HotKeyMonitor::try_reject_request().
+  bool try_reject_request(const PartitionKey& key, bool is_write);
+  void set_overload_probe(HotKeyMonitor::OverloadProbe is_overloaded);
 
   // The hooks must live as long as the core. Requests of other nodes are served from construction
   // on, so set them without suspending in between.

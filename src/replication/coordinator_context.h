@@ -37,6 +37,10 @@ struct CoordinatorContext {
     return report_failure(plan.quorum.describe_failure(operation == Operation::write));
   }
 
+  bool is_behind() const { return get_cached_time() < behind_until; }
+  // Call while there are signs that this core has missed writes.
+  void mark_behind() { behind_until = get_cached_time() + 1s; }
+
   uint64_t get_purge_epoch(const PartitionKey& key) const {
     return local_replica.get_purge_hooks().get_purge_epoch(key.table_id, key.token);
   }
@@ -51,13 +55,13 @@ struct CoordinatorContext {
   LocalReplica local_replica{rpc, store, deliveries, metrics};
   HedgePolicy hedge_policy{options};
   HedgePolicy forwarding_hedge_policy{options};
-  HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate), [this] {
-                           return static_cast<size_t>(metrics.unfinished_write_bytes.get_value()) >
-                                  options.max_unfinished_write_bytes / 8;
-                         }};
+  HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
   ReadCoalescer read_coalescer;
   Semaphore background_read_repair_slots{64};
   ReadBatcher read_batcher{*this};
+  std::vector<CoordinatorContext*> contexts_by_core;
+  // Until then this core lacks many writes, so other replicas coordinate its clients' reads.
+  MonotonicTime behind_until;
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
   uint64_t fence_count = 0;
 };

@@ -92,7 +92,7 @@ ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPla
   const size_t first = get_preferred_replica_index(token, plan.replicas.size());
   for (size_t offset = 0; offset < plan.replicas.size(); ++offset) {
     PlannedReplica target = plan.replicas[(first + offset) % plan.replicas.size()];
-    if (target.group == Quorum::kNoGroup) continue;
+    if (target.group == Quorum::kNoGroup || target.replica->is_local()) continue;
     // A node that is only gaining the range, as this one may be, does not coordinate yet.
     if (std::ranges::count(replica_map.get_replicas(token), target.node) == 0) continue;
     target.group = 0;
@@ -170,6 +170,19 @@ Task<Result<>> forward_write(CoordinatorContext& context, const ReplicaMap& repl
   CO_RETURN_IF_ERROR(co_await forward_request(context, replica_map, mutation.key.token,
                                               Operation::write, encoded, options));
   co_return {};
+}
+
+bool can_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map, Token token,
+                      ConsistencyLevel consistency) {
+  ReplicaPlan plan;
+  if (!context.directory.plan_request(replica_map, token, consistency, Operation::read, plan))
+    return false;
+  const auto is_usable = [](const PlannedReplica& target) {
+    return target.is_live && !target.is_behind && target.replica->peer->is_connected();
+  };
+  const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
+  return plan.quorum.get_group_count() == 1 &&
+         std::ranges::count_if(targets.replicas, is_usable) >= plan.quorum.get_missing_count(0);
 }
 
 Task<Result<ReadResult>> forward_read(CoordinatorContext& context, const ReplicaMap& replica_map,

@@ -58,7 +58,8 @@ size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& pla
   // The data replica needs one check for each other answer, and only this core's is at hand.
   if (preferred == plan.replicas[0].node || plan.quorum.get_missing_count(0) != 2) return 0;
   const auto target = std::ranges::find(plan.replicas, preferred, &PlannedReplica::node);
-  if (target == plan.replicas.end() || !target->is_live || !target->is_in_local_datacenter ||
+  if (target == plan.replicas.end() || !target->is_live || target->is_behind ||
+      !target->is_in_local_datacenter ||
       target->replica->read_latency.estimate_latency(get_cached_time()) > kDataReplicaTimeout ||
       get_random().draw_below(kLocalLoadInterval) == 0) {
     return 0;
@@ -229,8 +230,7 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
 
 template <typename T>
 Task<Result<T>> reject_request() {
-  co_return std::unexpected(
-      Error{ErrorCode::rate_limited, "the partition gets more requests than its core can serve"});
+  co_return std::unexpected(Error{ErrorCode::rate_limited, std::string(kRateLimitMessage)});
 }
 
 }  // namespace
@@ -246,14 +246,19 @@ Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& r
 
 Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
                                          const ReadCommand& command, RequestOptions options) {
+  return admit_read(execute_read, context, replica_map, command, options);
+}
+
+Task<Result<ReadResult>> admit_read(ReadCoalescer::ReadFunction read, CoordinatorContext& context,
+                                    const ReplicaMap& replica_map, const ReadCommand& command,
+                                    RequestOptions options) {
   using enum HotKeyMonitor::Verdict;
   const HotKeyMonitor::Verdict verdict =
       context.hot_keys.classify_request(command.key, /*is_write=*/false);
   if (verdict == ordinary) [[likely]]
-    return execute_read(context, replica_map, command, options);
+    return read(context, replica_map, command, options);
   if (verdict == rejected) return reject_request<ReadResult>();
-  return context.read_coalescer.read_coalesced(execute_read, context, replica_map, command,
-                                               options);
+  return context.read_coalescer.read_coalesced(read, context, replica_map, command, options);
 }
 
 Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,

@@ -16,4 +16,10 @@ Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const Repl
 Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,
                                             MutationStamp stamp);
 
+// Counts a read towards its key's rate. Then rejects it, lets it share the execution of an
+// identical read, or passes it to `read`. Any core may call it.
+Task<Result<ReadResult>> admit_read(ReadCoalescer::ReadFunction read, CoordinatorContext& context,
+                                    const ReplicaMap& replica_map, const ReadCommand& command,
+                                    RequestOptions options);
+
 }  // namespace widecore::replication

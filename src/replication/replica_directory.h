@@ -25,6 +25,7 @@ struct Replica {
   rpc::Peer* peer = nullptr;
   LatencyEstimator read_latency;
   size_t unacknowledged_write_bytes = 0;
+  MonotonicTime first_unacknowledged_time;  // When those bytes last rose from 0.
   MonotonicTime last_acknowledgement_time;
   std::vector<PromisedWatermark> promised_watermarks;
 

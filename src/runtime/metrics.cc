@@ -10,8 +10,8 @@ namespace widecore {
 namespace {
 
 // Upper bounds of the exported buckets, in recorded units.
-constexpr std::array<uint64_t, 20> kBucketBounds = {
-    1,    2,    5,    10,   20,     50,     100,    200,     500,       750,
+constexpr std::array<uint64_t, 21> kBucketBounds = {
+    1,    2,    5,    10,   20,     50,     100,    150,     200,       500,       750,
     1000, 1500, 2000, 5000, 10'000, 20'000, 50'000, 100'000, 1'000'000, 10'000'000};
 
 struct RenderedFamily {

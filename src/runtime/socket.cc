@@ -90,6 +90,10 @@ void Socket::consume_input(size_t size) {
   stream_->consumed_bytes_ += size;
 }
 
+size_t Socket::get_unconsumed_bytes() const {
+  return stream_->get_input_size() + stream_->staged_input_.size();
+}
+
 void Socket::set_batching_intervals(BatchingIntervals intervals) {
   stream_->set_batching_intervals(intervals);
 }

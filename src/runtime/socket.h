@@ -84,6 +84,8 @@ class Socket {
   // The unconsumed input. Its bytes, consumed or not, stay valid until the next wait_for_input().
   Bytes get_input() const;
   void consume_input(size_t size);
+  // The size of get_input(), and of what has been received behind it.
+  size_t get_unconsumed_bytes() const;
 
   // Call it before the first wait_for_input(). By default both intervals are zero.
   void set_batching_intervals(BatchingIntervals intervals);

@@ -53,6 +53,7 @@ struct Configuration {
 
   std::chrono::milliseconds read_timeout_ms{2000};
   std::chrono::milliseconds write_timeout_ms{2000};
+  std::chrono::milliseconds max_queue_delay_ms{50};
   std::chrono::milliseconds drain_timeout_ms{10'000};
   std::chrono::seconds purge_margin_s{300};
   uint32_t max_connections = 30'000;

@@ -41,9 +41,13 @@ Task<> CqlConnection::serve_frames() {
 
 Task<> CqlConnection::read_frames() {
   const MonotonicTime handshake_deadline = get_client_deadline();
-  while (co_await socket_.wait_for_input(
-      kFrameHeaderSize, phase_ == Phase::ready ? kNoDeadline : handshake_deadline)) {
-    const MonotonicTime arrival_time = get_cached_time();
+  while (true) {
+    const MonotonicTime poll_time = get_cached_time();
+    if (!co_await socket_.wait_for_input(
+            kFrameHeaderSize, phase_ == Phase::ready ? kNoDeadline : handshake_deadline)) {
+      co_return;
+    }
+    record_input(/*has_waited=*/get_cached_time() != poll_time);
     co_await wait_for_admission_turn();
     const FrameHeader header = protocol::decode_frame_header(socket_.get_input());
     if (const Result<> validity = check_header(header); !validity) [[unlikely]] {
@@ -54,12 +58,21 @@ Task<> CqlConnection::read_frames() {
       large_frame_permit = co_await server_.large_frame_memory_.acquire(header.body_size);
     }
     const size_t frame_size = kFrameHeaderSize + header.body_size;
-    if (!co_await socket_.wait_for_input(frame_size, get_client_deadline())) co_return;
+    if (socket_.get_input().size() < frame_size) [[unlikely]] {
+      const MonotonicTime wait_start = get_cached_time();
+      if (!co_await socket_.wait_for_input(frame_size, get_client_deadline())) co_return;
+      record_input(/*has_waited=*/get_cached_time() != wait_start);
+    }
     if (socket_.get_unsent_bytes() > kMaxUnsentBytes) [[unlikely]] {
+      arrivals_ = {};  // The time that a client takes to read is no sign of overload.
       if (!co_await socket_.drain_output(kMaxUnsentBytes / 2, get_client_deadline())) {
         co_return socket_.close();
       }
+      record_input(/*has_waited=*/true);
     }
+    const MonotonicTime arrival_time = arrivals_.consume_frame(frame_size);
+    if (try_shed_request(header, arrival_time)) [[unlikely]]
+      continue;
 
     const Bytes body = socket_.get_input().substr(kFrameHeaderSize, header.body_size);
     const size_t cost = get_request_cost(header.flags & protocol::kCompressedFlag
@@ -85,6 +98,51 @@ Task<> CqlConnection::read_frames() {
     }
     co_await yield_if_needed();
   }
+}
+
+void CqlConnection::record_input(bool has_waited) {
+  arrivals_.record_input(socket_.get_unconsumed_bytes(), get_cached_time(), has_waited);
+}
+
+bool CqlConnection::try_shed_request(const FrameHeader& header, MonotonicTime arrival_time) {
+  const MonotonicTime now = get_cached_time();
+  const Duration delay = now - arrival_time;
+  if (phase_ != Phase::ready ||
+      (header.opcode != Opcode::execute && header.opcode != Opcode::query &&
+       header.opcode != Opcode::batch)) {
+    return false;
+  }
+  server_.metrics_.queue_delay.record_value(to_microseconds(delay));
+  const bool is_admitted = server_.overload_detector_.admit_request(delay, now);
+  Bytes rejection;
+  if (server_.overload_detector_.should_shed_hot_key(now)) [[unlikely]] {
+    rejection = find_hot_key_rejection(header);
+  }
+  if (rejection.empty()) [[likely]] {
+    if (is_admitted) [[likely]]
+      return false;
+    server_.metrics_.shed_requests.increment();
+    rejection = server_.rejection_frames_.get_overloaded_frame();
+  }
+  server_.metrics_.request_errors.increment();
+  protocol::append_frame_copy(socket_.get_output(), header.stream, rejection);
+  socket_.consume_input(kFrameHeaderSize + header.body_size);
+  return true;
+}
+
+// The coordinator rejects the other forms of request.
+Bytes CqlConnection::find_hot_key_rejection(const FrameHeader& header) {
+  protocol::ExecuteRequest request;
+  if (header.opcode != Opcode::execute || header.flags != 0 ||
+      !protocol::decode_request(socket_.get_input().substr(kFrameHeaderSize, header.body_size),
+                                request)) {
+    return {};
+  }
+  const std::optional<protocol::OperationKind> operation =
+      server_.processor_.try_reject_hot_key(request);
+  if (!operation) return {};
+  return server_.rejection_frames_.get_rate_limit_frame(*operation,
+                                                        startup_options_.accepts_rate_limit_error);
 }
 
 size_t CqlConnection::get_max_body_size() const {
@@ -235,14 +293,16 @@ void CqlConnection::send_result(int16_t stream, const cql::Response& response) {
   const size_t size = response.body.size();
   average_response_size_ = (average_response_size_ * 7 + size) / 8;
   const bool has_warnings = !response.warnings.empty();
-  const bool is_compressed = startup_options_.uses_lz4 && !has_warnings &&
+  const bool has_hint = response.is_partition_hot && startup_options_.accepts_hot_key_hint;
+  const bool is_compressed = startup_options_.uses_lz4 && !has_warnings && !has_hint &&
                              size >= kMinCompressedSize && size <= kMaxCompressedSize;
   ByteBuffer& output = socket_.get_output();
-  const size_t offset =
-      protocol::begin_response_frame(output, stream, Opcode::result,
-                                     (has_warnings ? protocol::kWarningFlag : 0) |
-                                         (is_compressed ? protocol::kCompressedFlag : 0));
+  const size_t offset = protocol::begin_response_frame(
+      output, stream, Opcode::result,
+      (has_warnings ? protocol::kWarningFlag : 0) | (has_hint ? protocol::kCustomPayloadFlag : 0) |
+          (is_compressed ? protocol::kCompressedFlag : 0));
   if (has_warnings) protocol::append_string_list(output, response.warnings);
+  if (has_hint) protocol::append_custom_payload(output, protocol::kHotKeyPayloadKey, "");
   if (is_compressed) {
     protocol::compress_body(response.body, output);
   } else {

@@ -18,6 +18,8 @@ class CqlConnection {
   // Closes the connection unless a response is outstanding or unsent.
   void close_if_idle();
 
+  size_t estimate_queued_request_count() const { return arrivals_.estimate_frame_count(); }
+
   size_t index_in_server = 0;
 
  private:
@@ -30,6 +32,11 @@ class CqlConnection {
   };
 
   Task<> read_frames();
+  void record_input(bool has_waited);
+  // Consumes the next frame, which is complete, if the core is overloaded and it is a request.
+  bool try_shed_request(const protocol::FrameHeader& header, MonotonicTime arrival_time);
+  // Returns the response if the next frame is a request for a partition that is being shed.
+  Bytes find_hot_key_rejection(const protocol::FrameHeader& header);
   size_t get_max_body_size() const;
   // Errors: protocol_error: the frame boundaries are unknown from here on.
   Result<> check_header(const protocol::FrameHeader& header) const;
@@ -51,6 +58,7 @@ class CqlConnection {
 
   CqlServer& server_;
   Socket socket_;
+  ArrivalLog arrivals_;
   cql::Session session_;
   Phase phase_ = Phase::awaiting_startup;
   // Verified after its frame has released its request memory, so that logins cannot starve

@@ -22,6 +22,10 @@ CqlServer::Metrics::Metrics()
     : read_latency(register_latency_histogram("read")),
       write_latency(register_latency_histogram("write")),
       other_latency(register_latency_histogram("other")),
+      queue_delay(register_histogram("widecore_cql_queue_delay_seconds",
+                                     "Time from the arrival of a CQL request to its admission.")),
+      shed_requests(register_counter("widecore_cql_shed_requests_total",
+                                     "Requests rejected because of their queueing delay.")),
       request_errors(register_counter("widecore_cql_errors_total", "CQL error responses.")),
       protocol_errors(register_counter("widecore_cql_protocol_errors_total",
                                        "Malformed or unexpected CQL frames.")),
@@ -34,7 +38,8 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterServi
       cluster_(cluster),
       options_(options),
       request_memory_(options.request_memory_bytes),
-      large_frame_memory_(options.max_frame_size) {
+      large_frame_memory_(options.max_frame_size),
+      overload_detector_(options.max_queue_delay, [this] { return count_queued_requests(); }) {
   register_metric_function("widecore_cql_connections", "Open CQL connections.",
                            [this] { return connections_.size(); });
   register_metric_function("widecore_cql_requests_in_flight", "CQL requests being executed.",
@@ -71,6 +76,14 @@ Task<> CqlServer::close_connections(MonotonicTime deadline) {
   }
 }
 
+size_t CqlServer::count_queued_requests() const {
+  size_t count = 0;
+  for (const CqlConnection* connection : connections_) {
+    count += connection->estimate_queued_request_count();
+  }
+  return count;
+}
+
 std::unique_ptr<CqlServer::RequestState> CqlServer::acquire_request_state() {
   if (free_request_states_.empty()) return std::make_unique<RequestState>();
   std::unique_ptr<RequestState> state = std::move(free_request_states_.back());
@@ -87,6 +100,7 @@ void CqlServer::release_request_state(std::unique_ptr<RequestState> state) {
   state->large_frame_permit.release();
   state->response.body.clear();
   state->response.warnings.clear();
+  state->response.is_partition_hot = false;
   state->response.error_context.operation = protocol::OperationKind::other;
   free_request_states_.push_back(std::move(state));
 }

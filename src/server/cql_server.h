@@ -8,6 +8,8 @@
 #include "protocol/handshake.h"
 #include "runtime/metrics.h"
 #include "runtime/socket.h"
+#include "server/overload_detector.h"
+#include "server/rejection_frames.h"
 #include "server/slow_request_log.h"
 
 namespace widecore::security {
@@ -31,7 +33,9 @@ struct CqlServerOptions {
   size_t request_memory_bytes = 32_MiB;
   // The largest frame body, before and after decompression.
   size_t max_frame_size = 16_MiB;
-  Duration batching_interval = 500us;      // See BatchingIntervals.
+  Duration batching_interval = 500us;  // See BatchingIntervals.
+  // See OverloadDetector.
+  Duration max_queue_delay = 50ms;
   Authenticator* authenticator = nullptr;  // Null: clients need not log in.
   security::TlsContext* tls = nullptr;     // Null: plaintext.
   Duration slow_request_threshold{};
@@ -48,6 +52,8 @@ class CqlServer {
   Task<> serve_connection(AcceptedConnection accepted);
   // Sends `event` to the connections that registered for its type.
   void publish_event(const protocol::ServerEvent& event);
+
+  const OverloadDetector& get_overload_detector() const { return overload_detector_; }
 
   // Answers all further requests with IsBootstrapping, which every driver retries on another node,
   // and waits for those in flight.
@@ -74,11 +80,14 @@ class CqlServer {
     Histogram& read_latency;
     Histogram& write_latency;
     Histogram& other_latency;
+    Histogram& queue_delay;
+    Counter& shed_requests;
     Counter& request_errors;
     Counter& protocol_errors;
     Counter& admission_waits;
   };
 
+  size_t count_queued_requests() const;
   std::unique_ptr<RequestState> acquire_request_state();
   void release_request_state(std::unique_ptr<RequestState> state);
 
@@ -92,6 +101,8 @@ class CqlServer {
   std::vector<std::unique_ptr<RequestState>> free_request_states_;
   std::vector<CqlConnection*> connections_;  // Each connection knows its index.
   WaitGroup requests_in_flight_;
+  OverloadDetector overload_detector_;
+  const RejectionFrames rejection_frames_;
   bool is_draining_ = false;
   Metrics metrics_;
   SlowRequestLog slow_requests_{cluster_, options_.slow_request_threshold};

@@ -143,9 +143,14 @@ void create_client_services(CoreServices& services, const Configuration& configu
           .request_memory_bytes = request_memory_bytes,
           .max_frame_size = std::min(configuration.max_frame_size.bytes, request_memory_bytes),
           .batching_interval = configuration.cql_batching_interval_us * 1us,
+          .max_queue_delay = configuration.max_queue_delay_ms,
           .authenticator = services.security->authenticator.get(),
           .tls = configuration.cql_tls ? services.security->tls.get() : nullptr,
           .slow_request_threshold = configuration.slow_request_threshold_ms});
+  services.coordinator->set_overload_probe(
+      [&detector = services.cql_server->get_overload_detector()] {
+        return detector.should_shed_hot_key(get_cached_time());
+      });
   publish_cluster_events(cluster, *services.cql_server);
 }
 
@@ -369,6 +374,7 @@ Task<> Node::drain() {
   state_ = NodeState::draining;
   co_await drain_requests();
   co_await get_services().cluster->announce_liveness(cluster::Liveness::down);
+  co_await run_on_all_cores([&] { return get_services().store->save_cache_keys(); });
   co_await sleep_for(kDrainGracePeriod);
   const MonotonicTime close_deadline = get_monotonic_time() + kDrainGracePeriod;
   co_await run_on_all_cores(

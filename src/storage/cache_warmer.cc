@@ -56,6 +56,7 @@ Task<> CacheWarmer::load_partitions(ByteReader& keys) {
 }
 
 Task<> CacheWarmer::save_keys() {
+  const Semaphore::Permit permit = co_await save_mutex_.acquire();
   std::array<ByteBuffer, CachePolicy::kMaxReadCount + 1> items_by_read_count;
   co_await cache_.visit_partitions([&](const RowCache::PartitionUse& use) {
     ByteBuffer& items = items_by_read_count[use.read_count];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/clock.h"
+#include "runtime/synchronization.h"
 #include "storage/memory/row_cache.h"
 
 namespace widecore::storage {
@@ -17,16 +18,17 @@ class CacheWarmer {
 
   // Loads the saved keys, and then saves them every `save_interval`. Never returns.
   Task<> run_loop(Duration save_interval);
+  Task<> save_keys();
 
  private:
   Task<> load_saved_keys();
   Task<> load_partitions(ByteReader& keys);
-  Task<> save_keys();
 
   Store& store_;
   const RowCache& cache_;
   const std::string path_;
   const size_t max_file_bytes_;
+  Semaphore save_mutex_{1};
 };
 
 }  // namespace widecore::storage

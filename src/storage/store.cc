@@ -401,6 +401,10 @@ Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, Lost
 
 Task<Result<>> Store::flush_memtables() { return components_.flusher.flush_memtables(); }
 
+Task<> Store::save_cache_keys() {
+  return run_in_class(SchedulingClass::flush, components_.cache_warmer.save_keys());
+}
+
 Task<Result<>> Store::compact_sstables() {
   CO_RETURN_IF_ERROR(co_await flush_memtables());
   co_return co_await components_.tree->compact_all();

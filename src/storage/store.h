@@ -85,6 +85,8 @@ class Store {
 
   // Completes when every write that was durable at the call is in an SSTable.
   Task<Result<>> flush_memtables();
+  // Saves the keys that the next start loads into the cache. It also happens periodically.
+  Task<> save_cache_keys();
   // Flushes, then merges all SSTables into one run, and purges.
   Task<Result<>> compact_sstables();
   // Discards the present and future data of each table below `next_table_id` that is not in

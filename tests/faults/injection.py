@@ -1,5 +1,6 @@
 """Faults of processes, links and disks. Links and mounts need the `private_namespaces` fixture."""
 
+import ctypes
 import errno
 import os
 import shutil
@@ -13,6 +14,8 @@ from harness.cluster import Node, wait_until
 
 TOOL_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 IS_IN_USER_NAMESPACE = Path("/proc/self/uid_map").read_text().split()[2] == "1"
+CLONE_NEWNS = 0x0002_0000
+CLONE_NEWNET = 0x4000_0000
 
 
 def run_tool(*command: object, input_text: str | None = None) -> None:
@@ -20,6 +23,15 @@ def run_tool(*command: object, input_text: str | None = None) -> None:
     subprocess.run(
         list(map(str, command)), input=input_text, text=True, env=environment, check=True
     )
+
+
+def enter_private_namespaces() -> None:
+    """Keeps the packet filters and mounts of this process and its children from the machine's."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
+        reason = os.strerror(ctypes.get_errno())
+        raise OSError(f"cannot create namespaces ({reason}); run under 'unshare --map-root-user'")
+    run_tool("mount", "--make-rprivate", "/")
+    run_tool("ip", "link", "set", "lo", "up")
 
 
 def kill_nodes(nodes: Sequence[Node]) -> None:

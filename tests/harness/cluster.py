@@ -159,6 +159,15 @@ class LocalCluster:
         """Returns when the node serves."""
         self.run_cluster_command("start-node", "--node", node.number, *arguments)
 
+    def stop_node_safely(self, node: Node) -> None:
+        """Waits until the other nodes can serve without `node`, then drains it with SIGTERM."""
+        wait_until(
+            lambda: node.run_admin_command("status")["is_safe_to_stop"],
+            f"it is safe to stop node {node.number}",
+        )
+        node.send_signal(signal.SIGTERM)
+        wait_until(lambda: not node.is_running(), f"node {node.number} has exited")
+
     def declare_node(self) -> Node:
         """Returns a further node, which is not started."""
         self.nodes.append(self._make_node(len(self.nodes) + 1))

@@ -51,6 +51,13 @@ def encode_string(text: str) -> bytes:
     return struct.pack(">H", len(text.encode())) + text.encode()
 
 
+def make_startup_frame(**options: str) -> Frame:
+    entries = {"CQL_VERSION": "3.0.0", **options}
+    body = struct.pack(">H", len(entries))
+    body += b"".join(encode_string(key) + encode_string(entries[key]) for key in entries)
+    return Frame(Opcode.STARTUP, body)
+
+
 def make_query_frame(text: str, stream: int = 0, level: str = "ONE") -> Frame:
     body = struct.pack(">i", len(text.encode())) + text.encode()
     body += struct.pack(">HB", CONSISTENCY_CODES[level], 0)
@@ -89,10 +96,7 @@ class RawConnection:
         return self.read_frame()
 
     def send_startup(self, expected: Opcode = Opcode.READY, /, **options: str) -> None:
-        entries = {"CQL_VERSION": "3.0.0", **options}
-        body = struct.pack(">H", len(entries))
-        body += b"".join(encode_string(key) + encode_string(entries[key]) for key in entries)
-        assert self.exchange_frame(Frame(Opcode.STARTUP, body)).opcode == expected
+        assert self.exchange_frame(make_startup_frame(**options)).opcode == expected
 
     def send_credentials(self, username: str, password: str) -> Frame:
         token = f"\0{username}\0{password}".encode()

@@ -3,14 +3,14 @@
 import random
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from dataclasses import replace
 
 import lz4.block
 import pytest
 
-from harness.cluster import SHARD_AWARE_PORT, LocalCluster
+from harness.cluster import SHARD_AWARE_PORT, ClusterOptions, LocalCluster
 from harness.frames import HEADER, Frame, Opcode, RawConnection, encode_string, make_query_frame
 
 PROTOCOL_ERROR = 0x000A
@@ -125,7 +125,11 @@ def test_unknown_statement_id_is_reported_as_unprepared(address: str) -> None:
         assert response.body.endswith(statement_id)
 
 
-def test_pipelined_requests_are_all_answered(address: str) -> None:
+def test_pipelined_requests_are_all_answered_without_shedding(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    options = ClusterOptions(node_count=1, settings={"max_queue_delay_ms": 0})
+    address = start_cluster(options).nodes[0].address
     streams = range(20_000)
     requests = b"".join(
         make_query_frame("SELECT * FROM system.local", stream).encode() for stream in streams

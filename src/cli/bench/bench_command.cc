@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "cli/bench/benchmark.h"
+#include "cli/bench/timeline.h"
 #include "runtime/runtime.h"
 #include "security/secrets.h"
 #include "server/setting_values.h"
@@ -39,6 +40,14 @@ Result<> apply_workload_defaults(BenchOptions& options) {
     return make_error(ErrorCode::invalid_argument, "--cpus lists {} CPUs, but --threads is {}",
                       options.cpus.size(), options.thread_count);
   }
+  if (options.prints_timeline && options.rate == 0) {
+    return make_error(ErrorCode::invalid_argument, "--timeline requires --rate");
+  }
+  for (const bench::ExtraTraffic& traffic : options.extra_traffic) {
+    if (traffic.user.value_or(0) < options.dataset.user_count) continue;
+    return make_error(ErrorCode::invalid_argument, "--extra-traffic has user {}, but --users is {}",
+                      *traffic.user, options.dataset.user_count);
+  }
   if (options.dataset.min_value_bytes > options.dataset.max_value_bytes) {
     return make_error(ErrorCode::invalid_argument,
                       "--min-value-bytes {} exceeds --max-value-bytes {}",
@@ -60,6 +69,7 @@ Task<int> run_benchmark(const BenchOptions& options) {
     log_error("{}", result.error().message);
     co_return 1;
   }
+  if (options.prints_timeline) co_return 0;
   fmt::print("{}", options.prints_json ? bench::format_result_json(options, *result)
                                        : bench::format_result_text(options, *result));
   co_return 0;
@@ -184,6 +194,26 @@ void add_measurement_options(CLI::App& command, BenchOptions& options) {
   command.add_flag("--json", options.prints_json, "Print the result as one line of JSON");
 }
 
+void add_timeline_options(CLI::App& command, BenchOptions& options) {
+  CLI::Option* const timeline =
+      command.add_flag("--timeline", options.prints_timeline,
+                       "Run once without warm-up, and print JSON each second");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--extra-traffic",
+          [&options](const std::vector<std::string>& texts) {
+            for (const std::string& text : texts) {
+              Result<bench::ExtraTraffic> traffic = bench::parse_extra_traffic(text);
+              if (!traffic) throw CLI::ValidationError("--extra-traffic", traffic.error().message);
+              options.extra_traffic.push_back(std::move(*traffic));
+            }
+          },
+          "JSON with name, rate, duration_seconds and optionally start_second, write_fraction, "
+          "user")
+      ->allow_extra_args(false)
+      ->needs(timeline);
+}
+
 void add_client_options(CLI::App& command, BenchOptions& options) {
   client::SessionOptions& session = options.session;
   command.add_option("--hosts", session.hosts, "Contact points, separated by commas")
@@ -221,9 +251,15 @@ void add_client_options(CLI::App& command, BenchOptions& options) {
       "--stock-routing",
       [&session] {
         session.prefers_one_replica = false;
+        session.spreads_hot_keys = false;
         session.min_hedge_delay.reset();
       },
       "Send to a random replica and never hedge, as stock drivers do");
+  command.add_flag_callback(
+      "--no-spreading", [&session] { session.spreads_hot_keys = false; },
+      "Send all reads of a hot key to one core");
+  command.add_flag("--idempotent-writes", options.has_idempotent_writes,
+                   "Let the client hedge and retry writes");
 }
 
 }  // namespace
@@ -240,6 +276,7 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   add_data_options(command, *options);
   add_traffic_options(command, *options);
   add_measurement_options(command, *options);
+  add_timeline_options(command, *options);
   command.callback([options, &exit_code] {
     const Result<int> status = run_bench_command(*options);
     if (!status) log_error("{}", status.error().message);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/logging.h"
+#include "cli/bench/timeline.h"
 #include "runtime/cross_core.h"
 
 namespace widecore::cli::bench {
@@ -188,6 +189,10 @@ Task<Result<BenchResult>> Benchmark::run_workload() {
   co_await wait_for_compaction();
   if (options_.warms_cache && !options_.skips_cache_warmup)
     CO_RETURN_IF_ERROR(co_await verify_users(options_.dataset.user_count));
+  if (options_.prints_timeline) {
+    CO_RETURN_IF_ERROR(co_await run_timeline(options_, generators_));
+    co_return BenchResult();
+  }
   if (options_.warmup_seconds != 0) {
     const RunResult warmup = co_await run_traffic(
         options_.rate != 0 ? options_.rate : options_.start_rate, options_.warmup_seconds, true);

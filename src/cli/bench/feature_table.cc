@@ -69,7 +69,8 @@ FeatureTable::FeatureTable(const BenchOptions& options, const Dataset& dataset,
       tracker_(tracker),
       session_(std::move(session)),
       request_options_{.consistency = options.consistency,
-                       .timeout = std::chrono::milliseconds(options.timeout_ms)},
+                       .timeout = std::chrono::milliseconds(options.timeout_ms),
+                       .is_idempotent = options.has_idempotent_writes},
       load_options_{.consistency = ConsistencyLevel::quorum, .timeout = kSetupTimeout} {}
 
 Task<Result<std::unique_ptr<FeatureTable>>> FeatureTable::open(const BenchOptions& options,

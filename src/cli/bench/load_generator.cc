@@ -88,12 +88,13 @@ Task<Result<>> LoadGenerator::verify_users(UserId first_user, UserId end_user) {
   });
 }
 
-ReadRequest LoadGenerator::draw_read(Random& random) const {
+ReadRequest LoadGenerator::draw_read(const TrafficPhase& phase, Random& random) const {
   const TrafficOptions& traffic = options_.traffic;
   ReadRequest request;
   request.user = random.draw_bool(traffic.unknown_user_fraction)
                      ? kUnknownUserCount + random.draw_below(kUnknownUserCount)
                      : read_users_.draw_index(random);
+  if (phase.user) request.user = *phase.user;
   const double choice = random.draw_fraction() * (traffic.newest_weight + traffic.history_weight +
                                                   traffic.first_rows_weight);
   if (choice < traffic.history_weight) {
@@ -105,34 +106,39 @@ ReadRequest LoadGenerator::draw_read(Random& random) const {
   return request;
 }
 
-void LoadGenerator::record_outcome(bool is_read, MonotonicTime intended_time, const Error* error) {
-  Duration latency = get_monotonic_time() - intended_time;
-  SecondCounts& second = statistics_.seconds[(intended_time - start_time_) / 1s];
+void LoadGenerator::record_outcome(const TrafficPhase& phase, OperationOutcome outcome) {
+  const bool is_read = outcome.is_read;
+  const Error* const error = outcome.error;
+  outcome.latency = get_monotonic_time() - outcome.intended_time;
+  const double budget_ms = is_read ? options_.read_budget_ms : options_.write_budget_ms;
+  outcome.is_late = error != nullptr || to_seconds(outcome.latency) * 1000 > budget_ms;
+  if (phase.observe_outcome) return phase.observe_outcome(outcome);
+
+  statistics_.seconds[(outcome.intended_time - phase.start_time) / 1s].record_operation(
+      is_read, outcome.is_late, error != nullptr);
   if (error != nullptr) {
-    latency = std::max<Duration>(latency, std::chrono::milliseconds(options_.timeout_ms));
-    ++second.error_count;
+    outcome.latency =
+        std::max<Duration>(outcome.latency, std::chrono::milliseconds(options_.timeout_ms));
     ++statistics_.error_counts[error->code];
     if (statistics_.first_error.empty()) statistics_.first_error = error->message;
   }
-  const double budget_ms = is_read ? options_.read_budget_ms : options_.write_budget_ms;
-  const bool is_late = error != nullptr || to_seconds(latency) * 1000 > budget_ms;
-  (is_read ? statistics_.read_latency : statistics_.write_latency).record_value(latency.count());
-  ++(is_read ? second.read_count : second.write_count);
-  (is_read ? second.late_read_count : second.late_write_count) += is_late;
+  (is_read ? statistics_.read_latency : statistics_.write_latency)
+      .record_value(outcome.latency.count());
+  if (outcome.wrong_answer != nullptr && statistics_.wrong_answer_count++ == 0)
+    statistics_.first_wrong_answer = outcome.wrong_answer->message;
 }
 
-Task<> LoadGenerator::run_read(ReadRequest request, MonotonicTime intended_time) {
+Task<> LoadGenerator::run_read(const TrafficPhase& phase, ReadRequest request,
+                               MonotonicTime intended_time) {
   const AnswerChecker checker(dataset_, tracker_, request, freshness_);
   const Result<client::ResultSet> rows = co_await table_->read_rows(request);
-  record_outcome(true, intended_time, rows ? nullptr : &rows.error());
-  if (!rows) co_return;
-  if (const Result<> check = checker.check_rows(*rows); !check) {
-    if (statistics_.wrong_answer_count++ == 0)
-      statistics_.first_wrong_answer = check.error().message;
-  }
+  const Result<> check = rows ? checker.check_rows(*rows) : Result<>();
+  record_outcome(phase, {request.user, /*is_read=*/true, intended_time,
+                         rows ? nullptr : &rows.error(), check ? nullptr : &check.error()});
 }
 
-Task<> LoadGenerator::run_write(UserId user, uint32_t feature, MonotonicTime intended_time) {
+Task<> LoadGenerator::run_write(const TrafficPhase& phase, UserId user, uint32_t feature,
+                                MonotonicTime intended_time) {
   const size_t feature_index = dataset_.get_feature_index(user, feature);
   const EventTime time = tracker_.begin_write(feature_index);
   if (dataset_.get_feature_kind(user, feature) == FeatureKind::expiring) {
@@ -140,16 +146,22 @@ Task<> LoadGenerator::run_write(UserId user, uint32_t feature, MonotonicTime int
   }
   const Result<client::ResultSet> result = co_await table_->write_row(user, feature, time);
   if (result) tracker_.acknowledge_write(feature_index, time);
-  record_outcome(false, intended_time, result ? nullptr : &result.error());
+  record_outcome(phase,
+                 {user, /*is_read=*/false, intended_time, result ? nullptr : &result.error()});
 }
 
-Task<> LoadGenerator::run_operation(bool is_read, Random& random, MonotonicTime intended_time) {
-  if (is_read) return run_read(draw_read(random), intended_time);
-  const UserId user = write_users_.draw_index(random);
-  return run_write(user, random.draw_below(dataset_.get_feature_count(user)), intended_time);
+bool LoadGenerator::draw_is_read(const TrafficPhase& phase, Random& random) const {
+  return !random.draw_bool(phase.write_fraction.value_or(options_.traffic.write_fraction));
 }
 
-Task<> LoadGenerator::run_open_loop(TrafficPhase phase, Random& random) {
+Task<> LoadGenerator::run_operation(const TrafficPhase& phase, bool is_read, Random& random,
+                                    MonotonicTime intended_time) {
+  if (is_read) return run_read(phase, draw_read(phase, random), intended_time);
+  const UserId user = phase.user ? *phase.user : write_users_.draw_index(random);
+  return run_write(phase, user, random.draw_below(dataset_.get_feature_count(user)), intended_time);
+}
+
+Task<> LoadGenerator::run_open_loop(const TrafficPhase& phase, Random& random) {
   const Error rejection{ErrorCode::overloaded, "the generator has too many requests in flight"};
   WaitGroup operations;
   double offset_seconds = 0;
@@ -157,36 +169,40 @@ Task<> LoadGenerator::run_open_loop(TrafficPhase phase, Random& random) {
     offset_seconds -= std::log(1 - random.draw_fraction()) / phase.rate;
     const Duration offset(static_cast<int64_t>(offset_seconds * 1e9));
     if (offset >= std::chrono::seconds(phase.duration_seconds)) break;
-    const MonotonicTime intended_time = start_time_ + offset;
+    const MonotonicTime intended_time = phase.start_time + offset;
     if (intended_time > get_monotonic_time()) co_await sleep_until(intended_time);
     co_await yield_if_needed();
     statistics_.send_delay.record_value(
         std::max(get_monotonic_time() - intended_time, Duration()).count());
-    const bool is_read = !random.draw_bool(options_.traffic.write_fraction);
+    const bool is_read = draw_is_read(phase, random);
     if (operations.get_pending_count() >= kMaxInFlightCount) {
-      record_outcome(is_read, intended_time, &rejection);
+      record_outcome(phase, {phase.user.value_or(0), is_read, intended_time, &rejection});
     } else {
-      operations.spawn(run_operation(is_read, random, intended_time));
+      operations.spawn(run_operation(phase, is_read, random, intended_time));
     }
   }
   co_await operations.wait();
 }
 
-Task<> LoadGenerator::run_closed_loop(TrafficPhase phase, Random& random) {
-  const MonotonicTime end_time = start_time_ + std::chrono::seconds(phase.duration_seconds);
-  for (auto now = std::max(start_time_, get_monotonic_time()); now < end_time;
+Task<> LoadGenerator::run_closed_loop(const TrafficPhase& phase, Random& random) {
+  const MonotonicTime end_time = phase.start_time + std::chrono::seconds(phase.duration_seconds);
+  for (auto now = std::max(phase.start_time, get_monotonic_time()); now < end_time;
        now = get_monotonic_time()) {
-    co_await run_operation(!random.draw_bool(options_.traffic.write_fraction), random, now);
+    co_await run_operation(phase, draw_is_read(phase, random), random, now);
     co_await yield_if_needed();
   }
+}
+
+Task<> LoadGenerator::run_observed_traffic(TrafficPhase phase) {
+  Random random(mix_bits(phase.seed) + get_core_id());
+  co_await run_open_loop(phase, random);
 }
 
 Task<> LoadGenerator::run_traffic(TrafficPhase phase) {
   statistics_ = {};
   statistics_.seconds.resize(phase.duration_seconds);
-  start_time_ = phase.start_time;
   Random random(mix_bits(phase.seed) + get_core_id());
-  co_await sleep_until(start_time_);
+  co_await sleep_until(phase.start_time);
   const double initial_busy_seconds = get_metric_value(kBusySecondsMetric);
   WaitGroup loops;
   if (phase.concurrency == 0) loops.spawn(run_open_loop(phase, random));

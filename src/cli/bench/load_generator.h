@@ -8,12 +8,26 @@
 
 namespace widecore::cli::bench {
 
+struct OperationOutcome {
+  UserId user = 0;
+  bool is_read = false;
+  MonotonicTime intended_time;
+  const Error* error = nullptr;
+  const Error* wrong_answer = nullptr;
+  Duration latency{};
+  bool is_late = false;  // Also if it failed.
+};
+
 struct TrafficPhase {
   double rate = 0;           // Operations per second of this thread.
   uint32_t concurrency = 0;  // If not 0, this thread's operations in flight; replaces `rate`.
   MonotonicTime start_time;
   uint32_t duration_seconds = 0;
   uint64_t seed = 0;
+  std::optional<double> write_fraction;  // The default is that of the options.
+  std::optional<UserId> user;            // If set, all operations are for this user.
+  // If set, it replaces the generator's statistics.
+  std::function<void(const OperationOutcome&)> observe_outcome;
 };
 
 // Generates one thread's share of the load. Ownership: the core that created it.
@@ -37,18 +51,23 @@ class LoadGenerator {
   // Sends operations at Poisson arrival times, whatever is outstanding, or in a closed loop. Awaits
   // them all.
   Task<> run_traffic(TrafficPhase phase);
+  // An open loop that reports to `phase.observe_outcome`. Several may run concurrently.
+  Task<> run_observed_traffic(TrafficPhase phase);
 
  private:
   using UserFunction = std::function<Task<Result<>>(UserId)>;
 
   Task<Result<>> process_users(UserId first_user, UserId end_user, UserFunction function);
-  Task<> run_open_loop(TrafficPhase phase, Random& random);
-  Task<> run_closed_loop(TrafficPhase phase, Random& random);
-  Task<> run_operation(bool is_read, Random& random, MonotonicTime intended_time);
-  ReadRequest draw_read(Random& random) const;
-  Task<> run_read(ReadRequest request, MonotonicTime intended_time);
-  Task<> run_write(UserId user, uint32_t feature, MonotonicTime intended_time);
-  void record_outcome(bool is_read, MonotonicTime intended_time, const Error* error);
+  Task<> run_open_loop(const TrafficPhase& phase, Random& random);
+  Task<> run_closed_loop(const TrafficPhase& phase, Random& random);
+  bool draw_is_read(const TrafficPhase& phase, Random& random) const;
+  Task<> run_operation(const TrafficPhase& phase, bool is_read, Random& random,
+                       MonotonicTime intended_time);
+  ReadRequest draw_read(const TrafficPhase& phase, Random& random) const;
+  Task<> run_read(const TrafficPhase& phase, ReadRequest request, MonotonicTime intended_time);
+  Task<> run_write(const TrafficPhase& phase, UserId user, uint32_t feature,
+                   MonotonicTime intended_time);
+  void record_outcome(const TrafficPhase& phase, OperationOutcome outcome);
 
   const BenchOptions& options_;
   const Dataset& dataset_;
@@ -57,7 +76,6 @@ class LoadGenerator {
   const Freshness freshness_;
   const ZipfDistribution read_users_;
   const ZipfDistribution write_users_;
-  MonotonicTime start_time_;
   RunStatistics statistics_;
   uint64_t finished_user_count_ = 0;
 };

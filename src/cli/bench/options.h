@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,9 +43,20 @@ struct TrafficOptions {
   double write_skew = 0.5;
 };
 
+// Traffic that joins the workload's for part of a timeline.
+struct ExtraTraffic {
+  std::string name;
+  double rate = 0;  // Operations per second.
+  uint32_t start_second = 0;
+  uint32_t duration_seconds = 0;
+  std::optional<double> write_fraction;  // The default is the workload's.
+  std::optional<int64_t> user;           // If set, all operations are for this user.
+};
+
 struct BenchOptions {
   std::string workload;
   client::SessionOptions session;
+  bool has_idempotent_writes = false;
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
   std::string keyspace;
   uint32_t replication_factor = 3;
@@ -71,6 +83,8 @@ struct BenchOptions {
   uint32_t timeout_ms = 2000;
   uint16_t metrics_port = 9180;
   bool prints_json = false;
+  bool prints_timeline = false;
+  std::vector<ExtraTraffic> extra_traffic;
   std::string label;  // Names the system or variant in the JSON result.
 
   bool searches_rate() const { return rate == 0 && concurrency == 0; }

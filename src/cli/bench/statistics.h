@@ -17,6 +17,11 @@ struct SecondCounts {
   uint64_t late_write_count = 0;
   uint64_t error_count = 0;
 
+  void record_operation(bool is_read, bool is_late, bool has_failed) {
+    ++(is_read ? read_count : write_count);
+    (is_read ? late_read_count : late_write_count) += is_late;
+    error_count += has_failed;
+  }
   void add_counts(const SecondCounts& other);
   double get_late_read_fraction() const {
     return read_count ? 1.0 * late_read_count / read_count : 0;

@@ -54,6 +54,7 @@ class SelectExecution {
     command_ = make_command(keys_[0], ranges_);
     return read_partition(command_, trace_);
   }
+  bool is_partition_hot() const { return services_.coordinator.is_hot_key(command_.key); }
   Task<Result<>> read_all_partitions();
   Task<Result<>> continue_partition();
 
@@ -308,6 +309,7 @@ Task<Result<>> execute_select(ExecutionServices& services, StatementPointer stat
   if (execution.is_single_partition()) [[likely]] {
     const Result<ReadResult> result = co_await execution.read_single_partition();
     if (!result) co_return std::unexpected(result.error());
+    response.is_partition_hot = execution.is_partition_hot();
     CO_RETURN_IF_ERROR(execution.get_page().consume_result(*result));
     if (execution.get_page().needs_partition_rows()) {
       CO_RETURN_IF_ERROR(co_await execution.continue_partition());

@@ -103,7 +103,13 @@ class StatementCompiler {
   StatementPlan& plan_;
 };
 
-// Returns the marker of each partition key column, or nothing unless each has exactly one.
+const Restrictions& get_first_restrictions(const StatementPlan& plan) {
+  if (const auto* select = std::get_if<SelectPlan>(&plan.body)) return select->restrictions;
+  if (const auto* modification = std::get_if<ModificationPlan>(&plan.body))
+    return modification->restrictions;
+  return std::get<BatchPlan>(plan.body).modifications[0].restrictions;
+}
+
 std::vector<uint16_t> find_routing_markers(const Restrictions& restrictions) {
   std::vector<uint16_t> indexes;
   for (const Condition& condition : restrictions.partition_key) {
@@ -128,6 +134,8 @@ Result<StatementPlan> compile_statement(std::string_view text, std::string_view 
   if (std::ranges::count(plan.markers, nullptr, &BindMarker::table) > 0) {
     return make_invalid_error("the statement has a bind marker without a receiver");
   }
+  if (!plan.tables.empty())
+    plan.routing_markers = find_routing_markers(get_first_restrictions(plan));
   return plan;
 }
 
@@ -136,16 +144,9 @@ protocol::PreparedResult describe_plan(const StatementPlan& plan, Bytes statemen
   for (const BindMarker& marker : plan.markers) {
     result.bind_columns.push_back(make_column_spec(*marker.table, marker.name, marker.type));
   }
-  const Restrictions* restrictions = nullptr;
-  if (const auto* select = std::get_if<SelectPlan>(&plan.body)) {
+  if (const auto* select = std::get_if<SelectPlan>(&plan.body))
     result.result_columns = select->result_columns;
-    restrictions = &select->restrictions;
-  } else if (const auto* modification = std::get_if<ModificationPlan>(&plan.body)) {
-    restrictions = &modification->restrictions;
-  } else if (!plan.tables.empty()) {
-    restrictions = &std::get<BatchPlan>(plan.body).modifications[0].restrictions;
-  }
-  if (restrictions != nullptr) result.partition_key_indexes = find_routing_markers(*restrictions);
+  result.partition_key_indexes = plan.routing_markers;
   return result;
 }
 

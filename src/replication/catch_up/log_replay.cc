@@ -12,6 +12,8 @@ constexpr size_t kBatchBytes = 32_KiB;
 constexpr LogSequence kMaxBatchSpan = 4096;
 // A cursor is reopened for a longer jump, which skips whole segments.
 constexpr LogSequence kMaxCursorSkip = 65536;
+// The receiver of a backlog with more log records lets other replicas coordinate its reads.
+constexpr LogSequence kLargeBacklogSpan = 2048;
 constexpr Duration kBatchTimeout = 10s;
 
 struct ReplayRequest {
@@ -20,7 +22,8 @@ struct ReplayRequest {
   using Response = uint32_t;
 
   Bytes writes;  // Concatenated ReplicatedWrite encodings.
-  WIDECORE_FIELDS(writes)
+  bool has_large_backlog = false;
+  WIDECORE_FIELDS(writes, has_large_backlog)
 };
 
 // Tells whether sending a write again could succeed.
@@ -113,6 +116,7 @@ class BacklogSender {
                              peer_);
       }
       stream_id_ = context_.deliveries.get_replay_stream_id();
+      has_large_backlog_ = range->last - range->first > kLargeBacklogSpan;
       reader_.seek_to(range->first);
       CO_RETURN_IF_ERROR(co_await fill_batches(last, *range));
       std::vector<Task<Result<>>> calls;
@@ -215,7 +219,8 @@ class BacklogSender {
   Task<Result<>> send_batch(CoreId core, const CoreBatch& batch) {
     const cluster::NodeInfo& node = metadata_->get_node(peer_);
     const Result<uint32_t> refused_count = co_await context_.rpc.call(
-        {node.address, core}, ReplayRequest{batch.writes}, get_monotonic_time() + kBatchTimeout);
+        {node.address, core}, ReplayRequest{batch.writes, has_large_backlog_},
+        get_monotonic_time() + kBatchTimeout);
     // A call that failed may have been applied in part.
     context_.deliveries.add_report_recipient(context_.directory.get_remote_replica(peer_, core),
                                              stream_id_, batch.other_peers,
@@ -240,6 +245,7 @@ class BacklogSender {
   // The state of the current batch.
   std::shared_ptr<const cluster::ClusterMetadata> metadata_;
   StreamId stream_id_ = kNoStream;
+  bool has_large_backlog_ = false;
   std::map<CoreId, CoreBatch> batches_;
   ByteBuffer moved_writes_;
 };
@@ -249,6 +255,7 @@ class BacklogSender {
 void register_replay_handler(CoordinatorContext& context) {
   context.rpc.register_call_handler<ReplayRequest>(
       [&context](const rpc::Endpoint& /*source*/, ReplayRequest request) {
+        if (request.has_large_backlog) context.mark_behind();
         return store_replayed_writes(context, request.writes);
       });
 }

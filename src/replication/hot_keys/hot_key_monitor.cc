@@ -8,48 +8,31 @@ namespace {
 constexpr uint32_t kMeanSampleInterval = 16;
 constexpr Duration kWindow = 250ms;
 constexpr size_t kMaxHotKeyCount = 4;
-
-// A core is overloaded if most probes of a control period run this late. A single stall is not
-// enough.
-constexpr Duration kProbeInterval = 5ms;
-constexpr Duration kOverloadDelay = 1ms;
-constexpr uint32_t kProbesPerPeriod = 10;
+// A key is examined after each this many samples, since a core cannot queue a window's requests.
+constexpr uint32_t kPromotionSampleCount = 64;
+// Spreading divides a key's rate between its replicas, and it must then stay hot.
+constexpr double kHotRateHysteresis = 0.25;
 
 constexpr double kMinDominantShare = 0.3;
 // Without other traffic a key gets back-pressure instead, which suits a bulk load of one partition.
 constexpr double kMinProtectedRate = 200;
-constexpr double kMinLimitPerSecond = 5000;
-constexpr double kLimitDecreaseFactor = 0.7;
-constexpr double kLimitIncreaseFactor = 1.1;
 
 }  // namespace
 
-HotKeyMonitor::HotKeyMonitor(double hot_key_rate, std::function<bool()> has_backlog)
-    : hot_key_rate_(hot_key_rate),
-      has_backlog_(std::move(has_backlog)),
-      window_timer_([this] { close_window(); }),
-      probe_timer_([this] { probe_load(); }) {}
-
-std::vector<PartitionRate> HotKeyMonitor::list_top_partitions() const {
-  std::vector<PartitionRate> partitions = top_partitions_;
-  // The hot keys are a prefix of the list.
-  for (size_t index = 0; index < hot_keys_.size(); ++index) {
-    partitions[index].limit_per_second = hot_keys_[index].limit_per_second;
-  }
-  return partitions;
-}
+HotKeyMonitor::HotKeyMonitor(double hot_key_rate)
+    : hot_key_rate_(hot_key_rate), window_timer_([this] { close_window(); }) {}
 
 HotKeyMonitor::Verdict HotKeyMonitor::admit_request(HotKey& hot_key) {
-  ++hot_key.offered_count;
-  if (hot_key.limit_per_second) {
-    if (hot_key.credit < 1) {
-      rejected_requests_.increment();
-      return Verdict::rejected;
-    }
-    hot_key.credit -= 1;
-  }
-  ++hot_key.admitted_count;
-  return Verdict::hot;
+  if (!hot_key.is_dominant || !is_overloaded_()) return Verdict::hot;
+  ++hot_key.rejection_count;
+  rejected_requests_.increment();
+  return Verdict::rejected;
+}
+
+bool HotKeyMonitor::try_reject_request(const PartitionKey& key, bool is_write) {
+  const HotKey* const hot_key = find_hot_key(key.table_id, key.token);
+  return hot_key != nullptr && hot_key->is_dominant && is_overloaded_() &&
+         classify_request(key, is_write) == Verdict::rejected;
 }
 
 void HotKeyMonitor::sample_request(const PartitionKey& key, bool is_write) {
@@ -71,75 +54,63 @@ void HotKeyMonitor::sample_request(const PartitionKey& key, bool is_write) {
   }
   ++sample_count_;
   ++weights_[index];
-  ++(is_write ? candidates_[index].write_count : candidates_[index].read_count);
+  Candidate& candidate = candidates_[index];
+  ++(is_write ? candidate.write_count : candidate.read_count);
+  const uint32_t key_sample_count = candidate.read_count + candidate.write_count;
+  if (key_sample_count % kPromotionSampleCount == 0) promote_key(key, key_sample_count);
+}
+
+double HotKeyMonitor::compute_rate(uint32_t sample_count) const {
+  const Duration elapsed = std::max<Duration>(get_monotonic_time() - window_start_, 1ms);
+  return sample_count / to_seconds(elapsed) * kMeanSampleInterval;
+}
+
+bool HotKeyMonitor::is_dominant(double key_rate) const {
+  const double core_rate = compute_rate(sample_count_);
+  return key_rate >= kMinDominantShare * core_rate && core_rate - key_rate >= kMinProtectedRate;
+}
+
+void HotKeyMonitor::promote_key(const PartitionKey& key, uint32_t key_sample_count) {
+  const double rate = compute_rate(key_sample_count);
+  if (rate < hot_key_rate_) return;
+  HotKey* hot_key = find_hot_key(key.table_id, key.token);
+  if (hot_key == nullptr) {
+    // The window's end keeps the hottest ones.
+    if (hot_keys_.size() == kCandidateCount) return;
+    hot_key = &hot_keys_.emplace_back(key.table_id, key.token);
+  }
+  // One sample of another key early in a window would pass for a high rate.
+  hot_key->is_dominant |= is_dominant(rate) && sample_count_ - key_sample_count >= 4;
 }
 
 void HotKeyMonitor::close_window() {
-  const MonotonicTime now = get_monotonic_time();
-  const double rate_per_sample =
-      kMeanSampleInterval / to_seconds(now - std::exchange(window_start_, now));
-  const double core_rate = std::exchange(sample_count_, 0) * rate_per_sample;
   top_partitions_.clear();
   for (size_t index = 0; index < kCandidateCount; ++index) {
     if (std::exchange(weights_[index], 0) == 0) continue;
     Candidate& candidate = candidates_[index];
-    top_partitions_.push_back({candidate.table_id, tokens_[index], std::move(candidate.key),
-                               candidate.read_count * rate_per_sample,
-                               candidate.write_count * rate_per_sample});
+    const HotKey* const hot_key = find_hot_key(candidate.table_id, tokens_[index]);
+    top_partitions_.push_back(
+        {candidate.table_id, tokens_[index], std::move(candidate.key),
+         compute_rate(candidate.read_count), compute_rate(candidate.write_count),
+         hot_key == nullptr ? 0 : compute_rate(hot_key->rejection_count) / kMeanSampleInterval});
   }
   std::ranges::sort(top_partitions_, std::greater(), &PartitionRate::get_total_rate);
 
-  const std::vector<HotKey> previous_keys = std::exchange(hot_keys_, {});
+  std::vector<HotKey> hot_keys;
   for (const PartitionRate& partition : top_partitions_) {
+    const bool was_hot = find_hot_key(partition.table_id, partition.token) != nullptr;
     const double rate = partition.get_total_rate();
-    if (rate < hot_key_rate_ || hot_keys_.size() == kMaxHotKeyCount) break;
-    const auto previous = std::ranges::find_if(previous_keys, [&](const HotKey& hot_key) {
-      return hot_key.token == partition.token && hot_key.table_id == partition.table_id;
-    });
-    hot_keys_.push_back(
-        previous != previous_keys.end() ? *previous : HotKey{partition.table_id, partition.token});
-    hot_keys_.back().is_dominant =
-        rate >= kMinDominantShare * core_rate && core_rate - rate >= kMinProtectedRate;
+    if (rate < hot_key_rate_ * (was_hot ? kHotRateHysteresis : 1)) continue;
+    hot_keys.push_back(
+        {partition.table_id, partition.token, rate >= hot_key_rate_ && is_dominant(rate)});
+    if (hot_keys.size() == kMaxHotKeyCount) break;
   }
+  hot_keys_ = std::move(hot_keys);
   hot_key_count_.set_value(static_cast<int64_t>(hot_keys_.size()));
 
-  if (!top_partitions_.empty()) window_timer_.arm_at(now + kWindow);
-  if (hot_keys_.empty()) {
-    probe_timer_.cancel();
-  } else if (!probe_timer_.is_armed()) {
-    period_start_ = now;
-    probe_count_ = overloaded_probe_count_ = 0;
-    probe_timer_.arm_at(now + kProbeInterval);
-  }
-}
-
-void HotKeyMonitor::probe_load() {
-  const MonotonicTime now = get_monotonic_time();
-  const Duration delay = now - probe_timer_.get_deadline();
-  overloaded_probe_count_ += delay > kOverloadDelay || has_backlog_();
-  if (++probe_count_ == kProbesPerPeriod) {
-    adjust_limits(2 * overloaded_probe_count_ > kProbesPerPeriod,
-                  to_seconds(now - std::exchange(period_start_, now)));
-    probe_count_ = overloaded_probe_count_ = 0;
-  }
-  for (HotKey& hot_key : hot_keys_) {
-    hot_key.credit = hot_key.limit_per_second.value_or(0) * to_seconds(kProbeInterval + delay);
-  }
-  probe_timer_.arm_at(now + kProbeInterval);
-}
-
-void HotKeyMonitor::adjust_limits(bool is_overloaded, double period_seconds) {
-  for (HotKey& hot_key : hot_keys_) {
-    const double offered_rate = std::exchange(hot_key.offered_count, 0) / period_seconds;
-    const double admitted_rate = std::exchange(hot_key.admitted_count, 0) / period_seconds;
-    std::optional<double>& limit = hot_key.limit_per_second;
-    if (is_overloaded && hot_key.is_dominant) {
-      limit = std::max(kMinLimitPerSecond, kLimitDecreaseFactor * admitted_rate);
-    } else if (limit) {
-      *limit *= kLimitIncreaseFactor;
-      if (*limit > 2 * offered_rate) limit.reset();
-    }
-  }
+  sample_count_ = 0;
+  window_start_ = get_monotonic_time();
+  if (!top_partitions_.empty()) window_timer_.arm_at(window_start_ + kWindow);
 }
 
 }  // namespace widecore::replication

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,42 +11,48 @@
 
 namespace widecore::replication {
 
-// The estimated recent request rates of one partition on one core, rejected requests included.
+inline constexpr std::string_view kRateLimitMessage = "the partition overloads its core";
+
+// The estimated recent request rates of one partition on one core.
 struct PartitionRate {
   TableId table_id = 0;
   Token token = 0;
   std::string key;
+  // Both include rejected requests.
   double reads_per_second = 0;
   double writes_per_second = 0;
-  // Set while requests beyond this rate are rejected.
-  std::optional<double> limit_per_second;
+  double rejections_per_second = 0;
 
   double get_total_rate() const { return reads_per_second + writes_per_second; }
 };
 
-// Finds the partitions that this core coordinates most often, and limits one that overloads it at
-// the expense of others. One instance per core.
+// Finds the partitions that this core receives most often, and rejects the requests of one that
+// overloads it at the expense of others. One instance per core.
 class HotKeyMonitor {
  public:
   enum class Verdict : uint8_t { ordinary, hot, rejected };
+  // Tells whether the core is too busy for the current request of a dominant partition.
+  using OverloadProbe = std::function<bool()>;
 
-  // A key is hot from `hot_key_rate` requests per second on. `has_backlog` reports an overload that
-  // does not show as a delay of the event loop.
-  HotKeyMonitor(double hot_key_rate, std::function<bool()> has_backlog);
+  // A key is hot from `hot_key_rate` requests per second on, until it falls below a quarter of it.
+  explicit HotKeyMonitor(double hot_key_rate);
+  void set_overload_probe(OverloadProbe is_overloaded) {
+    is_overloaded_ = std::move(is_overloaded);
+  }
 
   // Call once for each request.
   Verdict classify_request(const PartitionKey& key, bool is_write) {
     if (--requests_until_sample_ == 0) [[unlikely]]
       sample_request(key, is_write);
-    for (HotKey& hot_key : hot_keys_) {
-      if (hot_key.token == key.token && hot_key.table_id == key.table_id)
-        return admit_request(hot_key);
-    }
-    return Verdict::ordinary;
+    HotKey* const hot_key = find_hot_key(key.table_id, key.token);
+    return hot_key == nullptr ? Verdict::ordinary : admit_request(*hot_key);
   }
+  // Counts a request and returns true if classify_request() would reject it.
+  bool try_reject_request(const PartitionKey& key, bool is_write);
+  bool is_hot(const PartitionKey& key) { return find_hot_key(key.table_id, key.token) != nullptr; }
 
   // Describes the last complete window of 250 ms, in descending order of rate.
-  std::vector<PartitionRate> list_top_partitions() const;
+  const std::vector<PartitionRate>& list_top_partitions() const { return top_partitions_; }
 
  private:
   static constexpr size_t kCandidateCount = 32;
@@ -66,21 +71,24 @@ class HotKeyMonitor {
     Token token = 0;
     // The key has a large share of the core's requests, and other keys have traffic to protect.
     bool is_dominant = false;
-    std::optional<double> limit_per_second;
-    double credit = 0;
-    // In the current control period.
-    uint32_t offered_count = 0;
-    uint32_t admitted_count = 0;
+    uint32_t rejection_count = 0;  // In the current window.
   };
 
+  HotKey* find_hot_key(TableId table_id, Token token) {
+    for (HotKey& hot_key : hot_keys_) {
+      if (hot_key.token == token && hot_key.table_id == table_id) return &hot_key;
+    }
+    return nullptr;
+  }
   Verdict admit_request(HotKey& hot_key);
   void sample_request(const PartitionKey& key, bool is_write);
+  void promote_key(const PartitionKey& key, uint32_t key_sample_count);
   void close_window();
-  void probe_load();
-  void adjust_limits(bool is_overloaded, double period_seconds);
+  double compute_rate(uint32_t sample_count) const;
+  bool is_dominant(double key_rate) const;
 
   const double hot_key_rate_;
-  const std::function<bool()> has_backlog_;
+  OverloadProbe is_overloaded_ = [] { return false; };
 
   uint32_t requests_until_sample_ = 1;
   uint32_t sample_count_ = 0;
@@ -92,12 +100,6 @@ class HotKeyMonitor {
   Timer window_timer_;
   std::vector<PartitionRate> top_partitions_;
   std::vector<HotKey> hot_keys_;
-
-  // It runs only while there are hot keys.
-  Timer probe_timer_;
-  MonotonicTime period_start_;
-  uint32_t probe_count_ = 0;
-  uint32_t overloaded_probe_count_ = 0;
 
   Counter& rejected_requests_ =
       register_counter("widecore_coordinator_rate_limited_requests_total",

@@ -15,6 +15,11 @@ constexpr size_t kMaxBatchCount = 64;
 // deadline.
 constexpr int kSharedDeadlineDivisor = 2;
 
+Result<ReadResult> copy_outcome(const Result<ReadResult>& result) {
+  if (!result) return std::unexpected(result.error());
+  return copy_result(*result);
+}
+
 }  // namespace
 
 Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read,
@@ -25,7 +30,7 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
   identity_.clear();
   append_read_command(identity_, command);
   serialize_into(identity_, std::tie(options.consistency, options.has_blocking_read_repair));
-  const std::shared_ptr<Batch> newest = find_batch();
+  const std::shared_ptr<Batch> newest = find_batch(execute_read);
 
   if (newest != nullptr && !newest->has_started) {
     const MonotonicTime now = get_cached_time();
@@ -33,7 +38,7 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
                                             (options.deadline - now) / kSharedDeadlineDivisor);
     if (newest->result) {
       coalesced_reads_.increment();
-      co_return copy_result(*newest->result);
+      co_return copy_outcome(*newest->result);
     }
     // The error of another read may be due to its own deadline.
     co_return co_await execute_read(context, replica_map, command, options);
@@ -42,6 +47,7 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
     co_return co_await execute_read(context, replica_map, command, options);
 
   const auto batch = std::make_shared<Batch>();
+  batch->execute_read = execute_read;
   batch->identity.assign(identity_);
   batches_.push_back(batch);
   if (newest != nullptr) {
@@ -52,14 +58,17 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
   batch->has_started = true;
   Result<ReadResult> result = co_await execute_read(context, replica_map, command, options);
   std::erase(batches_, batch);
-  if (result && batch.use_count() > 1) batch->result = copy_result(*result);
+  if (batch.use_count() > 1 && (result || result.error().code == ErrorCode::rate_limited)) {
+    batch->result = copy_outcome(result);
+  }
   batch->is_finished.set();
   co_return result;
 }
 
-std::shared_ptr<ReadCoalescer::Batch> ReadCoalescer::find_batch() const {
+std::shared_ptr<ReadCoalescer::Batch> ReadCoalescer::find_batch(ReadFunction execute_read) const {
   for (const std::shared_ptr<Batch>& batch : std::views::reverse(batches_)) {
-    if (batch->identity.view() == identity_.view()) return batch;
+    if (batch->execute_read == execute_read && batch->identity.view() == identity_.view())
+      return batch;
   }
   return nullptr;
 }

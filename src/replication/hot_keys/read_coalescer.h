@@ -28,14 +28,16 @@ class ReadCoalescer {
 
  private:
   struct Batch {
+    ReadFunction execute_read = nullptr;
     ByteBuffer identity;
     bool has_started = false;
     Event is_finished;
-    std::optional<ReadResult> result;  // Set if the read succeeded and others have joined.
+    // Set if others have joined, and the read succeeded or was rejected.
+    std::optional<Result<ReadResult>> result;
   };
 
-  // Returns the newest batch of `identity_`, or null.
-  std::shared_ptr<Batch> find_batch() const;
+  // Returns the newest batch of `execute_read` and `identity_`, or null.
+  std::shared_ptr<Batch> find_batch(ReadFunction execute_read) const;
 
   std::vector<std::shared_ptr<Batch>> batches_;  // The unfinished ones, oldest first.
   ByteBuffer identity_;                          // Reused for each read.

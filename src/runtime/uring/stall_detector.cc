@@ -31,6 +31,7 @@ StallDetector::StallDetector(Core& core, Duration threshold)
       threshold_(threshold),
       stalls_(register_counter("widecore_stalls_total",
                                "Tasks that used more CPU time than the stall threshold.")),
+      stall_durations_(register_histogram("widecore_stall_seconds", "CPU time of stalls.")),
       interruptions_(register_counter(
           "widecore_core_interruptions_total",
           "Tasks that exceeded the stall threshold because their thread was not running.")) {
@@ -71,6 +72,7 @@ void StallDetector::report_long_task(const Core::LongestTask& task) {
   const Duration cpu_time = task.run_time - std::max(time_off_cpu, Duration::zero());
   if (cpu_time <= threshold_) return interruptions_.increment();
   stalls_.increment();
+  stall_durations_.record_value(to_microseconds(cpu_time));
   if (now < next_log_time_) return;
   next_log_time_ = now + kMinLogInterval;
   std::string addresses;

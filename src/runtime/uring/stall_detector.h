@@ -39,6 +39,7 @@ class StallDetector {
   Core& core_;
   const Duration threshold_;
   Counter& stalls_;
+  Histogram& stall_durations_;
   Counter& interruptions_;
   timer_t timer_{};
   MonotonicTime armed_time_;

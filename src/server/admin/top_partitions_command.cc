@@ -34,24 +34,23 @@ Task<Result<Json>> list_top_partitions(AdminCall& call) {
                     {"core", core},
                     {"reads_per_second", partition->reads_per_second},
                     {"writes_per_second", partition->writes_per_second},
-                    {"limit_per_second",
-                     partition->limit_per_second ? Json(*partition->limit_per_second) : Json()}});
+                    {"rejections_per_second", partition->rejections_per_second}});
   }
   co_return Json{{"partitions", std::move(rows)}};
 }
 
 std::string format_top_partitions(const Json& result) {
   const auto format_rate = [](const Json& rate) {
-    return rate.is_null() ? "-" : fmt::format("{:.0f}", rate.get<double>());
+    return fmt::format("{:.0f}", rate.get<double>());
   };
   std::vector<std::vector<std::string>> rows{
-      {"Table", "Key", "Token", "Core", "Reads/s", "Writes/s", "Limit/s"}};
+      {"Table", "Key", "Token", "Core", "Reads/s", "Writes/s", "Rejected/s"}};
   for (const Json& partition : result.at("partitions")) {
     rows.push_back({partition.at("table"), "0x" + partition.at("key").get<std::string>(),
                     partition.at("token").dump(), partition.at("core").dump(),
                     format_rate(partition.at("reads_per_second")),
                     format_rate(partition.at("writes_per_second")),
-                    format_rate(partition.at("limit_per_second"))});
+                    format_rate(partition.at("rejections_per_second"))});
   }
   return format_table(rows);
 }
@@ -59,11 +58,11 @@ std::string format_top_partitions(const Json& result) {
 }  // namespace
 
 AdminCommand make_top_partitions_command() {
-  return {.name = "top-partitions",
-          .description =
-              "List the partitions that the node has coordinated most often in the last 250 ms",
-          .execute = list_top_partitions,
-          .format_result = format_top_partitions};
+  return {
+      .name = "top-partitions",
+      .description = "List the partitions that the node has received most often in the last 250 ms",
+      .execute = list_top_partitions,
+      .format_result = format_top_partitions};
 }
 
 }  // namespace widecore::server

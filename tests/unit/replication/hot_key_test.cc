@@ -36,7 +36,8 @@ Task<RejectionCounts> offer_requests(HotKeyMonitor& monitor, int other_rate) {
 TEST(HotKeyMonitorTest, NamesHeavyHitterAndRejectsOnlyItDuringOverload) {
   run_in_simulation([]() -> Task<> {
     bool has_backlog = false;
-    HotKeyMonitor monitor(4000, [&] { return has_backlog; });
+    HotKeyMonitor monitor(4000);
+    monitor.set_overload_probe([&] { return has_backlog; });
     EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
     const PartitionRate top = monitor.list_top_partitions().at(0);
     EXPECT_EQ(top.key, kViralKey);
@@ -45,30 +46,41 @@ TEST(HotKeyMonitorTest, NamesHeavyHitterAndRejectsOnlyItDuringOverload) {
 
     has_backlog = true;
     const RejectionCounts counts = co_await offer_requests(monitor, 50'000);
-    EXPECT_THAT(counts.viral, testing::AllOf(testing::Gt(30'000), testing::Lt(45'000)));
+    EXPECT_EQ(counts.viral, 50'000);
     EXPECT_EQ(counts.other, 0);
-    EXPECT_EQ(monitor.list_top_partitions().at(0).limit_per_second, 5000);
+    EXPECT_NEAR(monitor.list_top_partitions().at(0).rejections_per_second, 50'000, 1000);
 
     has_backlog = false;
-    co_await offer_requests(monitor, 50'000);
-    co_await offer_requests(monitor, 50'000);
     EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
     co_await sleep_for(1s);
     EXPECT_THAT(monitor.list_top_partitions(), testing::IsEmpty());
   });
 }
 
+TEST(HotKeyMonitorTest, FindsDominantKeyBeforeItsFirstWindowEnds) {
+  run_in_simulation([]() -> Task<> {
+    HotKeyMonitor monitor(4000);
+    monitor.set_overload_probe([] { return true; });
+    EXPECT_GT((co_await offer_requests(monitor, 50'000)).viral, 48'000);
+  });
+}
+
 TEST(HotKeyMonitorTest, RejectsNothingWithoutOtherTrafficOrDominantKey) {
   for (const int other_rate : {0, 200'000}) {
     run_in_simulation([&]() -> Task<> {
-      HotKeyMonitor monitor(4000, [] { return true; });
+      HotKeyMonitor monitor(4000);
+      monitor.set_overload_probe([] { return true; });
       EXPECT_EQ((co_await offer_requests(monitor, other_rate)).viral, 0);
     });
   }
 }
 
-TEST(ReadCoalescerTest, SharedReadsAreFreshAndMatchTheirOwnCommand) {
-  ReplicaCluster cluster({{1}, {1}, {1}});
+// The parameter is the core count of the node that reads, on all of its cores.
+class ReadCoalescerTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(CoreCounts, ReadCoalescerTest, testing::Values(1, 3));
+
+TEST_P(ReadCoalescerTest, SharedReadsAreFreshAndMatchTheirOwnCommand) {
+  ReplicaCluster cluster({{GetParam()}, {1}, {1}});
   cluster.simulation.set_network_options({.spike_probability = 0.05, .max_spike = 3ms});
   int64_t acknowledged_value = 0;
   const auto write_value = [&](int64_t value) -> Task<> {
@@ -84,7 +96,7 @@ TEST(ReadCoalescerTest, SharedReadsAreFreshAndMatchTheirOwnCommand) {
     const ReadCommand command{
         make_partition_key(kViralKey), {.row_limit = row_limit}, kDefaultByteLimit, kNow};
     CO_ASSERT_OK_AND_ASSIGN(const ReadResult result,
-                            co_await cluster.get_node(0).coordinators[0]->read(
+                            co_await cluster.get_node(0).coordinators[get_core_id()]->read(
                                 cluster.get_replica_map(), command,
                                 ReplicaCluster::make_options(ConsistencyLevel::quorum)));
     EXPECT_EQ(result.live_row_count, row_limit);
@@ -98,14 +110,15 @@ TEST(ReadCoalescerTest, SharedReadsAreFreshAndMatchTheirOwnCommand) {
     }
   });
   constexpr int kReadCount = 120'000;
-  cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+  const auto run_reads = [&]() -> Task<> {
     WaitGroup reads;
-    for (int index = 0; index < kReadCount; ++index) {
+    for (uint32_t index = 0; index < kReadCount / get_core_count(); ++index) {
       reads.spawn(check_read(1 + index % 2));
       if (index % 2 == 0) co_await sleep_for(30us);
     }
     co_await reads.wait();
-  });
+  };
+  cluster.simulation.run_task(cluster.get_machine(0), [&] { return run_on_all_cores(run_reads); });
   EXPECT_GT(cluster.read_metric(0, "widecore_coordinator_coalesced_reads_total"), kReadCount / 2);
 }
 

@@ -7,6 +7,7 @@
 #include "protocol/frame.h"
 #include "protocol/handshake.h"
 #include "protocol/request.h"
+#include "protocol/result_message.h"
 #include "runtime/metrics.h"
 #include "server/admin/admin_client.h"
 #include "server/http/http_message.h"
@@ -113,7 +114,7 @@ class NodeTest : public testing::Test {
 
 TEST_F(NodeTest, RequestsInFlightAreBoundedAndAllComplete) {
   constexpr int kRequestCount = 5000;
-  start_nodes(2);
+  start_nodes(2, {.max_queue_delay_ms = 0ms});
   Socket socket;
   run_client([&]() -> Task<> {
     socket = co_await open_connection();
@@ -132,6 +133,50 @@ TEST_F(NodeTest, RequestsInFlightAreBoundedAndAllComplete) {
     for (int count = 0; count < kRequestCount; ++count)
       CO_ASSERT_TRUE(co_await read_result(socket));
     socket = {};
+  });
+}
+
+TEST_F(NodeTest, LongQueueIsRejectedAsOverloadedAndLaterRequestsSucceed) {
+  constexpr int kRequestCount = 4000;
+  start_nodes(2);
+  int rejected_count = 0;
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    machines_[1]->pause_process();
+    for (int key = 0; key < kRequestCount; ++key) {
+      send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
+    }
+    co_await sleep_for(100ms);
+    machines_[1]->resume_process();
+    for (int count = 0; count < kRequestCount; ++count) {
+      const Frame frame = (co_await read_frame(socket)).value();
+      if (frame.header.opcode == Opcode::result) continue;
+      CO_ASSERT_TRUE(protocol::decode_error(frame.body).code == ErrorCode::overloaded);
+      ++rejected_count;
+    }
+    EXPECT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (-1)"));
+    send_query(socket, "SELECT k FROM ks.t");
+    const Frame rows = (co_await read_frame(socket)).value();
+    EXPECT_EQ(protocol::decode_rows_result(rows.body).value().row_count,
+              kRequestCount - rejected_count + 1);
+  });
+  EXPECT_THAT(rejected_count, testing::AllOf(testing::Gt(3000), testing::Lt(kRequestCount - 200)));
+  EXPECT_EQ(read_metric("widecore_cql_shed_requests_total"), rejected_count);
+}
+
+TEST_F(NodeTest, ClientThatReadsSlowlyIsNoOverload) {
+  constexpr int kRequestCount = 5000;
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    for (int stream = 0; stream < kRequestCount; ++stream) {
+      send_query(socket, "SELECT * FROM system_schema.keyspaces", stream);
+      send_query(socket, kLocalQuery, kRequestCount + stream);
+    }
+    co_await sleep_for(1s);
+    for (int count = 0; count < 2 * kRequestCount; ++count)
+      CO_ASSERT_TRUE(co_await read_result(socket));
   });
 }
 

@@ -1,0 +1,110 @@
+"""Runs failure scenarios against a local cluster, in a network namespace of its own.
+
+It starts the cluster in --directory, loads the missing users, and leaves the data for the next run.
+Each scenario prints a report, and writes NAME.json and NAME.svg to --output-directory. The exit
+status is 1 if a target was missed.
+"""
+
+import argparse
+import json
+import os
+import sys
+from dataclasses import asdict, fields
+from pathlib import Path
+
+from faults.injection import enter_private_namespaces
+from harness.cluster import ClusterOptions, LocalCluster, run_widecore
+from scenarios.context import Context, Options
+from scenarios.plot import draw_recording
+from scenarios.report import check_answers, format_report
+from scenarios.runner import SCENARIOS, record_scenario
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="scripts/scenarios.sh",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=", ".join(SCENARIOS))
+    add("--directory", type=Path, default=Path("/var/tmp/widecore-scenarios"), help="cluster data")
+    add("--output-directory", type=Path, default=Path("build/scenarios"), help="results")
+    add("--nodes", type=int, default=3, help="node count")
+    add("--cores-per-node", type=int, default=2, help="core count")
+    add("--memory-per-core", default="1G", help="memory budget")
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help="a server setting")
+    add("--server-cpus", default="0-5", help="one for each core")
+    add("--client-cpus", default="8-15", help="one for each thread of the benchmark")
+    add("--users", type=int, default=2_200_000, help="users of bid-lookup")
+    add("--rate", type=float, default=36_000, help="operations/s: half of the healthy maximum")
+    add("--control-s", type=int, default=10, help="healthy seconds before the event")
+    add("--event-s", type=int, default=60, help="seconds of a fault or of extra traffic")
+    add("--outage-s", type=int, default=900, help="seconds of the outage")
+    add("--outage-rate", type=float, default=97_500, help="operations/s of the outage")
+    add("--viral-rate", type=float, default=60_000, help="reads/s of viral-key")
+    add("--spread-rate", type=float, default=600_000, help="reads/s of viral-key-spread")
+    add("--excess-rate", type=float, default=400_000, help="operations/s of key-past-capacity-*")
+    add("--size-factor", type=float, default=1, help="scales partitions and connection counts")
+    return parser.parse_args()
+
+
+def start_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    cluster.run_cluster_command(
+        "start",
+        f"--nodes={arguments.nodes}",
+        f"--cores-per-node={arguments.cores_per_node}",
+        f"--memory-per-core={arguments.memory_per_core}",
+        f"--address-prefix={cluster.address_prefix}",
+        f"--cpus={arguments.server_cpus}",
+        *(f"--set={setting}" for setting in arguments.set),
+    )
+
+
+def run_scenario(name: str, context: Context, output_directory: Path) -> bool:
+    """Returns whether all targets were met."""
+    recording = record_scenario(name, context)
+    checks = [check_answers(recording), *SCENARIOS[name].check_targets(recording)]
+    print(format_report(recording, checks), flush=True)
+    result = json.dumps({**vars(recording), "checks": checks}, default=asdict)
+    (output_directory / f"{name}.json").write_text(result + "\n")
+    (output_directory / f"{name}.svg").write_text(draw_recording(recording))
+    return all(check.has_passed for check in checks)
+
+
+def run_scenarios(arguments: argparse.Namespace) -> bool:
+    enter_private_namespaces()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    options = Options(**{each.name: getattr(arguments, each.name) for each in fields(Options)})
+    layout = ClusterOptions(arguments.nodes, arguments.cores_per_node)
+    cluster = LocalCluster(arguments.directory.resolve(), slot=1, options=layout)
+    cluster.set_address_prefix(os.environ.get("WIDECORE_ADDRESS_PREFIX", "127.0.1."))
+    bench_arguments = [
+        "bench",
+        "bid-lookup",
+        f"--hosts={cluster.get_host_list()}",
+        f"--users={arguments.users}",
+        f"--cpus={arguments.client_cpus}",
+    ]
+    try:
+        start_cluster(cluster, arguments)
+        # Loads the users, and fills the caches.
+        run_widecore(
+            *bench_arguments,
+            f"--rate={options.rate}",
+            "--warmup=0",
+            f"--duration={options.control_s}",
+        )
+        outcomes = [
+            run_scenario(
+                name, Context(cluster, options, bench_arguments), arguments.output_directory
+            )
+            for name in arguments.scenarios
+        ]
+    finally:
+        cluster.close_sessions()
+        cluster.run_cluster_command("stop")
+    return all(outcomes)
+
+
+sys.exit(0 if run_scenarios(parse_arguments()) else 1)

@@ -1,0 +1,143 @@
+"""Scenarios in which a node is killed, frozen, slow, restarted or cut off."""
+
+import time
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+
+from faults.injection import block_links, list_links_between, pause_node
+from harness.cluster import Node, wait_until
+from scenarios.context import Context, Options, Scenario
+from scenarios.monitor import Metrics, fetch_metrics
+from scenarios.report import Check, Recording, check_holds
+from scenarios.stock_driver import compare_driver_settings
+from scenarios.throttling import throttle_disk, throttle_link
+
+SLOW_DISK_REQUESTS_PER_SECOND = 200
+SLOW_LINK_MEGABITS_PER_SECOND = 10
+OUTAGE_WRITE_FRACTION = 37_500 / 97_500
+# The pending records of a healthy node include those whose delivery is not yet confirmed.
+CONFIRMATION_DELAY_S = 8
+CATCH_UP_TIMEOUT_S = 1800
+
+
+def wait_for_catch_up(context: Context) -> None:
+    """Waits for a second without replay, and with no more pending records than are normal."""
+    previous = [fetch_metrics(node) for node in context.cluster.nodes]
+
+    def is_replay_finished(old: Metrics, new: Metrics) -> bool:
+        write_count = new["storage_writes_total"] - old["storage_writes_total"]
+        return (
+            new["catch_up_replayed_writes_total"] == old["catch_up_replayed_writes_total"]
+            and new["catch_up_pending_records"] <= CONFIRMATION_DELAY_S * write_count
+        )
+
+    def has_caught_up() -> bool:
+        nonlocal previous
+        time.sleep(1)
+        old, previous = previous, [fetch_metrics(node) for node in context.cluster.nodes]
+        return all(map(is_replay_finished, old, previous))
+
+    with context.measure_duration("catch_up_s"):
+        wait_until(has_caught_up, "the backlog of missed writes has drained", CATCH_UP_TIMEOUT_S)
+
+
+def start_node(context: Context, node: Node) -> None:
+    with context.measure_duration("start_s"):
+        context.cluster.start_node(node)
+
+
+def kill_node(context: Context) -> None:
+    node = context.cluster.nodes[-1]
+    node.kill_process()
+    context.sleep_through_event()
+    start_node(context, node)
+    wait_for_catch_up(context)
+
+
+def list_options(options: Options) -> list[str]:
+    return [f"--rate={options.rate}", "--idempotent-writes"]
+
+
+def check_node_failure(recording: Recording) -> list[Check]:
+    failed_count = sum(recording.sum_event().read_errors.values())
+    return [*check_holds(recording), Check("failed reads", failed_count, 0)]
+
+
+def make_fault_scenario(inject: Callable[[Node], AbstractContextManager[None]]) -> Scenario:
+    def run_event(context: Context) -> None:
+        with inject(context.cluster.nodes[-1]):
+            context.sleep_through_event()
+        wait_for_catch_up(context)
+
+    return Scenario(run_event, check_targets=check_node_failure, list_bench_options=list_options)
+
+
+def restart_all_nodes(context: Context) -> None:
+    for node in context.cluster.nodes:
+        context.cluster.stop_node_safely(node)
+        start_node(context, node)
+    wait_for_catch_up(context)
+
+
+def check_rolling_restart(recording: Recording) -> list[Check]:
+    return [
+        *check_holds(recording),
+        Check("failed requests", recording.sum_event().errors.total(), 0),
+        Check("start_s", recording.notes["start_s"], 10),
+    ]
+
+
+def cut_off_node(context: Context) -> None:
+    nodes = context.cluster.nodes
+    with block_links(list_links_between(nodes[-1:], nodes)):
+        time.sleep(context.options.outage_s)
+    wait_for_catch_up(context)
+
+
+def compare_replicas(context: Context) -> None:
+    wait_until(
+        lambda: (
+            not any(
+                fetch_metrics(node)["catch_up_pending_records"] for node in context.cluster.nodes
+            )
+        ),
+        "no write is pending",
+    )
+    comparison = context.cluster.nodes[0].run_admin_command("compare-replicas")
+    context.notes["replica_differences"] = comparison["difference_count"]
+
+
+def check_outage(recording: Recording) -> list[Check]:
+    return [
+        *check_holds(recording),
+        Check("failed writes", sum(recording.sum_event().write_errors.values()), 0),
+        Check("catch_up_s", recording.notes["catch_up_s"], 180),
+        Check("dropped records", recording.increases["catch_up_dropped_records_total"], 0),
+        Check("replica_differences", recording.notes["replica_differences"], 0),
+    ]
+
+
+SCENARIOS = {
+    "killed-node": Scenario(
+        kill_node, check_targets=check_node_failure, list_bench_options=list_options
+    ),
+    "frozen-node": make_fault_scenario(pause_node),
+    "slow-disk": make_fault_scenario(
+        lambda node: throttle_disk(node, SLOW_DISK_REQUESTS_PER_SECOND)
+    ),
+    "slow-link": make_fault_scenario(
+        lambda node: throttle_link(node, SLOW_LINK_MEGABITS_PER_SECOND)
+    ),
+    "frozen-node-stock-driver": Scenario(compare_driver_settings, list_bench_options=list_options),
+    "rolling-restart": Scenario(restart_all_nodes, check_targets=check_rolling_restart),
+    "outage": Scenario(
+        cut_off_node,
+        finish=compare_replicas,
+        check_targets=check_outage,
+        list_bench_options=lambda options: [
+            f"--rate={options.outage_rate}",
+            f"--write-fraction={OUTAGE_WRITE_FRACTION}",
+            "--idempotent-writes",
+        ],
+    ),
+}

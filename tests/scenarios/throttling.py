@@ -1,0 +1,62 @@
+"""A slow disk and a slow link for one node. Both need real root."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from faults.injection import run_tool
+from harness.cluster import Node
+
+CGROUP_ROOT = Path("/sys/fs/cgroup")
+
+
+def find_disk_number(directory: Path) -> str:
+    """Returns MAJOR:MINOR of the whole disk that holds `directory`."""
+    number = directory.stat().st_dev
+    device = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve()
+    disk = device.parent if (device / "partition").exists() else device
+    return (disk / "dev").read_text().strip()
+
+
+@contextmanager
+def throttle_disk(node: Node, requests_per_second: int) -> Iterator[None]:
+    """Limits the reads and the writes of the node's process, in a cgroup of its own."""
+    disk = find_disk_number(node.data_directory)
+    is_version_1 = (CGROUP_ROOT / "blkio").exists()
+    root = CGROUP_ROOT / "blkio" if is_version_1 else CGROUP_ROOT
+    group = root / f"widecore-scenario-{os.getpid()}"
+
+    def set_limit(limit: int | None) -> None:
+        if is_version_1:
+            for operation in ("read", "write"):
+                (group / f"blkio.throttle.{operation}_iops_device").write_text(
+                    f"{disk} {limit or 0}"
+                )
+        else:
+            (group / "io.max").write_text(f"{disk} riops={limit or 'max'} wiops={limit or 'max'}")
+
+    group.mkdir()
+    try:
+        (group / "cgroup.procs").write_text(str(node.get_pid()))
+        set_limit(requests_per_second)
+        yield
+    finally:
+        set_limit(None)
+        with suppress(ProcessLookupError):
+            (root / "cgroup.procs").write_text(str(node.get_pid()))
+        group.rmdir()
+
+
+@contextmanager
+def throttle_link(node: Node, megabits_per_second: int) -> Iterator[None]:
+    """Limits what the node sends to clients and peers. It needs a private network namespace."""
+    run_tool("tc", *["qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"])
+    try:
+        rate = f"{megabits_per_second}mbit"
+        run_tool("tc", *f"class add dev lo parent 1: classid 1:1 htb rate {rate}".split())
+        match = f"protocol ip u32 match ip src {node.address}/32 flowid 1:1"
+        run_tool("tc", *f"filter add dev lo parent 1: {match}".split())
+        yield
+    finally:
+        run_tool("tc", *["qdisc", "delete", "dev", "lo", "root"])

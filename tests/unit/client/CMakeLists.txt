@@ -1,0 +1,1 @@
+add_widecore_test(client widecore_client)

@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include "unit/replication/replica_cluster.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Bytes kPendingRecords = "widecore_catch_up_pending_records";
+constexpr size_t kConcurrency = 50;
+
+class DegradedReplicaTest : public testing::Test {
+ protected:
+  explicit DegradedReplicaTest(ReplicationOptions options = {})
+      : cluster({{1}, {1}, {1}}, {.replication_factor = 3}, 1, options) {}
+
+  // Writes the keys below `key_count` through node 0, `concurrency` at a time, and counts the
+  // errors.
+  std::map<ErrorCode, size_t> write_keys(size_t key_count, size_t concurrency = kConcurrency) {
+    const std::string row = make_row_write(1, 1, ++timestamp, std::string(500, 'x'));
+    std::map<ErrorCode, size_t> error_counts;
+    size_t next_key = 0;
+    const auto run_writer = [&]() -> Task<> {
+      while (next_key < key_count) {
+        const std::string key = std::to_string(next_key++);
+        const Result<> result = co_await cluster.get_node(0).coordinators[0]->write(
+            cluster.get_replica_map(), {make_partition_key(key), row},
+            ReplicaCluster::make_options(ConsistencyLevel::quorum));
+        if (!result) ++error_counts[result.error().code];
+        max_unfinished_bytes = std::max(
+            max_unfinished_bytes, get_metric_value("widecore_coordinator_unfinished_write_bytes"));
+      }
+    };
+    cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+      WaitGroup writers;
+      for (size_t count = 0; count < concurrency; ++count) writers.spawn(run_writer());
+      co_await writers.wait();
+    });
+    return error_counts;
+  }
+  void set_disk_latency(size_t node, Duration latency) {
+    DiskOptions& disk = cluster.get_machine(node).get_disk().get_options();
+    disk.min_latency = disk.max_latency = latency;
+  }
+  void cut_off_third_node() {
+    cluster.simulation.isolate_machine(cluster.get_machine(2));
+    cluster.simulation.run_for(10s);
+  }
+
+  ReplicaCluster cluster;
+  int64_t timestamp = 10;
+  double max_unfinished_bytes = 0;
+};
+
+TEST_F(DegradedReplicaTest, BacklogOnSlowDiskFailsNoWriteAndIsDelivered) {
+  cut_off_third_node();
+  set_disk_latency(0, 10ms);
+  EXPECT_THAT(write_keys(10'000), testing::IsEmpty());
+  EXPECT_GE(cluster.read_metric(0, kPendingRecords), 10'000);
+
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(1min);
+  EXPECT_EQ(cluster.read_metric(0, kPendingRecords), 0);
+  for (const Bytes key : {"0", "5000", "9999"}) {
+    EXPECT_EQ(cluster.read_from_store(2, key), cluster.read_from_store(0, key));
+  }
+}
+
+TEST_F(DegradedReplicaTest, FewWritesWaitForFrozenReplicaAndAllReachItLater) {
+  cluster.get_machine(2).pause_process();
+  EXPECT_THAT(write_keys(5000, /*concurrency=*/4), testing::IsEmpty());
+  EXPECT_LT(cluster.read_metric(0, "widecore_coordinator_background_writes"), 1000);
+  cluster.get_machine(2).resume_process();
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(cluster.read_metric(0, kPendingRecords), 0);
+  EXPECT_EQ(cluster.read_from_store(2, "4999"), cluster.read_from_store(0, "4999"));
+}
+
+TEST_F(DegradedReplicaTest, ReturningReplicaRarelyNeedsReadRepairWhileItIsBehind) {
+  constexpr size_t kKeyCount = 10'000;
+  cut_off_third_node();
+  EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
+  set_disk_latency(2, 20ms);
+  cluster.simulation.heal_network();
+  while (cluster.read_metric(0, "widecore_catch_up_replayed_writes_total") < 500)
+    cluster.simulation.run_for(10ms);
+
+  for (size_t key = kKeyCount - 200; key < kKeyCount; ++key) {
+    EXPECT_EQ(cluster.read_rows(2, std::to_string(key)).value().size(), 1);
+  }
+  ASSERT_GT(cluster.read_metric(0, kPendingRecords), 200);
+  // The exceptions are hedges to the returning replica, and its reads before it has reconnected.
+  for (size_t node = 0; node < 3; ++node) {
+    EXPECT_LT(cluster.read_metric(node, "widecore_coordinator_read_repairs_total"), 5);
+  }
+
+  // Without enough other replicas it coordinates reads itself.
+  cluster.get_machine(1).kill_process();
+  EXPECT_EQ(cluster.read_rows(2, std::to_string(kKeyCount - 1)).value().size(), 1);
+}
+
+class SmallWriteQueueTest : public DegradedReplicaTest {
+ protected:
+  SmallWriteQueueTest() : DegradedReplicaTest({.max_unfinished_write_bytes = 1_MiB}) {}
+};
+
+TEST_F(SmallWriteQueueTest, DeadNodeAndStalledDiskGiveExplicitErrorsAndRecoverUnaided) {
+  cluster.get_machine(2).kill_process();
+  set_disk_latency(1, 3s);
+  EXPECT_THAT(write_keys(10'000, /*concurrency=*/5000),
+              testing::UnorderedElementsAre(testing::Key(ErrorCode::timeout),
+                                            testing::Key(ErrorCode::overloaded)));
+  EXPECT_THAT(max_unfinished_bytes,
+              testing::AllOf(testing::Gt(900_KiB), testing::Lt(1_MiB + 4_KiB)));
+
+  set_disk_latency(1, 200us);
+  cluster.simulation.run_for(10s);
+  EXPECT_THAT(write_keys(1000), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace widecore::replication
