@@ -306,28 +306,38 @@ TEST_F(CommitLogTest, FailedSyncStopsProcessWithoutAcknowledgement) {
   EXPECT_FALSE(is_completed);
 }
 
-// Such a batch is readable but not durable, and later synced writes do not make it so.
-TEST_F(CommitLogTest, ReplayedBatchOfAnInterruptedWriteSurvivesAPowerLoss) {
-  constexpr int kAttemptCount = 20;
+// If recovery fails to sync the batch of an interrupted write, no later sync makes it durable.
+TEST_F(CommitLogTest, BatchThatIsReplayedAfterAFailedSyncSurvivesAPowerLoss) {
   const ByteBuffer row = encode_row(0, 0);
-  size_t missing_count = 0;
-  for (int index = 0; index < kAttemptCount; ++index) {
+  int replayed_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    const std::string key_bytes = get_key_bytes(index);
+    const auto is_stored = [&] {
+      const ReadCommand command{.key = make_key(key_bytes)};
+      ReadResult result;
+      EXPECT_OK(run_task([&] { return store_->read_partition(command, result); }));
+      return result.live_row_count != 0;
+    };
     simulation_.run_for(100ms);
-    const Duration max_latency = std::exchange(disk_.get_options().max_latency, 1h);
+    const DiskOptions healthy_options = disk_.get_options();
+    disk_.get_options().max_latency = 1h;
     machine_.spawn_task([&]() -> Task<> {
-      const std::string key_bytes = get_key_bytes(index);
       std::ignore = co_await store_->apply_mutation({make_key(key_bytes), row});
     });
     simulation_.run_for(10ms);
     machine_.kill_process();
-    disk_.get_options().max_latency = max_latency;
+    disk_.get_options() = healthy_options;
+    disk_.get_options().sync_error_probability = 0.2;
+    std::ignore = reopen_store();
+    machine_.kill_process();
+    disk_.get_options() = healthy_options;
     ASSERT_OK(reopen_store());
-    const std::vector<int> missing_records = find_missing_records(index + 1);
+    if (!is_stored()) continue;
+    ++replayed_count;
     ASSERT_OK(reopen_store());
-    ASSERT_EQ(find_missing_records(index + 1), missing_records);
-    missing_count = missing_records.size();
+    ASSERT_TRUE(is_stored()) << index;
   }
-  EXPECT_LT(missing_count, kAttemptCount);
+  EXPECT_GT(replayed_count, 0);
 }
 
 TEST_F(CommitLogTest, CursorFollowsRetainedLogOverFlushAndRestart) {
