@@ -211,6 +211,7 @@ Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
   }
   uint64_t fragment_count = 0;
   std::vector<ChunkData> missing_data;
+  missing_data.reserve(destinations.size());
   for (const std::optional<size_t> destination : destinations) {
     missing_data.push_back(co_await merge_equal_partitions(
         co_await select_missing_data(step, destination, fragment_count)));
