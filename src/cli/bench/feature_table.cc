@@ -8,7 +8,7 @@ namespace {
 using client::Value;
 
 constexpr UserId kLoadRecordUser = -1;
-constexpr int kMaxLoadAttempts = 10;
+constexpr int kMaxSetupAttempts = 10;
 constexpr Duration kSetupTimeout = 30s;
 
 Task<Result<>> execute_all(client::Session& session, std::vector<std::string> statements) {
@@ -16,6 +16,16 @@ Task<Result<>> execute_all(client::Session& session, std::vector<std::string> st
     CO_RETURN_IF_ERROR(co_await session.execute_query(statement, {}, {.timeout = kSetupTimeout}));
   }
   co_return {};
+}
+
+// Repeats an unmeasured request, which may meet an overloaded or just restarted cluster.
+template <typename Function>
+Task<Result<client::ResultSet>> retry_request(Function send_request) {
+  for (int attempt = 1;; ++attempt) {
+    Result<client::ResultSet> result = co_await send_request();
+    if (result || attempt == kMaxSetupAttempts) co_return result;
+    co_await sleep_for(attempt * 200ms);
+  }
 }
 
 // Returns "value", "value1", ..., each followed by `suffix`, separated by commas.
@@ -102,9 +112,15 @@ Task<Result<std::unique_ptr<FeatureTable>>> FeatureTable::open(const BenchOption
   co_return table;
 }
 
-Task<Result<client::ResultSet>> FeatureTable::read_rows(ReadRequest request, bool is_measured) {
-  client::RequestOptions options = request_options_;
-  if (!is_measured) options.timeout = kSetupTimeout;
+Task<Result<client::ResultSet>> FeatureTable::read_rows_for_setup(ReadRequest request) {
+  return retry_request([this, request] {
+    return send_read(request,
+                     {.consistency = request_options_.consistency, .timeout = kSetupTimeout});
+  });
+}
+
+Task<Result<client::ResultSet>> FeatureTable::send_read(ReadRequest request,
+                                                        client::RequestOptions options) {
   const UserKey key(dataset_.get_options().key_type, request.user);
   const Value values[] = {key.get_bytes(), dataset_.get_feature_name(request.feature)};
   co_return co_await session_->execute_prepared(
@@ -162,23 +178,18 @@ Task<Result<>> FeatureTable::load_version(UserId user, uint32_t version) {
         {&insert_, bind_insert(key, user, feature, Dataset::get_loaded_event_time(version),
                                buffers.emplace_back())});
   }
-  for (int attempt = 1; !statements.empty(); ++attempt) {
-    auto result = co_await session_->execute_batch(
-        statements, order_write(load_options_, int64_t{version} - kMaxVersionCount));
-    if (result) break;
-    if (attempt == kMaxLoadAttempts) co_return std::unexpected(std::move(result.error()));
-    co_await sleep_for(attempt * 200ms);
-  }
+  if (statements.empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await retry_request([&] {
+    return session_->execute_batch(statements,
+                                   order_write(load_options_, int64_t{version} - kMaxVersionCount));
+  }));
   co_return {};
 }
 
 Task<Result<uint32_t>> FeatureTable::read_loaded_user_count() {
-  const UserKey key(dataset_.get_options().key_type, kLoadRecordUser);
-  const Value values[] = {key.get_bytes()};
-  CO_ASSIGN_OR_RETURN(
-      const client::ResultSet rows,
-      co_await session_->execute_prepared(selects_[static_cast<size_t>(ReadKind::first_rows)],
-                                          values, load_options_));
+  CO_ASSIGN_OR_RETURN(const client::ResultSet rows, co_await retry_request([this] {
+                        return send_read({ReadKind::first_rows, kLoadRecordUser}, load_options_);
+                      }));
   if (rows.get_row_count() == 0) co_return 0;
   co_return client::decode_integer<int64_t>(rows.get_row(0)[1]).value_or(0);
 }

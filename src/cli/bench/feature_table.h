@@ -23,8 +23,11 @@ class FeatureTable {
                std::unique_ptr<client::Session> session);
 
   const client::Session& get_session() const { return *session_; }
-  // An unmeasured read has the long timeout of the load.
-  Task<Result<client::ResultSet>> read_rows(ReadRequest request, bool is_measured = true);
+  Task<Result<client::ResultSet>> read_rows(ReadRequest request) {
+    return send_read(request, request_options_);
+  }
+  // An unmeasured read, with retries and the long timeout of the load.
+  Task<Result<client::ResultSet>> read_rows_for_setup(ReadRequest request);
   // Inserts the version, or deletes the feature if WriteTracker::is_deletion() says so.
   Task<Result<client::ResultSet>> write_row(UserId user, uint32_t feature, EventTime time);
   // Writes one loaded version of all features of `user` that have it.
@@ -35,6 +38,7 @@ class FeatureTable {
   Task<Result<>> write_loaded_user_count(uint32_t user_count);
 
  private:
+  Task<Result<client::ResultSet>> send_read(ReadRequest request, client::RequestOptions options);
   // `buffer` receives the bytes of the value columns.
   protocol::ValueList bind_insert(const UserKey& key, UserId user, uint32_t feature, EventTime time,
                                   ByteBuffer& buffer) const;

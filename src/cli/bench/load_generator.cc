@@ -81,7 +81,7 @@ Task<Result<>> LoadGenerator::verify_users(UserId first_user, UserId end_user) {
       if (kind == ReadKind::newest && options_.traffic.newest_weight == 0) continue;
       const AnswerChecker checker(dataset_, tracker_, {kind, user}, freshness_);
       CO_ASSIGN_OR_RETURN(const client::ResultSet rows,
-                          co_await table_->read_rows({kind, user}, /*is_measured=*/false));
+                          co_await table_->read_rows_for_setup({kind, user}));
       CO_RETURN_IF_ERROR(checker.check_rows(rows));
     }
     co_return {};
