@@ -17,7 +17,8 @@ enum class SchedulingClass : uint8_t {
   system,
   read,
   write,
-  // Background: at most one slice of 100 us in each loop iteration, divided by shares.
+  // Background: one slice in each loop iteration, divided by shares. It lasts 100 us, and up to 300
+  // us if the iterations are so long that the class gets less than its share.
   flush,
   compaction,
   catch_up,

@@ -7,6 +7,8 @@ namespace {
 
 // Counts toward a scan's byte limit, so that a page of empty results is bounded too.
 constexpr size_t kScannedPartitionOverhead = 16;
+// Of a smaller partition, a grouped read caches the blocks, which also serve other reads.
+constexpr size_t kMinHeadsOnlySize = 64_KiB;
 
 bool has_live_static_cell(Bytes partition, WallSeconds now) {
   return CellCursor(parse_partition(partition).header.static_cells).has_live_cell(now);
@@ -71,7 +73,8 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   miss_count_.increment();
   cache_.prepare_insertion(key.hash);
   Slice prefetch_slice = command.slice;
-  if (!uncached_ranges.empty()) prefetch_slice.ranges = uncached_ranges;
+  if (!uncached_ranges.empty() && !cache_.should_load_heads(key, command))
+    prefetch_slice.ranges = uncached_ranges;
   Event is_loaded;
   const bool is_registered = loads_.emplace(key.hash, &is_loaded).second;
   Result<> loaded = co_await load_partition(command, prefetch_slice, policy, result);
@@ -90,6 +93,12 @@ Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefet
                                                     command.key, prefetch_slice, policy));
   const bool uses_cache = !command.bypass_cache && removal_count == removal_count_;
   if (try_merge_whole_partition(command, pin, reader, uses_cache, result)) co_return {};
+  if (uses_cache && reader.get_stored_size() >= kMinHeadsOnlySize &&
+      cache_.should_load_heads(cache_.hash_key(command.key), command)) {
+    CO_ASSIGN_OR_RETURN(const bool is_served, co_await read_from_group_heads(
+                                                  command, pin, reader, removal_count, result));
+    if (is_served) co_return {};
+  }
   co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
                                      removal_count, result);
 }
@@ -106,6 +115,25 @@ bool ReadPath::try_merge_whole_partition(const ReadCommand& command, const Memta
   select_from_partition(command, *partition, result);
   if (uses_cache) cache_.insert_partition(key, *partition);
   return true;
+}
+
+Task<Result<bool>> ReadPath::read_from_group_heads(const ReadCommand& command,
+                                                   const MemtableSet::Pin& pin,
+                                                   PartitionReader& reader, uint64_t removal_count,
+                                                   ReadResult& result) {
+  GroupHeads heads;
+  ReadCommand heads_command = heads.start_build(command);
+  heads_command.key = command.key;
+  heads_command.bypass_cache = true;
+  ReadResult contents;
+  CO_RETURN_IF_ERROR(
+      co_await merge_partition(heads_command, pin, &reader, removal_count, contents));
+  const bool is_valid = heads.accept_heads(contents);
+  if (removal_count == removal_count_) {
+    cache_.insert_heads(cache_.hash_key(command.key), heads, contents.partition);
+  }
+  if (is_valid) heads.read_heads(command, contents.partition, result);
+  co_return is_valid;
 }
 
 Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,

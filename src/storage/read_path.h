@@ -48,6 +48,11 @@ class ReadPath {
   // Completes the read in one step if the partition is small and is not cached in part.
   bool try_merge_whole_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
                                  PartitionReader& reader, bool uses_cache, ReadResult& result);
+  // Reads and caches the group heads without their blocks. Returns false if they are too large, and
+  // `command` was therefore not served.
+  Task<Result<bool>> read_from_group_heads(const ReadCommand& command, const MemtableSet::Pin& pin,
+                                           PartitionReader& reader, uint64_t removal_count,
+                                           ReadResult& result);
   // `reader` is open at the partition, or null if no SSTable has it. `removal_count` is from the
   // time of its snapshot.
   Task<Result<>> merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,

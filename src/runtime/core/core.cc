@@ -7,7 +7,8 @@ namespace {
 
 // Leaves 20 us of the 100 us bound for the work between two yield checks.
 constexpr Duration kTimeSlice = 80us;
-// A background class that is behind its share by more than a slice runs for up to this long.
+// A background class that is behind its share gets a longer slice, within both of these limits.
+constexpr int kIterationToSliceRatio = 3;
 constexpr Duration kMaxBackgroundSlice = 300us;
 // Foreground tasks run for at most this long before their output is sent and I/O is polled.
 constexpr Duration kMaxForegroundPhase = 200us;
@@ -178,13 +179,15 @@ size_t Core::run_background_slice() {
   const bool has_had_share = queue->virtual_time > foreground_virtual_time_;
   if (has_had_share && has_run_foreground_) return 0;
   // After a long iteration, one short slice would be far less than the class's share.
-  const Duration owed_time =
-      (foreground_virtual_time_ - queue->virtual_time) * shares[class_index] / kForegroundShares;
+  const Duration owed_time = std::min(
+      (foreground_virtual_time_ - queue->virtual_time) * shares[class_index] / kForegroundShares,
+      (cached_time_ - iteration_start_) / kIterationToSliceRatio);
   // Idle time is free, but it is given back as soon as I/O completes.
   foreground_virtual_time_ = std::max(foreground_virtual_time_, queue->virtual_time);
   is_slice_preemptible_ = has_had_share;
   is_slice_expired_ = false;
 
+  const Duration virtual_start = queue->virtual_time;
   const MonotonicTime start = cached_time_ = backend_.read_clock();
   slice_deadline_ = start + std::clamp(owed_time, kTimeSlice, kMaxBackgroundSlice);
   size_t task_count = 0;
@@ -196,8 +199,10 @@ size_t Core::run_background_slice() {
     if (++task_count == kMaxTasksPerPhase || should_yield()) break;
   }
   const Duration run_time = cached_time_ - start;
-  queue->virtual_time +=
-      std::max(run_time, kMinChargedTime) * kForegroundShares / shares[class_index];
+  // A task that yields has advanced the virtual time as if its class had been without work.
+  queue->virtual_time =
+      std::max(queue->virtual_time, virtual_start + std::max(run_time, kMinChargedTime) *
+                                                        kForegroundShares / shares[class_index]);
   if (slice_histogram_ != nullptr) slice_histogram_->record_value(to_microseconds(run_time));
   return task_count;
 }

@@ -69,7 +69,8 @@ void Compactor::record_flush(uint64_t size_bytes) {
   const uint64_t read_count = context_.foreground_read_count.get_value();
   if (last_flush_time_ > now - max_interval &&
       read_count - read_count_at_flush_ <= max_read_count) {
-    write_dominance_deadline_ = now + max_interval;
+    write_dominance_deadline_ =
+        now + std::min(max_interval, now - last_flush_time_ + kActivityWindow);
     write_dominance_read_limit_ = read_count + max_read_count;
   }
   last_flush_time_ = now;
@@ -242,7 +243,10 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
   const SSTableWriterOptions writer_options{
       .expected_size = get_target_file_size(backlog_, options_),
       .is_resident = !is_base && backlog_.resident_ratio <= 1};
-  const auto get_step_rate = [&] { return get_rate(kind); };
+  const auto get_step_rate = [&] {
+    if (backlog_.fill_ratio < backlog_.resident_ratio && !do_writes_dominate()) update_backlog();
+    return get_rate(kind);
+  };
   Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, inputs, span);
   CO_ASSIGN_OR_RETURN(
       const CompactionOutput output,

@@ -7,8 +7,10 @@ namespace {
 
 // Rows that expire sooner are not heads, so with a shorter TTL the heads are the whole partition.
 constexpr WallSeconds kValiditySeconds = 600;
-// Each write rewrites the heads.
-constexpr uint32_t kMaxHeadsSize = 16_KiB;
+// Each write moves half of the heads.
+constexpr uint32_t kMaxHeadsSize = 32_KiB;
+// A read with a lower limit may need only a few of the groups.
+constexpr uint32_t kMinLoadRowLimit = 100;
 
 // Such a change cannot make a head dead, which would need the rows after it.
 bool has_only_live_rows(const PartitionView& change, WallSeconds time) {
@@ -33,11 +35,20 @@ ReadCommand GroupHeads::make_command() const {
           .now = valid_until_};
 }
 
-bool GroupHeads::build_heads(const PackedPartition& partition, const ReadCommand& command,
-                             ReadResult& heads) {
+bool GroupHeads::should_load(const ReadCommand& command) const {
+  return can_serve_slice(command.slice) && command.slice.row_limit >= kMinLoadRowLimit &&
+         (state_ == State::incomplete || should_build(command));
+}
+
+ReadCommand GroupHeads::start_build(const ReadCommand& command) {
   valid_until_ = command.now + std::min(kValiditySeconds, UINT32_MAX - command.now);
   group_component_count_ = command.slice.group_component_count;
-  const ReadCommand heads_command = make_command();
+  return make_command();
+}
+
+bool GroupHeads::build_heads(const PackedPartition& partition, const ReadCommand& command,
+                             ReadResult& heads) {
+  const ReadCommand heads_command = start_build(command);
   ResultBuilder builder(heads_command, partition.get_header(), heads);
   if (partition.feed_builder(builder, heads_command.slice)) return accept_heads(heads);
   state_ = State::incomplete;

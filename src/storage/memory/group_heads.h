@@ -21,10 +21,15 @@ class GroupHeads {
   bool should_build(const ReadCommand& command) const {
     return state_ == State::absent || command.now > valid_until_;
   }
+  // Tells whether `command` needs most of the heads, and loading them would probably succeed.
+  bool should_load(const ReadCommand& command) const;
   uint8_t get_group_component_count() const { return group_component_count_; }
   bool is_valid() const { return state_ == State::valid; }
 
+  // Prepares heads for `command`. Returns the read whose result accept_heads() then takes.
+  ReadCommand start_build(const ReadCommand& command);
   // These return false if the partition now has no valid heads. Otherwise they are in `heads`.
+  bool accept_heads(const ReadResult& heads);
   bool build_heads(const PackedPartition& partition, const ReadCommand& command, ReadResult& heads);
   bool merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch, ReadResult& heads);
 
@@ -48,7 +53,6 @@ class GroupHeads {
            command.now <= valid_until_;
   }
   ReadCommand make_command() const;
-  bool accept_heads(const ReadResult& heads);
 
   WallSeconds valid_until_ = 0;
   // The number of rows if all of them are live, and otherwise 0.

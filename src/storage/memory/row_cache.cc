@@ -181,6 +181,33 @@ void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block,
   }
 }
 
+bool RowCache::should_load_heads(const HashedKey& key, const ReadCommand& command) {
+  const Entry* entry = find_link(key);
+  return (entry != nullptr ? entry->heads : GroupHeads()).should_load(command);
+}
+
+void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes contents) {
+  const PartitionView view = parse_partition(contents);
+  if (!heads.is_valid()) contents.remove_suffix(view.entries.size());
+  // After a purge of the tombstone, cached blocks may hold what it covered.
+  if (Entry* entry = find_link(key);
+      entry && entry->get_header().tombstone != view.header.tombstone) {
+    remove_entry(*entry);
+  }
+  Entry*& entry = find_link(key);
+  if (entry == nullptr) {
+    BlockList blocks;
+    auto* added = PackedPartition::create<Entry>(key.key, contents, &blocks);
+    added->heads = heads;
+    add_entry(entry, added, key.hash);
+  } else if (entry->get_blocks() != nullptr) {
+    entry->heads = heads;
+    replace_entry(entry, PackedPartition::replace_contents(*entry, contents));
+    update_size(*entry);
+    enforce_capacity();
+  }
+}
+
 void RowCache::apply_change(const HashedKey& key, Bytes change) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return;

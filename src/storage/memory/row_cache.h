@@ -67,6 +67,10 @@ class RowCache {
   void insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point);
   // Adds a whole encoded partition, unless any of it is cached already.
   void insert_partition(const HashedKey& key, Bytes partition);
+  // Tells whether a miss of `command` should load the group heads, if the partition is large.
+  bool should_load_heads(const HashedKey& key, const ReadCommand& command);
+  // Adds `contents`, the current result of the read that `heads` has started and accepted.
+  void insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes contents);
   // Merges the encoded partition `change` into what is cached of the partition.
   void apply_change(const HashedKey& key, Bytes change);
 

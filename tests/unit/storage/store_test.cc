@@ -103,17 +103,29 @@ TEST_F(StoreTest, MinSyncIntervalDelaysOnlyQueuedWrites) {
   EXPECT_LE(get_statistics().log_sync_count, 10 + 12);
 }
 
-TEST_F(StoreTest, GroupedReadCachesOnlyPartOfLargePartition) {
+TEST_F(StoreTest, GroupedReadCachesOnlyGroupHeadsOfLargePartition) {
   const PartitionKey key = make_key("key");
   append_rows(key, 16, 0, 500);
   ASSERT_OK(flush_memtables());
   const uint64_t empty_cache_bytes = get_statistics().cache_bytes;
   EXPECT_EQ(count_rows(key, {.group_component_count = 1}), 16);
-  EXPECT_LT(get_statistics().cache_bytes - empty_cache_bytes, 200_KiB);
+  EXPECT_LT(get_statistics().cache_bytes - empty_cache_bytes, 4_KiB);
   append_rows(key, 16, 500, 550);
   EXPECT_EQ(count_rows(key, {.group_component_count = 1}), 16);
   EXPECT_EQ(get_statistics().cache_miss_count, 1);
   EXPECT_EQ(count_rows(key), 16 * 550);
+}
+
+TEST_F(StoreTest, GroupedReadOfOversizedHeadsIsCachedAsBlocks) {
+  const PartitionKey key = make_key("key");
+  for (uint8_t group = 0; group < 50; ++group) {
+    for (uint16_t index = 0; index < 2; ++index)
+      ASSERT_OK(write_partition(key, encode_row(group, index, 1000)));
+  }
+  ASSERT_OK(flush_memtables());
+  for (int count = 0; count < 3; ++count)
+    EXPECT_EQ(count_rows(key, {.group_component_count = 1}), 50);
+  EXPECT_EQ(get_statistics().cache_miss_count, 1);
 }
 
 TEST_F(StoreTest, PartitionSpansSeveralMemtableVersions) {
