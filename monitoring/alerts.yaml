@@ -47,7 +47,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has less than 15% free disk space; delete snapshots or add capacity."
       - alert: WidecoreRequestsShed
-        expr: sum by (instance, core) (rate(widecore_cql_admission_waits_total[1m])) > 0
+        expr: sum by (instance, core) (rate(widecore_cql_shed_requests_total[1m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -58,11 +58,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a damaged block; check its disk."
       - alert: WidecoreCompactionBehind
-        expr: sum by (instance) (rate(widecore_compaction_flush_waits_total[5m])) > 0
+        expr: max by (instance) (widecore_compaction_lag_ratio) > 1
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Flushes on {{ $labels.instance }} wait for compaction."
+          summary: "Compaction on {{ $labels.instance }} is behind, so lookups need more disk reads."
       - alert: WidecoreCatchUpIncomplete
         expr: max by (instance) (widecore_catch_up_peers_needing_repair) > 0
         for: 1h

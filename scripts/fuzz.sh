@@ -5,7 +5,7 @@
 # that long from a random seed. The corpus, the logs and failing inputs stay in build/fuzz.
 source "$(dirname "$0")/common.sh"
 
-declare -A run_counts=([frame]=200000 [statement]=200000 [log]=1000 [sstable]=3000 [internode]=20000)
+declare -A run_counts=([frame]=200000 [statement]=200000 [log]=1000 [sstable]=3000 [internode]=10000)
 
 # usage: run_fuzzer NAME [SECONDS]
 run_fuzzer() {

@@ -90,6 +90,12 @@ class Node:
             run_widecore("admin", "--host", self.address, *arguments, "--json").stdout
         )
 
+    def wait_until_recovered(self) -> None:
+        wait_until(
+            lambda: not self.run_admin_command("status")["is_recovering"],
+            f"node {self.number} has all of its data",
+        )
+
     def wait_for_snapshots(self, count: int) -> list[str]:
         """Returns the names once there are exactly `count` snapshots, all of them complete."""
 

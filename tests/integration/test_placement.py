@@ -74,6 +74,7 @@ def test_quorum_and_schema_changes_survive_the_loss_of_any_rack(
         cluster.close_sessions()
         for node in rack:
             cluster.start_node(node)
+            node.wait_until_recovered()
 
 
 def test_consistency_levels_of_two_datacenters(start_cluster: StartCluster) -> None:
@@ -119,6 +120,8 @@ def test_consistency_levels_of_two_datacenters(start_cluster: StartCluster) -> N
 
     for node in remote_nodes:
         cluster.start_node(node)
+    for node in remote_nodes:
+        node.wait_until_recovered()
     remote = open_keyspace_session(cluster, remote_nodes[0])
     wait_until(
         lambda: read_record(remote, 103, ConsistencyLevel.LOCAL_QUORUM) == [make_value(103)],

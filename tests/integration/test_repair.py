@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.cluster import LocalCluster, wait_until
+from harness.cluster import LocalCluster
 from harness.load import create_records_table, write_records
 
 
@@ -15,7 +15,7 @@ def test_repair_needs_all_replicas_and_leaves_no_difference(cluster: LocalCluste
         first.run_admin_command("repair")
 
     cluster.start_node(third)
-    wait_until(lambda: not third.run_admin_command("status")["is_recovering"], "recovery ends")
+    third.wait_until_recovered()
     assert first.run_admin_command("repair")["compared_bytes"] > 0
     comparison = second.run_admin_command("compare-replicas", "--keyspace", "ks", "--local")
     assert comparison["compared_bytes"] > 0

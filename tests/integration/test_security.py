@@ -202,8 +202,10 @@ def test_secrets_reach_no_log_metric_argument_or_data_file(
     role_password = secrets.token_hex(8)
     superuser.execute(f"CREATE ROLE hidden WITH PASSWORD = '{role_password}'")
     for node in secured.cluster.nodes:
-        files = [path for path in node.directory.rglob("*") if path.is_file()]
-        contents = b"".join(path.read_bytes() for path in files)
+        contents = b""
+        for path in node.directory.rglob("*"):
+            with suppress(FileNotFoundError, IsADirectoryError):  # Temporary files are renamed.
+                contents += path.read_bytes()
         assert b"$argon2id$" in contents
         contents += Path(f"/proc/{node.get_pid()}/cmdline").read_bytes()
         contents += HTTP_OPENER.open(f"http://{node.address}:{HTTP_PORT}/metrics").read()

@@ -18,6 +18,7 @@ using server::Json;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProgressInterval = 5s;
 constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kVerificationTimeout = 10s;
 constexpr Duration kStopTimeout = 30s;
 
 struct LaunchedNode {
@@ -56,6 +57,13 @@ bool is_ready(Json status, const std::vector<LaunchedNode>& peers) {
          });
 }
 
+// A restarted node answers reads only after another replica has verified its disk.
+bool is_being_verified(Json status) {
+  const auto is_up = [](Json& node) { return node["is_up"] == true; };
+  return status["recovery"]["is_verified"] == false &&
+         std::ranges::count_if(status["nodes"], is_up) > 1;
+}
+
 Result<> check_all_are_running(const std::vector<LaunchedNode>& nodes) {
   for (const LaunchedNode& node : nodes) {
     const bool is_running = node.child_pid != 0 ? waitpid(node.child_pid, nullptr, WNOHANG) == 0
@@ -90,6 +98,14 @@ Task<Result<>> wait_until_ready(const std::vector<LaunchedNode>& nodes, Duration
     fmt::print(
         "Node {} serves CQL on {}\n", number,
         format_socket_address({node.configuration.listen_address, node.configuration.cql_port}));
+  }
+  // The replica that a node needs may be down, so this wait may expire without an error.
+  const MonotonicTime verification_deadline = get_monotonic_time() + kVerificationTimeout;
+  for (const LaunchedNode& node : nodes) {
+    while (get_monotonic_time() < verification_deadline &&
+           is_being_verified(co_await fetch_status(node.configuration))) {
+      co_await sleep_for(kPollInterval);
+    }
   }
   co_return Result<>();
 }
