@@ -7,6 +7,10 @@ namespace widecore::server {
 namespace {
 
 constexpr Duration kQueueTimeout = 10s;
+// A core pauses its verifications after a wrong password. Otherwise a stream of them would occupy
+// the auxiliary thread, which all cores share and which TLS handshakes need too.
+constexpr Duration kFailureDelayPerCore = 100ms;
+constexpr Duration kMaxFailureDelay = 2s;
 
 }  // namespace
 
@@ -47,6 +51,7 @@ Task<Result<Role>> Authenticator::authenticate_role(std::shared_ptr<const Schema
       co_await run_on_auxiliary_thread([&] { return security::verify_password(hash, password); });
   if (!is_match || !can_login) {
     failures_.increment();
+    co_await sleep_for(std::min(get_core_count() * kFailureDelayPerCore, kMaxFailureDelay));
     co_return make_error(ErrorCode::unauthorized, "the role name or the password is incorrect");
   }
   verified_fingerprints_[name] = fingerprint;

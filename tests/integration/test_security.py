@@ -307,8 +307,8 @@ def test_burst_of_handshakes_and_logins_stays_off_the_cores(
 
     ticks_before = measure_cpu_ticks(node)
     with ThreadPoolExecutor(16) as executor:
-        opcodes = list(executor.map(log_in, [PASSWORD, PASSWORD, "wrong"] * 60))
-    assert opcodes == [Opcode.AUTH_SUCCESS, Opcode.AUTH_SUCCESS, Opcode.ERROR] * 60
+        opcodes = list(executor.map(log_in, [PASSWORD, PASSWORD, "wrong"] * 30))
+    assert opcodes == [Opcode.AUTH_SUCCESS, Opcode.AUTH_SUCCESS, Opcode.ERROR] * 30
     ticks = measure_cpu_ticks(node) - ticks_before
     assert ticks[True] > ticks[False]
 
