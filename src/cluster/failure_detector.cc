@@ -74,8 +74,16 @@ Task<> FailureDetector::announce_liveness(Liveness liveness) {
   update_local_entry(entry, entry.version);
   // The first announcement does not know yet which nodes are up.
   const bool skips_down_nodes = !list_neighbors(true).empty();
+  const auto announce_to_neighbor = [this](NodeId id) -> Task<> {
+    const uint64_t version = get_local_entry().version;
+    // The neighbor may have had a greater version, from an earlier process, and ignored this one.
+    if (co_await exchange_entries(id) && get_local_entry().version != version) {
+      static_cast<void>(co_await exchange_entries(id));
+    }
+  };
   WaitGroup exchanges;
-  for (const NodeId id : list_neighbors(skips_down_nodes)) exchanges.spawn(exchange_entries(id));
+  for (const NodeId id : list_neighbors(skips_down_nodes))
+    exchanges.spawn(announce_to_neighbor(id));
   co_await exchanges.wait();
   co_await publisher_.flush_statuses();
 }

@@ -8,6 +8,9 @@
 namespace widecore::cluster {
 namespace {
 
+// A node that no leader has contacted needs ticks only to retry its registration.
+constexpr int kOutsiderTickFactor = 5;
+
 std::unique_ptr<raft::RaftServer> make_server(const RaftRecord& record) {
   return std::make_unique<raft::RaftServer>(record.incarnation, record.state, raft::RaftOptions(),
                                             get_random()());
@@ -89,7 +92,8 @@ Result<> RaftDriver::propose_configuration(raft::Configuration configuration) {
 Task<> RaftDriver::run_tick_loop() {
   while (true) {
     signal_activity();
-    co_await sleep_for(tick_period_);
+    const bool has_joined_group = !server_->get_log().get_configuration().voters.empty();
+    co_await sleep_for(has_joined_group ? tick_period_ : kOutsiderTickFactor * tick_period_);
     if (server_->is_leader() || !is_disk_stalled()) server_->advance_tick();
   }
 }

@@ -21,6 +21,8 @@ Result<SecurityMaterial> read_secrets(const Configuration& configuration) {
     ASSIGN_OR_RETURN(
         material.cluster_secret,
         security::read_secret_file(configuration.cluster_secret_file, kMinClusterSecretSize));
+    // OpenSSL takes milliseconds to load its algorithms on first use, which would stall a core.
+    static_cast<void>(security::compute_mac(material.cluster_secret, {}));
   }
   return material;
 }

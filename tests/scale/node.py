@@ -154,14 +154,11 @@ class ScaleNode:
             for offset in SCHEMA_CHANGE_TIMES_S:
                 sleep_until(start_time + offset)
                 send_time = time.time()
-                response = session.execute_async(
-                    f"CREATE TABLE fanwise.added_{offset} (key int PRIMARY KEY)"
-                )
-                response.result()
+                session.execute(f"CREATE TABLE fanwise.added_{offset} (key int PRIMARY KEY)")
+                # Unlike the session, the control connection compares all rows of system.peers.
+                is_agreed = cluster.control_connection.wait_for_schema_agreement()
                 seconds = time.time() - send_time
-                changes.append(
-                    {"time": send_time, "seconds": seconds, "is_agreed": response.is_schema_agreed}
-                )
+                changes.append({"time": send_time, "seconds": seconds, "is_agreed": is_agreed})
         return changes
 
     def run_client(self, start_time: float) -> dict[str, Any]:

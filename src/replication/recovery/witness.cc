@@ -119,7 +119,7 @@ Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors>
     state.rewind_time = get_monotonic_time();
   }
   context_.state.witnessed_positions[peer] = position;
-  co_await sleep_for(kSaveDelay);
+  if (position != last_position) co_await sleep_for(kSaveDelay);
   CO_RETURN_IF_ERROR(co_await context_.save_state());
   if (cursors->capture_time <= state.rewind_time) co_return Result<>();
   co_await context_.run_on_cores([&](const RecoveryCore& core) {

@@ -66,6 +66,12 @@ void StallDetector::arm_timer(MonotonicTime now) {
   armed_cpu_time_ = read_thread_cpu_time();
 }
 
+void StallDetector::disarm_timer() {
+  const itimerspec setting{};
+  timer_settime(timer_, 0, &setting, nullptr);
+  armed_time_ = {};
+}
+
 void StallDetector::report_long_task(const Core::LongestTask& task) {
   const MonotonicTime now = get_monotonic_time();
   const Duration time_off_cpu = (now - armed_time_) - (read_thread_cpu_time() - armed_cpu_time_);

@@ -30,6 +30,8 @@ class StallDetector {
     if (task.run_time > threshold_) [[unlikely]]
       report_long_task(task);
   }
+  // Call before a long sleep, which the timer's signal would interrupt.
+  void disarm_timer();
 
  private:
   static void capture_backtrace(int signal_number, siginfo_t* information, void* context);

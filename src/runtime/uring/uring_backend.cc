@@ -12,6 +12,8 @@ namespace widecore {
 namespace {
 
 constexpr Duration kMaxSleep = 10s;
+// A core whose events are further apart does not poll: that would be most of an idle node's cost.
+constexpr Duration kMaxPolledMeanWait = 1ms;
 constexpr Duration kWallClockSampleInterval = 1ms;
 constexpr size_t kMaxQueuedLogMessages = 1024;
 
@@ -184,18 +186,21 @@ bool UringBackend::publish_messages() {
 void UringBackend::wait_for_events() {
   if (has_events()) return;
   const MonotonicTime timer_deadline = core_.get_next_timer_deadline();
-  const MonotonicTime poll_deadline =
-      std::min(timer_deadline, last_activity_time_ + context_.options.idle_poll_duration);
+  const bool is_quiet = mean_wait_ >= kMaxPolledMeanWait;
+  const Duration poll_duration = is_quiet ? Duration::zero() : context_.options.idle_poll_duration;
+  const MonotonicTime poll_deadline = std::min(timer_deadline, last_activity_time_ + poll_duration);
   const MonotonicTime start = read_clock();
   MonotonicTime now = start;
   for (; now < poll_deadline && !has_events(); now = read_clock()) pause_cpu();
   if (now < timer_deadline && !has_events() && links_.mailbox.prepare_sleep()) {
     ++sleep_count_;
+    if (stall_detector_ && is_quiet) stall_detector_->disarm_timer();
     ring_.wait_for_completion(std::min(timer_deadline - now, kMaxSleep));
     links_.mailbox.finish_sleep();
     now = read_clock();
   }
   idle_time_ += now - start;
+  mean_wait_ += (std::min(now - start, 20 * kMaxPolledMeanWait) - mean_wait_) / 8;
 }
 
 WallTime UringBackend::read_wall_clock() {

@@ -101,6 +101,7 @@ class UringBackend final : public Backend {
   MonotonicTime wall_clock_sample_time_;
   MonotonicTime last_activity_time_;
   Duration idle_time_{};
+  Duration mean_wait_{};  // A moving average of the time in wait_for_events().
   uint64_t iteration_count_ = 0;
   uint64_t sleep_count_ = 0;
   uint64_t sent_message_count_ = 0;
