@@ -104,8 +104,10 @@ void IoRing::submit_requests() {
 }
 
 size_t IoRing::handle_completions() {
-  if (needs_kernel_entry()) enter_kernel();
+  const bool has_deferred_work = needs_kernel_entry();
+  if (has_deferred_work) enter_kernel();
   const unsigned count = io_uring_cq_ready(&ring_);
+  has_stale_work_flag_ = has_deferred_work && count == 0 && needs_kernel_entry();
   const unsigned head = *ring_.cq.khead;
   for (unsigned index = 0; index < count; ++index) {
     const io_uring_cqe& entry = ring_.cq.cqes[(head + index) & ring_.cq.ring_mask];

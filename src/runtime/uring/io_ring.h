@@ -44,8 +44,13 @@ class IoRing {
   // Makes a system call only if requests are queued.
   void submit_requests();
 
-  // Reads only shared memory.
-  bool has_completions() const { return io_uring_cq_ready(&ring_) > 0 || needs_kernel_entry(); }
+  // Reads only shared memory. It misses deferred completions while has_stale_work_flag().
+  bool has_completions() const {
+    return io_uring_cq_ready(&ring_) > 0 || (needs_kernel_entry() && !has_stale_work_flag_);
+  }
+  // Another thread can set IORING_SQ_TASKRUN after this one has run the work that it announces.
+  // The flag then stays set until the next deferred completion, so polling it would never end.
+  bool has_stale_work_flag() const { return has_stale_work_flag_; }
   // Makes a system call only if the kernel holds deferred completions. Returns their number.
   size_t handle_completions();
   // Sleeps until a completion, a signal or `timeout`.
@@ -72,6 +77,7 @@ class IoRing {
 
   io_uring ring_{};
   bool is_initialized_ = false;
+  bool has_stale_work_flag_ = false;
   uint64_t system_call_count_ = 0;
   AlignedBuffer buffer_descriptors_;
   AlignedBuffer receive_buffers_;
