@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/voter_policy.h"
+#include "runtime/metrics.h"
 
 namespace widecore::cluster {
 namespace {
@@ -55,6 +56,10 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   member_->failure_detector.start();
   member_->membership_manager.start();
   member_->log_client.start();
+  register_metric_function(
+      "widecore_metadata_group_complete",
+      "1 if this node's Raft state is verified and the metadata log has all of its voters.",
+      [this] { return is_metadata_group_complete() ? 1 : 0; });
   co_await member_->failure_detector.announce_liveness(Liveness::up);
   // A node that missed a DROP or a TRUNCATE should not serve before it has what its peers have.
   co_await member_->replica.wait_for_requested_epoch();
@@ -108,12 +113,16 @@ Result<NodeId> ClusterController::find_local_node_id(const Topology& topology,
   return member->id;
 }
 
+bool ClusterController::has_all_voters() const {
+  return get_consensus_status().voters.size() >=
+         get_target_voter_count(member_->replica.get_topology().count_participants());
+}
+
 // A cluster whose nodes have all started should survive the loss of its founder.
 Task<> ClusterController::wait_for_voters() {
   const MonotonicTime deadline = get_monotonic_time() + kVoterWaitTimeout;
   MetadataReplica& replica = member_->replica;
-  while (get_consensus_status().voters.size() <
-         get_target_voter_count(replica.get_topology().count_participants())) {
+  while (!has_all_voters()) {
     if (!co_await replica.wait_until_published(replica.get_epoch() + 1, deadline)) break;
   }
 }

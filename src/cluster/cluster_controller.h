@@ -20,6 +20,9 @@ class ClusterController {
   LogClient& get_log_client() { return member_->log_client; }
   FailureDetector& get_failure_detector() { return member_->failure_detector; }
   ConsensusStatus get_consensus_status() const;
+  bool is_metadata_group_complete() const {
+    return member_->raft.is_verified() && has_all_voters();
+  }
 
  private:
   // The parts that exist once the node is a member.
@@ -35,6 +38,7 @@ class ClusterController {
 
   Task<Result<>> acquire_membership(const NodeInfo& local_node, StoredNodeState& stored);
   Result<NodeId> find_local_node_id(const Topology& topology, const NodeInfo& local_node) const;
+  bool has_all_voters() const;
   Task<> wait_for_voters();
 
   const ClusterOptions options_;

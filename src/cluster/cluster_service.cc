@@ -80,6 +80,10 @@ Task<ConsensusStatus> ClusterService::get_consensus_status() {
   return run_on_controller_core([this] { return controller_->get_consensus_status(); });
 }
 
+bool ClusterService::is_metadata_group_complete() const {
+  return owned_controller_->is_metadata_group_complete();
+}
+
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   if (!previous || previous->get_topology().epoch != metadata_->get_topology().epoch) {

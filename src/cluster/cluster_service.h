@@ -86,6 +86,8 @@ class ClusterService {
   Task<> announce_liveness(Liveness liveness);
 
   Task<ConsensusStatus> get_consensus_status();
+  // False until this node's Raft state is verified, and while a lost vote is not replaced. Core 0.
+  bool is_metadata_group_complete() const;
 
  private:
   friend class CorePublisher;

@@ -151,6 +151,8 @@ Task<> MembershipManager::run_voter_loop() {
   const auto is_caught_up = [&](raft::ServerId id) { return raft_.get_server().is_caught_up(id); };
   while (true) {
     co_await raft_.wait_for_activity();
+    if (!raft_.get_server().is_leader()) continue;
+    co_await sleep_for(std::ssize(replica_.get_topology().nodes) * kVoterCheckPeriodPerNode);
     const raft::RaftServer& server = raft_.get_server();
     // With an older topology, a new voter would look like the lost incarnation of a node.
     if (!server.can_change_configuration() || replica_.get_epoch() < server.get_commit_index()) {
@@ -161,8 +163,6 @@ Task<> MembershipManager::run_voter_loop() {
     if (configuration && raft_.propose_configuration(*configuration)) {
       log_info("changing the metadata group to voter_count={} learner_count={}",
                configuration->voters.size(), configuration->learners.size());
-    } else {
-      co_await sleep_for(std::ssize(replica_.get_topology().nodes) * kVoterCheckPeriodPerNode);
     }
   }
 }

@@ -25,6 +25,8 @@ class RaftDriver {
   const raft::RaftServer& get_server() const { return *server_; }
   // The id that the topology must be given for the local node, if it has another.
   std::optional<raft::ServerId> find_unregistered_incarnation() const;
+  // Whether the local Raft state has been verified, and the topology has its id.
+  bool is_verified() const { return is_active_ && is_registered(); }
   // Completes after the next tick, message, proposal or output.
   ConditionVariable::Awaiter wait_for_activity() { return activity_.wait(); }
 

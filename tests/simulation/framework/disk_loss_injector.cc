@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/logging.h"
+#include "cluster/cluster_service.h"
 #include "server/data_directory.h"
 #include "simulation/framework/fault_injector.h"
 #include "storage/log/log_sector.h"
@@ -53,7 +54,13 @@ void DiskLossInjector::refresh_old_disks() {
 
 bool DiskLossInjector::can_affect_other_nodes() const {
   return !may_have_undetected_corruption_ &&
-         (!last_loss_time_ || cluster_.has_recovered(affected_node_));
+         (!last_loss_time_ || has_recovered_data_and_vote(affected_node_));
+}
+
+// The metadata log does not survive the loss of the Raft state of a majority of its voters.
+bool DiskLossInjector::has_recovered_data_and_vote(size_t node) const {
+  return cluster_.has_recovered(node) &&
+         cluster_.get_first_core(node).cluster->is_metadata_group_complete();
 }
 
 Result<> DiskLossInjector::inject_loss(FaultKind kind) {
@@ -235,7 +242,7 @@ Result<> DiskLossInjector::settle_cluster() {
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
   return wait_until("complete recovery and catch-up", [&] {
     return workload_.get_pending_count() == 0 && std::ranges::all_of(nodes, [this](size_t node) {
-             return cluster_.is_witness(node) && cluster_.has_recovered(node) &&
+             return cluster_.is_witness(node) && has_recovered_data_and_vote(node) &&
                     cluster_.read_metric(node, "widecore_catch_up_pending_records") == 0 &&
                     cluster_.read_metric(node, "widecore_catch_up_peers_needing_repair") == 0;
            });

@@ -40,6 +40,7 @@ class DiskLossInjector {
   Result<> damage_several_disks();
   void damage_stopped_node(size_t node, bool may_wipe_disk);
   Result<> wait_for_rebuilds(const std::vector<size_t>& nodes);
+  bool has_recovered_data_and_vote(size_t node) const;
   Result<> settle_cluster();
   // Restarts the nodes that exit while it waits.
   Result<> wait_until(std::string_view goal, const std::function<bool()>& is_reached);
