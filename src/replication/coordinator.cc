@@ -168,7 +168,7 @@ Task<> Coordinator::fence_replica(NodeId node) {
 CatchUpService& Coordinator::get_catch_up() { return components_->catch_up; }
 
 void Coordinator::request_repair(NodeId peer) {
-  components_->context.deliveries.mark_for_repair(peer);
+  components_->context.deliveries.mark_for_repair(peer, RepairCause::copied_range);
 }
 
 void Coordinator::set_repair_function(RepairFunction repair_with_peer) {

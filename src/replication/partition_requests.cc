@@ -278,7 +278,8 @@ Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutatio
       !context.local_replica.can_serve_reads(key)) {
     // Streamed rows are too many to send on, and the other replicas have nearly all of them.
     for (const PlannedReplica& replica : plan.replicas) {
-      if (!replica.replica->is_local()) context.deliveries.mark_for_repair(replica.node);
+      if (replica.replica->is_local()) continue;
+      context.deliveries.mark_for_repair(replica.node, RepairCause::copied_range);
     }
     if (map == nullptr &&
         key.table_id >= context.cluster.get_metadata()->get_schema().next_table_id) {

@@ -10,6 +10,11 @@
 namespace widecore::server {
 namespace {
 
+using replication::CursorState;
+using replication::get_cursor_path;
+using replication::kAllPeers;
+using replication::load_cursor_state;
+
 // A generation is a directory with the layout file and the stores of one core count.
 constexpr std::string_view kGenerationPrefix = "retired";
 constexpr std::string_view kUnfinishedGenerationName = "retiring";
@@ -87,6 +92,20 @@ Task<Result<>> finish_retirement(std::string data_directory) {
       generation, fmt::format("{}/{}{:016x}", data_directory, kGenerationPrefix, get_random()()));
 }
 
+// Adds the marks of `added` to the cursor file of a new store, whose cursor stays at the first
+// record.
+Task<Result<>> add_repair_marks(std::string store_directory, CursorState added) {
+  const std::string path = get_cursor_path(store_directory);
+  Result<CursorState> state = co_await load_cursor_state(path);
+  if (!state && state.error().code == ErrorCode::not_found) state = CursorState();
+  if (!state) state = CursorState{.peers_with_dropped_writes = {kAllPeers}};
+  for (const auto list :
+       {&CursorState::peers_with_dropped_writes, &CursorState::peers_with_copied_ranges}) {
+    std::ranges::copy(added.*list, std::back_inserter((*state).*list));
+  }
+  co_return co_await save_cursor_state(path, *state);
+}
+
 // Imports the stores of one generation.
 class GenerationImporter {
  public:
@@ -127,17 +146,19 @@ class GenerationImporter {
   Task<Result<>> carry_over_backlog(CoreId old_core) const {
     CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
                         co_await inspect_store(data_directory_, generation_, old_core));
-    const Result<replication::CursorState> cursors = co_await replication::load_cursor_state(
-        replication::get_cursor_path(get_store_directory(generation_, old_core)));
-    if (cursors && cursors->peers_needing_repair.empty() &&
-        cursors->get_min_cursor() > bounds.flushed_sequence) {
-      co_return {};
+    const Result<CursorState> old_state =
+        co_await load_cursor_state(get_cursor_path(get_store_directory(generation_, old_core)));
+    CursorState added = old_state.value_or(CursorState{.peers_with_dropped_writes = {kAllPeers}});
+    if (added.default_cursor <= bounds.flushed_sequence) {
+      added.peers_with_dropped_writes.push_back(kAllPeers);
     }
-    const replication::CursorState state{.peers_needing_repair = {replication::kAllPeers}};
+    for (const auto& [peer, cursor] : added.lagging_cursors) {
+      if (cursor <= bounds.flushed_sequence) added.peers_with_dropped_writes.push_back(peer);
+    }
     const auto [first_core, last_core] = find_new_cores(old_core);
     for (CoreId core = first_core; core <= last_core; ++core) {
-      CO_RETURN_IF_ERROR(co_await replication::save_cursor_state(
-          replication::get_cursor_path(get_store_directory(data_directory_, core)), state));
+      CO_RETURN_IF_ERROR(
+          co_await add_repair_marks(get_store_directory(data_directory_, core), added));
     }
     co_return {};
   }

@@ -99,10 +99,8 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
     mark_all_peers_for_repair(loaded.error().message);
   }
   CursorState state = loaded.value_or(CursorState());
-  if (std::erase(state.peers_needing_repair, kAllPeers) != 0) {
-    mark_all_peers_for_repair("the core count has changed");
-  }
-  for (const NodeId peer : state.peers_needing_repair) deliveries_.mark_for_repair(peer);
+  restore_repair_marks(state.peers_with_dropped_writes, RepairCause::dropped_writes);
+  restore_repair_marks(state.peers_with_copied_ranges, RepairCause::copied_range);
 
   bool has_streamed_rows = false;
   const auto cursor = context_.store.open_log_cursor(state.default_cursor);
@@ -126,7 +124,10 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
       co_await yield_if_needed();
     }
   }
-  if (has_streamed_rows) mark_all_peers_for_repair("the node stopped while it received a stream");
+  if (has_streamed_rows) {
+    mark_all_peers_for_repair("the node stopped while it received a stream",
+                              RepairCause::copied_range);
+  }
   if (cursor->get_missing_record_count() != 0) {
     context_.metrics.dropped_log_records.increment(cursor->get_missing_record_count());
     mark_all_peers_for_repair("records are missing from the commit log");
@@ -139,13 +140,23 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
   co_return {};
 }
 
-void CatchUpService::mark_all_peers_for_repair(std::string_view reason) {
+void CatchUpService::restore_repair_marks(const std::vector<NodeId>& peers, RepairCause cause) {
+  for (const NodeId peer : peers) {
+    if (peer == kAllPeers) {
+      mark_all_peers_for_repair("the core count has changed", cause);
+    } else {
+      deliveries_.mark_for_repair(peer, cause);
+    }
+  }
+}
+
+void CatchUpService::mark_all_peers_for_repair(std::string_view reason, RepairCause cause) {
   log_warning("all peers need a repair, because the writes that they missed are unknown: {}",
               reason);
   const cluster::ClusterMetadata& metadata = *context_.cluster.get_metadata();
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
     if (node.id != metadata.get_local_node_id() && node.is_participant())
-      deliveries_.mark_for_repair(node.id);
+      deliveries_.mark_for_repair(node.id, cause);
   }
 }
 
@@ -261,7 +272,8 @@ CursorState CatchUpService::capture_state() {
     if (cursor < state.default_cursor) state.lagging_cursors[peer] = cursor;
   }
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
-    state.peers_needing_repair.push_back(peer);
+    (has_dropped_writes(peer) ? state.peers_with_dropped_writes : state.peers_with_copied_ranges)
+        .push_back(peer);
   }
   return state;
 }

@@ -31,6 +31,7 @@ class CatchUpService {
   void rewind_cursor(NodeId peer, LogSequence last_sequence);
   // Whether `peer` may lack writes that no replay will deliver.
   bool needs_repair(NodeId peer) const { return deliveries_.get_repair_marks().contains(peer); }
+  bool has_dropped_writes(NodeId peer) const { return deliveries_.has_dropped_writes(peer); }
   // 0 unless needs_repair(peer). It changes whenever further writes are dropped.
   uint64_t count_repair_marks(NodeId peer) const {
     return needs_repair(peer) ? deliveries_.get_repair_marks().at(peer) : 0;
@@ -44,7 +45,9 @@ class CatchUpService {
   void start_replay(NodeId peer);
   Task<> run_service();
   Task<Result<>> recover_pending_writes(LogSequence end_sequence);
-  void mark_all_peers_for_repair(std::string_view reason);
+  void restore_repair_marks(const std::vector<NodeId>& peers, RepairCause cause);
+  void mark_all_peers_for_repair(std::string_view reason,
+                                 RepairCause cause = RepairCause::dropped_writes);
   void forget_removed_peers();
   void start_peer_tasks();
   Task<> run_replay(NodeId peer);

@@ -11,7 +11,7 @@
 
 namespace widecore::replication {
 
-// In CursorState::peers_needing_repair, it stands for every peer.
+// In the lists of a CursorState, it stands for every peer.
 inline constexpr NodeId kAllPeers = std::numeric_limits<NodeId>::max();
 
 // The durable part of one core's pending set. An outdated copy only causes duplicate deliveries.
@@ -20,8 +20,11 @@ struct CursorState {
   LogSequence default_cursor = 1;
   // The peers that may also lack earlier records.
   std::map<NodeId, LogSequence> lagging_cursors;
-  std::vector<NodeId> peers_needing_repair;
-  WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_needing_repair)
+  // By RepairCause.
+  std::vector<NodeId> peers_with_dropped_writes;
+  std::vector<NodeId> peers_with_copied_ranges;
+  WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_with_dropped_writes,
+                  peers_with_copied_ranges)
 
   LogSequence get_min_cursor() const;
   bool operator==(const CursorState&) const = default;

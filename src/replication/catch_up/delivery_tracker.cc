@@ -36,9 +36,13 @@ void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id
   }
 }
 
-void DeliveryTracker::mark_for_repair(NodeId peer) {
+void DeliveryTracker::mark_for_repair(NodeId peer, RepairCause cause) {
+  if (!needs_repair(peer)) peers_with_drops_.erase(peer);
+  if (cause == RepairCause::dropped_writes) {
+    peers_with_drops_.insert(peer);
+    interrupted_peers_.insert(peer);
+  }
   ++repair_marks_[peer];
-  interrupted_peers_.insert(peer);
   refresh_known_cursor(peer);
 }
 
@@ -61,7 +65,7 @@ void DeliveryTracker::renew_streams() {
 
 LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) const {
   const bool is_replay_stream = stream_id % 2 == 1;
-  if (is_replay_stream) return needs_repair(peer) ? 0 : get_cursor(peer);
+  if (is_replay_stream) return has_dropped_writes(peer) ? 0 : get_cursor(peer);
   if (interrupted_peers_.contains(peer)) return 0;
   // A peer that loses a write copies it from this core, so the write must be synced here.
   return std::min(pending_writes_.get_own_cursor(peer), store_.get_durable_sequence() + 1);

@@ -9,6 +9,12 @@
 
 namespace widecore::replication {
 
+// Why a peer may lack data that no replay will deliver.
+enum class RepairCause : uint8_t {
+  dropped_writes,  // The peer may have acknowledged some of them.
+  copied_range,    // This node or the peer has copied a range.
+};
+
 // Knows how far each peer has this core's commit log, and exchanges that knowledge, as watermarks,
 // with the cores to which this core sent writes. One instance per core.
 class DeliveryTracker {
@@ -67,11 +73,14 @@ class DeliveryTracker {
   LogSequence refresh_known_cursor(NodeId peer);
 
   // Records that `peer` may lack writes that will not be replayed.
-  void mark_for_repair(NodeId peer);
+  void mark_for_repair(NodeId peer, RepairCause cause = RepairCause::dropped_writes);
   // Call periodically. No watermark may pass a dropped write, or the other holders would forget it
   // too, so after a drop the peer's watermarks resume only in new streams.
   void renew_streams();
   bool needs_repair(NodeId peer) const { return repair_marks_.contains(peer); }
+  bool has_dropped_writes(NodeId peer) const {
+    return needs_repair(peer) && peers_with_drops_.contains(peer);
+  }
   // The value changes with each mark_for_repair(), so a repair can tell whether it is outdated.
   std::map<NodeId, uint64_t>& get_repair_marks() { return repair_marks_; }
 
@@ -102,6 +111,7 @@ class DeliveryTracker {
   // Lower bounds of the cursors, by node id; 0 for a peer that needs a repair.
   std::vector<LogSequence> known_cursors_;
   std::map<NodeId, uint64_t> repair_marks_;
+  std::set<NodeId> peers_with_drops_;   // Valid for the peers in `repair_marks_`.
   std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
   std::vector<Replica*> recipients_;    // The replicas that have promised watermarks.
   Timer report_timer_;

@@ -9,18 +9,6 @@ namespace {
 constexpr Duration kDeliveryTimeout = 1s;
 constexpr Duration kDeliveryPollPeriod = 2ms;
 
-Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder) {
-  const storage::LogSequence last_sequence = core.store->get_durable_sequence();
-  const MonotonicTime deadline = get_monotonic_time() + kDeliveryTimeout;
-  while (core.coordinator->get_catch_up().get_cursor(holder) <= last_sequence) {
-    if (get_monotonic_time() >= deadline) {
-      co_return make_error(ErrorCode::not_ready, "node {} has not caught up yet", holder);
-    }
-    co_await sleep_for(kDeliveryPollPeriod);
-  }
-  co_return Result<>();
-}
-
 // Everything that a core stores is delivered, pending in its log, or covered by a repair mark. With
 // a mark, only a comparison can show that nothing is missing.
 Task<Result<bool>> check_redundancy(const RecoveryCore& core, const Loss& loss, NodeId holder) {
@@ -38,6 +26,18 @@ Task<Result<bool>> check_redundancy(const RecoveryCore& core, const Loss& loss, 
 }
 
 }  // namespace
+
+Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder) {
+  const storage::LogSequence last_sequence = core.store->get_durable_sequence();
+  const MonotonicTime deadline = get_monotonic_time() + kDeliveryTimeout;
+  while (core.coordinator->get_catch_up().get_cursor(holder) <= last_sequence) {
+    if (get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::not_ready, "node {} has not caught up yet", holder);
+    }
+    co_await sleep_for(kDeliveryPollPeriod);
+  }
+  co_return Result<>();
+}
 
 Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, NodeId holder) {
   co_return co_await run_on_core(loss.core,

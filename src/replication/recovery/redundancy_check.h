@@ -6,6 +6,10 @@
 // may hold the last copy of an acknowledged write. `holder` is a replica that has lost nothing.
 namespace widecore::replication {
 
+// Completes when `holder` has every record of the calling core's log, apart from dropped ones.
+// Errors: not_ready: that takes over a second.
+Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder);
+
 // Completes when `holder` has synced all that the commit log of the core of `loss` held for it at
 // the call. Errors: not_ready: that takes too long.
 Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, NodeId holder);

@@ -172,9 +172,9 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
     state.replay_positions = co_await rewind_cursors(request.node, state.replay_limit);
   }
-  CO_ASSIGN_OR_RETURN(const bool needs_repair,
-                      co_await wait_for_delivery(request.node, *state.replay_positions, deadline));
-  co_return ReplayWaitResponse{needs_repair};
+  CO_RETURN_IF_ERROR(co_await wait_for_delivery(request.node, *state.replay_positions, deadline));
+  co_return ReplayWaitResponse{
+      co_await holds_on_any_core(&CatchUpService::has_dropped_writes, request.node)};
 }
 
 // The observation moves the cursors back if the peer has restarted.
@@ -186,15 +186,16 @@ Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitReques
   std::vector<Loss> losses = context_.state.losses;
   CO_RETURN_IF_ERROR(co_await observe_peer(request.peer, co_await capture_cursors()));
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
-  CO_ASSIGN_OR_RETURN(const bool needs_repair,
-                      co_await wait_for_delivery(request.peer, positions,
-                                                 get_monotonic_time() + kReplayWaitTimeout));
-  if (needs_repair) co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
+  CO_RETURN_IF_ERROR(co_await wait_for_delivery(request.peer, positions,
+                                                get_monotonic_time() + kReplayWaitTimeout));
+  if (co_await holds_on_any_core(&CatchUpService::needs_repair, request.peer)) {
+    co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
+  }
   co_return losses;
 }
 
-Task<Result<bool>> Witness::wait_for_delivery(NodeId peer, LogPositions positions,
-                                              MonotonicTime deadline) {
+Task<Result<>> Witness::wait_for_delivery(NodeId peer, LogPositions positions,
+                                          MonotonicTime deadline) {
   const auto is_replayed = [&](const RecoveryCore& core) -> uint8_t {
     return core.coordinator->get_catch_up().get_cursor(peer) > positions[get_core_id()];
   };
@@ -204,10 +205,15 @@ Task<Result<bool>> Witness::wait_for_delivery(NodeId peer, LogPositions position
     }
     co_await sleep_for(kReplayPollPeriod);
   }
-  const auto needs_repair = [&](const RecoveryCore& core) -> uint8_t {
-    return core.coordinator->get_catch_up().needs_repair(peer);
+  co_return Result<>();
+}
+
+Task<bool> Witness::holds_on_any_core(bool (CatchUpService::*predicate)(NodeId) const,
+                                      NodeId peer) {
+  const auto evaluate = [&](const RecoveryCore& core) -> uint8_t {
+    return (core.coordinator->get_catch_up().*predicate)(peer);
   };
-  co_return std::ranges::max(co_await context_.run_on_cores(needs_repair)) != 0;
+  co_return std::ranges::max(co_await context_.run_on_cores(evaluate)) != 0;
 }
 
 }  // namespace widecore::replication

@@ -52,9 +52,10 @@ class Witness {
   Task<Result<FenceResponse>> handle_fence(FenceRequest request);
   Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
   Task<Result<std::vector<Loss>>> handle_delivery_wait(DeliveryWaitRequest request);
-  // Waits until `peer` has the log up to `positions`. Returns whether it needs a repair all the
-  // same. Errors: not_ready: `deadline` has expired.
-  Task<Result<bool>> wait_for_delivery(NodeId peer, LogPositions positions, MonotonicTime deadline);
+  // Waits until `peer` has the log up to `positions`.
+  // Errors: not_ready: `deadline` has expired.
+  Task<Result<>> wait_for_delivery(NodeId peer, LogPositions positions, MonotonicTime deadline);
+  Task<bool> holds_on_any_core(bool (CatchUpService::*predicate)(NodeId) const, NodeId peer);
 
   RecoveryContext& context_;
   std::map<NodeId, PeerState> peers_;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/placement.h"
 #include "rpc/verb.h"
 #include "storage/lsm/manifest.h"
 
@@ -23,18 +24,26 @@ struct SpanSizeRequest {
   WIDECORE_FIELDS(table_id, span)
 };
 
+struct OpenStreamResponse {
+  uint64_t stream_id = 0;
+  // Those of the request's peers that may lack data of the stream.
+  std::vector<NodeId> lagging_peers;
+  WIDECORE_FIELDS(stream_id, lagging_peers)
+};
+
 // The stream has all that the source core had synced of the receiving core's tokens in the span
-// when the request arrived. The response is its id. Errors: not_ready: the source may lack data.
+// when the request arrived. Errors: not_ready: the source may lack data.
 struct OpenStreamRequest {
   static constexpr rpc::Verb kVerb = make_stream_verb(118);
-  using Response = uint64_t;
+  using Response = OpenStreamResponse;
 
   TableId table_id = 0;
   storage::TokenSpan span;
   uint32_t receiver_core = 0;
   uint32_t receiver_core_count = 0;
   uint32_t source_core_count = 0;  // As the receiver knows it.
-  WIDECORE_FIELDS(table_id, span, receiver_core, receiver_core_count, source_core_count)
+  std::vector<NodeId> peers;       // The other replicas of the span.
+  WIDECORE_FIELDS(table_id, span, receiver_core, receiver_core_count, source_core_count, peers)
 };
 
 // Describes a storage::FileBatch.

@@ -13,28 +13,30 @@ constexpr Duration kDeliveryTimeout = 5s;
 Task<std::vector<NodeId>> StreamPlanner::stream_span(const Loss& loss, const ReplicatedSpan& range,
                                                      std::vector<NodeId> sources) {
   if (sources.empty()) co_return sources;
-  const NodeId source = sources[get_random().draw_below(sources.size())];
   ReplicatedSpan part = range;
   part.span = loss.span;
-  const auto run_receiver = [&](auto step) {
-    return run_on_core(
-        loss.core, [&, step]() -> std::invoke_result_t<decltype(step), StreamReceiver&> {
-          StreamReceiver receiver(context_.cores[loss.core], source, part);
-          co_return co_await run_in_class(SchedulingClass::catch_up, (receiver.*step)());
-        });
+  const auto run_receiver = [&](NodeId source, auto step) {
+    using StepTask = std::invoke_result_t<decltype(step), StreamReceiver&>;
+    return run_on_core(loss.core, [&, source, step]() -> StepTask {
+      StreamReceiver receiver(context_.cores[loss.core], source, part);
+      co_return co_await run_in_class(SchedulingClass::catch_up, (receiver.*step)());
+    });
   };
-  if (!(co_await run_receiver(&StreamReceiver::check_is_worthwhile)).value_or(false)) {
-    co_return sources;
+  // A random order spreads the load over the sources.
+  std::ranges::rotate(sources, sources.begin() + get_random().draw_below(sources.size()));
+  for (const NodeId source : sources) {
+    if (!(co_await run_receiver(source, &StreamReceiver::check_is_worthwhile)).value_or(false))
+      break;
+    std::vector<NodeId> remaining_sources;
+    for (const NodeId other : sources) {
+      if (other == source) continue;
+      if (!co_await check_delivery(other, source, loss)) remaining_sources.push_back(other);
+    }
+    const Result<> copied = co_await run_receiver(source, &StreamReceiver::copy_files);
+    if (copied) co_return remaining_sources;
+    log_debug("cannot stream tokens {} to {} from {}: {}", loss.span.first, loss.span.last,
+              context_.format_node(source), copied.error().message);
   }
-  std::vector<NodeId> remaining_sources;
-  for (const NodeId other : sources) {
-    if (other == source) continue;
-    if (!co_await check_delivery(other, source, loss)) remaining_sources.push_back(other);
-  }
-  const Result<> copied = co_await run_receiver(&StreamReceiver::copy_files);
-  if (copied) co_return remaining_sources;
-  log_info("copying tokens {} to {} by rows, since {} sent no files: {}", loss.span.first,
-           loss.span.last, context_.format_node(source), copied.error().message);
   co_return sources;
 }
 

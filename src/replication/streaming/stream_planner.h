@@ -13,7 +13,7 @@ class StreamPlanner {
   explicit StreamPlanner(RecoveryContext& context) : context_(context) {}
 
   // Returns those of `sources` that may have data of `loss` which its core still lacks. They are
-  // all, if the span is small, if the core has most of it, or if the stream fails.
+  // all, if the span is small, if the core has most of it, or if every stream fails.
   Task<std::vector<NodeId>> stream_span(const Loss& loss, const ReplicatedSpan& range,
                                         std::vector<NodeId> sources);
 

@@ -58,9 +58,6 @@ Task<Result<bool>> StreamReceiver::check_is_worthwhile() const {
 }
 
 Task<Result<>> StreamReceiver::copy_files() {
-  // The files bypass the commit log, so nothing else records that a peer may lack their rows.
-  for (const NodeId peer : part_.other_replicas) core_.coordinator->request_repair(peer);
-  CO_RETURN_IF_ERROR(co_await core_.coordinator->get_catch_up().save_checkpoint());
   const auto [first_core, last_core] =
       storage::find_overlapping_cores(get_core_id(), get_core_count(), source_core_count_);
   for (CoreId source_core = first_core; source_core <= last_core; ++source_core) {
@@ -84,10 +81,14 @@ Task<Result<>> StreamReceiver::copy_from_core(CoreId source_core) {
     return make_error(ErrorCode::conflict, "this node no longer replicates the span");
   };
   endpoint_ = {source_address_, source_core};
-  const OpenStreamRequest request{part_.table_id, part_.span, get_core_id(), get_core_count(),
-                                  source_core_count_};
-  CO_ASSIGN_OR_RETURN(stream_id_,
+  const OpenStreamRequest request{part_.table_id,   part_.span,         get_core_id(),
+                                  get_core_count(), source_core_count_, part_.other_replicas};
+  CO_ASSIGN_OR_RETURN(const OpenStreamResponse opened,
                       co_await core_.rpc->call(endpoint_, request, get_deadline(kBatchTimeout)));
+  stream_id_ = opened.stream_id;
+  // The files bypass the commit log, so nothing else records that a peer may lack their rows.
+  for (const NodeId peer : opened.lagging_peers) core_.coordinator->request_repair(peer);
+  CO_RETURN_IF_ERROR(co_await core_.coordinator->get_catch_up().save_checkpoint());
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<StreamedBatch> description,
                         co_await core_.rpc->call(endpoint_, NextBatchRequest{stream_id_},

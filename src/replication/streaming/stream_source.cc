@@ -1,5 +1,7 @@
 #include "replication/streaming/stream_source.h"
 
+#include "replication/catch_up/catch_up_service.h"
+#include "replication/recovery/redundancy_check.h"
 #include "storage/lsm/lsm_tree.h"
 
 namespace widecore::replication {
@@ -24,7 +26,7 @@ StreamSource::StreamSource(const RecoveryCore& core) : core_(core) {
       [this](rpc::Endpoint, FilePartRequest request) { return read_file_part(request); });
 }
 
-Task<Result<uint64_t>> StreamSource::open_stream(OpenStreamRequest request) {
+Task<Result<OpenStreamResponse>> StreamSource::open_stream(OpenStreamRequest request) {
   const storage::TokenSpan span = request.span;
   if (span.first > span.last || request.source_core_count != get_core_count() ||
       request.receiver_core >= request.receiver_core_count) {
@@ -51,16 +53,29 @@ Task<Result<uint64_t>> StreamSource::open_stream(OpenStreamRequest request) {
   }
   storage::SpanExport::TokenFilter filter;
   if (request.receiver_core_count != get_core_count() || request.receiver_core != get_core_id()) {
-    filter = [request, ignore_msb = core_.cluster->get_metadata()->get_ignore_msb()](Token token) {
-      return get_owning_core(token, request.receiver_core_count, ignore_msb) ==
-             request.receiver_core;
+    filter = [core = request.receiver_core, core_count = request.receiver_core_count,
+              ignore_msb = core_.cluster->get_metadata()->get_ignore_msb()](Token token) {
+      return get_owning_core(token, core_count, ignore_msb) == core;
     };
   }
   const uint64_t stream_id = get_random()();
   streams_[stream_id].reset(
       new Stream{{tree, *snapshot, span, std::move(filter)}, {}, get_monotonic_time()});
   if (!idle_timer_.is_armed()) idle_timer_.arm_after(kIdleTimeout);
-  co_return stream_id;
+  co_return OpenStreamResponse{stream_id, co_await list_lagging_peers(std::move(request.peers))};
+}
+
+Task<std::vector<NodeId>> StreamSource::list_lagging_peers(std::vector<NodeId> peers) const {
+  std::vector<NodeId> lagging_peers;
+  for (const NodeId peer : peers) {
+    if (peer == core_.cluster->get_metadata()->get_local_node_id()) continue;
+    const bool has_caught_up =
+        core_.cluster->is_node_up(peer) && co_await wait_for_cursor(core_, peer);
+    if (!has_caught_up || core_.coordinator->get_catch_up().needs_repair(peer)) {
+      lagging_peers.push_back(peer);
+    }
+  }
+  co_return lagging_peers;
 }
 
 Task<Result<std::optional<StreamedBatch>>> StreamSource::prepare_next_batch(

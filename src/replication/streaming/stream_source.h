@@ -23,7 +23,9 @@ class StreamSource {
     Semaphore batch_mutex{1};
   };
 
-  Task<Result<uint64_t>> open_stream(OpenStreamRequest request);
+  Task<Result<OpenStreamResponse>> open_stream(OpenStreamRequest request);
+  // Returns those of `peers` that cannot soon be shown to have all that this core has synced.
+  Task<std::vector<NodeId>> list_lagging_peers(std::vector<NodeId> peers) const;
   Task<Result<std::optional<StreamedBatch>>> prepare_next_batch(NextBatchRequest request);
   Task<Result<ByteBuffer>> read_file_part(FilePartRequest request);
   Result<std::shared_ptr<Stream>> use_stream(uint64_t stream_id);

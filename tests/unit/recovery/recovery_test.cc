@@ -49,7 +49,7 @@ class RecoveryTest : public RepairFixture {
   void discard_all_rows(size_t index) {
     ASSERT_OK(run_on_node(index, 0, [](CoreServices& node) { return node.store->discard_span(); }));
   }
-  // As if the node had dropped its backlog for node 2, which must be down.
+  // As if node 2, which must be down, lacked data that no log of the node tracks.
   void mark_third_node_for_repair(size_t index, NodeId third_node_id) {
     run_on_node(index, 0,
                 [&](CoreServices& node) { node.coordinator->request_repair(third_node_id); });
@@ -248,7 +248,9 @@ TEST_F(RecoveryTest, BadBlockQuarantinesOnlyItsSpan) {
   ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->flush_memtables(); }));
   machines_[2]->cut_power();
   for (const std::string& path : get_disk().list_files("/data/core0/sstables")) {
-    if (path.ends_with(".sst")) get_disk().corrupt_byte(path, 10000);
+    if (path.ends_with(".sst") && get_disk().read_file(path)->size() > 10000) {
+      get_disk().corrupt_byte(path, 10000);
+    }
   }
   ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->scrub_sstables(); }));
   simulation_.run_for(5s);

@@ -50,13 +50,13 @@ TEST_F(CoreCountTest, PowerLossAtAnyTimeLosesNothing) {
   write_all_keys(2);
   simulation_.run_for(5s);
   simulation_.isolate_machine(*machines_[kNode]);
-  int interruption_count = 0;
-  for (Duration delay = 100us; delay < 300ms; delay += delay / 8) {
-    start_with_cores(simulation_.get_random().draw_between(1, 4));
-    simulation_.run_for(delay);
+  Random& random = simulation_.get_random();
+  for (int start_count = 0, interruption_count = 0; interruption_count < 40; ++start_count) {
+    ASSERT_LT(start_count, 2000) << "too few power losses interrupt the move";
+    start_with_cores(random.draw_between(1, 4));
+    simulation_.run_for(100us * random.draw_between(1, uint64_t{1} << random.draw_between(1, 10)));
     interruption_count += has_retired_files();
   }
-  EXPECT_GT(interruption_count, 10);
   simulation_.heal_network();
   wait_for_recovery();
   EXPECT_EQ(read_metric(kNode, kDiskLosses) + read_metric(kNode, kRebuiltSpans), 0);

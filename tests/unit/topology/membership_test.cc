@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "model/partition_format.h"
+#include "replication/coordinator.h"
 #include "unit/topology/topology_fixture.h"
 
 namespace widecore::replication {
@@ -120,6 +121,19 @@ TEST_F(MembershipTest, JoinWaitsForANodeThatGivesUpARangeUntilThatIsRemoved) {
   ASSERT_TRUE(simulation_.run_until([&] { return is_serving(joining); }, 1min));
   for (const size_t index : {size_t{0}, size_t{1}, size_t{2}, joining})
     expect_stored_keys(index, 1);
+}
+
+TEST_F(MembershipTest, RestartDoesNotWaitForTheRepairOfACopiedRange) {
+  start_with_data(3);
+  simulation_.run_for(5s);
+  const NodeId restarted_id = get_node_id(2);
+  stop_node(2);
+  run_on_node(0, 0, [&](auto& node) { node.coordinator->request_repair(restarted_id); });
+  simulation_.run_for(5s);
+  restart_node(2);
+  EXPECT_TRUE(has_recovered(2));
+  EXPECT_GT(read_metric(0, "widecore_repair_compared_bytes_total"), 0);
+  EXPECT_EQ(read_metric(2, "widecore_repair_compared_bytes_total"), 0);
 }
 
 TEST_F(MembershipTest, RefusesWhatWouldLoseDataOrAQuorum) {

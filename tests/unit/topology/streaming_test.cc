@@ -20,7 +20,7 @@ class StreamingTest : public TopologyFixture, public testing::WithParamInterface
 
   // The node keeps its metadata, and so its vote.
   void start_with_empty_stores(size_t index) {
-    machines_[index]->cut_power();
+    if (machines_[index]->is_running()) machines_[index]->cut_power();
     SimulatedDisk& disk = machines_[index]->get_disk();
     for (const std::string& path : disk.list_files()) {
       if (path.starts_with("/data/core")) disk.remove_file(path);
@@ -37,6 +37,18 @@ TEST_P(StreamingTest, EmptyStoresAreRebuiltFromTheFilesOfOneReplica) {
   EXPECT_LT(read_metric(2, kStoredRowBytes), kKeyCount * 2_KiB / 4);
   restart_node(2);
   expect_stored_keys(2, 2);
+}
+
+TEST_P(StreamingTest, RowsThatOnlyTheFileSourceHadReachTheOtherReplica) {
+  simulation_.partition_machines(*machines_[0], *machines_[1]);
+  machines_[2]->cut_power();
+  for (int key = 0; key < kKeyCount; ++key) {
+    ASSERT_OK(write_partition(0, key, make_partition(key, 3), ConsistencyLevel::one));
+  }
+  start_with_empty_stores(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(2); }, 1min));
+  simulation_.run_for(20s);
+  expect_stored_keys(1, 3);
 }
 
 TEST_P(StreamingTest, WritesThatTheFileSourceLacksAreCopiedFromTheOtherReplica) {

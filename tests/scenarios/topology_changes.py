@@ -1,0 +1,53 @@
+"""Scenarios in which a node copies its ranges from the others."""
+
+import shutil
+import time
+
+from harness.cluster import Node, wait_until
+from scenarios.context import Context, Scenario
+from scenarios.monitor import fetch_metrics
+from scenarios.node_failures import check_node_failure, list_options
+
+COPY_TIMEOUT_S = 3600
+
+
+def start_empty_node(context: Context, node: Node) -> None:
+    def has_copied_its_ranges() -> bool:
+        time.sleep(0.2)
+        return not node.run_admin_command("status")["is_recovering"]
+
+    with context.measure_duration("copy_s"):
+        context.cluster.start_node(node, f"--timeout={COPY_TIMEOUT_S}")
+        wait_until(has_copied_its_ranges, f"node {node.number} has its ranges", COPY_TIMEOUT_S)
+    context.notes["streamed_mb"] = round(
+        fetch_metrics(node)["streaming_received_bytes_total"] / 1e6
+    )
+    # The new replicas are compared with their peers afterwards.
+    context.sleep_through_event()
+
+
+def join_node(context: Context) -> None:
+    start_empty_node(context, context.cluster.declare_node())
+
+
+def decommission_joined_node(context: Context) -> None:
+    node = context.cluster.nodes.pop()
+    with context.measure_duration("decommission_s"):
+        node.run_admin_command("decommission")
+    node.kill_process()
+    shutil.rmtree(node.directory)
+
+
+def replace_node(context: Context) -> None:
+    node = context.cluster.nodes[-1]
+    node.kill_process()
+    shutil.rmtree(node.data_directory)
+    start_empty_node(context, node)
+
+
+SCENARIOS = {
+    "join": Scenario(join_node, finish=decommission_joined_node),
+    "replacement": Scenario(
+        replace_node, check_targets=check_node_failure, list_bench_options=list_options
+    ),
+}
