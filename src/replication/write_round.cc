@@ -138,8 +138,24 @@ void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
     attempt.target.replica->last_acknowledgement_time = get_cached_time();
     quorum_.record_answer(attempt.target.group);
   }
+  if (quorum_.get_failure_cause()) [[unlikely]]
+    abandon_unreachable_replicas();
   if (quorum_.is_reached() || in_flight_count_ == 0) has_outcome_.set();
   free_if_finished();
+}
+
+// Without the replica that failed, the write might have been unavailable from the start. It must
+// not wait until its deadline for one that is marked down and ignores connection attempts.
+void WriteRound::abandon_unreachable_replicas() {
+  for (Attempt& attempt : attempts_) {
+    if (!attempt.is_pending() || attempt.target.is_live ||
+        !attempt.target.replica->peer->has_connect_timed_out()) {
+      continue;
+    }
+    attempt.cancel_call();
+    mark_attempt_ended(attempt, /*is_acknowledged=*/false);
+    record_failure(attempt, {ErrorCode::connection_failed, "a replica is down"});
+  }
 }
 
 void WriteRound::mark_attempt_ended(Attempt& attempt, bool is_acknowledged) {

@@ -70,6 +70,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   void mark_attempt_ended(Attempt& attempt, bool is_acknowledged);
   void record_failure(const Attempt& attempt, const Error& error);
   bool is_waiting_only_for_silent_replicas() const;
+  void abandon_unreachable_replicas();
   void cancel_remote_attempts();
   void handle_deadline();
   void release_round();

@@ -64,6 +64,22 @@ TEST_F(HooksTest, ReadFailsAtOnceIfOnlyADownReplicaCouldReplaceARecoveringOne) {
   }
 }
 
+TEST_F(HooksTest, WriteFailsAtOnceIfOnlyADownReplicaCouldReplaceOneThatRefuses) {
+  ASSERT_OK(cluster.write_partition(1, kKey, kRow));
+  SimulatedDisk& full_disk = cluster.get_machine(0).get_disk();
+  full_disk.get_options().capacity_bytes = full_disk.get_used_bytes();
+  cluster.get_machine(2).cut_power();
+  cluster.simulation.run_for(10s);
+  ASSERT_FALSE(cluster.write_partition(1, kKey, kRow));
+  cluster.simulation.run_for(2s);
+  for (int count = 0; count < 30; ++count) {
+    const Duration start_time = cluster.simulation.get_elapsed_time();
+    EXPECT_EQ(get_error_code(cluster.write_partition(1, kKey, kRow)), ErrorCode::replica_failure);
+    EXPECT_LT(cluster.simulation.get_elapsed_time() - start_time, 10ms);
+    cluster.simulation.run_for(100ms);
+  }
+}
+
 TEST_F(HooksTest, FenceDiscardsAcknowledgementThatWasAlreadyCounted) {
   cluster.get_machine(2).kill_process();
   DiskOptions& disk = cluster.get_machine(0).get_disk().get_options();
