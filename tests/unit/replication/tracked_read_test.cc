@@ -94,9 +94,12 @@ TEST_F(TrackedReadTest, BatchedCheckRejectsOnlyKeyWithPendingWrite) {
   for (int index = 0; index < kKeyCount; ++index) {
     keys.push_back(find_preferred_key(0, index));
     ASSERT_OK(cluster.write_partition(0, keys.back(), make_row_write(1, 1, 10, keys.back()), all));
-    for (int count = 0; count < 3; ++count) ASSERT_OK(cluster.read_rows(0, keys.back()));
   }
+  // Many reads of writes that are still pending would make the coordinator skip batches.
   cluster.simulation.run_for(1s);
+  for (const std::string& cached_key : keys) {
+    for (int count = 0; count < 3; ++count) ASSERT_OK(cluster.read_rows(0, cached_key));
+  }
   partition_nodes(0, 2);
   ASSERT_OK(cluster.write_partition(2, keys[kChangedIndex], make_row_write(1, 1, 20, "new")));
 
