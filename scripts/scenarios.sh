@@ -3,6 +3,6 @@
 # Usage: scripts/scenarios.sh [OPTIONS] SCENARIO...
 source "$(dirname "$0")/common.sh"
 
-[[ -x $PYTHON_ENVIRONMENT/bin/python ]] || install_test_packages
+install_test_packages
 WIDECORE_BINARY=${WIDECORE_BINARY:-$PWD/build/release/bin/widecore} PYTHONPATH=tests \
   exec $PYTHON_ENVIRONMENT/bin/python -m scenarios "$@"

@@ -51,6 +51,35 @@ class LatencyEstimator {
   bool is_probing_ = false;
 };
 
+// Notices a replica whose storage reads are slow. Its read latency does not show that, because it
+// answers checks and cache hits from memory.
+class SlowDiskDetector {
+ public:
+  bool is_slow(MonotonicTime now) const { return now < avoidance_end_; }
+
+  void record_answer() { timeout_share_ -= timeout_share_ * kSampleWeight; }
+  // The replica is avoided for twice as long each time that it is still slow afterwards.
+  void record_timeout(MonotonicTime now) {
+    if (is_slow(now)) return;
+    const bool was_slow = now < avoidance_end_ + kRelapseInterval;
+    timeout_share_ += (1 - timeout_share_) * kSampleWeight;
+    if (timeout_share_ < kMaxTimeoutShare) return;
+    avoidance_ = was_slow ? std::min(2 * avoidance_, kMaxAvoidance) : kMinAvoidance;
+    avoidance_end_ = now + avoidance_;
+  }
+
+ private:
+  static constexpr double kSampleWeight = 1.0 / 32;
+  static constexpr double kMaxTimeoutShare = 0.2;
+  static constexpr Duration kMinAvoidance = 5ms;
+  static constexpr Duration kMaxAvoidance = 320ms;
+  static constexpr Duration kRelapseInterval = 50ms;
+
+  double timeout_share_ = 0;
+  Duration avoidance_ = kMinAvoidance;
+  MonotonicTime avoidance_end_;
+};
+
 // Decides when a read is also sent to a spare replica, and limits how often.
 class HedgePolicy {
  public:

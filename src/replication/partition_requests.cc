@@ -49,19 +49,26 @@ bool can_track_read(const CoordinatorContext& context, const ReplicaPlan& plan,
          plan.quorum.get_missing_count(0) > 1;
 }
 
-// Returns the index in `plan` of the remote replica whose cache should hold `key`, or 0 if this
-// core reads it.
+// Returns the index in `plan` of the remote replica whose cache should hold `key`, or of one that
+// relieves a slow local disk. Returns 0 if this core reads it.
 size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
                            const PartitionKey& key) {
   const std::span<const NodeId> nodes = replica_map.get_replicas(key.token);
   const NodeId preferred = nodes[get_preferred_replica_index(key.token, nodes.size())];
   // The data replica needs one check for each other answer, and only this core's is at hand.
-  if (preferred == plan.replicas[0].node || plan.quorum.get_missing_count(0) != 2) return 0;
-  const auto target = std::ranges::find(plan.replicas, preferred, &PlannedReplica::node);
-  if (target == plan.replicas.end() || !target->is_live || target->is_behind ||
-      !target->is_in_local_datacenter ||
-      target->replica->read_latency.estimate_latency(get_cached_time()) > kDataReplicaTimeout ||
-      get_random().draw_below(kLocalLoadInterval) == 0) {
+  if (plan.quorum.get_missing_count(0) != 2) return 0;
+  const MonotonicTime now = get_cached_time();
+  const bool is_local_disk_slow = plan.replicas[0].replica->disk.is_slow(now);
+  if (preferred == plan.replicas[0].node && !is_local_disk_slow) return 0;
+  const auto is_suitable = [&](const PlannedReplica& target) {
+    return (target.node == preferred || is_local_disk_slow) && target.is_live &&
+           !target.is_behind && target.is_in_local_datacenter &&
+           !target.replica->disk.is_slow(now) &&
+           target.replica->read_latency.estimate_latency(now) <= kDataReplicaTimeout;
+  };
+  const auto target = std::ranges::find_if(plan.replicas, is_suitable);
+  if (target == plan.replicas.end() ||
+      (!is_local_disk_slow && get_random().draw_below(kLocalLoadInterval) == 0)) {
     return 0;
   }
   return target - plan.replicas.begin();
@@ -228,6 +235,14 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   }
 }
 
+Task<Result<>> execute_hot_write(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                 Mutation mutation, RequestOptions options) {
+  context.hot_keys.begin_write();
+  Result<> result = co_await execute_write(context, replica_map, mutation, options);
+  context.hot_keys.end_write();
+  co_return result;
+}
+
 template <typename T>
 Task<Result<T>> reject_request() {
   co_return std::unexpected(Error{ErrorCode::rate_limited, std::string(kRateLimitMessage)});
@@ -237,11 +252,13 @@ Task<Result<T>> reject_request() {
 
 Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& replica_map,
                                 Mutation mutation, RequestOptions options) {
-  if (context.hot_keys.classify_request(mutation.key, /*is_write=*/true) ==
-      HotKeyMonitor::Verdict::rejected) [[unlikely]] {
-    return reject_request<void>();
-  }
-  return execute_write(context, replica_map, mutation, options);
+  using enum HotKeyMonitor::Verdict;
+  const HotKeyMonitor::Verdict verdict =
+      context.hot_keys.classify_request(mutation.key, /*is_write=*/true);
+  if (verdict == ordinary) [[likely]]
+    return execute_write(context, replica_map, mutation, options);
+  if (verdict == rejected) return reject_request<void>();
+  return execute_hot_write(context, replica_map, mutation, options);
 }
 
 Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,

@@ -53,7 +53,7 @@ Duration ReadRound::estimate_cost(const PlannedReplica& target, MonotonicTime no
   const Replica& replica = *target.replica;
   Duration cost = replica.read_latency.estimate_latency(now);
   if (!target.is_preferred) cost = 2 * cost + kNonPreferredPenalty;
-  if (target.is_behind) cost += kBehindPenalty;
+  if (target.is_behind || replica.disk.is_slow(now)) cost += kBehindPenalty;
   if (!target.is_in_local_datacenter) cost += kRemoteDatacenterPenalty;
   if (!target.is_live || (!replica.is_local() && replica.peer->has_failed_to_connect())) {
     cost += kSuspectPenalty;
@@ -136,6 +136,10 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
     attempt.target->replica->read_latency.record_answer(now - attempt.start_time);
     settings_.hedge_policy->record_latency(now - attempt.start_time);
   }
+  if (settings_.data_replica_timeout && &attempt == attempts_.data() &&
+      !has_data_replica_timed_out_) {
+    attempt.target->replica->disk.record_answer();
+  }
   quorum_.record_answer(attempt.group);
   if (quorum_.is_reached()) finish_round(now);
 }
@@ -198,6 +202,8 @@ void ReadRound::handle_timer() {
   if (now >= deadline_) return finish_round(now);
   if (settings_.data_replica_timeout && attempts_[0].state == State::in_flight &&
       now - attempts_[0].start_time >= *settings_.data_replica_timeout) {
+    if (!std::exchange(has_data_replica_timed_out_, true))
+      attempts_[0].target->replica->disk.record_timeout(now);
     if (try_spend_hedge(now)) finish_round(now);
     return;
   }

@@ -112,6 +112,7 @@ class ReadRound {
   // The replica that answered last, or in a failed round one that did not answer.
   const Replica* awaited_replica_ = nullptr;
   Waiter waiter_;
+  bool has_data_replica_timed_out_ = false;
   bool is_finished_ = false;
 };
 

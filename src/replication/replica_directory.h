@@ -24,6 +24,7 @@ struct Replica {
   // The foreground lane. Null for this core itself.
   rpc::Peer* peer = nullptr;
   LatencyEstimator read_latency;
+  SlowDiskDetector disk;
   size_t unacknowledged_write_bytes = 0;
   MonotonicTime first_unacknowledged_time;  // When those bytes last rose from 0.
   MonotonicTime last_acknowledgement_time;

@@ -13,8 +13,6 @@ constexpr size_t kMinShedQueueLength = 2048;
 constexpr Duration kQueueCountInterval = 10ms;
 
 constexpr Duration kSheddingPeriod = 100ms;
-// Shedding continues while at least one in this many requests of a period is delayed.
-constexpr uint32_t kMinDelayedShareDivisor = 32;
 
 }  // namespace
 
@@ -50,7 +48,7 @@ void OverloadDetector::Shedding::activate(MonotonicTime now) {
 
 bool OverloadDetector::Shedding::count_request(bool is_delayed, MonotonicTime now) {
   if (now >= period_end_) {
-    if (delayed_count_ * kMinDelayedShareDivisor <= request_count_ ||
+    if (delayed_count_ <= min_rejected_share_ * request_count_ ||
         now >= period_end_ + kSheddingPeriod) {
       is_active_ = false;
       return false;

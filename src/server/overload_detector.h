@@ -68,10 +68,11 @@ class OverloadDetector {
   static constexpr Duration kCongestionDelay = 2ms;
 
   // While it is active, it rejects the requests that have waited longer than a target. It becomes
-  // inactive after a period with few rejections.
+  // inactive after a period in which it rejected at most `min_rejected_share` of the requests.
   class Shedding {
    public:
-    explicit Shedding(Duration target_delay) : target_delay_(target_delay) {}
+    Shedding(Duration target_delay, double min_rejected_share)
+        : target_delay_(target_delay), min_rejected_share_(min_rejected_share) {}
 
     bool is_active() const { return is_active_; }
     void activate(MonotonicTime now);
@@ -83,6 +84,7 @@ class OverloadDetector {
     bool count_request(bool is_delayed, MonotonicTime now);
 
     const Duration target_delay_;
+    const double min_rejected_share_;
     bool is_active_ = false;
     MonotonicTime period_end_;
     uint32_t request_count_ = 0;
@@ -93,8 +95,9 @@ class OverloadDetector {
 
   const Duration max_queue_delay_;
   const std::function<size_t()> count_queued_requests_;
-  Shedding hot_key_shedding_{400us};
-  Shedding general_shedding_{kCongestionDelay};
+  // A busy core exceeds this target now and then without being overloaded.
+  Shedding hot_key_shedding_{400us, 1.0 / 4};
+  Shedding general_shedding_{kCongestionDelay, 1.0 / 32};
   MonotonicTime congestion_start_;
   MonotonicTime last_congestion_time_;
   MonotonicTime next_count_time_;

@@ -3,12 +3,14 @@
 import socket
 import ssl
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Self
 
 CQL_PORT = 9042
 CONSISTENCY_CODES = {"ONE": 1, "QUORUM": 4, "ALL": 5}
+VALUES_FLAG = 0x01
 HEADER = struct.Struct(">BBhBI")
 
 
@@ -58,9 +60,13 @@ def make_startup_frame(**options: str) -> Frame:
     return Frame(Opcode.STARTUP, body)
 
 
-def make_query_frame(text: str, stream: int = 0, level: str = "ONE") -> Frame:
+def make_query_frame(
+    text: str, stream: int = 0, level: str = "ONE", values: Sequence[bytes] = ()
+) -> Frame:
     body = struct.pack(">i", len(text.encode())) + text.encode()
-    body += struct.pack(">HB", CONSISTENCY_CODES[level], 0)
+    body += struct.pack(">HB", CONSISTENCY_CODES[level], VALUES_FLAG if values else 0)
+    if values:
+        body += len(values).to_bytes(2) + b"".join(len(each).to_bytes(4) + each for each in values)
     return Frame(Opcode.QUERY, body, stream)
 
 

@@ -1,14 +1,17 @@
 """Scenarios in which maintenance or an expensive statement runs beside the workload."""
 
 import random
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 from cassandra.cluster import Session
 
 from harness import wide_partitions
-from harness.cluster import create_keyspace
+from harness.cluster import create_keyspace, wait_until
+from harness.frames import Opcode, RawConnection, make_query_frame
 from harness.wide_partitions import execute_in_batches, select_positions
 from scenarios.context import Context, Scenario, Step
+from scenarios.monitor import fetch_metrics
 from scenarios.report import (
     Check,
     Recording,
@@ -20,6 +23,7 @@ from scenarios.report import (
 KEYSPACE = "scenarios"
 TABLE = "wide"
 LARGE_ROW_BYTES = 4000
+LARGE_ROW_CONCURRENCY = 8
 SCAN_RANGE_COUNT = 256
 
 
@@ -34,11 +38,12 @@ def open_session(context: Context) -> Session:
     return session
 
 
-def create_wide_table(context: Context) -> tuple[()]:
+def create_wide_table(context: Context, has_snapshot: bool = False) -> tuple[()]:
     drop_keyspace(context)
     session = context.cluster.open_session()
     create_keyspace(session, KEYSPACE)
-    session.execute(wide_partitions.CREATE_TABLE.format(table=TABLE))
+    options = f" AND allow_auto_snapshot = {has_snapshot}"
+    session.execute(wide_partitions.CREATE_TABLE.format(table=TABLE) + options)
     return ()
 
 
@@ -47,13 +52,23 @@ def drop_keyspace(context: Context) -> None:
 
 
 def write_large_rows(context: Context, total_bytes: int, rows_per_partition: int) -> int:
-    """Returns the row count."""
+    """Returns the row count. It uses no driver, which would be ten times slower."""
     row_count = context.scale_size(total_bytes) // LARGE_ROW_BYTES
-    rows = (
-        (*divmod(index, rows_per_partition), random.randbytes(LARGE_ROW_BYTES))
-        for index in range(row_count)
-    )
-    execute_in_batches(open_session(context), wide_partitions.INSERT.format(table=TABLE), rows, 8)
+    insert = wide_partitions.INSERT.format(table=f"{KEYSPACE}.{TABLE}")
+    with RawConnection(context.cluster.nodes[0].address) as connection:
+        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.send_startup()
+        for first in range(0, row_count, LARGE_ROW_CONCURRENCY):
+            indexes = range(first, min(first + LARGE_ROW_CONCURRENCY, row_count))
+            for index in indexes:
+                values = [number.to_bytes(4) for number in divmod(index, rows_per_partition)]
+                values.append(random.randbytes(LARGE_ROW_BYTES))
+                connection.socket.sendall(
+                    make_query_frame(insert, index - first, "QUORUM", values).encode()
+                )
+            for _ in indexes:
+                response = connection.read_frame()
+                assert response.opcode == Opcode.RESULT, response
     return row_count
 
 
@@ -95,7 +110,7 @@ def use_tombstones(context: Context) -> None:
 
 
 def fill_table(context: Context) -> tuple[()]:
-    create_wide_table(context)
+    create_wide_table(context, has_snapshot=True)
     write_large_rows(context, 5 * 10**8, rows_per_partition=8)
     return ()
 
@@ -103,6 +118,10 @@ def fill_table(context: Context) -> tuple[()]:
 def drop_table(context: Context) -> None:
     open_session(context).execute(f"DROP TABLE {TABLE}")
     context.sleep_through_event()
+    wait_until(
+        lambda: not any(fetch_metrics(node)["pending_snapshots"] for node in context.cluster.nodes),
+        "the automatic snapshots are written",
+    )
 
 
 def check_background_work(recording: Recording) -> list[Check]:

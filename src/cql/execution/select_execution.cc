@@ -13,6 +13,9 @@ namespace {
 
 // The partitions of an IN relation that are read concurrently.
 constexpr size_t kMaxConcurrentReads = 32;
+// Each step of a long read then takes about one time slice, here and on the replicas.
+constexpr uint32_t kContinuationByteLimit = 64_KiB;
+constexpr uint32_t kScanByteLimit = 128_KiB;
 // More rows of a system table are encoded on the auxiliary thread.
 constexpr size_t kMaxInlineSystemRowCount = 100;
 
@@ -212,6 +215,7 @@ Task<Result<>> SelectExecution::continue_partition() {
     intersect_ranges(ranges_, get_unread_range(page_->get_slice({}), page_->get_boundary()),
                      unread_ranges);
     command_ = make_command(command_.key.bytes, unread_ranges);
+    command_.byte_limit = kContinuationByteLimit;
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command_, trace_));
     CO_RETURN_IF_ERROR(page_->consume_result(result));
     end_page_if_slow();
@@ -262,6 +266,7 @@ Task<Result<>> SelectExecution::scan_token_range() {
   ScanCommand command{.table_id = plan_.table->table_id,
                       .first_token = token_range_.first,
                       .last_token = token_range_.last,
+                      .byte_limit = kScanByteLimit,
                       .now = get_wall_seconds(context_)};
   if (paging_state_) {
     command.after_key = paging_state_->partition_key;

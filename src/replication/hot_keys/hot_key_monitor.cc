@@ -16,14 +16,22 @@ constexpr double kHotRateHysteresis = 0.25;
 constexpr double kMinDominantShare = 0.3;
 // Without other traffic a key gets back-pressure instead, which suits a bulk load of one partition.
 constexpr double kMinProtectedRate = 200;
+// Most of a write's cost arises after its admission, and on other nodes, so the queueing delay of
+// this core does not show it.
+constexpr size_t kMaxUnfinishedWriteCount = 64;
 
 }  // namespace
 
 HotKeyMonitor::HotKeyMonitor(double hot_key_rate)
     : hot_key_rate_(hot_key_rate), window_timer_([this] { close_window(); }) {}
 
-HotKeyMonitor::Verdict HotKeyMonitor::admit_request(HotKey& hot_key) {
-  if (!hot_key.is_dominant || !is_overloaded_()) return Verdict::hot;
+bool HotKeyMonitor::should_reject(const HotKey& hot_key, bool is_write) const {
+  return hot_key.is_dominant &&
+         ((is_write && unfinished_write_count_ >= kMaxUnfinishedWriteCount) || is_overloaded_());
+}
+
+HotKeyMonitor::Verdict HotKeyMonitor::admit_request(HotKey& hot_key, bool is_write) {
+  if (!should_reject(hot_key, is_write)) return Verdict::hot;
   ++hot_key.rejection_count;
   rejected_requests_.increment();
   return Verdict::rejected;
@@ -31,7 +39,7 @@ HotKeyMonitor::Verdict HotKeyMonitor::admit_request(HotKey& hot_key) {
 
 bool HotKeyMonitor::try_reject_request(const PartitionKey& key, bool is_write) {
   const HotKey* const hot_key = find_hot_key(key.table_id, key.token);
-  return hot_key != nullptr && hot_key->is_dominant && is_overloaded_() &&
+  return hot_key != nullptr && should_reject(*hot_key, is_write) &&
          classify_request(key, is_write) == Verdict::rejected;
 }
 

@@ -45,10 +45,13 @@ class HotKeyMonitor {
     if (--requests_until_sample_ == 0) [[unlikely]]
       sample_request(key, is_write);
     HotKey* const hot_key = find_hot_key(key.table_id, key.token);
-    return hot_key == nullptr ? Verdict::ordinary : admit_request(*hot_key);
+    return hot_key == nullptr ? Verdict::ordinary : admit_request(*hot_key, is_write);
   }
   // Counts a request and returns true if classify_request() would reject it.
   bool try_reject_request(const PartitionKey& key, bool is_write);
+  // Call around the execution of a hot write.
+  void begin_write() { ++unfinished_write_count_; }
+  void end_write() { --unfinished_write_count_; }
   bool is_hot(const PartitionKey& key) { return find_hot_key(key.table_id, key.token) != nullptr; }
 
   // Describes the last complete window of 250 ms, in descending order of rate.
@@ -80,7 +83,8 @@ class HotKeyMonitor {
     }
     return nullptr;
   }
-  Verdict admit_request(HotKey& hot_key);
+  Verdict admit_request(HotKey& hot_key, bool is_write);
+  bool should_reject(const HotKey& hot_key, bool is_write) const;
   void sample_request(const PartitionKey& key, bool is_write);
   void promote_key(const PartitionKey& key, uint32_t key_sample_count);
   void close_window();
@@ -100,6 +104,7 @@ class HotKeyMonitor {
   Timer window_timer_;
   std::vector<PartitionRate> top_partitions_;
   std::vector<HotKey> hot_keys_;
+  size_t unfinished_write_count_ = 0;
 
   Counter& rejected_requests_ =
       register_counter("widecore_coordinator_rate_limited_requests_total",

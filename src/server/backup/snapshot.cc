@@ -14,6 +14,8 @@ namespace widecore::server {
 namespace {
 
 constexpr size_t kRecordBytes = 128_KiB;
+// For each core. Faster writes to new files delay the commit log's syncs.
+constexpr int64_t kMaxBytesPerSecond = 16_MiB;
 constexpr size_t kMutationBytes = 16_KiB;
 constexpr size_t kMaxConcurrentWrites = 64;
 constexpr uint64_t kProgressStepBytes = 64_MiB;
@@ -64,6 +66,7 @@ Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string
   for (const TableId table_id : table_ids) {
     std::optional<replication::DataBoundary> start = replication::DataBoundary();
     while (start) {
+      const MonotonicTime start_time = get_monotonic_time();
       CO_ASSIGN_OR_RETURN(
           replication::DataChunk chunk,
           co_await load_chunk(*services.store, *services.purge_gate,
@@ -72,7 +75,10 @@ Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string
       const uint64_t previous_size = file.get_size();
       CO_RETURN_IF_ERROR(
           co_await append_snapshot_record(file, {table_id, std::move(chunk.partitions)}));
-      co_await progress.add_bytes(file.get_size() - previous_size);
+      const uint64_t byte_count = file.get_size() - previous_size;
+      co_await progress.add_bytes(byte_count);
+      co_await sleep_until(start_time +
+                           Duration(1s) * static_cast<int64_t>(byte_count) / kMaxBytesPerSecond);
     }
   }
   CO_RETURN_IF_ERROR(co_await file.sync_data());

@@ -98,6 +98,25 @@ TEST_F(DegradedReplicaTest, ReturningReplicaRarelyNeedsReadRepairWhileItIsBehind
   EXPECT_EQ(cluster.read_rows(2, std::to_string(kKeyCount - 1)).value().size(), 1);
 }
 
+TEST_F(DegradedReplicaTest, SlowDiskDelaysFewCacheMissesOfAnyCoordinator) {
+  constexpr size_t kKeyCount = 6000;
+  EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
+  for (size_t node = 0; node < 3; ++node) {
+    EXPECT_OK(cluster.simulation.run_task(cluster.get_machine(node), [&] {
+      return cluster.get_node(node).stores[0]->compact_sstables();
+    }));
+  }
+  set_disk_latency(2, 50ms);
+  // All in virtual time.
+  size_t delayed_count = 0;
+  for (size_t key = 0; key < kKeyCount; ++key) {
+    const Duration start_time = cluster.simulation.get_elapsed_time();
+    EXPECT_EQ(cluster.read_rows(key % 2 == 0 ? 0 : 2, std::to_string(key)).value().size(), 1);
+    delayed_count += cluster.simulation.get_elapsed_time() - start_time > 1500us;
+  }
+  EXPECT_THAT(delayed_count, testing::AllOf(testing::Gt(0), testing::Lt(kKeyCount / 50)));
+}
+
 class SmallWriteQueueTest : public DegradedReplicaTest {
  protected:
   SmallWriteQueueTest() : DegradedReplicaTest({.max_unfinished_write_bytes = 1_MiB}) {}

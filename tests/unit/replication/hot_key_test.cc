@@ -65,6 +65,19 @@ TEST(HotKeyMonitorTest, FindsDominantKeyBeforeItsFirstWindowEnds) {
   });
 }
 
+TEST(HotKeyMonitorTest, UnfinishedWritesOfDominantKeyLimitOnlyItsWrites) {
+  run_in_simulation([]() -> Task<> {
+    HotKeyMonitor monitor(4000);
+    co_await offer_requests(monitor, 50'000);
+    for (int count = 0; count < 64; ++count) monitor.begin_write();
+    const RejectionCounts counts = co_await offer_requests(monitor, 50'000);
+    EXPECT_EQ(counts.viral, 10'000);
+    EXPECT_EQ(counts.other, 0);
+    monitor.end_write();
+    EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
+  });
+}
+
 TEST(HotKeyMonitorTest, RejectsNothingWithoutOtherTrafficOrDominantKey) {
   for (const int other_rate : {0, 200'000}) {
     run_in_simulation([&]() -> Task<> {
