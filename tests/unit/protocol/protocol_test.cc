@@ -207,7 +207,8 @@ TEST(HandshakeTest, OptionsRoundTrip) {
   EXPECT_EQ(supported.rate_limit_error_code, 61440);
 
   frame.clear();
-  append_startup_frame(frame, 0, {true, true, "driver"});
+  append_startup_frame(
+      frame, 0, {.uses_lz4 = true, .accepts_rate_limit_error = true, .driver_name = "driver"});
   const StartupOptions startup = decode_startup(get_body(frame, Opcode::startup)).value();
   EXPECT_TRUE(startup.uses_lz4 && startup.accepts_rate_limit_error);
   EXPECT_EQ(startup.driver_name, "driver");
