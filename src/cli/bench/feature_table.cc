@@ -41,7 +41,7 @@ std::string format_value_columns(const DatasetOptions& options, std::string_view
 
 std::string format_table_name(const BenchOptions& options, const Dataset& dataset) {
   const std::string description = dataset.format_options();
-  const std::string name = options.keyspace + ".user_features";
+  std::string name = options.keyspace + ".user_features";
   if (description == Dataset({}).format_options()) return name;
   return fmt::format("{}_{:08x}", name, static_cast<uint32_t>(compute_token(description)));
 }

@@ -43,6 +43,7 @@ void write_local_row(SystemRowWriter& writer, const cluster::ClusterService& clu
 
 Task<> write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& cluster,
                        std::span<const Bytes> key_prefix) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
   const auto metadata = cluster.get_metadata();
   std::map<Bytes, const cluster::NodeInfo*> peers;
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
@@ -65,6 +66,7 @@ Task<std::vector<SystemRow>> read_system_table(const cluster::ClusterService& cl
                                                const TableSchema& table,
                                                std::span<const Bytes> key_prefix) {
   if (table.keyspace == "system_schema") {
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
     const auto metadata = cluster.get_metadata();
     const Schema& schema = metadata->get_schema();
     co_return co_await long_jobs.run_job(key_prefix.size() < 2 && is_large_schema(schema), [&] {
