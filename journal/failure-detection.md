@@ -3,7 +3,7 @@
 **Problem.** Traffic per node must not grow with the cluster, and a false `DOWN` moves client traffic.
 
 **Fixed neighbors instead of random targets.** SWIM probes a random member. Over TCP, each node would in time
-connect to all others. Here a node has six neighbors, at distances N^(k/6) in id order, and skips those that
+connect to all others. Here a node has six neighbors, spread around the ids ([cluster-size.md](cluster-size.md)), and skips those that
 are down. News is forwarded to the neighbors at once, and a digest in each probe repairs what was missed. In
 the simulation an idle node of a 100-node cluster sends 21 frames a second, and no more than in a 20-node
 cluster. The estimate was 11: it left out the pings of the RPC layer.

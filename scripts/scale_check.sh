@@ -14,8 +14,9 @@ run_phase() {
     "$PYTHON_ENVIRONMENT/bin/python" tests/scale/node.py "$1" "${@:3}" --index $index \
       --binary "${WIDECORE_BINARY:-build/release/bin/widecore}" --addresses "$addresses" \
       --directory "$directory/node$index" --output-directory "$directory" \
-      --password-file "$directory/password" --client-indexes 3 --server-flag=--idle-poll-us=0 \
-      --server-flag=--memory-per-core=128M --server-flag=--cpus="${cpus[index % ${#cpus[@]}]}" &
+      --password-file "$directory/password" --client-indexes 3 --rate 2000 \
+      --server-flag=--idle-poll-us=0 --server-flag=--memory-per-core=128M \
+      --server-flag=--cpus="${cpus[index % ${#cpus[@]}]}" &
   done
   wait
 }

@@ -72,7 +72,9 @@ class ScaleNode:
             *self.server_flags,
         ]
         with (self.directory / "widecore.log").open("a") as log:
-            process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+            process = subprocess.Popen(
+                list(map(str, command)), stdout=log, stderr=log, start_new_session=True
+            )
         (self.directory / "pid").write_text(str(process.pid))
 
     def get_pid(self) -> int:
@@ -180,7 +182,7 @@ class ScaleNode:
             "down_marks": find_events(r"node ([\d.]+):\d+ is down"),
             "schema_times": find_events(r"applied schema change (\d+)"),
             "stalls_us": find_events(r"stall: .* used (\d+) us"),
-            "warnings": re.findall(r"^.* (?:WARNING|ERROR) .*", log, re.M)[-20:],
+            "warnings": re.findall(r"^.* (?:WARNING|ERROR) (?!.* slow ).*", log, re.M)[-20:],
         }
 
     def run_form_phase(self) -> dict[str, Any]:

@@ -16,8 +16,10 @@ namespace {
 
 constexpr size_t kRackCount = 10;
 constexpr size_t kSeedCount = 3;
-// The bounds on an idle node, which do not depend on the size of the cluster.
-constexpr double kMaxIdleFramesPerSecond = 50;
+// The bounds on an idle node, which do not depend on the size of the cluster. A node makes 9 calls
+// a second and answers about as many; with its pings, each takes at most 4 frames. One call a
+// second to each replica neighbor would exceed the bound.
+constexpr double kMaxIdleFramesPerSecond = 18 * 4;
 constexpr double kMaxIdleConnectionCount = 100;
 
 size_t get_node_count() {

@@ -1,0 +1,65 @@
+# Cost per node in a large cluster
+
+**Problem.** Nothing that a node does should grow with the cluster. Reading the code found six things that
+did, and the runs of [docs/scale.md](../docs/scale.md) found two more.
+
+| What | Before | Now |
+|---|---|---|
+| Ring and replica maps | A comparison sort, then a walk of the ring from each range. With one node in a rack of its own, each walk crossed 1,000 tokens | A bucket sort and one backward pass, with a yield between steps |
+| A node's own ranges | 12,000 lookups, repeated for each of 45 witnesses at start | One scan of the replica array |
+| Schema agreement | The coordinator called every node: 1,000 new connections | It waits for the change count in gossip |
+| Idle witnesses | 45 calls a second | Four, until either side writes |
+| Probe neighbors | All within a third of the ids, so a failed block of ids had nodes that nobody probed | Spread around the ids, with the same 10 hops at 1,000 nodes |
+| Voters | The first five nodes for ever, even if in one rack | Moved when that spreads them better |
+
+Still proportional to the cluster: the topology itself (200 KB at 1,000 nodes), one gossip entry from each node
+for each schema change, since `system.peers` lists them all, and the leader's calls during a topology change.
+
+## Idle CPU
+
+The simulation counted 35 frames a second at 60, 200 and 1,000 nodes, so the limit of 2% looked safe. On
+one-core virtual machines the median was 4.8%.
+
+| Change | Median idle CPU | Sleeps/s |
+|---|---|---|
+| None | 4.6% | |
+| `idle_poll_us=0`, on every second node of the same run | 3.65% | 350 |
+| No polling after long waits, the stall timer disarmed before a sleep, and slower Raft ticks outside the group | 0.8% (four-core machines) | 60 |
+
+The first guess was polling, which was a fifth of it. The profile showed `_Unwind_Find_FDE`: the stall
+detector's one-shot timer expired during each sleep, woke the core and captured a backtrace of nothing.
+
+The stalls over 2 ms were mostly OpenSSL loading its algorithms in the first handshake. That now happens on the
+auxiliary thread.
+
+## Forty nodes against five
+
+The target was 80% of the rate per core. It was missed, and the first two attempts measured the machines.
+
+1. **Two-core machines: 1,000 against 1,350 operations/s (74%).** The server's core was a third busy. A timer loop
+   showed the whole guest frozen for 20 ms of every 100: the host counts its own network work against the
+   machine's CPU quota.
+2. **Four-core machines and seven client machines.** The clients' network tunnels saturated near 20,000
+   operations/s each, which only the large cluster reaches.
+3. **Four-core machines and 28 client machines: 2,600 against 5,500 (47%).**
+
+At the limit the server's core is about a third busy, so the limit is packets through the tunnel. The difference
+between the sizes is real, though. With 4 peers, messages share sends as the load rises; with 39, each link
+carries about 200 a second and none do. One node at 2,330 operations/s made 10,570 sends/s:
+
+| Sends/s | For |
+|---|---|
+| 2,330 | Responses to clients |
+| 3,850 | Checks of reads, and their answers |
+| 1,620 | Replica writes, and their acknowledgements |
+| 560 | Hedges, and their answers |
+| About 2,400 (the remainder) | Mostly watermark reports |
+
+Not tried: letting a watermark report wait for the next frame on its link would save up to a fifth of the sends.
+Fewer tokens would give fewer peers, 31 with 8 tokens, which is too little to batch at this rate.
+
+## A hang that looked like a Raft bug
+
+Several seeds ended with no metadata leader. In the one examined, the fault injector wiped a second voter of three
+0.2 s after the first had lost its Raft state and recovered its *data*. Replacing a vote needs a leader, and an election
+takes 1 to 2 s. No quorum survives that, so the injector now waits for the vote, and operators have a metric for it.
