@@ -18,16 +18,14 @@ constexpr double kMaxWindowFraction = 0.8;
 constexpr size_t kWindowSlackDivisor = 16;
 // An eviction is recent until this much more was evicted from the same queue.
 constexpr size_t kRecentEvictionDivisor = 16;
-// Growth by writes ends an epoch too, so that growing entries are trimmed.
-constexpr size_t kEpochGrowthDivisor = 8;
+// An epoch ends when this much was written to the entries.
+constexpr size_t kEpochWriteDivisor = 6;
 
 // An epoch has this many hits for each node. Misses shorten it, since they indicate a change.
 constexpr size_t kEpochHitsPerNode = 32;
 constexpr size_t kEpochHitsPerMiss = 4;
 constexpr size_t kMinEpochNodeCount = 256;
 
-// A saturated count may stand for any number of reads, so it outweighs any size, even when halved.
-constexpr uint8_t kHotReadCount = CachePolicy::kMaxReadCount / 2;
 // A miss of this size costs twice as much as a miss of a tiny entry.
 constexpr double kMissCostBytes = 32_KiB;
 // A victim is the worst of at least this many nodes of the main queue.
@@ -82,19 +80,18 @@ void CachePolicy::add_ghost(const Node& node) {
 }
 
 double CachePolicy::compute_score(const Node& node) const {
-  const uint8_t read_count = get_read_count(node);
-  if (read_count >= kHotReadCount) return std::numeric_limits<double>::infinity();
-  return read_count * (1.0 / node.state_.size_bytes + 1 / kMissCostBytes);
+  if (is_hot(node)) return std::numeric_limits<double>::infinity();
+  return get_read_count(node) * (1.0 / node.state_.size_bytes + 1 / kMissCostBytes);
 }
 
 void CachePolicy::advance_epoch_if_due() {
   if (epoch_progress_ < kEpochHitsPerNode * std::max(node_count_, kMinEpochNodeCount) &&
-      epoch_growth_bytes_ < static_cast<int64_t>(capacity_bytes_ / kEpochGrowthDivisor)) {
+      epoch_written_bytes_ < capacity_bytes_ / kEpochWriteDivisor) {
     return;
   }
   ++epoch_;
   epoch_progress_ = 0;
-  epoch_growth_bytes_ = 0;
+  epoch_written_bytes_ = 0;
 }
 
 void CachePolicy::insert_node(Node& node, size_t size_bytes) {
@@ -115,10 +112,7 @@ void CachePolicy::insert_node(Node& node, size_t size_bytes) {
 }
 
 void CachePolicy::resize_node(Node& node, size_t size_bytes) {
-  const auto growth =
-      static_cast<int64_t>(size_bytes) - static_cast<int64_t>(node.state_.size_bytes);
-  get_queue_bytes(node) += growth;
-  epoch_growth_bytes_ += std::max<int64_t>(growth, 0);
+  get_queue_bytes(node) += size_bytes - static_cast<size_t>(node.state_.size_bytes);
   node.state_.size_bytes = size_bytes;
 }
 
@@ -167,14 +161,12 @@ CachePolicy::Node& CachePolicy::select_victim(TrimFunction trim_entry) {
     advance_sweep(trim_entry);
     if (main_victim_.empty()) return window_.front();
     Node& victim = main_victim_.front();
-    const bool needs_more_samples =
-        sample_count_ < kMinSampleCount || get_read_count(victim) >= kHotReadCount;
+    const bool needs_more_samples = sample_count_ < kMinSampleCount || is_hot(victim);
     if (needs_more_samples && sample_count_ < kMaxStepCount && step < kMaxStepCount) continue;
     if (window_bytes_ <= window_target_bytes_) return victim;
     Node& candidate = window_.front();
     if (step == kMaxStepCount) return candidate;
-    if (get_read_count(candidate) >= kHotReadCount ||
-        compute_score(candidate) > compute_score(victim)) {
+    if (is_hot(candidate) || compute_score(candidate) > compute_score(victim)) {
       move_to_main_queue(candidate);
     } else if (candidate.state_.was_read) {
       candidate.state_.was_read = false;

@@ -54,12 +54,16 @@ class CachePolicy {
     return decay_count(node.state_.read_count, node.state_.epoch);
   }
 
+  bool is_hot(const Node& node) const { return get_read_count(node) >= kHotReadCount; }
+
   void record_read(Node& node) {
     node.state_.read_count = std::min<uint8_t>(get_read_count(node) + 1, kMaxReadCount);
     node.state_.epoch = epoch_;
     node.state_.was_read = true;
     ++epoch_progress_;
   }
+  // Writes end an epoch too, so that growing entries are trimmed.
+  void record_write(size_t size_bytes) { epoch_written_bytes_ += size_bytes; }
   // Adds the node of a key that was just missed. `node.hash` must be set.
   void insert_node(Node& node, size_t size_bytes);
   void resize_node(Node& node, size_t size_bytes);
@@ -74,6 +78,10 @@ class CachePolicy {
   const Node* prepare_insertion(uint64_t hash, TrimFunction trim_entry);
 
  private:
+  // A saturated count may stand for any number of reads, so it outweighs any size, even when
+  // halved.
+  static constexpr uint8_t kHotReadCount = kMaxReadCount / 2;
+
   struct Ghost {
     uint16_t hash_suffix = 0;
     uint8_t read_count : 5 = 0;  // As of `epoch`.
@@ -116,7 +124,7 @@ class CachePolicy {
   std::array<uint32_t, 2> evicted_units_{};
   uint8_t epoch_ = 0;
   size_t epoch_progress_ = 0;
-  int64_t epoch_growth_bytes_ = 0;
+  size_t epoch_written_bytes_ = 0;
 };
 
 }  // namespace widecore::storage

@@ -49,20 +49,20 @@ bool PackedPartition::try_splice_contents(const Splice& splice) {
   return true;
 }
 
-bool PackedPartition::try_splice_row(const PartitionView& change, ByteBuffer& scratch) {
+bool PackedPartition::try_splice_row(const PartitionView& change, ByteBuffer& scratch,
+                                     size_t max_size) {
   const std::optional<EntryCursor> row = find_single_row(change.entries);
   const PartitionView current = parse_partition(get_contents());
   if (!row || !change.header.is_empty() || contents_size_ == 0 || current.header.tombstone)
     return false;
   const std::optional<Splice> splice = plan_row_splice(current.entries, *row, scratch);
-  return splice && splice->get_new_size(contents_size_) <= kMaxInlineSize &&
-         try_splice_contents(*splice);
+  return splice && splice->get_new_size(contents_size_) <= max_size && try_splice_contents(*splice);
 }
 
-bool PackedPartition::merge_contents(Bytes change, ByteBuffer& scratch) {
+bool PackedPartition::merge_contents(Bytes change, ByteBuffer& scratch, size_t max_unsplit_size) {
   const PartitionView view = parse_partition(change);
   if (!has_blocks_) {
-    if (try_splice_row(view, scratch)) return false;
+    if (try_splice_row(view, scratch, max_unsplit_size)) return false;
     const Bytes versions[] = {get_contents(), change};
     scratch.clear();
     merge_partitions(versions, scratch);

@@ -57,11 +57,13 @@ class PackedPartition {
     return create<T>(partition.get_key(), contents, partition.get_blocks());
   }
   // Merges the encoded partition `change`. It alters the contents of a large partition only if
-  // `change` has a header, and they are then the header alone.
+  // `change` has a header, and they are then the header alone. A small partition is split once it
+  // exceeds `max_unsplit_size`.
   template <typename T>
-  static T* merge_change(T& partition, Bytes change, ByteBuffer& scratch) {
-    if (!partition.merge_contents(change, scratch)) return nullptr;
-    if (partition.has_blocks_ || scratch.size() <= kMaxInlineSize) {
+  static T* merge_change(T& partition, Bytes change, ByteBuffer& scratch,
+                         size_t max_unsplit_size = kMaxInlineSize) {
+    if (!partition.merge_contents(change, scratch, max_unsplit_size)) return nullptr;
+    if (partition.has_blocks_ || scratch.size() <= max_unsplit_size) {
       return replace_contents(partition, scratch);
     }
     return create<T>(partition.get_key(), scratch);
@@ -97,8 +99,8 @@ class PackedPartition {
   void initialize(size_t key_offset, size_t allocation_size, const PartitionKey& key,
                   Bytes contents, BlockList* blocks);
   // Updates the blocks. Returns true if the contents must change, with the new ones in `scratch`.
-  bool merge_contents(Bytes change, ByteBuffer& scratch);
-  bool try_splice_row(const PartitionView& change, ByteBuffer& scratch);
+  bool merge_contents(Bytes change, ByteBuffer& scratch, size_t max_unsplit_size);
+  bool try_splice_row(const PartitionView& change, ByteBuffer& scratch, size_t max_size);
   bool try_set_contents(Bytes contents);
   void set_contents(Bytes contents);
   char* get_data() const {

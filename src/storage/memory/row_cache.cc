@@ -9,7 +9,8 @@ constexpr size_t kCapacityPerBucket = 512;
 // These two bound the time of one insertion or write.
 constexpr size_t kMaxEvictionCount = 64;
 constexpr size_t kMaxBlockCount = 2048;
-// Most entries are evicted without a hit, so one of up to this size is split only at its first hit.
+// Blocks and group heads make hits faster, but take half as much memory again. Up to this size only
+// a hot partition has them.
 constexpr size_t kMaxUnsplitSize = 32_KiB;
 // The entry, the key and the start of the contents.
 constexpr size_t kEntryPrefetchSize = 256;
@@ -96,7 +97,7 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
   Entry*& entry = find_link(key);
   if (entry == nullptr) return false;
   policy_.record_read(*entry);
-  if (entry->is_unsplit()) [[unlikely]] {
+  if (entry->is_unsplit() && policy_.is_hot(*entry)) [[unlikely]] {
     replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents()));
     update_size(*entry);
   }
@@ -214,7 +215,8 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
   if (entry->heads.is_valid() && !entry->heads.try_splice_row(*entry, change, scratch_)) {
     store_heads(entry, entry->heads.merge_change(entry->get_contents(), change, scratch_, heads_));
   }
-  replace_entry(entry, PackedPartition::merge_change(*entry, change, scratch_));
+  replace_entry(entry, PackedPartition::merge_change(*entry, change, scratch_, kMaxUnsplitSize));
+  policy_.record_write(change.size());
   limit_block_count(*entry);
   update_size(*entry);
   enforce_capacity();

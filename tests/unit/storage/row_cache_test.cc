@@ -115,6 +115,16 @@ TEST_F(RowCacheTest, SingleRowWritesGiveSameResultAsMerge) {
   }
 }
 
+TEST_F(RowCacheTest, SplitsMediumPartitionOnlyWhenItIsHot) {
+  const HashedKey key = cache_.hash_key(make_key("medium"));
+  cache_.insert_partition(key, row_);
+  for (uint16_t index = 0; index < 100; ++index) cache_.apply_change(key, encode_row(1, index));
+  ASSERT_TRUE(read_cached(key, {}));
+  EXPECT_EQ(cache_.find_partition(key)->get_blocks(), nullptr);
+  for (int count = 0; count < 15; ++count) ASSERT_TRUE(read_cached(key, {}));
+  EXPECT_NE(cache_.find_partition(key)->get_blocks(), nullptr);
+}
+
 TEST_F(RowCacheTest, AppendedPartitionKeepsOnlyBlocksThatAreRead) {
   const HashedKey key = cache_.hash_key(make_key("large"));
   cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});
