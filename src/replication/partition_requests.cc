@@ -41,8 +41,15 @@ struct AnswerSummary {
   bool has_mismatch = false;
 };
 
-bool can_track_read(const CoordinatorContext& context, const ReplicaPlan& plan,
-                    const ReadCommand& command, ConsistencyLevel consistency) {
+bool can_track_read(const CoordinatorContext& context, const ReplicaMap& replica_map,
+                    const ReplicaPlan& plan, const ReadCommand& command,
+                    ConsistencyLevel consistency) {
+  // A checker that has finished the handover has nothing pending for a replica that is leaving.
+  if (replica_map.are_reads_joint() &&
+      replica_map.is_range_moving(replica_map.get_ring().find_range_index(command.key.token)))
+      [[unlikely]] {
+    return false;
+  }
   // ALL and BYPASS CACHE compare the stored rows, so that they can serve to verify them.
   return context.options.uses_tracked_reads && !command.bypass_cache &&
          consistency != ConsistencyLevel::all && plan.quorum.get_group_count() == 1 &&
@@ -167,7 +174,7 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   const NodeId local_node = plan.replicas[0].node;
   ReadResult local_result;
   local_result.partition.reserve(kInitialResultCapacity);
-  bool is_tracked = can_track_read(context, plan, command, options.consistency);
+  bool is_tracked = can_track_read(context, replica_map, plan, command, options.consistency);
   auto outcome = ReadBatcher::Outcome::unconfirmed;
   if (is_tracked)
     outcome = co_await context.read_batcher.try_read(plan, command, local_result, options);

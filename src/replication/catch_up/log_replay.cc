@@ -1,5 +1,8 @@
 #include "replication/catch_up/log_replay.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include "base/checksum.h"
 #include "base/logging.h"
 #include "storage/log/log_cursor.h"
 
@@ -15,6 +18,7 @@ constexpr LogSequence kMaxCursorSkip = 65536;
 // The receiver of a backlog with more log records lets other replicas coordinate its reads.
 constexpr LogSequence kLargeBacklogSpan = 2048;
 constexpr Duration kBatchTimeout = 10s;
+constexpr size_t kMaxSentCopyCount = 14'000;  // 144 KiB of memory.
 
 struct ReplayRequest {
   static constexpr rpc::Verb kVerb = kReplayVerb;
@@ -117,6 +121,8 @@ class BacklogSender {
       }
       stream_id_ = context_.deliveries.get_replay_stream_id();
       has_large_backlog_ = range->last - range->first > kLargeBacklogSpan;
+      // The cursor moves back when the peer may have lost what it was sent.
+      if (range->first < reader_.get_next_sequence()) sent_copy_hashes_.clear();
       reader_.seek_to(range->first);
       CO_RETURN_IF_ERROR(co_await fill_batches(last, *range));
       std::vector<Task<Result<>>> calls;
@@ -166,6 +172,7 @@ class BacklogSender {
     } else {
       return 0;
     }
+    if (write.metadata.stamp.is_replayed && !record_sent_copy(record)) return 0;
     write.metadata.is_own = false;
     write.metadata.stamp.is_replayed = true;
     // A former replica does not learn the range's purge fences, so it cannot tell what is too old.
@@ -197,6 +204,17 @@ class BacklogSender {
     append_replicated_write(batch.writes, write);
     ++batch.write_count;
     return batch.writes.size() - previous_size;
+  }
+
+  // Each restart leaves further copies of a write in the logs, and sending all of them would make
+  // their number grow exponentially. Returns false if an identical record has been sent.
+  bool record_sent_copy(const storage::LogRecord& record) {
+    if (sent_copy_hashes_.size() == kMaxSentCopyCount) sent_copy_hashes_.clear();
+    uint64_t hash = hash_seed_ + record.mutation.key.table_id;
+    for (const Bytes part : {record.origin, record.mutation.key.bytes, record.mutation.partition}) {
+      hash = compute_hash(part, hash);
+    }
+    return sent_copy_hashes_.insert(hash).second;
   }
 
   // The range has left the peer since the write, which does not name the new owners.
@@ -242,6 +260,8 @@ class BacklogSender {
   CoordinatorContext& context_;
   const NodeId peer_;
   RecordReader reader_;
+  const uint64_t hash_seed_ = get_random()();
+  absl::flat_hash_set<uint64_t> sent_copy_hashes_;
   // The state of the current batch.
   std::shared_ptr<const cluster::ClusterMetadata> metadata_;
   StreamId stream_id_ = kNoStream;

@@ -195,6 +195,7 @@ Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source
                                                  format_socket_address(source.address)));
     }
   }
+  if (witnessed && context_.has_total_loss()) context_.state.cover_earlier_boots(*witnessed);
   if (!witnessed || witnessed->boot_id != context_.state.boots.back().boot_id) {
     context_.state.is_last_boot_witnessed = true;
     CO_RETURN_IF_ERROR(co_await context_.commit_losses());

@@ -35,13 +35,20 @@ void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positio
 }
 
 bool RecoveryState::includes_position(const DiskPosition& witnessed) const {
-  if (witnessed.boot_id == boots.back().boot_id ||
+  if (witnessed.boot_id == boots.back().boot_id || witnessed.boot_number < total_loss_boot_number ||
       std::ranges::count(recovered_boot_ids, witnessed.boot_id) != 0) {
     return true;
   }
   const auto boot = std::ranges::find(boots, witnessed.boot_id, &DiskPosition::boot_id);
   return boot != boots.end() && gain_count >= witnessed.gain_count &&
          has_reached_positions(boot->log_positions, witnessed.log_positions);
+}
+
+void RecoveryState::cover_earlier_boots(const DiskPosition& witnessed) {
+  DiskPosition& boot = boots.back();
+  if (witnessed.boot_id == boot.boot_id) return;
+  boot.boot_number = std::max(boot.boot_number, witnessed.boot_number + 1);
+  total_loss_boot_number = boot.boot_number;
 }
 
 void RecoveryState::mark_boot_recovered(uint64_t boot_id) {

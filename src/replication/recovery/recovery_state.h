@@ -21,7 +21,7 @@ using LogPositions = std::vector<storage::LogSequence>;
 // A point in the history of a node's disk.
 struct DiskPosition {
   uint64_t boot_id = 0;      // Random, and new for each process.
-  uint64_t boot_number = 0;  // Counts the processes that used this disk, from 1.
+  uint64_t boot_number = 0;  // Counts the processes of this node, from 1, also over disk losses.
   LogPositions log_positions;
   uint64_t gain_count = 0;  // See RecoveryState::gain_count.
   WIDECORE_FIELDS(boot_id, boot_number, log_positions, gain_count)
@@ -69,8 +69,10 @@ struct RecoveryState {
   // Counts the times that gained ranges were added to `losses`. Their files bypass the commit log,
   // so its positions would not reveal a disk from before a gain.
   uint64_t gain_count = 0;
+  // The last boot that recorded a total loss, which covers the writes of all earlier ones.
+  uint64_t total_loss_boot_number = 0;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
-                  copying_plan_epoch, is_last_boot_witnessed, gain_count)
+                  copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);
@@ -78,6 +80,9 @@ struct RecoveryState {
   // A boot that is no longer in the history counts as lost.
   bool includes_position(const DiskPosition& witnessed) const;
   void mark_boot_recovered(uint64_t boot_id);
+  // Call if the present boot has recorded a total loss. A witness whose own disk is rolled back may
+  // later report any boot up to `witnessed`, which must not count as another loss.
+  void cover_earlier_boots(const DiskPosition& witnessed);
   // True from a change of core count until the next start_boot(). The cores of `losses` are then
   // those of an earlier count.
   bool is_layout_changing() const { return !boots.empty() && boots.back().log_positions.empty(); }

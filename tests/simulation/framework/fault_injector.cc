@@ -8,6 +8,7 @@ namespace widecore::simulation {
 namespace {
 
 constexpr double kFaultProbability = 0.6;
+constexpr Duration kMaxRequestDelayWithPurging = 1s;
 // A partition is hot after a window of this length in which it was sampled.
 constexpr Duration kHotKeyWindow = 250ms;
 
@@ -100,8 +101,7 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
     case FaultKind::drain:
       return cluster_.terminate_node(node);
     case FaultKind::pause:
-      machine.pause_process();
-      return schedule_recovery([&machine] { machine.resume_process(); });
+      return pause_node(machine);
     case FaultKind::clock_skew: {
       const int64_t max_skew_ns = settings_.max_clock_skew.count();
       machine.set_clock_skew(Duration(random_.draw_between(-max_skew_ns, max_skew_ns)));
@@ -162,6 +162,24 @@ void FaultInjector::inject_network_fault(FaultKind kind, size_t node) {
   schedule_recovery([this, links] {
     log_info("healing {} links of {}", links.size(), links.front().first->get_name());
     for (const auto& [source, destination] : links) simulation_.unblock_link(*source, *destination);
+  });
+}
+
+// A write that waits in a socket for longer than the purge margin may outlive a newer deletion; see
+// docs/purging.md. Such requests are dropped.
+void FaultInjector::pause_node(SimulatedMachine& machine) {
+  machine.pause_process();
+  if (!settings_.has_fast_purging) {
+    return schedule_recovery([&machine] { machine.resume_process(); });
+  }
+  SimulatedMachine& client = cluster_.get_client_machine();
+  simulation_.block_link(client, machine);
+  schedule_recovery([&, this, start_time = simulation_.get_elapsed_time()] {
+    if (simulation_.get_elapsed_time() - start_time > kMaxRequestDelayWithPurging) {
+      simulation_.reset_connections(client, machine);
+    }
+    simulation_.unblock_link(client, machine);
+    machine.resume_process();
   });
 }
 

@@ -37,6 +37,7 @@ class FaultInjector {
  private:
   void inject_fault(FaultKind kind, size_t node);
   void inject_network_fault(FaultKind kind, size_t node);
+  void pause_node(SimulatedMachine& machine);
   void rotate_partitions();
   void load_hot_partition();
   void inject_disk_fault(FaultKind kind, size_t node);

@@ -10,8 +10,7 @@ namespace widecore::simulation {
 namespace {
 
 // A write that reaches its coordinator after a newer deletion was purged is legitimately visible;
-// gc_grace_seconds exists for that case. A request that waits at a replica is harmless, because
-// purge rounds wait for that node too.
+// gc_grace_seconds exists for that case.
 bool can_delay_requests_past_purge(const Settings& settings) {
   const bool has_non_replicas = std::ssize(settings.core_counts) > settings.replication_factor;
   return std::ranges::any_of(settings.fault_kinds, [&](FaultKind kind) {

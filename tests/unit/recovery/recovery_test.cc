@@ -224,6 +224,32 @@ TEST_F(RecoveryTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
 
+TEST_F(RecoveryTest, RolledBackWitnessOfAnEarlierDiskCausesNoFurtherRebuild) {
+  simulation_.run_for(3s);
+  const auto witness_snapshot = machines_[0]->get_disk().take_snapshot();
+  restart_node(1);
+  machines_[1]->cut_power();
+  get_disk().wipe_contents();
+  restart_node(1);
+  restart_node(1);
+  machines_[0]->cut_power();
+  machines_[0]->get_disk().restore_snapshot(witness_snapshot);
+  restart_node(0);
+  EXPECT_EQ(count_disk_losses(), 0);
+}
+
+TEST_F(RecoveryTest, RollbackToACopyOfAnotherDiskIsDetectedInBothDirections) {
+  auto snapshot = get_disk().take_snapshot();
+  machines_[1]->cut_power();
+  get_disk().wipe_contents();
+  restart_node(1);
+  for (int count = 0; count < 2; ++count) {
+    restore_disk(std::exchange(snapshot, get_disk().take_snapshot()));
+    restart_node(1);
+    EXPECT_EQ(count_disk_losses(), 1);
+  }
+}
+
 TEST_F(RecoveryTest, DiskFromBeforeThePurgeHorizonIsRebuiltNotMerged) {
   write_to_store(1, "deleted", row_);
   const auto snapshot = get_disk().take_snapshot();

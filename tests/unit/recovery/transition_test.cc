@@ -84,6 +84,45 @@ TEST_F(TransitionTest, NewOwnerHasTheWritesThatWereHeldForARemovedNode) {
   }
 }
 
+// A slow disk keeps node 2 in the handover while the other replicas already write without it.
+TEST_F(TransitionTest, LeavingReplicaWithOldMetadataReadsWritesOfTheNewPlacement) {
+  constexpr size_t kLeavingNode = 2;
+  const auto is_in_stage = [&](size_t index, cluster::TransitionStage stage) {
+    const auto& transition = get_metadata(index).get_topology().transition;
+    return transition && transition->stage == stage;
+  };
+  std::string key = "new";
+  const auto replica_map = get_metadata().find_replica_map("ks");
+  while (replica_map->get_replicas(compute_token(key))[0] != get_node_id(0) ||
+         replica_map->get_replicas(compute_token(key))[2] != get_node_id(kLeavingNode)) {
+    key += "+";
+    ASSERT_LT(key.size(), 1000);
+  }
+  const PartitionKey partition_key{table_id_, compute_token(key), key};
+  const auto count_rows = [&](CoreServices& node) -> Task<size_t> {
+    const auto map = node.cluster->get_metadata()->find_replica_map("ks");
+    const Result<ReadResult> result =
+        co_await node.coordinator->read(*map, {.key = partition_key}, {});
+    co_return result.value().live_row_count;
+  };
+  ASSERT_EQ(run_on_node(kLeavingNode, 0, count_rows), 0);
+
+  DiskOptions& disk = machines_[kLeavingNode]->get_disk().get_options();
+  disk.min_latency = disk.max_latency = 200ms;
+  const SchemaChange change = AlterKeyspace{"ks", ReplicationSettings{.replication_factor = 2}};
+  ASSERT_OK(
+      run_on_node(0, 0, [&](CoreServices& node) { return node.cluster->change_schema(change); }));
+  for (int poll = 0; poll < 60'000 && !is_in_stage(0, cluster::TransitionStage::cleanup); ++poll) {
+    simulation_.run_for(1ms);
+  }
+  ASSERT_OK(run_on_node(0, 0, [&](CoreServices& node) -> Task<Result<>> {
+    const auto map = node.cluster->get_metadata()->find_replica_map("ks");
+    co_return co_await node.coordinator->write(*map, {partition_key, row_}, {});
+  }));
+  ASSERT_TRUE(is_in_stage(kLeavingNode, cluster::TransitionStage::handover));
+  EXPECT_EQ(run_on_node(kLeavingNode, 0, count_rows), 1);
+}
+
 TEST_F(TransitionTest, OnlyTheRemainingReplicaKeepsTheData) {
   run_copy_stage(1);
   simulation_.heal_network();
