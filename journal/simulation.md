@@ -57,3 +57,50 @@ Three of 22,000 seeds reported stale reads after a rollback. The fault injector 
 node into a healthy cluster, but a witness that was still draining stopped afterwards, and the wait
 for it timed out silently. That is the case that the guarantees exclude. The injector now restarts
 such nodes, and fails the seed if the wait, or the node's verification, times out.
+
+## Four seeds that did not finish
+
+Wrong guess: a livelock of topology changes. A profile showed 76 to 94% of the time in the fault
+injector. Before a rollback it waited for all other nodes to serve, and cut the power of the stopped
+machine again every 1.2 ms. A joining node does not serve while another node is down, so that went on
+for 60 virtual seconds. Without the real-time limit, all four seeds pass at `790f920`, in 2 to 5
+minutes each. The injector now waits until the members answer as witnesses.
+
+## Review of changes to the test
+
+Each was reviewed by a model that had not written it.
+
+| Change | Verdict |
+|---|---|
+| A rollback waits for draining witnesses. | Right: a stopped witness is the excluded case. But both timeouts were ignored in seeds with topology changes, and every rollback met a healthy cluster, which is weaker than the promise. The timeouts now always fail, and a rollback that all peers have observed runs with any of them down. That found a resurrection within 300 seeds. |
+| A schema change may time out. | Right under faults, since its outcome is unknown. But nothing required one to succeed ever. One must now succeed after the faults, and all nodes must agree on it. |
+| A second node loses its disk only once the first has its vote back. | Right: otherwise a majority of the voters has lost its Raft state. |
+
+One change has had no second reader. In seeds that purge within seconds, client requests that wait at
+a paused node for over a second are dropped. Two of 80,000 seeds had executed a write 14 and 21 s
+late, after a newer deletion had become purgeable, which `docs/purging.md` excludes. The assumption
+had been that a paused replica also stalls the purge rounds; it does not stall the next one.
+
+## Tracked reads need biased schedules
+
+Catch-up closes the window of a wrong tracked read within milliseconds. `replica_divergence` postpones
+it, and drops messages. That alone caught rule 5 and a reused check, but not rules 1 and 2, in 400
+seeds: in a burst, the stale replica coordinates some write itself, and its reads then become classic.
+Bursts of one or two writes, a check that is delayed until a write has overtaken it, and a restart
+after the witnesses have confirmed the write caught both at the fourth seed.
+
+Counters showed what was hardly exercised: 19 coalesced reads in 300 seeds, because a key becomes hot
+only 250 ms after a burst. `hot_partition` raised that to 444 in 400. CI now fails if one is zero.
+
+## Losses on several nodes
+
+The checker has no exception for them. Instead the injector never destroys a last copy: a second node
+fails either after the first has recovered, or at once, when an undamaged replica or an undamaged log
+has every write.
+
+| Failed seeds | Bug |
+|---|---|
+| 1 in 300 | A disk from before the first purge round served a deleted row to a peer. |
+| 1 in 80,000 | A leaving replica with old metadata returned a stale tracked read, because its checkers no longer had anything pending for it. |
+| 2 in 80,000 | A rolled-back witness reported a boot of a disk that its peer had since replaced. The peer rebuilt again, and both waited for the operator. |
+| 1 in 80,000 | With five replicas, each restart sent every copy of a write again. One write had 500 copies after 6 restarts, and a seed exceeded its time limit. A replay now skips identical records. |

@@ -277,6 +277,8 @@ void DiskLossInjector::corrupt_random_byte(
   if (used_size == 0) return;
   const size_t offset = random_.draw_below(used_size);
   log_info("corrupting byte {} of {} on node{}", offset, path, node);
+  if (path.ends_with(".sst") && random_.draw_bool(0.25))
+    return disk.make_sector_unreadable(path, offset);
   disk.corrupt_byte(path, offset);
 }
 

@@ -43,6 +43,8 @@ class Scenario {
     RETURN_IF_ERROR(wait_for_recovery());
     RETURN_IF_ERROR(check_convergence());
     RETURN_IF_ERROR(check_liveness());
+    RETURN_IF_ERROR(
+        retry_until_success("end of all rebuilds", [this] { return check_rebuilds(); }));
     if (settings_.batch_fraction > 0) RETURN_IF_ERROR(check_batches());
     read_coverage_probes();
     return check_snapshots();
@@ -202,6 +204,14 @@ class Scenario {
     return retry_client_task("successful requests at ALL", [this] {
       return workload_.access_all_partitions(ConsistencyLevel::all);
     });
+  }
+
+  Result<> check_rebuilds() {
+    for (const size_t node : cluster_.list_active_nodes()) {
+      if (!cluster_.has_recovered(node))
+        return make_error(ErrorCode::internal, "node{} is recovering", node);
+    }
+    return {};
   }
 
   Result<> check_batches() {
