@@ -17,9 +17,10 @@ struct ForwardedRequest {
   bool has_blocking_read_repair = true;
   bool is_write = false;
   WallSeconds creation_time = 0;
-  Bytes operation;  // An encoded Mutation or ReadCommand.
+  uint64_t placement_version = 0;  // Of the sender's ReplicaMap.
+  Bytes operation;                 // An encoded Mutation or ReadCommand.
   WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, is_write, creation_time,
-                  operation)
+                  placement_version, operation)
 };
 
 // The first byte of a response. A read result or an error follows. These errors are final, whereas
@@ -38,8 +39,11 @@ ByteBuffer encode_outcome(const Result<T>& result) {
   return response;
 }
 
-Task<Result<std::shared_ptr<const ReplicaMap>>> find_local_replica_map(CoordinatorContext& context,
-                                                                       const PartitionKey& key) {
+// Returns a map that has the local node as a replica, or else is newer than the sender's, so that
+// forwarding the request again ends.
+Task<Result<std::shared_ptr<const ReplicaMap>>> find_replica_map(CoordinatorContext& context,
+                                                                 const PartitionKey& key,
+                                                                 uint64_t sender_version) {
   if (context.cluster.get_metadata() == nullptr) {
     co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
   }
@@ -47,7 +51,15 @@ Task<Result<std::shared_ptr<const ReplicaMap>>> find_local_replica_map(Coordinat
     CO_RETURN_IF_ERROR(co_await context.cluster.catch_up_with_log());
   }
   std::shared_ptr<const ReplicaMap> map = context.directory.find_replica_map(key.table_id);
-  if (map == nullptr || !context.directory.is_local_node_replica(*map, key.token)) {
+  const auto is_usable = [&] {
+    return map != nullptr && (context.directory.is_local_node_replica(*map, key.token) ||
+                              map->get_version() > sender_version);
+  };
+  if (!is_usable() && map != nullptr && map->get_version() < sender_version) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.catch_up_with_log());
+    map = context.directory.find_replica_map(key.table_id);
+  }
+  if (!is_usable()) {
     co_return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
                          key.token, key.table_id);
   }
@@ -67,12 +79,23 @@ Task<Result<ByteBuffer>> execute_request(CoordinatorContext& context, Bytes payl
   if (request.is_write) {
     const Mutation mutation = read_mutation(reader);
     CO_RETURN_IF_ERROR(context.local_replica.validate_mutation(reader, mutation));
-    CO_ASSIGN_OR_RETURN(const auto map, co_await find_local_replica_map(context, mutation.key));
+    CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(context, mutation.key,
+                                                                  request.placement_version));
+    if (!context.directory.is_local_node_replica(*map, mutation.key.token)) {
+      CO_RETURN_IF_ERROR(co_await forward_write(context, *map, mutation, options));
+      co_return encode_outcome(Result<>());
+    }
     co_return encode_outcome(co_await coordinate_write(context, *map, mutation, options));
   }
   const ReadCommand command = read_read_command(reader);
   CO_RETURN_IF_ERROR(context.local_replica.validate_command(reader, command));
-  CO_ASSIGN_OR_RETURN(const auto map, co_await find_local_replica_map(context, command.key));
+  CO_ASSIGN_OR_RETURN(const auto map,
+                      co_await find_replica_map(context, command.key, request.placement_version));
+  if (!context.directory.is_local_node_replica(*map, command.key.token)) {
+    const Result<ReadResult> result = co_await forward_read(context, *map, command, options);
+    if (!result) co_return std::unexpected(result.error());
+    co_return encode_outcome(result);
+  }
   co_return encode_outcome(co_await coordinate_read(context, *map, command, options));
 }
 
@@ -116,9 +139,10 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
     ++send_count;
     // The replica gives up first, so that its replica counts reach the client.
     const Duration timeout = (options.deadline - get_monotonic_time()) / 16 * 15;
-    serialize_into(output,
-                   ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair,
-                                    is_write, options.creation_time, encoded_operation});
+    serialize_into(
+        output,
+        ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair, is_write,
+                         options.creation_time, replica_map.get_version(), encoded_operation});
   };
   const RoundSettings settings =
       is_write ? RoundSettings{kForwardVerb, nullptr, kWriteHedgeDelay}

@@ -225,8 +225,6 @@ Task<Result<>> retire_outdated_stores(std::string data_directory, ShardingLayout
     if (retired) CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *retired, layout));
   }
   const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
-  if (!stored && stored.error().code == ErrorCode::io_error)
-    co_return std::unexpected(stored.error());
   if (!stored || *stored == layout) co_return {};
   CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *stored, layout));
   replication::LogPositions positions;

@@ -66,19 +66,23 @@ Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout la
                          "write and that no other node uses",
                          locked.error().message);
   }
-  CO_RETURN_IF_ERROR(co_await retire_outdated_stores(data_directory, layout));
-  const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
-  if (stored) co_return Result<>();
-  if (stored.error().code != ErrorCode::not_found && stored.error().code != ErrorCode::corruption) {
-    co_return std::unexpected(stored.error());
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await retire_outdated_stores(data_directory, layout));
+    const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
+    if (stored == layout) co_return Result<>();
+    if (stored) continue;
+    if (stored.error().code != ErrorCode::not_found &&
+        stored.error().code != ErrorCode::corruption) {
+      co_return std::unexpected(stored.error());
+    }
+    // A lost file is written again for the stores that exist. The recovery state reveals a missing
+    // store, and the cluster's metadata checks ignore_msb.
+    CO_ASSIGN_OR_RETURN(const uint32_t store_count, co_await count_stores(data_directory));
+    const ShardingLayout found{store_count == 0 ? layout.core_count : store_count,
+                               layout.ignore_msb};
+    CO_RETURN_IF_ERROR(
+        co_await replace_file(get_layout_path(data_directory), seal_record(kLayoutFormat, found)));
   }
-  // A lost file is written again if the stores agree. The cluster's metadata checks ignore_msb.
-  CO_ASSIGN_OR_RETURN(const uint32_t store_count, co_await count_stores(data_directory));
-  if (store_count != 0 && store_count != layout.core_count) {
-    co_return std::unexpected(stored.error());
-  }
-  co_return co_await replace_file(get_layout_path(data_directory),
-                                  seal_record(kLayoutFormat, layout));
 }
 
 }  // namespace widecore::server

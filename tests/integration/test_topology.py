@@ -10,7 +10,7 @@ from harness.load import WriteLoad, create_records_table, find_wrong_keys, write
 
 
 def get_topology_change(node: Node) -> str:
-    return str(node.run_admin_command("status")["topology_change"])
+    return str(node.run_admin_command("status").get("topology_change", ""))
 
 
 def test_no_write_is_lost_when_all_original_replicas_leave(
@@ -75,6 +75,7 @@ def test_join_reports_the_node_that_it_needs_and_can_be_cancelled(
         start = executor.submit(cluster.start_node, joining)
         reason = f"{third.address}:7000 is down, and is needed because it gives up a range"
         wait_until(lambda: reason in get_topology_change(first), "the join reports its reason")
+        wait_until(lambda: reason in get_topology_change(joining), "the joining node reports it")
         assert first.run_admin_command("cancel-topology-change") == {"node_count": 3}
         assert "has been removed from the cluster" in str(start.exception())
     assert find_wrong_keys(session, range(200)) == []

@@ -8,6 +8,19 @@ namespace {
 
 constexpr Duration kDeliveryTimeout = 5s;
 
+// Returns the replica that gives the range to the local node, if nothing else changes in the range.
+// With that replica's data, every quorum of the range has the same writes as before.
+std::optional<NodeId> find_predecessor(const ReplicatedSpan& range) {
+  if (!range.is_gained) return std::nullopt;
+  const std::span<const NodeId> current = range.placement->get_replicas(range.span.last);
+  const std::span<const NodeId> next =
+      range.placement->get_next_placement()->get_replicas(range.span.last);
+  const auto is_leaving = [&](NodeId id) { return std::ranges::count(next, id) == 0; };
+  if (current.size() != next.size() || std::ranges::count_if(current, is_leaving) != 1)
+    return std::nullopt;
+  return *std::ranges::find_if(current, is_leaving);
+}
+
 }  // namespace
 
 Task<std::vector<NodeId>> StreamPlanner::stream_span(const Loss& loss, const ReplicatedSpan& range,
@@ -22,14 +35,18 @@ Task<std::vector<NodeId>> StreamPlanner::stream_span(const Loss& loss, const Rep
       co_return co_await run_in_class(SchedulingClass::catch_up, (receiver.*step)());
     });
   };
-  // A random order spreads the load over the sources.
-  std::ranges::rotate(sources, sources.begin() + get_random().draw_below(sources.size()));
+  // Without a predecessor, a random order spreads the load over the sources.
+  const std::optional<NodeId> predecessor = find_predecessor(range);
+  const auto first_source = std::ranges::find(sources, predecessor);
+  std::ranges::rotate(sources, first_source != sources.end()
+                                   ? first_source
+                                   : sources.begin() + get_random().draw_below(sources.size()));
   for (const NodeId source : sources) {
     if (!(co_await run_receiver(source, &StreamReceiver::check_is_worthwhile)).value_or(false))
       break;
     std::vector<NodeId> remaining_sources;
     for (const NodeId other : sources) {
-      if (other == source) continue;
+      if (other == source || source == predecessor) continue;
       if (!co_await check_delivery(other, source, loss)) remaining_sources.push_back(other);
     }
     const Result<> copied = co_await run_receiver(source, &StreamReceiver::copy_files);

@@ -25,11 +25,16 @@ void TransitionLeader::start() {
 }
 
 Task<std::string> TransitionLeader::fetch_wait_reason() {
-  const std::optional<NodeId> leader =
-      (co_await context_.get_cluster().get_consensus_status()).leader;
-  if (!leader || leader == context_.get_metadata()->get_local_node_id()) co_return describe_wait();
-  co_return (co_await context_.call_node(*leader, WaitReasonRequest{}, kWaitReasonTimeout))
-      .value_or(std::string());
+  const cluster::ConsensusStatus consensus = co_await context_.get_cluster().get_consensus_status();
+  if (consensus.leader == context_.get_metadata()->get_local_node_id()) co_return describe_wait();
+  // Only voters know the leader, and only the leader has a reason.
+  for (const NodeId voter : consensus.leader ? std::vector{*consensus.leader} : consensus.voters) {
+    if (!context_.get_cluster().is_node_up(voter)) continue;
+    const Result<std::string> reason =
+        co_await context_.call_node(voter, WaitReasonRequest{}, kWaitReasonTimeout);
+    if (reason && !reason->empty()) co_return *reason;
+  }
+  co_return std::string();
 }
 
 std::string TransitionLeader::describe_wait() const {
@@ -104,7 +109,9 @@ Task<bool> TransitionLeader::complete_step(cluster::Epoch stage_epoch, StageStep
     co_await sleep_for(kRetryDelay);
   } while (co_await is_leading_stage(stage_epoch));
   refusal_.clear();
-  co_return std::exchange(unfinished_nodes_, {}).empty();
+  const bool is_complete = unfinished_nodes_.empty();
+  unfinished_nodes_.clear();
+  co_return is_complete;
 }
 
 // Also a node that has completed the step, since others may need it as a source.

@@ -99,6 +99,15 @@ TEST_F(CoreCountTest, CorruptBlockIsCopiedFromTheOtherReplicas) {
   expect_stored_keys(kNode, 1);
 }
 
+TEST_F(CoreCountTest, LostLayoutFileIsInferredFromTheStores) {
+  simulation_.run_for(5s);
+  machines_[kNode]->get_disk().corrupt_byte("/data/sharding", 20);
+  start_with_cores(3);
+  wait_for_recovery();
+  EXPECT_EQ(read_metric(kNode, kRebuiltSpans), 0);
+  expect_stored_keys(kNode, 1);
+}
+
 TEST_F(CoreCountTest, OldDiskIsStillDetected) {
   SimulatedDisk& disk = machines_[kNode]->get_disk();
   const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();

@@ -28,7 +28,7 @@ class MembershipTest : public TopologyFixture {
         if (!is_serving(index)) continue;
         const int key = step % kKeyCount;
         const Result<std::string> partition = read_partition(index, key, consistency);
-        failed_read_count_ += !partition;
+        if (!partition) read_errors_.push_back(partition.error().message);
         ASSERT_TRUE(!partition || *partition == make_partition(key, version))
             << "node " << index << ", key " << key;
       }
@@ -36,7 +36,7 @@ class MembershipTest : public TopologyFixture {
     }
   }
 
-  int failed_read_count_ = 0;
+  std::vector<std::string> read_errors_;
 };
 
 TEST_F(MembershipTest, ThreeEmptyNodesJoinTogetherWithoutAnEmptyRead) {
@@ -54,7 +54,7 @@ TEST_F(MembershipTest, ThreeEmptyNodesJoinTogetherWithoutAnEmptyRead) {
   };
   read_until(have_all_joined, {0, 1, 2, 3, 4, 5}, ConsistencyLevel::one, 1);
   EXPECT_EQ(max_joining_count, 3);
-  EXPECT_EQ(failed_read_count_, 0);
+  EXPECT_THAT(read_errors_, testing::IsEmpty());
   for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 1);
 }
 
@@ -92,7 +92,7 @@ TEST_F(MembershipTest, DeadNodeIsReplacedWhileAnotherReplicaIsDown) {
   write_all_keys(2);
   const size_t replacement = add_node(2, 5);
   read_until([&] { return is_serving(replacement); }, {0}, ConsistencyLevel::quorum, 2);
-  EXPECT_EQ(failed_read_count_, 0);
+  EXPECT_THAT(read_errors_, testing::IsEmpty());
   expect_stored_keys(replacement, 2);
 }
 
