@@ -20,7 +20,7 @@ run_fuzzer() {
     tail -n 60 "build/fuzz/$1.log" >&2
     return 1
   fi
-  echo "$1: $(grep '^#' "build/fuzz/$1.log" | tail -n 1)"
+  echo "$1: $(grep '^#[0-9]' "build/fuzz/$1.log" | tail -n 1)"
 }
 
 install_test_packages
