@@ -106,7 +106,10 @@ Task<Result<Response>> Session::send_request(const Request& request) {
   Connection* connections[2] = {};
   size_t next_route_index = 0;
   const auto start_attempt = [&](size_t index) {
-    connections[index] = request.route[next_route_index++].get();
+    // A connection may have closed since the route was selected.
+    do {
+      connections[index] = request.route[next_route_index++].get();
+    } while (!connections[index]->is_open() && next_route_index < request.route.size());
     connections[index]->send_request(request.frame, attempts[index]);
   };
   start_attempt(0);
@@ -143,9 +146,17 @@ Task<Result<Response>> Session::send_request(const Request& request) {
       const bool can_retry =
           is_refusal(code) || (code == ErrorCode::connection_failed && request.is_idempotent);
       if (code == ErrorCode::unprepared && remaining_prepare_count-- > 0) {
-        CO_RETURN_IF_ERROR(
-            co_await prepare_again(*connections[index], request.statements, request.deadline));
-        connections[index]->send_request(request.frame, attempts[index]);
+        Result<> prepared =
+            co_await prepare_again(*connections[index], request.statements, request.deadline);
+        if (prepared && connections[index]->is_open()) {
+          connections[index]->send_request(request.frame, attempts[index]);
+        } else if ((prepared || is_refusal(prepared.error().code) ||
+                    prepared.error().code == ErrorCode::connection_failed) &&
+                   next_route_index < request.route.size()) {
+          start_attempt(index);
+        } else {
+          co_return std::unexpected(prepared ? outcome->error() : prepared.error());
+        }
       } else if (can_retry && next_route_index < request.route.size()) {
         start_attempt(index);
       } else if (!attempts[1 - index].is_in_flight()) {

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kSilenceThreshold = 3ms;
 constexpr Duration kMinBudgetRetryInterval = 1ms;
 
+// A busier core causes timeouts itself, and reading other replicas' cold caches would add to them.
+constexpr double kMaxLoadForDiskTiming = 0.75;
+
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
 constexpr Duration kBehindPenalty = 5ms;
@@ -202,7 +205,8 @@ void ReadRound::handle_timer() {
   if (now >= deadline_) return finish_round(now);
   if (settings_.data_replica_timeout && attempts_[0].state == State::in_flight &&
       now - attempts_[0].start_time >= *settings_.data_replica_timeout) {
-    if (!std::exchange(has_data_replica_timed_out_, true))
+    if (!std::exchange(has_data_replica_timed_out_, true) &&
+        get_foreground_load() < kMaxLoadForDiskTiming)
       attempts_[0].target->replica->disk.record_timeout(now);
     if (try_spend_hedge(now)) finish_round(now);
     return;

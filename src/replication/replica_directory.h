@@ -26,7 +26,6 @@ struct Replica {
   LatencyEstimator read_latency;
   SlowDiskDetector disk;
   size_t unacknowledged_write_bytes = 0;
-  MonotonicTime first_unacknowledged_time;  // When those bytes last rose from 0.
   MonotonicTime last_acknowledgement_time;
   std::vector<PromisedWatermark> promised_watermarks;
 

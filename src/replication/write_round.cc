@@ -18,11 +18,6 @@ constexpr size_t kThrottleFullBytes = 2_MiB;
 constexpr Duration kMaxThrottleDelay = 50ms;
 constexpr Duration kMaxThrottledSilence = 100ms;
 
-// Released rounds leave their write to catch-up if a replica has this much unacknowledged and is
-// silent. Otherwise thousands of them would fail in one task when its connection times out.
-constexpr size_t kMaxSilentReplicaBytes = 64_KiB;
-constexpr Duration kMaxReplicaSilence = 100ms;
-
 }  // namespace
 
 Result<WriteRound::Handle> WriteRound::start_round(CoordinatorContext& context,
@@ -106,10 +101,7 @@ void WriteRound::send_to_peer(Attempt& attempt, const ReplicatedWrite& write) {
 void WriteRound::mark_attempt_started(Attempt& attempt) {
   attempt.is_in_flight = true;
   ++in_flight_count_;
-  Replica& replica = *attempt.target.replica;
-  if (replica.unacknowledged_write_bytes == 0)
-    replica.first_unacknowledged_time = get_cached_time();
-  replica.unacknowledged_write_bytes += charged_bytes_;
+  attempt.target.replica->unacknowledged_write_bytes += charged_bytes_;
 }
 
 Duration WriteRound::get_throttle_delay() const {
@@ -193,14 +185,11 @@ void WriteRound::handle_deadline() {
   free_if_finished();
 }
 
-bool WriteRound::is_waiting_only_for_silent_replicas() const {
-  return std::ranges::all_of(attempts_, [](const Attempt& attempt) {
-    const Replica& replica = *attempt.target.replica;
-    return !attempt.is_pending() ||
-           (replica.unacknowledged_write_bytes > kMaxSilentReplicaBytes &&
-            get_cached_time() -
-                    std::max(replica.last_acknowledgement_time, replica.first_unacknowledged_time) >
-                kMaxReplicaSilence);
+// Such a round leaves its write to catch-up. Otherwise thousands of them would fail in one task
+// each time that a connection attempt times out.
+bool WriteRound::is_waiting_only_for_down_replicas() const {
+  return std::ranges::none_of(attempts_, [](const Attempt& attempt) {
+    return attempt.is_pending() && attempt.target.is_live;
   });
 }
 
@@ -210,7 +199,7 @@ void WriteRound::release_round() {
       -static_cast<int64_t>(charged_bytes_ + sizeof(WriteRound)));
   context_.metrics.background_writes.add_value(1);
   if (context_.metrics.background_writes.get_value() > kMaxBackgroundWriteCount ||
-      is_waiting_only_for_silent_replicas()) {
+      is_waiting_only_for_down_replicas()) {
     cancel_remote_attempts();
   }
   free_if_finished();

@@ -69,7 +69,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   void complete_attempt(Attempt& attempt, const Error* error);
   void mark_attempt_ended(Attempt& attempt, bool is_acknowledged);
   void record_failure(const Attempt& attempt, const Error& error);
-  bool is_waiting_only_for_silent_replicas() const;
+  bool is_waiting_only_for_down_replicas() const;
   void abandon_unreachable_replicas();
   void cancel_remote_attempts();
   void handle_deadline();

@@ -349,7 +349,8 @@ void CqlConnection::send_event(const protocol::ServerEvent& event) {
 }
 
 void CqlConnection::close_if_idle() {
-  if (requests_in_flight_.get_pending_count() == 0 && socket_.get_unsent_bytes() == 0) {
+  if (requests_in_flight_.get_pending_count() == 0 && socket_.get_unsent_bytes() == 0 &&
+      socket_.get_unconsumed_bytes() == 0) {
     socket_.close();
   }
 }

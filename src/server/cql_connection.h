@@ -15,7 +15,7 @@ class CqlConnection {
   Task<> serve_frames();
   // Does nothing unless the client registered for the type of `event`.
   void send_event(const protocol::ServerEvent& event);
-  // Closes the connection unless a response is outstanding or unsent.
+  // Closes the connection unless a request is unread, or a response is outstanding or unsent.
   void close_if_idle();
 
   size_t estimate_queued_request_count() const { return arrivals_.estimate_frame_count(); }

@@ -13,8 +13,9 @@ from dataclasses import asdict, fields
 from pathlib import Path
 
 from faults.injection import enter_private_namespaces
-from harness.cluster import ClusterOptions, LocalCluster, run_widecore
+from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
 from scenarios.context import Context, Options
+from scenarios.monitor import fetch_metrics
 from scenarios.plot import draw_recording
 from scenarios.report import check_answers, format_report
 from scenarios.runner import SCENARIOS, record_scenario
@@ -61,6 +62,17 @@ def start_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     )
 
 
+def wait_for_backlogs(cluster: LocalCluster) -> None:
+    """A closed-loop load outruns compaction and the slowest replica, unlike production traffic."""
+
+    def has_backlog(node: Node) -> bool:
+        metrics = fetch_metrics(node)
+        mean_ratio = metrics["compaction_backlog_ratio"] / cluster.options.cores_per_node
+        return mean_ratio > 1 or metrics["catch_up_pending_records"] > 0
+
+    wait_until(lambda: not any(map(has_backlog, cluster.nodes)), "the backlogs have drained", 900)
+
+
 def run_scenario(name: str, context: Context, output_directory: Path) -> bool:
     """Returns whether all targets were met."""
     recording = record_scenario(name, context)
@@ -88,7 +100,11 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
     ]
     try:
         start_cluster(cluster, arguments)
-        # Loads the users, and fills the caches.
+        run_widecore(
+            *bench_arguments, "--rate=100", "--warmup=0", "--duration=1"
+        )  # Loads the users.
+        wait_for_backlogs(cluster)
+        # Fills the caches.
         run_widecore(
             *bench_arguments,
             f"--rate={options.rate}",

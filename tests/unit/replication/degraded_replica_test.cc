@@ -65,10 +65,12 @@ TEST_F(DegradedReplicaTest, BacklogOnSlowDiskFailsNoWriteAndIsDelivered) {
   }
 }
 
-TEST_F(DegradedReplicaTest, FewWritesWaitForFrozenReplicaAndAllReachItLater) {
+TEST_F(DegradedReplicaTest, NoWriteWaitsForDownReplicaAndAllReachItLater) {
   cluster.get_machine(2).pause_process();
+  EXPECT_THAT(write_keys(10), testing::IsEmpty());
+  cluster.simulation.run_for(20s);
   EXPECT_THAT(write_keys(5000, /*concurrency=*/4), testing::IsEmpty());
-  EXPECT_LT(cluster.read_metric(0, "widecore_coordinator_background_writes"), 1000);
+  EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_background_writes"), 0);
   cluster.get_machine(2).resume_process();
   cluster.simulation.run_for(20s);
   EXPECT_EQ(cluster.read_metric(0, kPendingRecords), 0);
