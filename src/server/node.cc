@@ -45,6 +45,13 @@ size_t get_memory_share(double fraction) {
   return static_cast<size_t>(static_cast<double>(get_memory_budget()) * fraction);
 }
 
+// Some of the other uses have a fixed size, so a small budget leaves them a larger share.
+size_t get_storage_memory(const Configuration& configuration) {
+  const size_t reserved_bytes = std::min(32_MiB, get_memory_budget() / 4);
+  return std::min(get_memory_share(configuration.storage_memory_percent / 100.0),
+                  get_memory_budget() - reserved_bytes);
+}
+
 // Calls `acquire`, which returns Task<Result<T>>, until it does not fail with `in_use_code` or
 // kReleaseTimeout has expired.
 template <typename Acquire>
@@ -98,18 +105,17 @@ Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& 
 
 Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& configuration) {
   const std::string directory = get_store_directory(configuration.data_directory, get_core_id());
-  CO_ASSIGN_OR_RETURN(
-      std::unique_ptr<storage::Store> store,
-      co_await storage::Store::open({
-          .directory = directory,
-          .memory_bytes = get_memory_share(configuration.storage_memory_percent / 100.0),
-          .min_sync_interval = configuration.min_sync_interval_us,
-          .retains_log_at_open = true,
-          .compaction_strategy = configuration.tiered_compaction
-                                     ? storage::CompactionStrategy::tiered
-                                     : storage::CompactionStrategy::rolling,
-          .ignore_msb = configuration.sharding_ignore_msb,
-      }));
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Store> store,
+                      co_await storage::Store::open({
+                          .directory = directory,
+                          .memory_bytes = get_storage_memory(configuration),
+                          .min_sync_interval = configuration.min_sync_interval_us,
+                          .retains_log_at_open = true,
+                          .compaction_strategy = configuration.tiered_compaction
+                                                     ? storage::CompactionStrategy::tiered
+                                                     : storage::CompactionStrategy::rolling,
+                          .ignore_msb = configuration.sharding_ignore_msb,
+                      }));
   co_return store;
 }
 

@@ -25,7 +25,9 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
     } else {
       Semaphore::Permit permit;
       if (is_read) permit = co_await foreground_reads_.acquire();
+      foreground_read_count_ += is_read;
       count = co_await file.execute_request(unit);
+      foreground_read_count_ -= is_read;
     }
     if (!count) co_return count;
     count_transfer(scheduling_class, is_read, *count);
@@ -53,11 +55,15 @@ void DiskScheduler::admit_background() {
       if (next == nullptr || state.virtual_cost < next->virtual_cost) next = &state;
     }
     if (next == nullptr) return;
-    if (background_cost_in_flight_ + next->queue.front().cost > kMaxBackgroundBytes) return;
+    const uint32_t shares = shares_[next - classes_.data()];
+    const size_t max_cost = kMaxBackgroundBytes + foreground_read_count_ *
+                                                      kBackgroundBytesPerForegroundRead * shares /
+                                                      1000;
+    if (background_cost_in_flight_ + next->queue.front().cost > max_cost) return;
     Admission& admission = next->queue.pop_front();
     background_cost_in_flight_ += admission.cost;
     last_virtual_cost_ = next->virtual_cost;
-    next->virtual_cost += admission.cost / shares_[next - classes_.data()];
+    next->virtual_cost += admission.cost / shares;
     admission.is_admitted.set();
   }
 }

@@ -16,7 +16,8 @@ using SchedulingShares = std::array<uint32_t, kSchedulingClassCount>;
 // turns by their shares.
 class DiskScheduler {
  public:
-  // The device holds at most kMaxBackgroundBytes of one core's background I/O.
+  // The device holds at most kMaxBackgroundBytes of one core's background I/O, unless many
+  // foreground reads compete with it.
   static constexpr size_t kBackgroundUnitBytes = 128_KiB;
   static constexpr size_t kMaxBackgroundBytes = 256_KiB;
 
@@ -26,8 +27,11 @@ class DiskScheduler {
   Task<SystemResult<size_t>> transfer_data(FileHandle& file, DiskRequest request);
 
  private:
-  // Submission can block when the block layer runs out of tags, so the depth is bounded.
-  static constexpr size_t kMaxForegroundReads = 128;
+  // A deeper queue only delays the log and background I/O, and exhausts the block layer's tags.
+  static constexpr size_t kMaxForegroundReads = 32;
+  // A saturated device serves the classes by their numbers of requests. For each foreground read in
+  // flight, a class with 1,000 shares may therefore add this much.
+  static constexpr size_t kBackgroundBytesPerForegroundRead = 32_KiB;
   // A small request costs the device about as much as one of this size.
   static constexpr size_t kMinRequestCost = 16_KiB;
 
@@ -51,6 +55,7 @@ class DiskScheduler {
   const SchedulingShares& shares_;
   Semaphore foreground_reads_{kMaxForegroundReads};
   std::array<ClassState, kSchedulingClassCount> classes_;
+  size_t foreground_read_count_ = 0;  // In flight.
   size_t background_cost_in_flight_ = 0;
   uint64_t last_virtual_cost_ = 0;
   std::array<std::array<TransferCounters, 2>, kSchedulingClassCount> counters_;

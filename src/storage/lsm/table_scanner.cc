@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMinReadSize = 16_KiB;
 // With the partial sectors at both ends, the buffer is no larger than a chunk.
 constexpr size_t kMaxReadSize = kChunkSize - 2 * kDiskAlignment;
+// For the largest run. With one request at a time, a busy disk would starve compaction.
+constexpr size_t kMaxReadAheadCount = 4;
 
 bool is_after(const RunCursor* left, const RunCursor* right) {
   const Record& left_record = left->get_record();
@@ -32,10 +34,12 @@ struct RunCursor::ReadAhead {
   Event is_done;
 };
 
-RunCursor::RunCursor(const Run& run, TokenSpan span, size_t first_read_size)
+RunCursor::RunCursor(const Run& run, TokenSpan span, size_t first_read_size,
+                     size_t max_read_ahead_count)
     : files_(run.get_files_from(span.first)),
       span_(span),
-      read_size_(std::clamp(first_read_size, kMinReadSize, kMaxReadSize)) {
+      read_size_(std::clamp(first_read_size, kMinReadSize, kMaxReadSize)),
+      max_read_ahead_count_(max_read_ahead_count) {
   enter_first_file();
 }
 
@@ -76,8 +80,15 @@ Result<bool> RunCursor::try_advance() {
 
 Task<Result<>> RunCursor::load_next_extent() {
   const SSTable& sstable = *files_.front().sstable;
-  const std::shared_ptr<ReadAhead> read = std::exchange(read_ahead_, nullptr);
-  if (read && read->extent.contains_block(sstable, unread_blocks_.first)) {
+  const auto useful = std::ranges::find_if(read_aheads_, [&](const auto& read) {
+    return read->extent.contains_block(sstable, unread_blocks_.first);
+  });
+  read_aheads_.erase(read_aheads_.begin(), useful);
+  // The read-ahead grows by one extent each time that it is used.
+  const size_t read_ahead_count = std::min(read_aheads_.size() + 1, max_read_ahead_count_);
+  if (!read_aheads_.empty()) {
+    const std::shared_ptr<ReadAhead> read = std::move(read_aheads_.front());
+    read_aheads_.erase(read_aheads_.begin());
     co_await read->is_done.wait();
     CO_RETURN_IF_ERROR(read->result);
     extent_ = std::move(read->extent);
@@ -87,21 +98,25 @@ Task<Result<>> RunCursor::load_next_extent() {
     if (extent_.try_load_from_memory()) co_return {};
     CO_RETURN_IF_ERROR(co_await extent_.load_from_disk());
   }
-  if (read_size_ == kMaxReadSize) start_read_ahead();
+  while (read_size_ == kMaxReadSize && read_aheads_.size() < read_ahead_count && start_read_ahead())
+    continue;
   read_size_ = std::min(read_size_ * 2, kMaxReadSize);
   co_return {};
 }
 
-void RunCursor::start_read_ahead() {
+bool RunCursor::start_read_ahead() {
   const std::shared_ptr<SSTable>& sstable = files_.front().sstable;
   const SSTableIndex& index = sstable->get_index();
-  const BlockSpan remaining{extent_.get_blocks().end, unread_blocks_.end};
+  const Extent& previous = read_aheads_.empty() ? extent_ : read_aheads_.back()->extent;
+  const BlockSpan remaining{previous.get_blocks().end, unread_blocks_.end};
   // The PartitionReader reads the remaining row blocks of a large partition itself.
-  if (remaining.first >= remaining.end || index.has_flag(remaining.first, kIsRowBlock)) return;
-  read_ahead_ = std::make_shared<ReadAhead>();
-  read_ahead_->sstable = sstable;
-  read_ahead_->extent = Extent(*sstable, index.limit_size(remaining, read_size_));
-  ReadAhead::load_extent(read_ahead_);
+  if (remaining.first >= remaining.end || index.has_flag(remaining.first, kIsRowBlock))
+    return false;
+  const auto& read = read_aheads_.emplace_back(std::make_shared<ReadAhead>());
+  read->sstable = sstable;
+  read->extent = Extent(*sstable, index.limit_size(remaining, read_size_));
+  ReadAhead::load_extent(read);
+  return true;
 }
 
 TableScanner::TableScanner(TableSnapshot snapshot, TokenSpan span, Slice slice,
@@ -111,7 +126,8 @@ TableScanner::TableScanner(TableSnapshot snapshot, TokenSpan span, Slice slice,
   cursors_.reserve(snapshot_->runs.size());
   for (const auto& run : snapshot_->runs) {
     const auto first_read_size = static_cast<size_t>(run->size_bytes * scanned_fraction / 2);
-    consumed_.push_back(&cursors_.emplace_back(*run, span, first_read_size));
+    consumed_.push_back(&cursors_.emplace_back(*run, span, first_read_size,
+                                               cursors_.empty() ? kMaxReadAheadCount : 1));
   }
 }
 

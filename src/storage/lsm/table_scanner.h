@@ -8,7 +8,7 @@ namespace widecore::storage {
 class RunCursor {
  public:
   // `run` must outlive the cursor.
-  RunCursor(const Run& run, TokenSpan span, size_t first_read_size);
+  RunCursor(const Run& run, TokenSpan span, size_t first_read_size, size_t max_read_ahead_count);
 
   // Moves to the next record, or to the end. Returns false if load_next_extent() and then another
   // call are needed first. Errors: corruption.
@@ -25,7 +25,8 @@ class RunCursor {
   struct ReadAhead;
 
   void enter_first_file();
-  void start_read_ahead();
+  // Returns false if there is nothing to read ahead.
+  bool start_read_ahead();
 
   std::span<const RunFile> files_;  // The current file and those after it.
   TokenSpan span_;
@@ -33,7 +34,9 @@ class RunCursor {
   BlockSpan unread_blocks_;
   size_t read_size_;
   Extent extent_;
-  std::shared_ptr<ReadAhead> read_ahead_;
+  size_t max_read_ahead_count_;
+  // Consecutive extents after extent_.
+  std::vector<std::shared_ptr<ReadAhead>> read_aheads_;
   Bytes unread_records_;
   Record record_;
   const LargePartition* large_partition_ = nullptr;

@@ -21,7 +21,7 @@ constexpr size_t kMaxFilterBitsPerToken = 12;
 constexpr size_t kDataBytesPerFilterBit = 12;  // The filter is at most 1.04% of the data.
 constexpr size_t kMaxTokenCount = 512 * 1024;  // Bounds the memory of SSTableWriter::tokens_.
 
-constexpr size_t kChunksPerWriteRound = 2;
+constexpr size_t kChunksPerWriteRound = 4;
 
 }  // namespace
 

@@ -100,6 +100,24 @@ class RecordingFile final : public FileHandle {
   size_t max_bytes_in_flight = 0;
 };
 
+TEST(DiskSchedulerTest, UrgentBackgroundClassKeepsItsShareOfASaturatedDevice) {
+  run_in_simulation([]() -> Task<> {
+    File file("device", std::make_unique<RecordingFile>());
+    const AlignedBuffer data(128_KiB);
+    set_scheduling_shares(SchedulingClass::compaction, 1000);
+    WaitGroup requests;
+    for (int index = 0; index < 1000; ++index) {
+      requests.spawn(file.read_at(0, 100));
+      requests.spawn(run_in_class(SchedulingClass::compaction, file.write_at(0, data.view())));
+    }
+    co_await sleep_for(20ms);
+    EXPECT_NEAR(get_metric_value("widecore_disk_requests_total", {{"class", "compaction"}}) /
+                    get_metric_value("widecore_disk_requests_total", {{"operation", "read"}}),
+                10.0 / 32, 0.1);
+    co_await requests.wait();
+  });
+}
+
 TEST(DiskSchedulerTest, BoundsBackgroundBytesAndDoesNotDelayForegroundReads) {
   run_in_simulation([]() -> Task<> {
     auto handle = std::make_unique<RecordingFile>();
