@@ -39,3 +39,48 @@ The ranges cover counts that saturate at 15 and 31, and epochs of 32 and 48 hits
 
 Not built: caching only the newest row of each group for marginal keys, which would save an estimated
 0.02 and helps one query shape, and a denser row encoding, which would cost every hit.
+
+## In the store
+
+The first cluster runs had 0.31 to 0.45 reads per lookup, not 0.23. Every growth of an entry counted
+toward the end of an epoch, splits and loaded blocks included, so epochs were five times too short. Also,
+each partition above 8 KiB had blocks and group heads, which take half as much memory again. Now only
+writes count, and a partition of up to 32 KiB is split only when it is hot. `store_benchmark` with 20,000
+users, 44 MiB and one write for five reads, one run each; the two changes were not measured apart:
+
+| Disk reads per lookup after | 25,000 writes | 50,000 | 100,000 |
+|---|---|---|---|
+| Before | 0.283 | 0.289 | 0.313 |
+| After | 0.258 | 0.260 | 0.275 |
+
+The rest of the cluster's excess is hedging: on a saturated disk there were 16 to 19% more storage reads
+than lookups, mostly on replicas with a cold cache.
+
+The cache had only 47% of a core's memory. Smaller memtables and `storage_memory_percent` 82 give it 55%.
+With 85 instead of 75, adjacent runs had 0.33 against 0.35 and 0.42 against 0.45 reads per lookup, but
+resident memory reached 103 to 106% of the budget.
+
+## Partitions of 1 MB
+
+A grouped miss cached one block for each of 100 groups, 400 KB for an answer of 8 KB, so the entry was
+evicted before a hit could build its group heads. The miss now computes the heads and caches only them.
+With `--users 400 --features 100 --versions 200` and 64 MiB per core, at saturation, an operation took
+577 us of CPU before and 46 us after (one run each, at concurrency 512 and 128, with other changes between).
+
+## Row cache or block cache
+
+Commit 022b965 adds a cache of SSTable extents with the same policy, and 73d153d removes it. Large
+partitions stayed in the row cache. `bid-lookup` at quarter scale and 210,000 operations/s, runs of 8 s
+after 7 s of warm-up, in this order, with other runs between them; the data grew throughout:
+
+| Cache | Disk reads per lookup | CPU per operation, us | Late reads, % |
+|---|---|---|---|
+| Rows | 0.33 | 25.2 | 25 |
+| Blocks | 0.37 | 27.3 | 57 |
+| Rows | 0.42 | 26.9 | 53 |
+| Blocks | 0.38 | 26.6 | 44 |
+
+That is no clear result, and it exposed the short epochs above, which only the row cache had. The runs were
+also too short for the block cache's main cost: at this rate the rolling merge rewrites all blocks in
+about two minutes, and a marginal key is read six times in that period. Each block hit also pays the
+8 us of user time of a miss, against 1.5 us for a row hit, which rules out the target for cached data.

@@ -71,3 +71,29 @@ time during a load, before equal expiry times were added together.
 A cached large partition keeps rows that its partition tombstone covers. A read that took its header
 from the purged SSTables and its blocks from the cache would have resurrected them, so a read drops a
 cache entry whose tombstone differs from its own.
+
+## Writes without reads
+
+The rolling merge rewrites the base run for each 1.4 resident budgets. Under `ingest` at 26 MB/s per core
+that is about 170 MB/s at 1.6 GB, and it grows with the data, so no steady state exists. While writes dominate,
+the upper runs may now be most of the data, which makes the tree tiered until reads begin. At 70,000
+writes/s per core and 1.6 GB, compaction wrote 1.8 times the flushed bytes with 9% of the core.
+
+The first threshold, one disk read for 64 KiB of flushes, was crossed by the benchmark's few checking
+reads. A read costs 25 us, and a flushed KiB that is rewritten five more times 3 us, so 8 KiB is near the
+break-even point.
+
+## Starvation had three causes
+
+- A background class got one slice for each loop iteration, however long that was. The slice now grows to
+  a third of the iteration.
+- A task that yielded lost its class's credit and was then charged for the slice as well, which halved a
+  large share. The test of the first change found it.
+- On a saturated disk, 2 background requests competed with 128 reads. Reads are now limited to 32,
+  background depth follows shares, and the base run is read four chunks ahead. With data 17 times memory,
+  overloaded at 15,000 operations/s per core, compaction rose from 20 to 42 MB/s per core, and the backlog
+  ratio fell from 2.5 and rising to 1.3 and steady (one run each).
+
+At that density and 8,000 operations/s per core, the rolling merge settled at 59 MB/s and 3% of the core,
+with a backlog ratio of 0.65. 15,000 would need 110 MB/s. That test machine's shared disk did not sustain
+it together with 45,000 reads/s, so the rate is not confirmed.

@@ -64,7 +64,7 @@ The cost is about 70 bytes for each unmerged write.
 
 ## Row cache or block cache
 
-Only the row cache was built. A block cache needs no work on a write, but each hit would repeat the
+[cache-policy.md](cache-policy.md) has the later comparison. At first only the row cache was built. A block cache needs no work on a write, but each hit would repeat the
 path of a miss without its disk read: filters, indexes, memtables and a merge. The "unknown user"
 column is that path without any data, and it already costs more than a whole grouped hit. Compaction
 also rewrites all blocks every few minutes, which would empty a block cache.

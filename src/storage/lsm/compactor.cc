@@ -14,7 +14,7 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kActivityWindow = 2s;
 // Writes dominate above this flush rate, with less than one lookup's disk read for this many bytes.
 constexpr double kMinDominantFlushBytesPerSecond = 4_MiB;
-constexpr uint64_t kMinDominantFlushBytesPerRead = 64_KiB;
+constexpr uint64_t kMinDominantFlushBytesPerRead = 8_KiB;
 constexpr Duration kWriteDominanceCheckPeriod = 100ms;
 constexpr Duration kGarbageEstimatePeriod = 5s;
 // Data that a step could not purge, because of older data elsewhere, is retried after this long.

@@ -90,7 +90,7 @@ TEST_F(LsmCostTest, BurstWithoutReadsIsRewrittenLessAndMergedAfterwards) {
   EXPECT_LT(get_metric("widecore_compaction_lag_ratio"), 1);
   wait_until_idle();
   EXPECT_EQ(measure_lookups(0, 100).read_count, 1);
-  EXPECT_GT(run_burst(10), 2 * unread_bytes);
+  EXPECT_GT(run_burst(50), 2 * unread_bytes);
   EXPECT_OK(check_model());
 }
 
