@@ -14,9 +14,9 @@ the protocol without maintenance.
 
 | Fuzzer | Inputs | Per second | Found |
 |---|---|---|---|
-| `log` | 13,000 | 200 | Nothing |
-| `sstable` | 14,000 | 200 | Nothing |
-| `internode` | 110,000 | 80 to 1,600 | After 36,000 inputs: a read whose range ended beyond the last position failed an assertion on the replica. |
+| `log` | 43,000 | 200 | Nothing |
+| `sstable` | 41,000 | 200 | Nothing |
+| `internode` | 210,000 | 80 to 1,600 | After 36,000 inputs: a read whose range ended beyond the last position failed an assertion on the replica. |
 
 These counts are small. A simulated process is never freed, so each store input leaks 350 KB, and a long
 search restarts the fuzzer.

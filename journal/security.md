@@ -28,7 +28,19 @@ could pass a live node's challenge to a peer that connects to it, and forward th
 
 ## Measurements
 
-`docs/security.md` has the table. The first attempt offered 150,000 operations/s while other jobs used
-the disk: all three variants overflowed the log queue, and the comparison was void. At 60,000, CPU per
-operation is dominated by small batches, so the table bounds the cost of TLS at about 10% and does not
-give it at saturation.
+`docs/security.md` has the table. A first attempt offered 150,000 operations/s while other jobs used
+the disk: all three variants overflowed the log queue, and the comparison was void. The table's runs
+were always in the order none, client TLS, all TLS, on data that kept fragmenting, which overstates the
+cost a little.
+
+**A burst of logins.** 200 clients opened TLS connections to one node of two cores and logged in, in a
+loop, while 8 more sent wrong passwords, for 6 s during 60,000 operations/s of the main job.
+
+| Version | Logins in 6 s | Read p99 without the burst, ms | With it, ms | Stalls |
+|---|---|---|---|---|
+| First | 901, 907, 726 | 3.5, 1.3, 4.7 | 2.8, 4.5, 4.6 | 1, in a read |
+| With a pause after a wrong password | 1,874, 1,552, 1,709 | 0.9, 0.7, 0.7 | 0.8, 0.9, 2.2 | 0 |
+
+The cores were never the problem, but each step of a handshake waited on the auxiliary thread behind a
+password hash. The second row had less data and a quieter machine, so the pause's own gain is not
+isolated. Handshakes still share that thread with hashes.
