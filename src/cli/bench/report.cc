@@ -53,7 +53,7 @@ std::optional<ServerCost> compute_server_cost(const RunResult& run) {
   const SecondCounts totals = run.statistics.compute_totals();
   return ServerCost{
       (run.metrics_after->busy_seconds - run.metrics_before->busy_seconds) * 1e6 /
-          std::max<uint64_t>(totals.read_count + totals.write_count, 1),
+          std::max<uint64_t>(totals.read_count + totals.write_count - totals.error_count, 1),
       (run.metrics_after->lookup_disk_read_count - run.metrics_before->lookup_disk_read_count) /
           std::max<uint64_t>(totals.read_count, 1)};
 }
