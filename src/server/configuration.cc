@@ -129,6 +129,8 @@ std::vector<Setting> build_settings() {
                      "The time between automatic repairs of a token range. 0 disables them."),
       define_setting("repair_bytes_per_second", &C::repair_bytes_per_second,
                      "The data that automatic repair compares on each core. 0 is unlimited."),
+      define_setting("streaming_bytes_per_second", &C::streaming_bytes_per_second,
+                     "What a core streams while its lookups read from disk. 0 is unlimited."),
       define_setting("dropped_table_retention_s", &C::dropped_table_retention_s,
                      "How long DROP and TRUNCATE keep a snapshot. 0 keeps none."),
       define_setting("slow_request_threshold_ms", &C::slow_request_threshold_ms,

@@ -66,6 +66,7 @@ struct Configuration {
   std::chrono::microseconds min_sync_interval_us{0};
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
   ByteSize repair_bytes_per_second{16_MiB};
+  ByteSize streaming_bytes_per_second{16_MiB};
   std::chrono::seconds dropped_table_retention_s = std::chrono::hours(24);
   std::chrono::milliseconds slow_request_threshold_ms{10};
   LogLevel log_level = LogLevel::info;

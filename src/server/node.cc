@@ -298,8 +298,8 @@ Task<Result<>> Node::create_recovery_service() {
                      core.rpc.get()});
   }
   co_await run_on_all_cores([&] {
-    get_services().stream_source =
-        std::make_unique<replication::StreamSource>(cores[get_core_id()]);
+    get_services().stream_source = std::make_unique<replication::StreamSource>(
+        cores[get_core_id()], configuration_.streaming_bytes_per_second.bytes);
   });
   CoreServices& services = get_services();
   services.recovery = std::make_unique<replication::RecoveryService>(

@@ -16,6 +16,8 @@ constexpr Duration kSaveDelay = 5ms;
 // Longer than a write waits for its replicas.
 constexpr Duration kLongOutage = 15s;
 constexpr Duration kReplayWaitTimeout = 1s;
+// Longer than the delay after which the writes of a dead coordinator are replayed.
+constexpr Duration kDeliveryWaitTimeout = 5s;
 constexpr Duration kReplayPollPeriod = 5ms;
 
 }  // namespace
@@ -187,7 +189,7 @@ Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitReques
   CO_RETURN_IF_ERROR(co_await observe_peer(request.peer, co_await capture_cursors()));
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
   CO_RETURN_IF_ERROR(co_await wait_for_delivery(request.peer, positions,
-                                                get_monotonic_time() + kReplayWaitTimeout));
+                                                get_monotonic_time() + kDeliveryWaitTimeout));
   if (co_await holds_on_any_core(&CatchUpService::needs_repair, request.peer)) {
     co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
   }

@@ -6,7 +6,7 @@
 namespace widecore::replication {
 namespace {
 
-constexpr Duration kDeliveryTimeout = 5s;
+constexpr Duration kDeliveryTimeout = 8s;
 
 // Returns the replica that gives the range to the local node, if nothing else changes in the range.
 // With that replica's data, every quorum of the range has the same writes as before.

@@ -8,12 +8,17 @@ namespace widecore::replication {
 namespace {
 
 constexpr Duration kIdleTimeout = 1min;
+// The core counts as busy for this long after a lookup has read from disk.
+constexpr Duration kBusyWindow = 100ms;
+// Well below the receiver's timeout. With a longer queue, the rate is exceeded instead.
+constexpr Duration kMaxPacingDelay = 5s;
 // Each stream keeps the files of its span from being freed.
 constexpr size_t kMaxStreamCount = 256;
 
 }  // namespace
 
-StreamSource::StreamSource(const RecoveryCore& core) : core_(core) {
+StreamSource::StreamSource(const RecoveryCore& core, uint64_t busy_bytes_per_second)
+    : core_(core), busy_bytes_per_second_(busy_bytes_per_second) {
   core.rpc->register_call_handler<SpanSizeRequest>(
       [this](rpc::Endpoint, SpanSizeRequest request) -> Task<Result<uint64_t>> {
         co_return core_.store->get_stored_bytes(request.table_id, request.span);
@@ -108,8 +113,18 @@ Task<Result<ByteBuffer>> StreamSource::read_file_part(FilePartRequest request) {
                          request.size, request.file_number);
   }
   const std::shared_ptr<storage::SSTable> sstable = file->second;
+  co_await pace_transfer(request.size);
   sent_bytes_.increment(request.size);
   co_return co_await sstable->read_verified_bytes(request.offset, request.size);
+}
+
+Task<> StreamSource::pace_transfer(size_t size_bytes) {
+  const MonotonicTime now = get_monotonic_time();
+  const MonotonicTime lookup_time = core_.store->get_tree().get_context().last_foreground_read_time;
+  if (busy_bytes_per_second_ == 0 || lookup_time <= now - kBusyWindow) co_return;
+  const MonotonicTime start_time = std::clamp(next_transfer_time_, now, now + kMaxPacingDelay);
+  next_transfer_time_ = start_time + Duration(1s) * size_bytes / busy_bytes_per_second_;
+  co_await sleep_until(start_time);
 }
 
 Result<std::shared_ptr<StreamSource::Stream>> StreamSource::use_stream(uint64_t stream_id) {

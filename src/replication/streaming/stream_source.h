@@ -12,8 +12,9 @@ namespace widecore::replication {
 // minute ends. Ownership: the constructing core, until the process ends.
 class StreamSource {
  public:
-  // Registers the handlers.
-  explicit StreamSource(const RecoveryCore& core);
+  // Registers the handlers. While lookups read from disk, all streams together send at most
+  // `busy_bytes_per_second`, unless that is 0.
+  StreamSource(const RecoveryCore& core, uint64_t busy_bytes_per_second);
 
  private:
   struct Stream {
@@ -29,9 +30,12 @@ class StreamSource {
   Task<Result<std::optional<StreamedBatch>>> prepare_next_batch(NextBatchRequest request);
   Task<Result<ByteBuffer>> read_file_part(FilePartRequest request);
   Result<std::shared_ptr<Stream>> use_stream(uint64_t stream_id);
+  Task<> pace_transfer(size_t size_bytes);
   void close_idle_streams();
 
   const RecoveryCore core_;
+  const uint64_t busy_bytes_per_second_;
+  MonotonicTime next_transfer_time_;
   std::map<uint64_t, std::shared_ptr<Stream>> streams_;
   Timer idle_timer_{[this] { close_idle_streams(); }};
   Counter& sent_bytes_ = register_counter("widecore_streaming_sent_bytes_total",

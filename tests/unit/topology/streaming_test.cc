@@ -60,6 +60,24 @@ TEST_P(StreamingTest, WritesThatTheFileSourceLacksAreCopiedFromTheOtherReplica) 
   expect_stored_keys(2, 3);
 }
 
+TEST_P(StreamingTest, SourcesLimitTheirRateWhileTheyServeLookups) {
+  configuration_.streaming_bytes_per_second = {64_KiB};
+  for (const size_t source : {0, 1}) {
+    compact_node(source);
+    restart_node(source);
+  }
+  start_with_empty_stores(2);
+  const Duration start_time = simulation_.get_elapsed_time();
+  for (int key = 0; !has_recovered(2); key = (key + 1) % kKeyCount) {
+    ASSERT_LT(simulation_.get_elapsed_time() - start_time, 1min);
+    for (const size_t source : {0, 1}) read_from_store(source, std::to_string(key));
+    simulation_.run_for(5ms);
+  }
+  // Four cores send 1.2 MiB.
+  EXPECT_GT(simulation_.get_elapsed_time() - start_time, 2s);
+  expect_stored_keys(2, 2);
+}
+
 TEST_P(StreamingTest, CorruptBlockOfASourceIsNotCopied) {
   for (const std::string& path : machines_[1]->get_disk().list_files()) {
     if (path.ends_with(".sst")) machines_[1]->get_disk().corrupt_byte(path, 10);
