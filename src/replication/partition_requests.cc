@@ -21,6 +21,12 @@ constexpr uint64_t kLocalLoadInterval = 32;
 constexpr Duration kFullQueueRetryDelay = 2ms;
 constexpr Duration kRepairedMutationTimeout = 1min;
 
+// Near saturation every replica is slow, and the reads of cold caches would only add to the load.
+Duration get_data_replica_timeout() {
+  constexpr double kHighLoad = 0.7;
+  return get_foreground_load() < kHighLoad ? kDataReplicaTimeout : 2 * kDataReplicaTimeout;
+}
+
 // The answers of a round, compared with each other.
 struct AnswerSummary {
   AnswerSummary(const ReadRound& round, const ReplicaPlan& plan) {
@@ -71,7 +77,7 @@ size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& pla
     return (target.node == preferred || is_local_disk_slow) && target.is_live &&
            !target.is_behind && target.is_in_local_datacenter &&
            !target.replica->disk.is_slow(now) &&
-           target.replica->read_latency.estimate_latency(now) <= kDataReplicaTimeout;
+           target.replica->read_latency.estimate_latency(now) <= get_data_replica_timeout();
   };
   const auto target = std::ranges::find_if(plan.replicas, is_suitable);
   if (target == plan.replicas.end() ||
@@ -101,7 +107,7 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
   ReadRound round(context, plan,
                   {.verb = kReadVerb,
                    .hedge_policy = &context.hedge_policy,
-                   .data_replica_timeout = kDataReplicaTimeout},
+                   .data_replica_timeout = get_data_replica_timeout()},
                   append_request, options.deadline);
   co_await round;
   round.record_wait(options.trace);
@@ -212,7 +218,7 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
       append_read_request(output, request);
     };
     RoundSettings settings{kReadVerb, &context.hedge_policy};
-    if (is_tracked && !is_cached) settings.data_replica_timeout = kDataReplicaTimeout;
+    if (is_tracked && !is_cached) settings.data_replica_timeout = get_data_replica_timeout();
     ReadRound round(context, plan, settings, append_request, options.deadline);
     // After a cache miss the peers get no digest, so that all disks are read concurrently.
     if (is_cached) {
