@@ -24,13 +24,17 @@ one-core virtual machines the median was 4.8%.
 |---|---|---|
 | None | 4.6% | |
 | `idle_poll_us=0`, on every second node of the same run | 3.65% | 350 |
-| No polling after long waits, the stall timer disarmed before a sleep, and slower Raft ticks outside the group | 0.8% (four-core machines) | 60 |
+| No polling after long waits, the stall timer disarmed before a sleep, and slower Raft ticks outside the group | 0.6% (another set of machines, at 1,000 nodes) | About 60 |
 
 The first guess was polling, which was a fifth of it. The profile showed `_Unwind_Find_FDE`: the stall
 detector's one-shot timer expired during each sleep, woke the core and captured a backtrace of nothing.
 
 The stalls over 2 ms were mostly OpenSSL loading its algorithms in the first handshake. That now happens on the
 auxiliary thread.
+
+A first run of 100 processes on one busy machine failed nearly every measure: all were in one session, so the
+scheduler gave them one share between them, and some did not answer for 5 s. With a session for each node, and
+2,000 operations/s instead of 5,000, only one stall remained.
 
 ## Forty nodes against five
 
