@@ -1,0 +1,59 @@
+# Batching cached reads
+
+## Problem
+
+Each cached read ran its own round: a timer, a digest, a frame with a checksum each way, and a hedge for
+4% of them. That was about 9% of a core. Reading the cache was another 8%, nearly all of it waiting for
+three dependent loads.
+
+## Options
+
+- **Leases, so that a read needs no check.** Rejected: two replicas must answer.
+- **Read after the check,** with the check's round trip hiding the loads. Rejected on paper: a cache miss
+  would start its disk read one round trip late.
+- **Close a batch when the peer's socket is due.** Twice the batch size, but it couples the coordinator
+  to one peer's socket and delays misses.
+- **One batch for each loop iteration.** Chosen. It adds no delay, and the batch is an ordinary
+  `ReadRound`, so it has hedging and failure handling without new code.
+
+A check is a table id and a token, and its answer one bit. The price is a second exchange when the bit is
+clear: 0.4% of reads at 40,000 operations/s per core. The slot table grew from 16,384 to 65,536 and
+watermarks leave after 1 ms instead of 2, to keep that share low.
+
+## Results
+
+At 40,000 operations/s per core, on a machine that was compiling, an operation went from 21.3 us with
+socket batching alone to 19.9 us, and hedges from 1,800 to 800 a second. The second run had 100,000 users
+instead of 250,000, so this is only an indication. On a quiet machine both changes together lowered the
+cost at saturation from 16.6 to 9.6 us.
+
+## An overload that did not end
+
+The first version collapsed at 67,000 operations/s per core, with 21 log syncs a second. Admitting a read
+had become cheap, so the one foreground queue grew to thousands of tasks, and the commit log's task got
+one slice of 80 us for each pass through it. Replicas then differed, and read repair added more writes.
+The three foreground classes now have a queue each and equal time, and a forced admission slice lasts 20
+us instead of 80. The same load then gave 878 syncs a second and no error.
+
+## Smaller changes
+
+Timed only in profiles, as shares of a core:
+
+| Change | Before | After |
+|---|---|---|
+| Buffers of up to 4 KiB come from the free lists of coroutine frames: `mi_malloc` | 3.2% | 0.5% |
+| Groups are skipped without building a boundary: `ResultBuilder::consume_block` | 3.1% | 2.2% |
+
+The second profile had 22% idle time and the first 11%.
+
+## Profile-guided optimization: not adopted
+
+A build trained on both lookup workloads was compared with the plain one on a quiet machine, at 100,000
+operations/s per core: 9.5 against 10.7 us, and 9.6 against 10.1 us. At 60,000 it was 13.4 against 15.4 us.
+So it gains 5 to 13%. It needs either a committed binary profile that goes stale silently, or a cluster
+inside the build. It is the cheapest gain that remains.
+
+## A result cache: not built
+
+Caching encoded responses, validated by the slot of the last write, would hit for about a quarter of the
+reads of `bid-lookup-cached` and save an estimated 0.6 us for each operation.
