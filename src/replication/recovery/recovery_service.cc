@@ -16,7 +16,7 @@ Task<Result<>> RecoveryService::start_service() {
   }
   // A disk that has booted before may be an old copy of a rebuild, with rows that were purged
   // since.
-  if (state.boots.size() > 1) state.is_rebuilding = false;
+  if (state.boots.back().boot_number > 1) state.is_rebuilding = false;
   CO_RETURN_IF_ERROR(co_await context_.commit_losses());
   register_metric_function("widecore_recovery_lost_spans",
                            "Spans of tokens that must be copied before they are served.",

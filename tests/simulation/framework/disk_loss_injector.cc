@@ -64,6 +64,7 @@ bool DiskLossInjector::has_recovered_data_and_vote(size_t node) const {
 }
 
 Result<> DiskLossInjector::inject_loss(FaultKind kind) {
+  if (has_corrupted_log_in_concurrent_losses_) return {};
   if (kind == FaultKind::concurrent_disk_losses) return damage_several_disks();
   if (can_affect_other_nodes()) affected_node_ = random_.draw_below(settings_.core_counts.size());
   if (!cluster_.is_active(affected_node_)) return {};
@@ -206,8 +207,9 @@ void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
   } else {
     const std::string metadata_directory =
         server::get_metadata_directory(std::string(TestCluster::kDataDirectory));
-    corrupt_random_byte(
+    const std::string corrupted_path = corrupt_random_byte(
         node, [&](std::string_view path) { return !path.starts_with(metadata_directory); });
+    has_corrupted_log_in_concurrent_losses_ |= corrupted_path.ends_with(".log");
   }
   cluster_.start_node(node);
 }
@@ -262,7 +264,7 @@ Result<> DiskLossInjector::wait_until(std::string_view goal,
   return {};
 }
 
-void DiskLossInjector::corrupt_random_byte(
+std::string DiskLossInjector::corrupt_random_byte(
     size_t node, const std::function<bool(std::string_view)>& accepts_path) {
   has_corrupted_disk_ = true;
   faults_.allow_failure_exit(node);
@@ -271,15 +273,18 @@ void DiskLossInjector::corrupt_random_byte(
   std::erase_if(paths, [&](const std::string& path) {
     return path.ends_with(".marker") || !accepts_path(path);
   });
-  if (paths.empty()) return;
+  if (paths.empty()) return {};
   const std::string& path = paths[random_.draw_below(paths.size())];
   const size_t used_size = measure_used_size(path, *disk.read_file(path));
-  if (used_size == 0) return;
+  if (used_size == 0) return {};
   const size_t offset = random_.draw_below(used_size);
   log_info("corrupting byte {} of {} on node{}", offset, path, node);
-  if (path.ends_with(".sst") && random_.draw_bool(0.25))
-    return disk.make_sector_unreadable(path, offset);
-  disk.corrupt_byte(path, offset);
+  if (path.ends_with(".sst") && random_.draw_bool(0.25)) {
+    disk.make_sector_unreadable(path, offset);
+  } else {
+    disk.corrupt_byte(path, offset);
+  }
+  return path;
 }
 
 }  // namespace widecore::simulation

@@ -44,7 +44,9 @@ class DiskLossInjector {
   Result<> settle_cluster();
   // Restarts the nodes that exit while it waits.
   Result<> wait_until(std::string_view goal, const std::function<bool()>& is_reached);
-  void corrupt_random_byte(size_t node, const std::function<bool(std::string_view)>& accepts_path);
+  // Returns the path, which is empty if no file has a byte to corrupt.
+  std::string corrupt_random_byte(size_t node,
+                                  const std::function<bool(std::string_view)>& accepts_path);
 
   FaultInjector& faults_;
   TestCluster& cluster_;
@@ -58,6 +60,9 @@ class DiskLossInjector {
   std::optional<Duration> last_loss_time_;
   bool has_corrupted_disk_ = false;
   bool may_have_undetected_corruption_ = false;
+  // A scrub does not cover the commit log, whose damage a later restart may still report. With an
+  // old disk on another node, that is a case for the operator, so no further loss follows.
+  bool has_corrupted_log_in_concurrent_losses_ = false;
 };
 
 }  // namespace widecore::simulation

@@ -310,6 +310,25 @@ TEST_F(RecoveryTest, OldCopyOfARebuildIsComparedWithThePurgeHorizon) {
   EXPECT_NE(read_from_store(1, "deleted"), row_);
 }
 
+// An empty disk accepts writes before any witness has seen its boot.
+TEST_F(RecoveryTest, OldCopyOfAnUnwitnessedEmptyDiskIsComparedWithThePurgeHorizon) {
+  machines_[1]->cut_power();
+  get_disk().wipe_contents();
+  simulation_.isolate_machine(*machines_[1]);
+  start_node(1);
+  simulation_.run_for(1s);
+  write_to_store(1, "deleted", row_);
+  const auto snapshot = get_disk().take_snapshot();
+  simulation_.heal_network();
+  simulation_.run_for(30s);
+  for (const size_t index : {0, 1, 2}) discard_all_rows(index);
+  ASSERT_OK(synchronize_ring(0));
+  restore_disk(snapshot);
+  restart_node(1);
+  EXPECT_FALSE(get_status().is_recovering());
+  EXPECT_NE(read_from_store(1, "deleted"), row_);
+}
+
 // The old disk has no purge state, and learns it only when all other replicas are up.
 TEST_F(RecoveryTest, DiskFromBeforeTheFirstPurgeRoundIsNoSourceOfCopies) {
   write_to_store(1, "deleted", row_);
