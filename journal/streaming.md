@@ -27,7 +27,11 @@ looked current on an idle cluster, so a position now also counts gains.
 
 **Pacing.** The catch-up class alone did not protect reads. A join under load streamed 113 MB/s, and the read p99 of most
 seconds rose from 0.7 ms to 4 or 5 ms; sources, receiver and its compaction share one disk here. With 16 MiB/s per busy
-source core it streamed 36 MB/s, and most seconds had 0.7 to 0.9 ms. No rate between the two was tried.
+source core it streamed 36 MB/s, and most seconds had 0.7 to 0.9 ms. A second run had 2.3 ms, while the machine's load
+doubled. No rate between the two was tried.
+
+**The confirmation needs more than 1 s.** The writes of the dead node are replayed only after a stall of 3 s. With a timeout of
+1 s, a replacement under load compared 465 MB and 2.1% of reads were late; with 5 s it compared nothing, and 0.7% and 0.4% were.
 
 **Repair marks meant too much.** The mark for a new pair of replicas was the same as the one for dropped writes. It withheld
 watermarks, so during a transition every replica replayed every write to every other (100 simulation seeds: 1,085,000
