@@ -127,7 +127,8 @@ Task<RunResult> Benchmark::run_traffic(double rate, uint32_t duration_seconds, b
   for (const auto& generator : generators_) run.statistics.merge_from(generator->get_statistics());
   if (options_.concurrency != 0) {
     const SecondCounts totals = run.statistics.compute_totals();
-    run.rate = (totals.read_count + totals.write_count - totals.error_count) / duration_seconds;
+    run.rate = static_cast<double>(totals.read_count + totals.write_count - totals.error_count) /
+               duration_seconds;
   }
   if (!run.statistics.first_error.empty())
     log_warning("first error: {}", run.statistics.first_error);
