@@ -52,10 +52,15 @@ TEST_P(StreamingTest, RowsThatOnlyTheFileSourceHadReachTheOtherReplica) {
 }
 
 TEST_P(StreamingTest, WritesThatTheFileSourceLacksAreCopiedFromTheOtherReplica) {
-  simulation_.partition_machines(*machines_[0], *machines_[1]);
+  simulation_.isolate_machine(*machines_[1]);
   write_all_keys(3);
+  simulation_.run_for(10s);  // After this time, node 0 does not replay the writes to node 2.
+  machines_[2]->cut_power();
+  simulation_.heal_network();
+  simulation_.partition_machines(*machines_[0], *machines_[1]);
   start_with_empty_stores(2);
   ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(2); }, 1min));
+  simulation_.isolate_machine(*machines_[2]);  // From a later repair.
   EXPECT_GT(read_metric(2, kReceivedBytes), 0);
   expect_stored_keys(2, 3);
 }
