@@ -76,8 +76,9 @@ Each was reviewed by a model that had not written it.
 | A schema change may time out. | Right under faults, since its outcome is unknown. But nothing required one to succeed ever. One must now succeed after the faults, and all nodes must agree on it. |
 | A second node loses its disk only once the first has its vote back. | Right: otherwise a majority of the voters has lost its Raft state. |
 
-One change has had no second reader. In seeds that purge within seconds, client requests that wait at
-a paused node for over a second are dropped. Two of 80,000 seeds had executed a write 14 and 21 s
+Two changes have had no second reader. No disk loss follows a concurrent one that corrupted a commit
+log, because a later restart may still report that damage. And in seeds that purge within seconds, client requests that wait at
+a paused node for over a second are dropped. Three of 180,000 seeds had executed a write 3 to 21 s
 late, after a newer deletion had become purgeable, which `docs/purging.md` excludes. The assumption
 had been that a paused replica also stalls the purge rounds; it does not stall the next one.
 
@@ -104,3 +105,10 @@ has every write.
 | 1 in 80,000 | A leaving replica with old metadata returned a stale tracked read, because its checkers no longer had anything pending for it. |
 | 2 in 80,000 | A rolled-back witness reported a boot of a disk that its peer had since replaced. The peer rebuilt again, and both waited for the operator. |
 | 1 in 80,000 | With five replicas, each restart sent every copy of a write again. One write had 500 copies after 6 restarts, and a seed exceeded its time limit. A replay now skips identical records. |
+| 1 in 1,500, biased | An old copy of an empty disk had no witnessed boot, passed for a first boot, and skipped the purge check. |
+| 1 in 100,000; 4 in 4,000, biased | An old disk whose purge state was damaged fetched the state from its peers, and then matched them. |
+| 1 in 4,000, biased | A rolled-back node kept the rows of a range that it had handed over, and served them when it gained the range again. |
+| 2 in 100,000; 4 in 4,000, biased | Joining nodes became voters. A cancellation removed two at once, and with one lost disk the metadata log had no majority. |
+
+"Biased" seeds enable a few related fault kinds with `--only`. They found these bugs 25 to 100 times
+as often as the default mixture, so run them too.

@@ -115,7 +115,7 @@ Result<NodeId> ClusterController::find_local_node_id(const Topology& topology,
 
 bool ClusterController::has_all_voters() const {
   return get_consensus_status().voters.size() >=
-         get_target_voter_count(member_->replica.get_topology().count_participants());
+         get_target_voter_count(count_eligible_nodes(member_->replica.get_topology()));
 }
 
 // A cluster whose nodes have all started should survive the loss of its founder.

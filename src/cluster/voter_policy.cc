@@ -21,15 +21,16 @@ std::pair<size_t, size_t> count_nearby_voters(const NodeInfo& node, const Voters
 }
 
 // Returns the live non-voter that shares its datacenter, then its rack, with the fewest `voters`.
+// A joining node is the last choice.
 const NodeInfo* choose_learner(const Topology& topology, const Voters& voters,
                                absl::FunctionRef<NodeHealth(NodeId)> get_health) {
   const NodeInfo* best_node = nullptr;
-  std::pair<size_t, size_t> best_counts;
+  std::pair<bool, std::pair<size_t, size_t>> best_counts;
   for (const NodeInfo& node : topology.nodes) {
     if (!node.is_in_next_ring() || get_health(node.id) != NodeHealth::up ||
         std::ranges::count(voters, &node) != 0)
       continue;
-    const std::pair<size_t, size_t> counts = count_nearby_voters(node, voters);
+    const std::pair counts(node.state == MemberState::joining, count_nearby_voters(node, voters));
     if (best_node == nullptr || counts < best_counts) {
       best_node = &node;
       best_counts = counts;
@@ -79,7 +80,7 @@ std::optional<raft::Configuration> plan_next_step(
       std::erase(healthy_voters, voter);
     }
   }
-  const size_t target_count = get_target_voter_count(topology.count_participants());
+  const size_t target_count = get_target_voter_count(count_eligible_nodes(topology));
   const bool needs_voter = healthy_voters.size() < target_count;
   if (configuration.voters.size() > target_count && outgoing_voter != raft::kNoServer &&
       !needs_voter) {
@@ -112,6 +113,13 @@ std::optional<raft::Configuration> plan_next_step(
 
 size_t get_target_voter_count(size_t node_count) {
   return node_count >= kMaxVoterCount ? kMaxVoterCount : std::min<size_t>(node_count, 3);
+}
+
+size_t count_eligible_nodes(const Topology& topology) {
+  const size_t participant_count = topology.count_participants();
+  const size_t joining_count =
+      std::ranges::count(topology.nodes, MemberState::joining, &NodeInfo::state);
+  return std::max(participant_count - joining_count, std::min<size_t>(participant_count, 3));
 }
 
 // A configuration takes effect before it is committed, so one without a live majority could never

@@ -17,6 +17,8 @@ enum class NodeHealth : uint8_t {
 
 // 1, 2, 3 or 5. A fourth voter would tolerate no further failure.
 size_t get_target_voter_count(size_t node_count);
+// Joining nodes count only up to a total of three, since a cancellation removes them all at once.
+size_t count_eligible_nodes(const Topology& topology);
 
 // Returns the next step towards the target number of healthy voters, spread over racks, or nothing
 // if there is none to take now. A node is a learner until it has caught up.

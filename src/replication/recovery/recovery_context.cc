@@ -37,6 +37,8 @@ Task<Result<>> RecoveryContext::load_state() {
   } else {
     co_return std::unexpected(loaded.error());
   }
+  // Without its purge state, the disk could be from before a purge round and not show it.
+  if (!is_purge_state_known()) add_total_loss(true, "its purge state is damaged");
   state.start_boot(get_random()(), positions);
   co_return co_await save_state();
 }

@@ -118,6 +118,18 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
                              keyspace_name);
       }
       if (peers.empty()) continue;
+      // Until its copy has discarded them, a gaining replica may hold rows from an earlier time as
+      // a replica, whose tombstones have been purged.
+      const auto is_gaining = [&](NodeId node) {
+        return !replica_map->are_reads_joint() &&
+               std::ranges::count(replica_map->get_replicas(span.last), node) == 0;
+      };
+      if (mode == RepairMode::pull && is_gaining(peers.front())) continue;
+      if (mode == RepairMode::repair &&
+          (is_gaining(local_node) || std::ranges::any_of(peers, is_gaining))) {
+        co_return make_error(ErrorCode::not_ready, "a replica is copying tokens {} to {}",
+                             span.first, span.last);
+      }
       for (const TableId table_id : table_ids) {
         const SliceJob job{.mode = mode,
                            .table_id = table_id,

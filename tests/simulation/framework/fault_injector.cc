@@ -174,8 +174,11 @@ void FaultInjector::pause_node(SimulatedMachine& machine) {
   }
   SimulatedMachine& client = cluster_.get_client_machine();
   simulation_.block_link(client, machine);
-  schedule_recovery([&, this, start_time = simulation_.get_elapsed_time()] {
-    if (simulation_.get_elapsed_time() - start_time > kMaxRequestDelayWithPurging) {
+  // Pauses may overlap, and the first recovery ends all of them.
+  pause_times_.try_emplace(machine.get_name(), simulation_.get_elapsed_time());
+  schedule_recovery([&, this] {
+    const auto pause = pause_times_.extract(machine.get_name());
+    if (pause && simulation_.get_elapsed_time() - pause.mapped() > kMaxRequestDelayWithPurging) {
       simulation_.reset_connections(client, machine);
     }
     simulation_.unblock_link(client, machine);

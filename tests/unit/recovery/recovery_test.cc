@@ -310,6 +310,21 @@ TEST_F(RecoveryTest, OldCopyOfARebuildIsComparedWithThePurgeHorizon) {
   EXPECT_NE(read_from_store(1, "deleted"), row_);
 }
 
+TEST_F(RecoveryTest, OldDiskWithADamagedPurgeStateIsRebuiltNotMerged) {
+  ASSERT_OK(synchronize_ring(0));
+  write_to_store(1, "deleted", row_);
+  const auto snapshot = get_disk().take_snapshot();
+  discard_all_rows(1);
+  write_to_store(1, "live", row_);
+  ASSERT_OK(synchronize_ring(0));
+  restore_disk(snapshot);
+  get_disk().corrupt_byte("/data/purge_state", 20);
+  restart_node(1);
+  EXPECT_FALSE(get_status().is_recovering());
+  EXPECT_NE(read_from_store(1, "deleted"), row_);
+  EXPECT_EQ(read_from_store(1, "live"), row_);
+}
+
 // An empty disk accepts writes before any witness has seen its boot.
 TEST_F(RecoveryTest, OldCopyOfAnUnwitnessedEmptyDiskIsComparedWithThePurgeHorizon) {
   machines_[1]->cut_power();

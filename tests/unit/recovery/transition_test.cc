@@ -1,4 +1,5 @@
 #include "replication/coordinator.h"
+#include "replication/repair/repair_service.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace widecore::replication {
@@ -82,6 +83,26 @@ TEST_F(TransitionTest, NewOwnerHasTheWritesThatWereHeldForARemovedNode) {
       ASSERT_EQ(read_from_store(index, make_key(number)), row_) << index << " " << number;
     }
   }
+}
+
+// Node 3 is paused, so no node has started its copy.
+TEST_F(TransitionTest, GainingReplicaIsNoSourceOfItsLeftoverRows) {
+  std::string key = "deleted";
+  while (is_replica(2, key)) key += "+";
+  write_to_store(2, key, row_);
+  machines_[3]->pause_process();
+  const SchemaChange change = AlterKeyspace{"ks", ReplicationSettings{.replication_factor = 4}};
+  machines_[0]->spawn_task([&]() -> Task<> {
+    std::ignore = co_await nodes_[0]->get_services().cluster->change_schema(change);
+  });
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(get_metadata().get_topology().is_moving_data());
+  const NodeId gaining_node = get_node_id(2);
+  run_on_node(0, 0, [&](CoreServices& node) -> Task<> {
+    std::ignore = co_await node.repair->pull_from_peer(gaining_node);
+    std::ignore = co_await node.repair->repair_with_peer(gaining_node);
+  });
+  EXPECT_NE(read_from_store(0, key), row_);
 }
 
 // A slow disk keeps node 2 in the handover while the other replicas already write without it.
