@@ -1,0 +1,36 @@
+#include "cluster/voter_policy.h"
+
+#include <gmock/gmock.h>
+
+namespace widecore::cluster {
+namespace {
+
+// Applies the planned changes to a group of the first node. Node N has the server id N + 1.
+std::vector<raft::ServerId> choose_voters(const std::vector<MemberState>& states) {
+  Topology topology;
+  for (const MemberState state : states) {
+    NodeInfo& node = topology.nodes.emplace_back();
+    node.id = topology.nodes.size() - 1;
+    node.incarnation = topology.nodes.size();
+    node.state = state;
+  }
+  raft::Configuration configuration{.voters = {1}};
+  while (auto next = plan_configuration_change(
+             topology, configuration, [](NodeId) { return NodeHealth::up; },
+             [](raft::ServerId) { return true; })) {
+    configuration = std::move(*next);
+  }
+  return configuration.voters;
+}
+
+TEST(VoterPolicyTest, JoiningNodesVoteOnlyToReachThreeVoters) {
+  using enum MemberState;
+  using testing::UnorderedElementsAre;
+  EXPECT_THAT(choose_voters({normal, joining, joining, normal, normal}),
+              UnorderedElementsAre(1, 4, 5));
+  EXPECT_THAT(choose_voters({normal, joining, joining, normal}), UnorderedElementsAre(1, 2, 4));
+  EXPECT_THAT(choose_voters({normal, normal, normal, normal, normal}), testing::SizeIs(5));
+}
+
+}  // namespace
+}  // namespace widecore::cluster
