@@ -12,6 +12,7 @@ std::vector<raft::ServerId> choose_voters(const std::vector<MemberState>& states
     NodeInfo& node = topology.nodes.emplace_back();
     node.id = topology.nodes.size() - 1;
     node.incarnation = topology.nodes.size();
+    node.tokens = {Token{node.id}};
     node.state = state;
   }
   raft::Configuration configuration{.voters = {1}};
