@@ -180,6 +180,8 @@ void FaultInjector::pause_node(SimulatedMachine& machine) {
     const auto pause = pause_times_.extract(machine.get_name());
     if (pause && simulation_.get_elapsed_time() - pause.mapped() > kMaxRequestDelayWithPurging) {
       simulation_.reset_connections(client, machine);
+      // The client may have closed a connection whose requests are still in flight.
+      simulation_.reset_connections(machine, client);
     }
     simulation_.unblock_link(client, machine);
     machine.resume_process();
