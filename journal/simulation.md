@@ -112,3 +112,16 @@ has every write.
 
 "Biased" seeds enable a few related fault kinds with `--only`. They found these bugs 25 to 100 times
 as often as the default mixture, so run them too.
+
+## Sweeps
+
+| Commit | Default seeds | Failed | Biased seeds | Failed |
+|---|---|---|---|---|
+| `659c1c1` | 80,000 | 18 | | |
+| `ac7c474` | 100,000 | 4 | 16,000 | 9 |
+| `6be9fc8` | 100,000 | 1 | 16,000 | 1 |
+
+The last two failures were late client writes again. Wrong guess: overlapping pauses. The injector had
+not dropped the requests of connections that the client had already closed. Both seeds pass at
+`1159c6a`. A late write can also leave replicas different for as long as one of them keeps the
+purgeable tombstone, because repair ignores it.
