@@ -31,7 +31,17 @@ cost nothing.
 These are single runs. A fixed limit on requests in flight was rejected without a trial: the right number
 depends on disk and network latency, and requests that wait for a frozen peer would occupy it.
 
-## What it does not solve
+## Shedding by queueing delay
 
-Above capacity the socket queues still grow, and they are FIFO, so all requests become late. Nothing
-sheds by queueing delay yet.
+Above capacity the socket queues still grew, so all requests became late. A delay threshold alone would give
+errors to a bulk load with bounded concurrency, and to any client after a pause. Shedding therefore starts only
+with 2,048 queued requests and 50 ms of delay, and then holds the queue at 2 ms. At three times capacity for
+60 s, 208,000 operations/s succeeded against a closed-loop peak of 211,000. Their p99 was 15 ms, so they are
+useful only to clients with a longer budget than a bid's. A lower target was not tried.
+
+## A wrong turn: abandoning writes to a silent replica
+
+Thousands of writes to a cut-off replica failed in one task of 2 to 5 ms. Leaving them to catch-up after 100 ms
+of silence also applied to a replica that merely stalls under a bulk load, and removes its back-pressure. After
+a full-size load with that rule, half of all reads were late and a restart refused reads for over 20 s. That the
+rule caused this is an inference: the load was not repeated. It now applies only to a replica that is down.
