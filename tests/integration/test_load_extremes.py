@@ -134,8 +134,6 @@ def test_rolling_restart_fails_no_request(
 ) -> None:
     cluster = start_cluster(ClusterOptions(cores_per_node=1, settings=LONG_TIMEOUTS))
     arguments = list_bench_arguments(cluster, "--rate=500", f"--consistency={consistency}")
-    # On a loaded machine, a write can cross the close that follows the drain's grace period.
-    arguments.append("--idempotent-writes")
     with run_timeline(arguments) as timeline:
         for node in cluster.nodes:
             cluster.stop_node_safely(node)
