@@ -28,7 +28,7 @@ datacenters, partitions above about 50 KiB, and the C++ client's spreading of ho
 
 ## Method
 
-Three to seven real processes with one to three cores, and three replicas. Four client processes speak
+Three to six real processes with one to three cores, and three replicas. Four client processes speak
 CQL without a driver, so nothing is retried. They pipeline bursts of up to 64 requests, so that reads
 share a check, on 1,500 skewed keys and on new keys that are read before and after their first write.
 They send puts, TTLs, batches, three kinds of deletes, reads and scans, at `ONE`, `QUORUM` and `ALL`. One
