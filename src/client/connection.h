@@ -29,6 +29,7 @@ class PendingRequest {
   PendingRequest(const PendingRequest&) = delete;
   ~PendingRequest();
 
+  bool has_outcome() const { return outcome_.has_value(); }
   bool is_in_flight() const { return connection_ != nullptr; }
   // Returns the outcome once, after the request has ended. An ERROR message becomes an Error.
   std::optional<Result<Response>> take_outcome() { return std::exchange(outcome_, std::nullopt); }

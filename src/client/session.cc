@@ -9,6 +9,9 @@ constexpr Duration kSchemaPollInterval = 50ms;
 constexpr Duration kNever = 24h;
 // A write waits for a disk sync, and a duplicate costs more than that of a read.
 constexpr int kWriteHedgeFactor = 4;
+// A node that has just restarted may not be connected yet when the next one drains.
+constexpr int kMaxRerouteCount = 5;
+constexpr Duration kRerouteDelay = 20ms;
 
 std::optional<Token> compute_routing_token(const protocol::PreparedResult& metadata,
                                            std::span<const Value> values) {
@@ -74,19 +77,22 @@ Session::Request Session::create_request(const RequestOptions& options,
                   .is_idempotent = options.is_idempotent};
   request.frame.reserve(256);
   std::optional<Token> token;
-  std::string_view keyspace;
   if (statement != nullptr) {
     const protocol::PreparedResult& metadata = statement->get_metadata();
     request.statements.push_back(statement);
     request.is_idempotent |= !metadata.result_columns.empty();
     token = compute_routing_token(metadata, values);
-    if (token) keyspace = metadata.bind_columns[metadata.partition_key_indexes[0]].keyspace;
+    if (token) request.keyspace = metadata.bind_columns[metadata.partition_key_indexes[0]].keyspace;
     if (!metadata.result_columns.empty()) request.read_token = token;
   }
-  request.route =
-      router_.select_route(keyspace, token ? *token : static_cast<Token>(get_random()()),
-                           request.read_token.has_value(), get_hedge_delay());
+  request.token = token ? *token : static_cast<Token>(get_random()());
+  select_route(request);
   return request;
+}
+
+void Session::select_route(Request& request) {
+  request.route = router_.select_route(request.keyspace, request.token,
+                                       request.read_token.has_value(), get_hedge_delay());
 }
 
 void Session::record_success(const Request& request, const Response& response, Duration latency) {
@@ -159,7 +165,7 @@ Task<Result<Response>> Session::send_request(const Request& request) {
         }
       } else if (can_retry && next_route_index < request.route.size()) {
         start_attempt(index);
-      } else if (!attempts[1 - index].is_in_flight()) {
+      } else if (!attempts[1 - index].is_in_flight() && !attempts[1 - index].has_outcome()) {
         // The error must not deny what an earlier attempt may have applied.
         if (is_applied_nowhere && may_be_applied) outcome->error().code = ErrorCode::timeout;
         co_return std::move(*outcome);
@@ -169,8 +175,17 @@ Task<Result<Response>> Session::send_request(const Request& request) {
 }
 
 Task<Result<ResultSet>> Session::fetch_result(Request request) {
-  CO_ASSIGN_OR_RETURN(Response response, co_await send_request(request));
-  co_return ResultSet::decode(std::move(response.message));
+  for (int reroute_count = 0;; ++reroute_count) {
+    Result<Response> response = co_await send_request(request);
+    if (response) co_return ResultSet::decode(std::move(response->message));
+    const Duration delay = kRerouteDelay * (1 << reroute_count);
+    if (response.error().code != ErrorCode::not_ready || reroute_count == kMaxRerouteCount ||
+        get_cached_time() + delay >= request.deadline) {
+      co_return std::unexpected(std::move(response.error()));
+    }
+    co_await sleep_for(delay);
+    select_route(request);
+  }
 }
 
 Task<Result<PreparedStatement>> Session::prepare_statement(std::string text,

@@ -60,6 +60,8 @@ class Session {
  private:
   struct Request {
     ByteBuffer frame;
+    std::string_view keyspace;  // Points into a statement. Empty if any node may serve.
+    Token token = 0;
     Route route;
     MonotonicTime deadline;
     bool is_idempotent = false;
@@ -74,6 +76,7 @@ class Session {
   protocol::QueryParameters create_parameters(std::span<const Value> values,
                                               const RequestOptions& options);
   int64_t get_timestamp(const RequestOptions& options);
+  void select_route(Request& request);
   Duration get_hedge_delay() const;
   void record_success(const Request& request, const Response& response, Duration latency);
   Task<Result<Response>> send_request(const Request& request);
