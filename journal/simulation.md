@@ -120,8 +120,9 @@ as often as the default mixture, so run them too.
 | `659c1c1` | 80,000 | 18 | | |
 | `ac7c474` | 100,000 | 4 | 16,000 | 9 |
 | `6be9fc8` | 100,000 | 1 | 16,000 | 1 |
+| `1159c6a` | 100,000 | 0 | | |
 
-The last two failures were late client writes again. Wrong guess: overlapping pauses. The injector had
+The last three rows use the same seeds. The last two failures were late client writes again. Wrong guess: overlapping pauses. The injector had
 not dropped the requests of connections that the client had already closed. Both seeds pass at
 `1159c6a`. A late write can also leave replicas different for as long as one of them keeps the
 purgeable tombstone, because repair ignores it.
