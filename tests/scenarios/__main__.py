@@ -14,6 +14,7 @@ from pathlib import Path
 
 from faults.injection import enter_private_namespaces
 from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
+from scenarios import soak
 from scenarios.context import Context, Options
 from scenarios.monitor import fetch_metrics
 from scenarios.plot import draw_recording
@@ -28,7 +29,8 @@ def parse_arguments() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
-    add("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=", ".join(SCENARIOS))
+    names = [*SCENARIOS, "soak"]
+    add("scenarios", nargs="+", choices=names, metavar="SCENARIO", help=", ".join(names))
     add("--directory", type=Path, default=Path("/var/tmp/widecore-scenarios"), help="cluster data")
     add("--output-directory", type=Path, default=Path("build/scenarios"), help="results")
     add("--nodes", type=int, default=3, help="node count")
@@ -47,7 +49,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--spread-rate", type=float, default=600_000, help="reads/s of viral-key-spread")
     add("--excess-rate", type=float, default=400_000, help="operations/s of key-past-capacity-*")
     add("--size-factor", type=float, default=1, help="scales partitions and connection counts")
-    return parser.parse_args()
+    add("--soak-s", type=int, default=3600, help="seconds of the soak")
+    arguments = parser.parse_args()
+    if "soak" in arguments.scenarios:
+        if len(arguments.scenarios) > 1:
+            parser.error("soak has its own table and settings, and must be the only scenario")
+        arguments.set = [*soak.SERVER_SETTINGS, *arguments.set]
+    return arguments
 
 
 def start_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
@@ -98,6 +106,8 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
         f"--users={arguments.users}",
         f"--cpus={arguments.client_cpus}",
     ]
+    if arguments.scenarios == ["soak"]:
+        bench_arguments += soak.DATASET_OPTIONS
     try:
         start_cluster(cluster, arguments)
         run_widecore(
@@ -111,6 +121,9 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
             "--warmup=0",
             f"--duration={options.control_s}",
         )
+        if arguments.scenarios == ["soak"]:
+            context = Context(cluster, options, bench_arguments)
+            return soak.run_soak(context, arguments.soak_s, arguments.output_directory)
         outcomes = [
             run_scenario(
                 name, Context(cluster, options, bench_arguments), arguments.output_directory
