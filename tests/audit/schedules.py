@@ -246,7 +246,9 @@ def replace_node(context: Context) -> None:
     add_member(context, f"--set=replace_address={dead.address}")
 
 
-PROCESS_FAULTS = [
+Fault = Callable[[Context], None]
+
+PROCESS_FAULTS: list[Fault] = [
     crash_repeatedly,
     rotate_isolation,
     restart_cluster_with_backlog,
@@ -256,7 +258,7 @@ PROCESS_FAULTS = [
     restart_cluster,
 ]
 MIXED_VERSION_FAULTS = [rotate_isolation, restart_cluster_with_backlog, empty_disk]
-SCHEDULES: dict[str, list[Callable[[Context], None]]] = {
+SCHEDULES: dict[str, list[Fault]] = {
     "processes": PROCESS_FAULTS,
     "disks": [empty_disk, roll_back_disk, corrupt_files],
     "topology": [join_and_decommission, join_and_remove, replace_node],
