@@ -118,7 +118,8 @@ def sample_node(node: Node, elapsed_s: float) -> Sample:
 
 
 def record_soak(context: Context, duration_s: int) -> tuple[list[Sample], list[Counts]]:
-    arguments = [*context.bench_arguments, f"--rate={context.options.rate}", "--idempotent-writes"]
+    # A write with a TTL is not idempotent: a duplicate that waits at a paused node expires later.
+    arguments = [*context.bench_arguments, f"--rate={context.options.rate}"]
     samples = []
     with run_timeline(arguments) as timeline, ThreadPoolExecutor(1) as executor:
         injection = executor.submit(inject_faults, context.cluster, timeline, duration_s)
