@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kRefreshInterval = 60s;
 constexpr size_t kMaxRouteSize = 3;
+// This bit of a token is independent of its core and of its preferred replica.
+constexpr Token kRouteDirectionMask = Token{1} << 32;
 
 constexpr Duration kSpreadDuration = 2s;
 constexpr size_t kMaxHotKeyCount = 16;
@@ -52,7 +54,8 @@ Task<Result<>> Router::open_control_connection() {
   std::ranges::shuffle(candidates, get_random());
   candidates.insert(candidates.end(), contact_points_.begin(), contact_points_.end());
   ByteBuffer frame;
-  protocol::append_register_frame(frame, 0, {.topology_changes = true, .schema_changes = true});
+  protocol::append_register_frame(
+      frame, 0, {.topology_changes = true, .status_changes = true, .schema_changes = true});
   Error last_error;
   for (const SocketAddress& address : candidates) {
     auto connection = co_await connector_->open_connection(address);
@@ -61,7 +64,7 @@ Task<Result<>> Router::open_control_connection() {
       continue;
     }
     control_connection_ = std::move(*connection);
-    control_connection_->set_event_handler([this](const auto&) { next_refresh_time_ = {}; });
+    control_connection_->set_event_handler([this](const auto& event) { handle_event(event); });
     auto ready =
         co_await control_connection_->call(frame, get_monotonic_time() + options_.connect_timeout);
     if (ready) co_return {};
@@ -69,6 +72,21 @@ Task<Result<>> Router::open_control_connection() {
     last_error = std::move(ready.error());
   }
   co_return make_error(last_error.code, "no node accepts a CQL connection: {}", last_error.message);
+}
+
+void Router::handle_event(const protocol::ServerEvent& event) {
+  const auto* change = std::get_if<protocol::NodeChange>(&event);
+  if (change == nullptr || !change->is_status_change()) {
+    next_refresh_time_ = {};
+    return;
+  }
+  if (change->type != protocol::NodeChangeType::up) return;
+  // In a rolling restart, the next node may drain before the next maintenance.
+  for (const auto& pool : pools_) {
+    if (pool && pool->get_address().ip.view() == change->address) {
+      spawn(NodePool::restore_connections(pool, options_.max_silence));
+    }
+  }
 }
 
 Task<Result<>> Router::refresh_topology() {
@@ -165,9 +183,12 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
       index = destination % replicas.size();
       core_offset = destination / replicas.size();
     }
+    // Half of the keys pass the replicas backwards, so that two share the load of one that fails.
+    const size_t step = (token & kRouteDirectionMask) == 0 ? 1 : replicas.size() - 1;
     for (size_t count = 0; count < replicas.size() && route.size() < kMaxRouteSize; ++count) {
       add_node(replicas[index]);
-      if (++index == replicas.size()) index = 0;
+      index += step;
+      if (index >= replicas.size()) index -= replicas.size();
     }
   }
   if (route.empty()) {

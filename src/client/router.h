@@ -41,6 +41,7 @@ class Router {
   // Returns 0 unless `token` is spread.
   uint32_t select_spread_destination(Token token);
   Task<Result<>> open_control_connection();
+  void handle_event(const protocol::ServerEvent& event);
   Task<> maintain_connections();
 
   const SessionOptions& options_;

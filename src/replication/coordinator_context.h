@@ -4,6 +4,7 @@
 #include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/hot_keys/read_coalescer.h"
 #include "replication/local_replica.h"
+#include "replication/log_lag_detector.h"
 #include "replication/read_batcher.h"
 #include "replication/replica_directory.h"
 
@@ -62,6 +63,7 @@ struct CoordinatorContext {
   std::vector<CoordinatorContext*> contexts_by_core;
   // Until then this core lacks many writes, so other replicas coordinate its clients' reads.
   MonotonicTime behind_until;
+  LogLagDetector log_lag;
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
   uint64_t fence_count = 0;
 };

@@ -149,10 +149,17 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
         WriteRound::start_round(context, plan, mutation, stamp, options.deadline);
     if (!started) co_return context.report_failure(std::move(started.error()));
     round = std::move(*started);
+    const LogSequence sequence = context.deliveries.get_last_submitted_sequence();
     const MonotonicTime start_time = get_cached_time();
     co_await round->wait_for_outcome();
     round->record_wait(options.trace, start_time);
-    if (round->has_succeeded()) continue;
+    if (round->has_succeeded()) {
+      if (context.log_lag.record_completed_write(sequence, context.store.get_durable_sequence(),
+                                                 get_cached_time())) [[unlikely]] {
+        context.mark_behind();
+      }
+      continue;
+    }
     Error failure = round->describe_failure();
     // A timeout before the deadline means lost connections. A fence closes those of live replicas.
     if (failure.code != ErrorCode::timeout || get_monotonic_time() >= options.deadline ||

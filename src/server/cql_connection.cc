@@ -115,8 +115,9 @@ bool CqlConnection::try_shed_request(const FrameHeader& header, MonotonicTime ar
   server_.metrics_.queue_delay.record_value(to_microseconds(delay));
   const bool is_admitted = server_.overload_detector_.admit_request(delay, now);
   Bytes rejection;
-  if (server_.overload_detector_.should_shed_hot_key(now)) [[unlikely]] {
+  if (server_.overload_detector_.expects_hot_key_rejection(now)) [[unlikely]] {
     rejection = find_hot_key_rejection(header);
+    if (!rejection.empty()) server_.overload_detector_.record_hot_key_rejection(now);
   }
   if (rejection.empty()) [[likely]] {
     if (is_admitted) [[likely]]
@@ -315,6 +316,9 @@ void CqlConnection::send_error(int16_t stream, const Error& error,
                                const protocol::ErrorContext& context) {
   server_.metrics_.request_errors.increment();
   if (error.code == ErrorCode::protocol_error) server_.metrics_.protocol_errors.increment();
+  if (error.code == ErrorCode::rate_limited) {
+    server_.overload_detector_.record_hot_key_rejection(get_cached_time());
+  }
   protocol::append_error_frame(socket_.get_output(), stream, error, context);
 }
 

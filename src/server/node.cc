@@ -33,6 +33,8 @@ constexpr Duration kReleasePollInterval = 20ms;
 // How long a draining node keeps its connections, so that clients see errors that they can retry
 // instead of a lost connection, and peers complete what they have sent.
 constexpr Duration kDrainGracePeriod = 200ms;
+// Clients send a node its full share of reads as soon as it serves, so it loads its cache first.
+constexpr Duration kMaxCacheLoadDelay = 5s;
 
 // The division of a core's memory budget, besides storage_memory_percent. The remainder is for
 // socket buffers, internode queues and allocator fragmentation.
@@ -346,6 +348,8 @@ void Node::start_repair_scheduler() {
 }
 
 Task<Result<>> Node::start_serving_clients() {
+  const MonotonicTime deadline = get_monotonic_time() + kMaxCacheLoadDelay;
+  co_await run_on_all_cores([&] { return get_services().store->wait_for_warm_cache(deadline); });
   co_await run_on_all_cores([this] { create_client_services(get_services(), configuration_); });
   co_await run_on_all_cores([this] {
     get_services().query_processor->connect_cores(collect_services(&CoreServices::query_processor));

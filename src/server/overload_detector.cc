@@ -3,7 +3,7 @@
 namespace widecore::server {
 namespace {
 
-// Congestion has ended if no request was delayed for this long.
+// Congestion has ended if no request was delayed for this long, or if most were not delayed.
 constexpr Duration kMaxCongestionGap = 10ms;
 // Longer than a core needs to recover from a usual interruption.
 constexpr Duration kHotKeyCongestionDuration = 20ms;
@@ -27,7 +27,11 @@ MonotonicTime ArrivalLog::consume_frame(size_t frame_size) {
 }
 
 void OverloadDetector::record_congestion(Duration delay, MonotonicTime now) {
-  if (now - last_congestion_time_ > kMaxCongestionGap) congestion_start_ = now;
+  if (now - last_congestion_time_ > kMaxCongestionGap || congestion_balance_ < 0) {
+    congestion_start_ = now;
+    congestion_balance_ = 0;
+  }
+  ++congestion_balance_;
   last_congestion_time_ = now;
   if (!hot_key_shedding_.is_active() && now - congestion_start_ >= kHotKeyCongestionDuration) {
     hot_key_shedding_.activate(now);

@@ -54,8 +54,11 @@ class OverloadDetector {
 
   // Call once for each request, with the time for which it has waited. Returns false to reject it.
   bool admit_request(Duration delay, MonotonicTime now) {
-    if (delay > kCongestionDelay) [[unlikely]]
+    if (delay > kCongestionDelay) [[unlikely]] {
       record_congestion(delay, now);
+    } else {
+      --congestion_balance_;
+    }
     hot_key_rejection_end_ =
         hot_key_shedding_.should_reject(delay, now) ? now + kCongestionDelay : MonotonicTime();
     return !general_shedding_.should_reject(delay, now);
@@ -63,9 +66,17 @@ class OverloadDetector {
   // Whether a request for a dominant partition should be rejected now. This starts earlier than
   // general shedding and at a shorter delay, so that the other partitions are not affected.
   bool should_shed_hot_key(MonotonicTime now) const { return now < hot_key_rejection_end_; }
+  // Whether a request is so likely to be rate-limited that it should be examined before dispatch.
+  bool expects_hot_key_rejection(MonotonicTime now) const {
+    return should_shed_hot_key(now) || now < rejection_expiry_time_;
+  }
+  void record_hot_key_rejection(MonotonicTime now) {
+    rejection_expiry_time_ = now + kMaxRejectionGap;
+  }
 
  private:
   static constexpr Duration kCongestionDelay = 2ms;
+  static constexpr Duration kMaxRejectionGap = 10ms;
 
   // While it is active, it rejects the requests that have waited longer than a target. It becomes
   // inactive after a period in which it rejected at most `min_rejected_share` of the requests.
@@ -102,6 +113,9 @@ class OverloadDetector {
   MonotonicTime last_congestion_time_;
   MonotonicTime next_count_time_;
   MonotonicTime hot_key_rejection_end_;
+  MonotonicTime rejection_expiry_time_;
+  // The delayed requests since `congestion_start_`, minus the others.
+  int64_t congestion_balance_ = 0;
 };
 
 }  // namespace widecore::server

@@ -11,7 +11,12 @@ namespace {
 
 // The value is a string of items: a partition key, and the group component count of its reads.
 constexpr RecordFormat kFileFormat{"WCHOTKEY", 1};
-constexpr size_t kConcurrentLoadCount = 4;
+constexpr size_t kConcurrentLoadCount = 8;
+// The limits of the file, in bytes and as a part of the store's memory.
+constexpr size_t kMaxPeriodicFileBytes = 1_MiB;
+constexpr size_t kPeriodicFileMemoryDivisor = 1024;
+constexpr size_t kMaxFinalFileBytes = 8_MiB;
+constexpr size_t kFinalFileMemoryDivisor = 128;
 // Of a large partition, only the start or the group heads are loaded.
 constexpr uint32_t kLoadByteLimit = 16_KiB;
 
@@ -19,11 +24,21 @@ constexpr uint32_t kLoadByteLimit = 16_KiB;
 
 Task<> CacheWarmer::run_loop(Duration save_interval) {
   co_await load_saved_keys();
+  is_loaded_.set();
   for (uint64_t saved_read_count = 0;;) {
     co_await sleep_for(save_interval);
     const uint64_t read_count = store_.get_statistics().cache_hit_count;
-    if (std::exchange(saved_read_count, read_count) != read_count) co_await save_keys();
+    if (std::exchange(saved_read_count, read_count) == read_count) continue;
+    co_await save_keys(std::min(memory_bytes_ / kPeriodicFileMemoryDivisor, kMaxPeriodicFileBytes));
   }
+}
+
+Task<> CacheWarmer::wait_until_loaded(MonotonicTime deadline) {
+  co_await is_loaded_.wait_until(deadline);
+}
+
+Task<> CacheWarmer::save_keys_before_exit() {
+  return save_keys(std::min(memory_bytes_ / kFinalFileMemoryDivisor, kMaxFinalFileBytes));
 }
 
 Task<> CacheWarmer::load_saved_keys() {
@@ -55,19 +70,19 @@ Task<> CacheWarmer::load_partitions(ByteReader& keys) {
   }
 }
 
-Task<> CacheWarmer::save_keys() {
+Task<> CacheWarmer::save_keys(size_t max_file_bytes) {
   const Semaphore::Permit permit = co_await save_mutex_.acquire();
   std::array<ByteBuffer, CachePolicy::kMaxReadCount + 1> items_by_read_count;
   co_await cache_.visit_partitions([&](const RowCache::PartitionUse& use) {
     ByteBuffer& items = items_by_read_count[use.read_count];
-    if (items.size() >= max_file_bytes_) return;
+    if (items.size() >= max_file_bytes) return;
     append_partition_key(items, use.key);
     items.push_back(static_cast<char>(use.group_component_count));
   });
   // The last item may be cut off, which the reader tolerates.
   ByteBuffer items;
   for (const ByteBuffer& part : std::views::reverse(items_by_read_count)) {
-    items.append(part.view().substr(0, max_file_bytes_ - items.size()));
+    items.append(part.view().substr(0, max_file_bytes - items.size()));
     co_await yield_if_needed();
   }
   const ByteBuffer contents = seal_record(kFileFormat, items);

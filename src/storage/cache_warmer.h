@@ -13,21 +13,25 @@ class Store;
 // Ownership: one core, until the process ends.
 class CacheWarmer {
  public:
-  CacheWarmer(Store& store, const RowCache& cache, std::string path, size_t max_file_bytes)
-      : store_(store), cache_(cache), path_(std::move(path)), max_file_bytes_(max_file_bytes) {}
+  CacheWarmer(Store& store, const RowCache& cache, std::string path, size_t memory_bytes)
+      : store_(store), cache_(cache), path_(std::move(path)), memory_bytes_(memory_bytes) {}
 
-  // Loads the saved keys, and then saves them every `save_interval`. Never returns.
+  // Loads the saved keys, and then saves the most used ones every `save_interval`. Never returns.
   Task<> run_loop(Duration save_interval);
-  Task<> save_keys();
+  Task<> wait_until_loaded(MonotonicTime deadline);
+  // Saves more keys than run_loop() does. It may stall the core for milliseconds.
+  Task<> save_keys_before_exit();
 
  private:
+  Task<> save_keys(size_t max_file_bytes);
   Task<> load_saved_keys();
   Task<> load_partitions(ByteReader& keys);
 
   Store& store_;
   const RowCache& cache_;
   const std::string path_;
-  const size_t max_file_bytes_;
+  const size_t memory_bytes_;  // Of the store.
+  Event is_loaded_;
   Semaphore save_mutex_{1};
 };
 

@@ -20,7 +20,6 @@ constexpr size_t kMinLogAlignment = 512;
 constexpr size_t kPrefetchGroupSize = 12;
 // A batch of this many records shows that writes arrive faster than syncs complete.
 constexpr size_t kBusyBatchRecordCount = 4;
-constexpr size_t kMaxHotKeyFileBytes = 1_MiB;
 constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
 
@@ -144,8 +143,7 @@ struct Store::Components {
   ReadPath read_path;
   Flusher flusher;
   Store own_store{*this};  // Unlike the one that open() returns, it is never destroyed.
-  CacheWarmer cache_warmer{own_store, cache, options.directory + "/hot_keys",
-                           std::min(options.memory_bytes / 1024, kMaxHotKeyFileBytes)};
+  CacheWarmer cache_warmer{own_store, cache, options.directory + "/hot_keys", options.memory_bytes};
   Event needs_maintenance;
   DiskSpace disk_space;
   std::optional<Error> disk_space_error;
@@ -402,7 +400,11 @@ Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, Lost
 Task<Result<>> Store::flush_memtables() { return components_.flusher.flush_memtables(); }
 
 Task<> Store::save_cache_keys() {
-  return run_in_class(SchedulingClass::flush, components_.cache_warmer.save_keys());
+  return run_in_class(SchedulingClass::flush, components_.cache_warmer.save_keys_before_exit());
+}
+
+Task<> Store::wait_for_warm_cache(MonotonicTime deadline) {
+  return components_.cache_warmer.wait_until_loaded(deadline);
 }
 
 Task<Result<>> Store::compact_sstables() {

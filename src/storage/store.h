@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/read_command.h"
+#include "runtime/clock.h"
 #include "runtime/task.h"
 #include "storage/log_record.h"
 #include "storage/lsm/lsm_options.h"
@@ -85,8 +86,11 @@ class Store {
 
   // Completes when every write that was durable at the call is in an SSTable.
   Task<Result<>> flush_memtables();
-  // Saves the keys that the next start loads into the cache. It also happens periodically.
+  // Saves the keys that the next start loads into the cache. It may stall the core, so call it
+  // after draining. The most used keys are also saved periodically.
   Task<> save_cache_keys();
+  // Completes when the saved keys are loaded, or at `deadline`, after which loading continues.
+  Task<> wait_for_warm_cache(MonotonicTime deadline);
   // Flushes, then merges all SSTables into one run, and purges.
   Task<Result<>> compact_sstables();
   // Discards the present and future data of each table below `next_table_id` that is not in

@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--client-cpus", default="8-15", help="one for each thread of the benchmark")
     add("--users", type=int, default=2_200_000, help="users of bid-lookup")
     add("--rate", type=float, default=36_000, help="operations/s: half of the healthy maximum")
+    add("--fill-s", type=int, default=30, help="seconds of traffic that fill the caches first")
     add("--control-s", type=int, default=10, help="healthy seconds before the event")
     add("--event-s", type=int, default=60, help="seconds of a fault or of extra traffic")
     add("--outage-s", type=int, default=900, help="seconds of the outage")
@@ -56,6 +57,18 @@ def parse_arguments() -> argparse.Namespace:
             parser.error("soak has its own table and settings, and must be the only scenario")
         arguments.set = [*soak.SERVER_SETTINGS, *arguments.set]
     return arguments
+
+
+def parse_cpu_list(text: str) -> set[int]:
+    ranges = [part.split("-") for part in text.split(",")]
+    return {cpu for bounds in ranges for cpu in range(int(bounds[0]), int(bounds[-1]) + 1)}
+
+
+def leave_measured_cpus(arguments: argparse.Namespace) -> None:
+    """This process and its admin commands would otherwise preempt the pinned threads."""
+    measured_cpus = parse_cpu_list(f"{arguments.server_cpus},{arguments.client_cpus}")
+    if spare_cpus := os.sched_getaffinity(0) - measured_cpus:
+        os.sched_setaffinity(0, spare_cpus)
 
 
 def start_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
@@ -94,6 +107,7 @@ def run_scenario(name: str, context: Context, output_directory: Path) -> bool:
 
 def run_scenarios(arguments: argparse.Namespace) -> bool:
     enter_private_namespaces()
+    leave_measured_cpus(arguments)
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     options = Options(**{each.name: getattr(arguments, each.name) for each in fields(Options)})
     layout = ClusterOptions(arguments.nodes, arguments.cores_per_node)
@@ -119,7 +133,7 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
             *bench_arguments,
             f"--rate={options.rate}",
             "--warmup=0",
-            f"--duration={options.control_s}",
+            f"--duration={arguments.fill_s}",
         )
         if arguments.scenarios == ["soak"]:
             context = Context(cluster, options, bench_arguments)

@@ -25,6 +25,8 @@ TABLE = "wide"
 LARGE_ROW_BYTES = 4000
 LARGE_ROW_CONCURRENCY = 8
 SCAN_RANGE_COUNT = 256
+WIDE_USER_COUNT = 100
+WIDE_USER_ROWS = 1000
 
 
 def run_on_all_nodes(context: Context, *command: str) -> None:
@@ -97,6 +99,21 @@ def use_large_partition(context: Context) -> None:
     assert len(select_positions(session, TABLE, 0)) == row_count
 
 
+def write_wide_users(context: Context) -> tuple[()]:
+    create_wide_table(context)
+    write_large_rows(context, WIDE_USER_COUNT * WIDE_USER_ROWS * LARGE_ROW_BYTES, WIDE_USER_ROWS)
+    return ()
+
+
+def evict_wide_users(context: Context) -> None:
+    """Repeated reads admit each user to the cache, from which the workload evicts it again."""
+    session = open_session(context)
+    for user in range(context.scale_size(WIDE_USER_COUNT)):
+        for _ in range(3):
+            assert len(select_positions(session, TABLE, user)) == WIDE_USER_ROWS
+    run_on_all_nodes(context, "flush")
+
+
 def use_tombstones(context: Context) -> None:
     session = open_session(context)
     last = context.scale_size(1_000_000) + 1
@@ -143,6 +160,9 @@ SCENARIOS = {
     "scan": make_scenario(scan_workload_table),
     "large-partition": Scenario(
         use_large_partition, create_wide_table, drop_keyspace, check_background_work
+    ),
+    "wide-users": Scenario(
+        evict_wide_users, write_wide_users, drop_keyspace, check_background_work
     ),
     "tombstones": Scenario(use_tombstones, create_wide_table, drop_keyspace, check_background_work),
     "drop-table": Scenario(drop_table, fill_table, drop_keyspace, check_background_work),

@@ -57,6 +57,8 @@ def wait_for_top_partition(context: Context, user: int) -> None:
 def check_key_past_capacity(recording: Recording) -> list[Check]:
     errors = recording.sum_event(["viral"]).errors
     return [
+        *check_holds(recording, ["same_core"]),
+        *check_holds(recording, ["main"]),
         Check("viral rejections", errors["rate_limited"], 1, is_minimum=True),
         Check("other viral errors", errors.total() - errors["rate_limited"], 0),
         Check("errors of other keys", recording.sum_event().errors.total(), 0),

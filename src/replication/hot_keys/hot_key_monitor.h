@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/token.h"
+#include "replication/hot_keys/hot_key_limiter.h"
 #include "runtime/metrics.h"
 #include "runtime/timer.h"
 
@@ -105,6 +106,7 @@ class HotKeyMonitor {
   std::vector<PartitionRate> top_partitions_;
   std::vector<HotKey> hot_keys_;
   size_t unfinished_write_count_ = 0;
+  HotKeyLimiter limiter_;
 
   Counter& rejected_requests_ =
       register_counter("widecore_coordinator_rate_limited_requests_total",

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kRecordBytes = 128_KiB;
 // For each core. Faster writes to new files delay the commit log's syncs.
 constexpr int64_t kMaxBytesPerSecond = 16_MiB;
+// One sync of a whole file could occupy the disk for seconds.
+constexpr uint64_t kSyncStepBytes = 8_MiB;
 constexpr size_t kMutationBytes = 16_KiB;
 constexpr size_t kMaxConcurrentWrites = 64;
 constexpr uint64_t kProgressStepBytes = 64_MiB;
@@ -76,6 +78,9 @@ Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string
       CO_RETURN_IF_ERROR(
           co_await append_snapshot_record(file, {table_id, std::move(chunk.partitions)}));
       const uint64_t byte_count = file.get_size() - previous_size;
+      if (file.get_size() / kSyncStepBytes != previous_size / kSyncStepBytes) {
+        CO_RETURN_IF_ERROR(co_await file.sync_data());
+      }
       co_await progress.add_bytes(byte_count);
       co_await sleep_until(start_time +
                            Duration(1s) * static_cast<int64_t>(byte_count) / kMaxBytesPerSecond);

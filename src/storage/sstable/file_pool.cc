@@ -10,8 +10,19 @@ namespace {
 
 constexpr size_t kMaxFreeFileCount = 64;
 constexpr Duration kRemovalInterval = 10ms;
+// A filesystem may discard freed blocks at once, which delays the other requests of the disk.
+constexpr uint64_t kTruncationStepBytes = 4_MiB;
+constexpr int64_t kMaxFreedBytesPerSecond = 32_MiB;
 
 std::string format_file_name(uint64_t number) { return fmt::format("{:08}.sst", number); }
+
+Task<> truncate_gradually(File& file) {
+  while (file.get_size() != 0) {
+    const uint64_t step_bytes = std::min(file.get_size(), kTruncationStepBytes);
+    if (!co_await file.truncate_to(file.get_size() - step_bytes)) co_return;
+    co_await sleep_for(Duration(1s) * static_cast<int64_t>(step_bytes) / kMaxFreedBytesPerSecond);
+  }
+}
 
 }  // namespace
 
@@ -91,7 +102,9 @@ Task<Result<>> FilePool::sync_file_names() {
 
 Task<> FilePool::remove_surplus_files(uint64_t max_free_bytes) {
   while (free_bytes_ > max_free_bytes || free_files_.size() > kMaxFreeFileCount) {
-    const uint64_t number = take_free_file(free_files_.begin()).number;
+    auto [number, file] = take_free_file(free_files_.begin());
+    if (max_free_bytes != 0) co_await truncate_gradually(file);
+    file = {};
     if (const Result<> removed = co_await remove_file(get_path(number)); !removed) {
       log_warning("cannot remove a free SSTable file: {}", removed.error().message);
     }

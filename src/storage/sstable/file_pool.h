@@ -33,7 +33,8 @@ class FilePool {
   void release_file(PooledFile file);
   // Makes the names of all acquired files durable. Calls must not overlap.
   Task<Result<>> sync_file_names();
-  // Removes the oldest free files, with pauses, until at most `max_free_bytes` remain.
+  // Removes the oldest free files, until at most `max_free_bytes` remain. The rate is
+  // limited unless that is 0, which is for a full disk.
   Task<> remove_surplus_files(uint64_t max_free_bytes);
 
   uint64_t get_free_bytes() const { return free_bytes_; }

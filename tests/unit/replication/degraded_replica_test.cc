@@ -119,6 +119,22 @@ TEST_F(DegradedReplicaTest, SlowDiskDelaysFewCacheMissesOfAnyCoordinator) {
   EXPECT_THAT(delayed_count, testing::AllOf(testing::Gt(0), testing::Lt(kKeyCount / 50)));
 }
 
+TEST_F(DegradedReplicaTest, ReplicaPassesItsReadsOnOnlyWhileItsLogLagsBehindThePeers) {
+  // Returns whether node 0 coordinates its reads after it has coordinated some writes.
+  const auto is_reading_locally = [&] {
+    EXPECT_THAT(write_keys(2000, /*concurrency=*/4), testing::IsEmpty());
+    cluster.simulation.run_for(100ms);
+    const double read_count = cluster.read_metric(0, "widecore_coordinator_reads_total");
+    EXPECT_EQ(cluster.read_rows(0, "0").value().size(), 1);
+    return cluster.read_metric(0, "widecore_coordinator_reads_total") > read_count;
+  };
+  EXPECT_TRUE(is_reading_locally());
+  set_disk_latency(0, 20ms);
+  EXPECT_FALSE(is_reading_locally());
+  for (const size_t node : {1, 2}) set_disk_latency(node, 20ms);
+  EXPECT_TRUE(is_reading_locally());
+}
+
 class SmallWriteQueueTest : public DegradedReplicaTest {
  protected:
   SmallWriteQueueTest() : DegradedReplicaTest({.max_unfinished_write_bytes = 1_MiB}) {}

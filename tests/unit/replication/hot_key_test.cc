@@ -88,6 +88,42 @@ TEST(HotKeyMonitorTest, RejectsNothingWithoutOtherTrafficOrDominantKey) {
   }
 }
 
+// A core on which other partitions take 40% of the time, and an admitted request takes 4 us.
+class HotKeyLimiterTest : public testing::Test {
+ protected:
+  // Offers requests for one second, and returns how many were admitted.
+  int count_admissions(int requests_per_ms, bool is_write = false) {
+    int total_count = 0;
+    for (int window = 0; window < 100; ++window) {
+      int admitted_count = 0;
+      for (int millisecond = 0; millisecond < 10; ++millisecond, now += 1ms) {
+        for (int index = 0; index < requests_per_ms; ++index) {
+          const bool is_rejected = limiter.is_exhausted(now);
+          limiter.record_request(is_write, is_rejected, load, now);
+          admitted_count += !is_rejected;
+        }
+      }
+      load = std::min(0.4 + to_seconds(admitted_count * 4us) / to_seconds(10ms), 1.0);
+      total_count += admitted_count;
+    }
+    return total_count;
+  }
+
+  HotKeyLimiter limiter;
+  MonotonicTime now = MonotonicTime() + 1h;
+  double load = 1;
+};
+
+TEST_F(HotKeyLimiterTest, KeepsIdleTimeFromARejectionUntilTheExcessEnds) {
+  EXPECT_EQ(count_admissions(140), 140'000);
+  limiter.record_request(/*is_write=*/false, /*is_rejected=*/true, load, now);
+  count_admissions(400);
+  EXPECT_NEAR(count_admissions(400), 107'000, 7000);
+  EXPECT_NEAR(count_admissions(400, /*is_write=*/true), 60'000, 5000);
+  count_admissions(60);
+  EXPECT_EQ(count_admissions(140), 140'000);
+}
+
 // The parameter is the core count of the node that reads, on all of its cores.
 class ReadCoalescerTest : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(CoreCounts, ReadCoalescerTest, testing::Values(1, 3));

@@ -270,6 +270,27 @@ TEST_F(NodeTest, RegisteredClientLearnsOfAPeerStoppingAndStarting) {
   });
 }
 
+TEST_F(NodeTest, RestartedNodeServesOnlyAfterItHasReloadedItsWholeCache) {
+  constexpr int kKeyCount = 5000;
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    for (int key = 0; key < kKeyCount; ++key) {
+      co_await execute_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key));
+      co_await execute_query(socket, fmt::format("SELECT * FROM ks.t WHERE k = {}", key));
+    }
+    EXPECT_OK(co_await call_admin_command(get_address(Configuration().http_port), "compact", {}));
+  });
+  machines_[0]->send_termination_signal();
+  simulation_.run_for(5s);
+  nodes_[0] = nullptr;
+  machines_[0]->restart_process();
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return nodes_[0] && nodes_[0]->get_state() == NodeState::serving; }, 10s));
+  EXPECT_EQ(read_metric("widecore_cache_partitions"), kKeyCount);
+}
+
 TEST_F(NodeTest, RefusesToStartWithOtherStripes) {
   start_nodes(1);
   machines_[0]->cut_power();

@@ -97,5 +97,14 @@ TEST(OverloadDetectorTest, HotKeyIsShedBeforeOtherRequestsButNotForShortBurst) {
   EXPECT_LT(counts.max_delay, 1ms);
 }
 
+TEST(OverloadDetectorTest, HotKeyIsNotShedForASeriesOfShortPauses) {
+  CoreModel core;
+  for (int count = 0; count < 100; ++count) {
+    EXPECT_EQ(core.run_traffic(100us, 200, true).hot_key_shed, 0);
+    core.pause_for(3ms);
+    EXPECT_EQ(core.run_traffic(4ms, 50, true).hot_key_shed, 0);
+  }
+}
+
 }  // namespace
 }  // namespace widecore::server

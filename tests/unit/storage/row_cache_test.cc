@@ -180,6 +180,28 @@ TEST_F(RowCacheTest, GroupHeadsGiveSameResultAsWholePartition) {
   EXPECT_GT(heads_count, 1000);
 }
 
+// An insertion cannot yield, so it must not free an amount that grows with the data.
+TEST_F(RowCacheTest, InsertionAmongWidePartitionsFreesBoundedMemory) {
+  constexpr size_t kWideCapacity = 48_MiB;
+  RowCache cache(kWideCapacity, 1);
+  size_t max_freed_bytes = 0;
+  for (int partition = 0; partition < 12; ++partition) {
+    const std::string key_bytes = std::to_string(partition);
+    const HashedKey key = cache.hash_key(make_key(key_bytes));
+    for (uint16_t index = 0; index < 8000; ++index) {
+      const ByteBuffer row = encode_row(0, index, 4000);
+      const size_t previous_bytes = cache.get_memory_bytes();
+      cache.insert_partition(key, row);
+      cache.apply_change(key, row);
+      max_freed_bytes = std::max(
+          max_freed_bytes, previous_bytes - std::min(previous_bytes, cache.get_memory_bytes()));
+      ASSERT_LE(cache.get_memory_bytes(), kWideCapacity);
+    }
+  }
+  EXPECT_GT(max_freed_bytes, 0);
+  EXPECT_LT(max_freed_bytes, 16_MiB);  // Each partition has 32 MB.
+}
+
 TEST_F(RowCacheTest, AccountingReturnsToEmptySize) {
   const size_t empty_bytes = cache_.get_memory_bytes();
   WorkloadGenerator generator(1);

@@ -1,0 +1,32 @@
+#include "storage/sstable/file_pool.h"
+
+#include "runtime/synchronization.h"
+#include "support/coroutine_test.h"
+
+namespace widecore::storage {
+namespace {
+
+Task<uint64_t> get_available_bytes() {
+  co_return (co_await get_disk_space("/data")).value().available_bytes;
+}
+
+TEST(FilePoolTest, FreesSpaceGraduallyUnlessTheDiskIsFull) {
+  run_in_simulation([]() -> Task<> {
+    CO_ASSERT_OK(co_await create_directories("/data"));
+    FilePool pool("/data");
+    for (const uint64_t max_free_bytes : {1_MiB, 0_MiB}) {
+      pool.release_file((co_await pool.acquire_file(32_MiB)).value());
+      const uint64_t initial_bytes = co_await get_available_bytes();
+      WaitGroup removal;
+      removal.spawn(pool.remove_surplus_files(max_free_bytes));
+      co_await sleep_for(450ms);
+      EXPECT_EQ(co_await get_available_bytes() - initial_bytes,
+                max_free_bytes == 0 ? 32_MiB : 16_MiB);
+      co_await removal.wait();
+      EXPECT_TRUE((co_await pool.list_files()).value().empty());
+    }
+  });
+}
+
+}  // namespace
+}  // namespace widecore::storage
