@@ -69,7 +69,7 @@ Task<int> run_benchmark(const BenchOptions& options) {
     log_error("{}", result.error().message);
     co_return 1;
   }
-  if (options.prints_timeline) co_return 0;
+  if (options.prints_timeline || options.load_part.second != 0) co_return 0;
   fmt::print("{}", options.prints_json ? bench::format_result_json(options, *result)
                                        : bench::format_result_text(options, *result));
   co_return 0;
@@ -136,6 +136,10 @@ void add_data_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--table-options", options.table_options,
                      "CQL appended to CREATE TABLE's options");
   command.add_flag("--reload", options.reloads, "Drop the benchmark's table first");
+  command
+      .add_option("--load-part", options.load_part,
+                  "INDEX COUNT: only load that part of the users, counted from 0, and exit")
+      ->excludes("--reload");
 }
 
 void add_traffic_options(CLI::App& command, BenchOptions& options) {

@@ -65,14 +65,33 @@ Task<Result<>> Benchmark::load_missing_users() {
   const uint32_t user_count = options_.dataset.user_count;
   log_info("{} has {} loaded users", format_table_name(options_, dataset_), loaded_count);
   if (loaded_count >= user_count) co_return {};
+  CO_RETURN_IF_ERROR(co_await load_users(loaded_count, user_count));
+  co_return co_await table.write_loaded_user_count(user_count);
+}
+
+// The last part records the whole load. If another part is missing, reads report wrong answers.
+Task<Result<>> Benchmark::load_user_part() {
+  const auto [index, count] = options_.load_part;
+  if (index >= count) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "--load-part: index {} is not less than count {}", index, count);
+  }
+  const uint64_t user_count = options_.dataset.user_count;
+  CO_RETURN_IF_ERROR(
+      co_await load_users(user_count * index / count, user_count * (index + 1) / count));
+  if (index + 1 != count) co_return {};
+  co_return co_await generators_[0]->get_table().write_loaded_user_count(user_count);
+}
+
+Task<Result<>> Benchmark::load_users(UserId first_user, UserId end_user) {
   for (uint32_t pass = 0; pass < kLoadPassCount; ++pass) {
     CO_RETURN_IF_ERROR(
         co_await run_user_phase(fmt::format("load pass {} of {}", pass + 1, kLoadPassCount),
-                                user_count - loaded_count, [&](LoadGenerator& generator) {
-                                  return generator.load_users(loaded_count, user_count, pass);
+                                end_user - first_user, [&](LoadGenerator& generator) {
+                                  return generator.load_users(first_user, end_user, pass);
                                 }));
   }
-  co_return co_await table.write_loaded_user_count(user_count);
+  co_return {};
 }
 
 Task<std::optional<ServerMetrics>> Benchmark::fetch_metrics() {
@@ -181,6 +200,10 @@ Task<bool> Benchmark::measure_rate(double rate) {
 Task<Result<BenchResult>> Benchmark::run_workload() {
   CO_RETURN_IF_ERROR(co_await FeatureTable::create_schema(options_, dataset_));
   CO_RETURN_IF_ERROR(co_await connect_generators());
+  if (options_.load_part.second != 0) {
+    CO_RETURN_IF_ERROR(co_await load_user_part());
+    co_return BenchResult();
+  }
   const auto verify_users = [this](uint32_t user_count) {
     return run_user_phase("verify", user_count, [user_count](LoadGenerator& generator) {
       return generator.verify_users(0, user_count);

@@ -23,6 +23,8 @@ class Benchmark {
   Task<Result<>> connect_generators();
   Task<Result<>> run_user_phase(std::string name, uint64_t user_count, UserPhase phase);
   Task<Result<>> load_missing_users();
+  Task<Result<>> load_user_part();
+  Task<Result<>> load_users(UserId first_user, UserId end_user);
   Task<std::optional<ServerMetrics>> fetch_metrics();
   Task<> wait_for_compaction();
   Task<> log_traffic_progress(MonotonicTime start_time, uint32_t duration_seconds);

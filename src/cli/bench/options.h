@@ -67,6 +67,8 @@ struct BenchOptions {
   bool warms_cache = false;     // Reads every user once before measuring.
   bool skips_cache_warmup = false;
   bool reloads = false;
+  // An index and a count. If the count is not 0, the process only loads that part of the users.
+  std::pair<uint32_t, uint32_t> load_part;
 
   uint32_t thread_count = 0;
   std::vector<int> cpus;
