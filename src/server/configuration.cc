@@ -51,6 +51,8 @@ std::vector<Setting> build_settings() {
                      "A dead node whose ranges this node takes over when it first joins."),
       define_setting("sharding_ignore_msb", &C::sharding_ignore_msb, 1, 32,
                      "The ring has 2^N stripes, each divided among the cores. Equal on all nodes."),
+      define_setting("tokens_per_node", &C::tokens_per_node, 1, 256,
+                     "Fewer give fewer peers and a worse balance. The founder's value counts."),
       define_setting("listen_address", &C::listen_address,
                      "The address of every port. 0.0.0.0 or :: needs advertised_address."),
       define_setting(

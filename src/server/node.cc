@@ -91,6 +91,7 @@ Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& 
       .client_address = {configuration.get_advertised_address(), configuration.cql_port},
       .datacenter = configuration.datacenter,
       .rack = configuration.rack,
+      .tokens_per_node = configuration.tokens_per_node,
       .ignore_msb = configuration.sharding_ignore_msb};
   for (const std::string& seed : configuration.seeds) {
     CO_ASSIGN_OR_RETURN(const SocketAddress address,
