@@ -75,8 +75,16 @@ void Connection::close_connection(Error reason) {
   log_debug("closed {}", reason.message);
   close_reason_ = std::move(reason);
   liveness_timer_.cancel();
+  deferral_timer_.cancel();
   socket_.close();
   peer_.detach_connection(*this, *close_reason_);
+}
+
+void Connection::release_deferred_frames() {
+  deferral_timer_.cancel();
+  is_reply_due_ = true;
+  get_output().append(deferred_output_);
+  deferred_output_.clear();
 }
 
 void Connection::adopt_socket(Socket socket) {

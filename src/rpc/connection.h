@@ -68,8 +68,15 @@ class Connection {
   bool send_frame(const Frame& header, Serializer&& append_payload) {
     context_.sent_frames.increment();
     is_reply_due_ |= header.kind != FrameKind::pong;
-    return append_frame(is_connected_ ? socket_.get_output() : held_output_, header,
-                        append_payload);
+    if (!deferred_output_.empty()) release_deferred_frames();
+    return append_frame(get_output(), header, append_payload);
+  }
+  // Like send_frame(), but the frame leaves ahead of the next other one, or after `max_delay`.
+  template <typename Serializer>
+  bool defer_frame(const Frame& header, Duration max_delay, Serializer&& append_payload) {
+    context_.sent_frames.increment();
+    if (!deferral_timer_.is_armed()) deferral_timer_.arm_after(max_delay);
+    return append_frame(deferred_output_, header, append_payload);
   }
 
   // Makes `call` pending and returns its id.
@@ -97,6 +104,8 @@ class Connection {
     uint32_t generation = 0;  // Distinguishes a late response from one to the slot's next call.
   };
 
+  ByteBuffer& get_output() { return is_connected_ ? socket_.get_output() : held_output_; }
+  void release_deferred_frames();
   void adopt_socket(Socket socket);
   Task<> receive_frames();
   void dispatch_frame(const Frame& frame);
@@ -115,6 +124,8 @@ class Connection {
   Socket socket_;
   bool is_connected_ = false;
   ByteBuffer held_output_;  // Frames that wait for the socket to connect.
+  ByteBuffer deferred_output_;
+  Timer deferral_timer_{[this] { release_deferred_frames(); }};
   std::optional<uint64_t> remote_instance_id_;
   std::optional<Error> close_reason_;
   std::vector<CallSlot> slots_;

@@ -59,6 +59,14 @@ class Peer {
                ? SendStatus::queued
                : SendStatus::too_large;
   }
+  // Like send_message(), but waits up to `max_delay` to share the send of another frame.
+  template <typename Serializer>
+  SendStatus send_deferred_message(Verb verb, Duration max_delay, Serializer&& append_payload) {
+    if (const SendStatus status = prepare_send(); status != SendStatus::queued) return status;
+    return active_->defer_frame({FrameKind::message, verb.id}, max_delay, append_payload)
+               ? SendStatus::queued
+               : SendStatus::too_large;
+  }
   void close_established_connections();
   // Describes a status other than `queued`.
   Error describe_send_failure(SendStatus status) const;

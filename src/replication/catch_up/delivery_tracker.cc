@@ -5,6 +5,10 @@
 namespace widecore::replication {
 namespace {
 
+// A report waits for another frame to its receiver. It thus still precedes this core's next check,
+// and only the reads of other coordinators notice the delay. See journal/cluster-size.md.
+constexpr Duration kMaxReportDeferral = 10ms;
+
 // Even, and greater than the reserved ids.
 StreamId draw_stream_id() { return (get_random()() | uint64_t{1} << 63) & ~uint64_t{1}; }
 
@@ -88,7 +92,7 @@ void DeliveryTracker::send_report(Replica& receiver) {
   for (PromisedWatermark& promise : promises) {
     promise.reported_watermark = get_watermark(promise.stream_id, promise.peer);
   }
-  receiver.peer->send_message(kWatermarkVerb, [&](ByteBuffer& output) {
+  receiver.peer->send_deferred_message(kWatermarkVerb, kMaxReportDeferral, [&](ByteBuffer& output) {
     for (const PromisedWatermark& promise : promises) {
       append_little_endian(output, promise.stream_id);
       append_varint(output, promise.peer);
