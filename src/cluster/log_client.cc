@@ -11,11 +11,39 @@ std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
 
 }  // namespace
 
-void LogClient::start() { spawn(SchedulingClass::system, run_registration_loop()); }
+template <typename Request>
+void LogClient::register_relay_handler() {
+  transport_.register_call_handler<RelayedRequest<Request>>(
+      [this](SocketAddress, RelayedRequest<Request> relayed) -> Task<Result<LogUpdate>> {
+        if (replica_.get_topology().find_node_by_address(relayed.target) == nullptr) {
+          co_return make_error(ErrorCode::not_found, "{} is not a member",
+                               format_socket_address(relayed.target));
+        }
+        co_return co_await transport_.call(relayed.target, std::move(relayed.request),
+                                           RaftDriver::kRequestTimeout);
+      });
+}
+
+void LogClient::start() {
+  register_relay_handler<BarrierRequest>();
+  register_relay_handler<ProposalRequest>();
+  transport_.register_call_handler<TopologySupportRequest>(
+      [](SocketAddress, TopologySupportRequest request) -> Task<Result<std::monostate>> {
+        if (request.change_index < std::variant_size_v<TopologyChange>) co_return std::monostate();
+        co_return make_error(ErrorCode::unsupported_version, "unknown change_index={}",
+                             request.change_index);
+      });
+  spawn(SchedulingClass::system, run_registration_loop());
+}
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome, co_await decide_change(change, deadline));
+  CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline));
+  if (const auto* alteration = std::get_if<AlterKeyspace>(&change);
+      alteration && outcome.error_code == ErrorCode::invalid_configuration &&
+      replica_.get_topology().is_moving_data()) {
+    CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*alteration}, deadline));
+  }
   const uint64_t change_count = replica_.get_state().schema->change_count;
   co_await failure_detector_.wait_for_schema_agreement(
       change_count, get_monotonic_time() + options_.schema_agreement_timeout);
@@ -34,7 +62,12 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
 
 Task<Result<>> LogClient::change_topology(const TopologyChange& change) {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome, co_await decide_change(change, deadline));
+  CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline));
+  if (const auto* decommission = std::get_if<DecommissionNode>(&change);
+      decommission && outcome.error_code == ErrorCode::conflict &&
+      replica_.get_topology().is_moving_data()) {
+    CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*decommission}, deadline));
+  }
   CO_RETURN_IF_ERROR(co_await replica_.wait_until_published(outcome.epoch, deadline));
   co_return outcome.get_result();
 }
@@ -63,19 +96,43 @@ std::vector<SocketAddress> LogClient::list_voter_addresses() const {
 }
 
 template <typename Request>
+Task<std::optional<LogUpdate>> LogClient::call_voters(Request request, MonotonicTime deadline) {
+  std::vector<SocketAddress> targets = list_voter_addresses();
+  const size_t voter_count = targets.size();
+  std::vector<SocketAddress> relays;
+  for (size_t index = 0; index < (relays.empty() ? voter_count : targets.size()); ++index) {
+    const Duration timeout = std::min(deadline - get_monotonic_time(), RaftDriver::kRequestTimeout);
+    if (timeout <= Duration::zero()) break;
+    const SocketAddress target = targets[index];
+    const bool is_direct = index < voter_count;
+    request.known_epoch = replica_.get_epoch();
+    Result<LogUpdate> update =
+        co_await (is_direct ? transport_.call(target, request, timeout)
+                            : transport_.call(relays[get_random().draw_below(relays.size())],
+                                              RelayedRequest<Request>{target, request}, timeout));
+    if (update) {
+      last_leader_address_ = target;
+      co_return std::move(*update);
+    }
+    last_leader_address_.reset();
+    if (!is_direct || target == transport_.get_local_address()) continue;
+    const ErrorCode code = update.error().code;
+    if (code != ErrorCode::connection_failed && code != ErrorCode::timeout) {
+      relays.push_back(target);
+    } else if (const NodeInfo* node = replica_.get_topology().find_node_by_address(target);
+               node != nullptr && failure_detector_.is_node_up(node->id)) {
+      targets.push_back(target);
+    }
+  }
+  co_return std::nullopt;
+}
+
+template <typename Request>
 Task<Result<>> LogClient::call_leader(Request request, MonotonicTime deadline) {
   while (true) {
-    for (const SocketAddress& address : list_voter_addresses()) {
-      const Duration timeout =
-          std::min(deadline - get_monotonic_time(), RaftDriver::kRequestTimeout);
-      if (timeout <= Duration::zero()) break;
-      request.known_epoch = replica_.get_epoch();
-      if (Result<LogUpdate> update = co_await transport_.call(address, request, timeout)) {
-        last_leader_address_ = address;
-        replica_.apply_update(std::move(*update));
-        co_return Result<>();
-      }
-      last_leader_address_.reset();
+    if (std::optional<LogUpdate> update = co_await call_voters(request, deadline)) {
+      replica_.apply_update(std::move(*update));
+      co_return Result<>();
     }
     if (get_monotonic_time() + kLeaderRetryDelay >= deadline) {
       co_return make_error(ErrorCode::unavailable,
@@ -132,6 +189,28 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
       co_return make_unknown_outcome_error("too many changes ran concurrently");
     }
   }
+}
+
+// A node stops applying the log at an entry that it cannot decode.
+Task<Result<ChangeOutcome>> LogClient::decide_extension(ExtendTransition extension,
+                                                        MonotonicTime deadline) {
+  const TopologyChange change = std::move(extension);
+  CO_RETURN_IF_ERROR(replica_.get_state().evaluate_change(change, replica_.get_epoch() + 1));
+  const auto check_support = [&](SocketAddress address) -> Task<Result<>> {
+    const TopologySupportRequest request{static_cast<uint32_t>(change.index())};
+    if (co_await transport_.call(address, request, RaftDriver::kRequestTimeout))
+      co_return Result<>();
+    co_return make_error(ErrorCode::invalid_configuration,
+                         "another topology change is in progress, and cannot be extended while {} "
+                         "is unreachable or runs an older version",
+                         format_socket_address(address));
+  };
+  std::vector<Task<Result<>>> checks;
+  for (const NodeInfo& node : replica_.get_topology().nodes) {
+    if (node.is_participant()) checks.push_back(check_support(node.address));
+  }
+  CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
+  co_return co_await decide_change(change, deadline);
 }
 
 std::vector<NodeId> LogClient::list_required_nodes(const SchemaChange& change) const {

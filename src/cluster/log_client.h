@@ -35,10 +35,18 @@ class LogClient {
   // Tries the voters in turn until one, the leader, answers `request`, and applies its answer.
   template <typename Request>
   Task<Result<>> call_leader(Request request, MonotonicTime deadline);
+  // Returns the first answer of a voter. Those that are up but unreachable are tried again through
+  // one that has refused.
+  template <typename Request>
+  Task<std::optional<LogUpdate>> call_voters(Request request, MonotonicTime deadline);
+  template <typename Request>
+  void register_relay_handler();
   Task<> run_registration_loop();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline);
+  // Refuses `extension` unless every node has confirmed that its version can apply it.
+  Task<Result<ChangeOutcome>> decide_extension(ExtendTransition extension, MonotonicTime deadline);
   // The nodes that must confirm `change`: the replicas of a table that it truncates.
   std::vector<NodeId> list_required_nodes(const SchemaChange& change) const;
   static std::vector<NodeId> list_required_nodes(const TopologyChange&) { return {}; }

@@ -88,6 +88,27 @@ struct ProposalRequest {
   WIDECORE_FIELDS(known_epoch, command)
 };
 
+// To any member, which passes a BarrierRequest or a ProposalRequest on to the voter `target`.
+template <typename Request>
+struct RelayedRequest {
+  static constexpr rpc::Verb kVerb =
+      make_control_verb(std::is_same_v<Request, BarrierRequest> ? 12 : 13);
+  using Response = LogUpdate;
+
+  SocketAddress target;
+  Request request;
+  WIDECORE_FIELDS(target, request)
+};
+
+// To any member. Succeeds if it can apply that alternative of TopologyChange.
+struct TopologySupportRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(14);
+  using Response = std::monostate;
+
+  uint32_t change_index = 0;
+  WIDECORE_FIELDS(change_index)
+};
+
 // To the leader, which assigns the id and the tokens. The response includes the node.
 struct JoinRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(6);

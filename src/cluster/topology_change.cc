@@ -202,35 +202,74 @@ std::shared_ptr<Topology> copy_topology(const MetadataVersion& current, Epoch ep
   return topology;
 }
 
+Result<> check_settings_can_move_data(const KeyspaceSchema& keyspace, const ReplicaMap& new_map) {
+  if (new_map.get_settings().strategy != keyspace.replication.strategy) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "a new replication class must keep the replicas of keyspace {}: change the "
+                      "class and the replication factor in separate statements",
+                      keyspace.name);
+  }
+  if (!new_map.get_range_replicas(0).empty()) return {};
+  return make_error(ErrorCode::invalid_configuration,
+                    "the new replication settings leave keyspace {} without replicas",
+                    keyspace.name);
+}
+
+std::unexpected<Error> refuse_replication_change(std::string_view keyspace) {
+  return make_error(ErrorCode::invalid_configuration,
+                    "the replication of keyspace {} cannot change during a topology change",
+                    keyspace);
+}
+
 // Returns the topology after the replication of `keyspace` has changed to `settings`.
 Result<std::shared_ptr<const Topology>> change_replication(const MetadataVersion& current,
                                                            const KeyspaceSchema& keyspace,
                                                            const ReplicationSettings& settings,
                                                            Epoch epoch) {
   if (keyspace.tables.empty() || keyspace.replication == settings) return current.topology;
-  if (current.topology->transition) {
-    return make_error(ErrorCode::invalid_configuration,
-                      "the replication of keyspace {} cannot change during a topology change",
-                      keyspace.name);
-  }
+  if (current.topology->transition) return refuse_replication_change(keyspace.name);
   const auto ring = std::make_shared<const TokenRing>(current.topology->list_ring_nodes());
   const ReplicaMap new_map(ring, settings);
   if (ReplicaMap(ring, keyspace.replication).has_same_replicas(new_map)) return current.topology;
-  if (settings.strategy != keyspace.replication.strategy) {
-    return make_error(ErrorCode::invalid_configuration,
-                      "a new replication class must keep the replicas of keyspace {}: change the "
-                      "class and the replication factor in separate statements",
-                      keyspace.name);
-  }
-  if (new_map.get_range_replicas(0).empty()) {
-    return make_error(ErrorCode::invalid_configuration,
-                      "the new replication settings leave keyspace {} without replicas",
-                      keyspace.name);
-  }
+  RETURN_IF_ERROR(check_settings_can_move_data(keyspace, new_map));
   std::shared_ptr<Topology> topology = copy_topology(current, epoch);
   RETURN_IF_ERROR(start_transition(*topology));
   topology->transition->old_replication[keyspace.name] = keyspace.replication;
   return topology;
+}
+
+Result<> add_operation(Topology& topology, MetadataVersion& /*version*/,
+                       const DecommissionNode& change) {
+  RETURN_IF_ERROR(check_is_participant(topology, change.node));
+  if (std::exchange(topology.nodes[change.node].state, MemberState::leaving) == MemberState::normal)
+    return {};
+  return make_error(ErrorCode::conflict, "node {} is already joining or leaving", change.node);
+}
+
+Result<> add_operation(Topology& topology, MetadataVersion& version, const AlterKeyspace& change) {
+  ASSIGN_OR_RETURN(Schema schema, apply_schema_change(*version.schema, change));
+  const std::shared_ptr<const Schema> old_schema =
+      std::exchange(version.schema, std::make_shared<const Schema>(std::move(schema)));
+  const auto old_keyspace = old_schema->find_keyspace(change.keyspace);
+  const auto keyspace = version.schema->find_keyspace(change.keyspace);
+  if (keyspace->replication.strategy != old_keyspace->replication.strategy ||
+      !topology.transition->old_replication.emplace(change.keyspace, old_keyspace->replication)
+           .second) {
+    return refuse_replication_change(change.keyspace);
+  }
+  const auto ring = std::make_shared<const TokenRing>(topology.list_ring_nodes());
+  return check_settings_can_move_data(
+      *old_keyspace, *topology.place_replicas(ring, *keyspace)->get_next_placement());
+}
+
+Result<> apply_change(Topology& topology, MetadataVersion& version,
+                      const ExtendTransition& change) {
+  RETURN_IF_ERROR(start_or_extend_transition(topology));
+  topology.transition->plan_epoch = topology.epoch;
+  RETURN_IF_ERROR(
+      std::visit([&](const auto& operation) { return add_operation(topology, version, operation); },
+                 change.operation));
+  return check_transition_is_safe(topology, *version.schema);
 }
 
 }  // namespace

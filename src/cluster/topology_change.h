@@ -54,9 +54,16 @@ struct ChangeCoreCount {
   WIDECORE_FIELDS(node, core_count)
 };
 
+// Adds to a transition that is moving data an operation that is otherwise refused during one.
+struct ExtendTransition {
+  std::variant<DecommissionNode, AlterKeyspace> operation;
+  WIDECORE_FIELDS(operation)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
-using TopologyChange = std::variant<DecommissionNode, RemoveNodes, AdvanceTransition,
-                                    CancelTransition, SuspendNodes, ResumeNode, ChangeCoreCount>;
+using TopologyChange =
+    std::variant<DecommissionNode, RemoveNodes, AdvanceTransition, CancelTransition, SuspendNodes,
+                 ResumeNode, ChangeCoreCount, ExtendTransition>;
 
 // The schema and the topology after a change.
 struct MetadataVersion {

@@ -55,6 +55,19 @@ const NodeInfo* find_misplaced_voter(const Topology& topology, const Voters& vot
   return nullptr;
 }
 
+// Of several leaving nodes, only one keeps its vote for lack of a successor, since they may all be
+// stopped at the same moment.
+std::optional<raft::Configuration> remove_leaving_voter(const Topology& topology,
+                                                        raft::Configuration configuration) {
+  const auto is_leaving = [&](raft::ServerId voter) {
+    const NodeInfo* node = topology.find_node_by_incarnation(voter);
+    return node != nullptr && node->state == MemberState::leaving;
+  };
+  if (std::ranges::count_if(configuration.voters, is_leaving) < 2) return std::nullopt;
+  configuration.voters.erase(std::ranges::find_if(configuration.voters, is_leaving));
+  return configuration;
+}
+
 std::optional<raft::Configuration> plan_next_step(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
@@ -90,7 +103,7 @@ std::optional<raft::Configuration> plan_next_step(
   if (configuration.learners.empty()) {
     const NodeInfo* node =
         needs_voter ? choose_learner(topology, healthy_voters, get_health) : nullptr;
-    if (node == nullptr) return std::nullopt;
+    if (node == nullptr) return remove_leaving_voter(topology, std::move(configuration));
     configuration.learners.push_back(node->incarnation);
     return configuration;
   }

@@ -1,5 +1,7 @@
 #include "server/node.h"
 
+#include <cmath>
+
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
@@ -122,17 +124,29 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
   co_return store;
 }
 
-void create_repair_service(CoreServices& services) {
+// Dropped writes are repaired at full speed. The comparisons after a copy rarely find a difference,
+// so those with all peers together take as long as an automatic repair.
+Task<Result<>> repair_with_marked_peer(CoreServices& services, uint64_t bytes_per_second,
+                                       NodeId peer) {
+  const cluster::ClusterMetadata& metadata = *services.cluster->get_metadata();
+  CO_RETURN_IF_ERROR(
+      replication::check_repair_can_complete(metadata, *services.recovery_gate, peer));
+  replication::RepairScope scope;
+  if (!services.coordinator->get_catch_up().has_dropped_writes(peer)) {
+    scope.max_bytes_per_second = static_cast<uint64_t>(
+        std::ceil(bytes_per_second * replication::compute_shared_fraction(metadata, peer)));
+  }
+  CO_RETURN_IF_ERROR(co_await services.repair->repair_with_peer(peer, scope));
+  co_return Result<>();
+}
+
+void create_repair_service(CoreServices& services, const Configuration& configuration) {
   const size_t chunk_bytes = std::min(get_memory_share(kRepairChunkMemoryFraction), 256_KiB);
   services.repair = std::make_unique<replication::RepairService>(
       *services.rpc, *services.cluster, *services.store, *services.coordinator,
       replication::RepairOptions{.chunk_bytes = static_cast<uint32_t>(chunk_bytes)});
-  services.coordinator->set_repair_function([&services](NodeId peer) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(replication::check_repair_can_complete(*services.cluster->get_metadata(),
-                                                              *services.recovery_gate, peer));
-    CO_RETURN_IF_ERROR(co_await services.repair->repair_with_peer(peer));
-    co_return Result<>();
-  });
+  services.coordinator->set_repair_function(std::bind_front(
+      repair_with_marked_peer, std::ref(services), configuration.repair_bytes_per_second.bytes));
 }
 
 // Builds the services that need the cluster's metadata.
@@ -269,7 +283,7 @@ Task<Result<>> Node::create_replica_services() {
     services.coordinator->set_purge_hooks(*services.purge_gate);
     services.coordinator->set_recovery_hooks(*services.recovery_gate);
     services.coordinator->get_catch_up().require_confirmations();
-    create_repair_service(services);
+    create_repair_service(services, configuration_);
     co_return Result<>();
   }));
   co_await run_on_all_cores([this] {

@@ -62,6 +62,24 @@ def test_decommissioned_node_completes_the_writes_that_it_has_accepted(
     assert find_wrong_keys(session, load.acknowledged_keys) == []
 
 
+def test_two_nodes_are_decommissioned_together(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=5, cores_per_node=1))
+    session = create_records_table(cluster.open_session(cluster.nodes[0]))
+    with WriteLoad(session) as load, ThreadPoolExecutor() as executor:
+        load.wait_for_writes(500)
+        results = executor.map(
+            lambda node: node.run_admin_command("decommission"), cluster.nodes[3:]
+        )
+        assert min(result["node_count"] for result in results) == 3
+        load.wait_for_writes(500)
+    assert load.errors == []
+    for node in cluster.nodes[2:]:
+        node.kill_process()
+    assert find_wrong_keys(session, load.acknowledged_keys) == []
+
+
 def test_join_reports_the_node_that_it_needs_and_can_be_cancelled(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:

@@ -81,13 +81,7 @@ class ScaleNode:
         return int((self.directory / "pid").read_text())
 
     def read_metrics(self) -> dict[str, float]:
-        """Returns the sum of each metric's samples, or nothing if the node does not answer."""
-        metrics: dict[str, float] = {}
-        url = f"http://{self.address}:{HTTP_PORT}/metrics"
-        with suppress(OSError), HTTP_OPENER.open(url, timeout=5) as response:
-            for name, value in re.findall(r"^(\w+)\S* (\S+)$", response.read().decode(), re.M):
-                metrics[name] = metrics.get(name, 0) + float(value)
-        return metrics
+        return fetch_metrics(self.address, HTTP_PORT)
 
     def wait_until_all_serve(self, deadline: float) -> float | None:
         """Returns the time at which this node saw all nodes serving."""
@@ -222,6 +216,16 @@ class ScaleNode:
             if is_client:
                 result |= client.result()
         return result
+
+
+def fetch_metrics(address: str, port: int) -> dict[str, float]:
+    """Returns the sum of each metric's samples, or nothing if the node does not answer."""
+    metrics: dict[str, float] = {}
+    url = f"http://{address}:{port}/metrics"
+    with suppress(OSError), HTTP_OPENER.open(url, timeout=5) as response:
+        for name, value in re.findall(r"^(\w+)\S* (\S+)$", response.read().decode(), re.M):
+            metrics[name] = metrics.get(name, 0) + float(value)
+    return metrics
 
 
 def sleep_until(unix_time: float) -> None:

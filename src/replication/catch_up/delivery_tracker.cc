@@ -7,7 +7,7 @@ namespace {
 
 // A report waits for another frame to its receiver. It thus still precedes this core's next check,
 // and only the reads of other coordinators notice the delay. See journal/cluster-size.md.
-constexpr Duration kMaxReportDeferral = 10ms;
+constexpr Duration kMaxReportDeferral = 8ms;
 
 // Even, and greater than the reserved ids.
 StreamId draw_stream_id() { return (get_random()() | uint64_t{1} << 63) & ~uint64_t{1}; }

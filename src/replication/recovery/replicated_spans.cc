@@ -74,6 +74,17 @@ std::set<NodeId> list_replica_neighbors(const cluster::ClusterMetadata& metadata
   return neighbors;
 }
 
+double compute_shared_fraction(const cluster::ClusterMetadata& metadata, NodeId peer) {
+  double token_count = 0;
+  double shared_token_count = 0;
+  for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
+    const double size = static_cast<double>(part.span.last) - static_cast<double>(part.span.first);
+    token_count += size;
+    if (std::ranges::count(part.other_replicas, peer) != 0) shared_token_count += size;
+  }
+  return token_count == 0 ? 0 : shared_token_count / token_count;
+}
+
 std::span<const ReplicatedSpan> find_overlapping_spans(std::span<const ReplicatedSpan> spans,
                                                        const Loss& loss) {
   if (loss.table_id == Loss::kAllTables) return spans;

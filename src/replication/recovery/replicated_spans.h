@@ -27,6 +27,8 @@ struct ReplicatedSpan {
 std::vector<ReplicatedSpan> list_replicated_spans(const cluster::ClusterMetadata& metadata);
 // The nodes with which the local node shares a range of any keyspace that has a table.
 std::set<NodeId> list_replica_neighbors(const cluster::ClusterMetadata& metadata);
+// The fraction of the local node's tokens, summed over all tables, that `peer` replicates too.
+double compute_shared_fraction(const cluster::ClusterMetadata& metadata, NodeId peer);
 
 // The members of `spans`, a result of list_replicated_spans(), that `loss` may overlap.
 std::span<const ReplicatedSpan> find_overlapping_spans(std::span<const ReplicatedSpan> spans,

@@ -117,8 +117,10 @@ Task<> TopologyService::wait_for_cleanup() {
 // Other refusals are left to the metadata log, which decides them on the newest state.
 Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange& change) const {
   const auto metadata = context_.get_metadata();
+  const auto* decommission = std::get_if<cluster::DecommissionNode>(&change);
   const Result<cluster::MetadataVersion> version = cluster::apply_topology_change(
-      {metadata->share_schema(), metadata->share_topology()}, change, metadata->get_epoch() + 1);
+      {metadata->share_schema(), metadata->share_topology()},
+      decommission ? cluster::ExtendTransition{*decommission} : change, metadata->get_epoch() + 1);
   if (!version) return {};
   cluster::Topology topology = *version->topology;
   topology.suspensions.clear();

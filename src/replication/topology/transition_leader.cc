@@ -21,6 +21,12 @@ void TransitionLeader::start() {
         CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
         co_return describe_wait();
       });
+  context_.rpc.register_call_handler<RelayedStageRequest>(
+      [this](rpc::Endpoint, RelayedStageRequest relayed) -> Task<Result<std::monostate>> {
+        CO_RETURN_IF_ERROR(context_.check_sender(relayed.cluster_id, relayed.target));
+        co_return co_await context_.call_node(relayed.target, relayed.request,
+                                              kStageRequestTimeout);
+      });
   spawn(SchedulingClass::system, run_loop());
 }
 
@@ -61,8 +67,7 @@ Task<> TransitionLeader::run_loop() {
     Duration delay = kLeaderPollPeriod;
     if (co_await complete_step(stage_epoch, StageStep::barrier) &&
         co_await complete_step(stage_epoch, StageStep::work)) {
-      const Result<> advanced =
-          co_await context_.get_cluster().change_topology(cluster::AdvanceTransition{stage_epoch});
+      const Result<> advanced = co_await advance_stage(*transition);
       if (advanced) {
         log_info("topology change: finished {}", describe_stage(transition->stage));
         continue;
@@ -85,11 +90,8 @@ Task<bool> TransitionLeader::complete_step(cluster::Epoch stage_epoch, StageStep
     if (metadata->get_topology().is_active(node.id)) unfinished_nodes_.try_emplace(node.id);
   }
   const auto request_step = [&](NodeId id) -> Task<> {
-    const StageRequest request{.stage_epoch = stage_epoch, .step = step};
     const Result<std::monostate> outcome =
-        co_await (id == metadata->get_local_node_id()
-                      ? local_participant_.complete_step(request)
-                      : context_.call_node(id, request, kStageRequestTimeout));
+        co_await send_request(id, {.stage_epoch = stage_epoch, .step = step});
     if (outcome) {
       unfinished_nodes_.erase(id);
     } else {
@@ -112,6 +114,45 @@ Task<bool> TransitionLeader::complete_step(cluster::Epoch stage_epoch, StageStep
   const bool is_complete = unfinished_nodes_.empty();
   unfinished_nodes_.clear();
   co_return is_complete;
+}
+
+Task<Result<std::monostate>> TransitionLeader::send_request(NodeId id, StageRequest request) {
+  const auto metadata = context_.get_metadata();
+  const NodeId local_id = metadata->get_local_node_id();
+  if (id == local_id) co_return co_await local_participant_.complete_step(request);
+  Result<std::monostate> outcome = co_await context_.call_node(id, request, kStageRequestTimeout);
+  if (outcome || !context_.get_cluster().is_node_up(id) ||
+      (outcome.error().code != ErrorCode::connection_failed &&
+       outcome.error().code != ErrorCode::timeout)) {
+    co_return outcome;
+  }
+  std::vector<NodeId> relays;
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (node.id != id && node.id != local_id && node.is_participant() &&
+        context_.get_cluster().is_node_up(node.id)) {
+      relays.push_back(node.id);
+    }
+  }
+  if (relays.empty()) co_return outcome;
+  Result<std::monostate> relayed = co_await context_.call_node(
+      relays[get_random().draw_below(relays.size())],
+      RelayedStageRequest{.target = id, .request = request}, kStageRequestTimeout);
+  co_return relayed || relayed.error().code == ErrorCode::not_ready ? relayed : outcome;
+}
+
+// Nodes may be stopped as soon as they have left, so the metadata log must not need their votes.
+Task<Result<>> TransitionLeader::advance_stage(cluster::Transition transition) {
+  const cluster::ConsensusStatus consensus = co_await context_.get_cluster().get_consensus_status();
+  const auto leaving_voter_count = std::ranges::count_if(consensus.voters, [this](NodeId id) {
+    const auto nodes = context_.get_cluster().get_metadata()->get_nodes();
+    return id < nodes.size() && nodes[id].state == cluster::MemberState::leaving;
+  });
+  if (transition.stage == cluster::TransitionStage::handover && leaving_voter_count > 1) {
+    co_return make_error(ErrorCode::not_ready, "{} leaving nodes still vote in the metadata log",
+                         leaving_voter_count);
+  }
+  co_return co_await context_.get_cluster().change_topology(
+      cluster::AdvanceTransition{transition.stage_epoch});
 }
 
 // Also a node that has completed the step, since others may need it as a source.

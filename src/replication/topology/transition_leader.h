@@ -26,6 +26,9 @@ class TransitionLeader {
   Task<> run_loop();
   // Returns false if the stage has ended or the local node no longer leads.
   Task<bool> complete_step(cluster::Epoch stage_epoch, StageStep step);
+  // Uses another node as a relay if `id` is up but unreachable.
+  Task<Result<std::monostate>> send_request(NodeId id, StageRequest request);
+  Task<Result<>> advance_stage(cluster::Transition transition);
   Task<bool> is_leading_stage(cluster::Epoch stage_epoch);
   Task<> suspend_down_nodes();
   std::string describe_wait() const;

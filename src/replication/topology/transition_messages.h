@@ -29,6 +29,17 @@ struct StageRequest {
   WIDECORE_FIELDS(cluster_id, stage_epoch, step)
 };
 
+// From a leader that cannot reach `target`, to core 0 of a node that sends it the StageRequest.
+struct RelayedStageRequest {
+  static constexpr rpc::Verb kVerb{130, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::monostate;
+
+  Uuid cluster_id;
+  NodeId target = 0;
+  StageRequest request;
+  WIDECORE_FIELDS(cluster_id, target, request)
+};
+
 // To core 0 of the metadata leader. The response says what the present step is waiting for.
 struct WaitReasonRequest {
   static constexpr rpc::Verb kVerb{116, rpc::Lane::control, SchedulingClass::system};

@@ -144,6 +144,8 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
   const cluster::Transition& transition = *metadata->get_topology().transition;
   RecoveryState& state = context_.state;
   const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
+  if (std::ranges::any_of(parts, &ReplicatedSpan::is_gained))
+    gaining_start_epoch_ = transition.start_epoch;
   if (std::exchange(state.copying_plan_epoch, transition.plan_epoch) != transition.plan_epoch) {
     for (const ReplicatedSpan& part : parts) {
       if (part.is_gained) add_gained_span(context_, part.table_id, part.span);
@@ -184,20 +186,22 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
   }
   std::erase_if(peers, [&](NodeId peer) { return !metadata->get_topology().is_active(peer); });
   const cluster::Transition& transition = *metadata->get_topology().transition;
-  if (std::ranges::none_of(parts, &ReplicatedSpan::is_moving)) {
+  if (std::ranges::none_of(parts, &ReplicatedSpan::is_moving) &&
+      gaining_start_epoch_ != transition.start_epoch) {
     unrelated_plan_epoch_ = transition.plan_epoch;
   }
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
-  const auto is_delivered = [&](const RecoveryCore& core) -> uint8_t {
-    return std::ranges::all_of(peers, [&](NodeId peer) {
+  for (const NodeId peer : peers) {
+    const auto is_delivered = [&](const RecoveryCore& core) -> uint8_t {
       return core.coordinator->get_catch_up().get_cursor(peer) > positions[get_core_id()];
-    });
-  };
-  while (std::ranges::min(co_await context_.run_on_cores(is_delivered)) == 0) {
-    if (!find_stage_metadata(transition.stage_epoch)) {
-      co_return make_error(ErrorCode::conflict, "the stage has ended");
+    };
+    while (std::ranges::min(co_await context_.run_on_cores(is_delivered)) == 0) {
+      if (!find_stage_metadata(transition.stage_epoch)) {
+        co_return make_error(ErrorCode::conflict, "the stage has ended");
+      }
+      work_->last_error = fmt::format("it holds writes that {} lacks", context_.format_node(peer));
+      co_await sleep_for(kRetryDelay);
     }
-    co_await sleep_for(kRetryDelay);
   }
   co_return Result<>();
 }

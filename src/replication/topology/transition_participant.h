@@ -52,6 +52,8 @@ class TransitionParticipant {
   bool are_clients_drained_ = false;
   // The plan epoch of a transition that is known to change none of the local ranges.
   std::optional<cluster::Epoch> unrelated_plan_epoch_;
+  // The start epoch of the last transition that gave this node a range, if only in an earlier plan.
+  cluster::Epoch gaining_start_epoch_ = 0;
   Timer guard_timer_{[this] {
     context_.released = {};
     spawn(context_.publish_restrictions());

@@ -53,6 +53,24 @@ void TopologyOperator::start_operation() {
   } else if (choice == 5 && settings_.quorum_fraction == 1) {
     submit_replication_factor(random_.draw_between(2, std::min<size_t>(5, nodes.size())));
   }
+  while (random_.draw_bool(0.4)) extend_transition();
+}
+
+void TopologyOperator::extend_transition() {
+  cluster_.get_simulation().run_for(draw_duration(random_, 10ms, 500ms));
+  if (!refresh_view() || !view_->get_topology().is_moving_data() || *is_command_pending_) return;
+  std::vector<size_t> nodes = cluster_.list_active_nodes();
+  std::erase_if(nodes, [this](size_t index) {
+    return !find_member(index) || find_member(index)->state != MemberState::normal;
+  });
+  if (nodes.size() <= kPermanentNodeCount) return;
+  if (nodes.size() > std::max<size_t>(get_replication_factor(), settings_.replication_factor) &&
+      random_.draw_bool(0.6)) {
+    const size_t node = nodes[random_.draw_between(kPermanentNodeCount, nodes.size() - 1)];
+    submit_change(cluster::DecommissionNode{find_member(node)->id});
+  } else if (settings_.quorum_fraction == 1) {
+    submit_replication_factor(random_.draw_between(2, std::min<size_t>(5, nodes.size())));
+  }
 }
 
 void TopologyOperator::continue_operations() {

@@ -26,6 +26,8 @@ class TopologyOperator {
  private:
   using Command = std::function<Task<Result<>>(cluster::ClusterService&)>;
 
+  // Adds a decommission or a change of the replication factor to a running transition.
+  void extend_transition();
   // Restarts the node, and may do so again while it moves its data.
   void change_core_count(size_t index);
   // Selects the serving node that has the newest metadata. Returns false if none serves.

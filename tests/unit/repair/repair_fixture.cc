@@ -15,7 +15,7 @@ void RepairFixture::start_cluster(std::vector<uint32_t> core_counts) {
   for (size_t index = 0; index < machines_.size(); ++index) start_node(index);
   wait_until_serving();
   const SchemaChange changes[] = {
-      {CreateKeyspace{"ks", {.replication_factor = 3}}},
+      {CreateKeyspace{"ks", replication_}},
       {CreateTable{{"ks", "rows"}, {{"key", CqlType(TypeKind::blob)}}, {"key"}}}};
   for (const SchemaChange& change : changes) {
     ASSERT_OK(
@@ -29,6 +29,9 @@ void RepairFixture::start_node(size_t index) {
   machines_[index]->start_process([this, index] {
     server::Configuration configuration = configuration_;
     configuration.listen_address = machines_[index]->get_address();
+    if (index < locations_.size()) {
+      std::tie(configuration.datacenter, configuration.rack) = locations_[index];
+    }
     nodes_[index] = new server::Node(configuration);
     first_cores_[index] = &nodes_[index]->get_services();
     return nodes_[index]->run_until_terminated();

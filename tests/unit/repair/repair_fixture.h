@@ -41,6 +41,9 @@ class RepairFixture : public testing::Test {
 
   Simulation simulation_;
   server::Configuration configuration_{.data_directory = "/data", .repair_interval_s = 0s};
+  ReplicationSettings replication_{.replication_factor = 3};
+  // The datacenter and the rack, by node index. Further nodes have those of `configuration_`.
+  std::vector<std::pair<std::string, std::string>> locations_;
   std::vector<SimulatedMachine*> machines_;
   std::vector<server::Node*> nodes_;
   std::map<size_t, const server::CoreServices*> first_cores_;  // By index of `nodes_`.

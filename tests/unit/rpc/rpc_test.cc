@@ -143,6 +143,29 @@ TEST_F(RpcTest, RunsLargeCallInSchedulingClassOfVerb) {
   EXPECT_EQ(response->scheduling_class, SchedulingClass::catch_up);
 }
 
+TEST_F(RpcTest, DeferredMessageLeavesBeforeTheNextFrameOrAfterItsDelay) {
+  const auto defer_notice = [&](uint32_t number) {
+    simulation.run_for(2s);  // Until the pings have ended.
+    simulation.run_task(client.machine, [&] {
+      return client.services[0]
+          ->get_peer(server.get_endpoint(), Notice::kVerb.lane)
+          .send_deferred_message(Notice::kVerb, 1s, [&](ByteBuffer& output) {
+            serialize_into(output, Notice{number});
+          });
+    });
+    simulation.run_for(500ms);
+  };
+  ASSERT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
+  defer_notice(1);
+  EXPECT_THAT(server.notices, testing::IsEmpty());
+  ASSERT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
+  EXPECT_THAT(server.notices, testing::ElementsAre(1));
+  defer_notice(2);
+  EXPECT_THAT(server.notices, testing::ElementsAre(1));
+  simulation.run_for(600ms);
+  EXPECT_THAT(server.notices, testing::ElementsAre(1, 2));
+}
+
 TEST_F(RpcTest, ReturnsErrorsOfPeer) {
   const auto response = call_server({.should_fail = true});
   ASSERT_EQ(get_error_code(response), ErrorCode::conflict);

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "cluster/messages.h"
 #include "model/partition_format.h"
 #include "replication/coordinator.h"
+#include "rpc/rpc_service.h"
 #include "unit/topology/topology_fixture.h"
 
 namespace widecore::replication {
@@ -34,6 +36,30 @@ class MembershipTest : public TopologyFixture {
       }
       simulation_.run_for(2ms);
     }
+  }
+
+  // Returns when the change has started.
+  Result<> start_change(size_t index, cluster::TopologyChange change) {
+    return run_on_node(index, 0, [&](auto& node) { return node.cluster->change_topology(change); });
+  }
+  Result<> alter_replication(ReplicationSettings settings) {
+    const SchemaChange change = AlterKeyspace{"ks", std::move(settings)};
+    return run_on_node(0, 0, [&](auto& node) { return node.cluster->change_schema(change); });
+  }
+  void read_until_transition_ends(ConsistencyLevel consistency, int version) {
+    read_until([this] { return !get_topology().transition; }, {0, 1}, consistency, version);
+  }
+  void slow_down_disks() {
+    for (SimulatedMachine* machine : machines_)
+      machine->get_disk().get_options().max_latency = 20ms;
+  }
+  size_t find_leader() {
+    size_t index = 0;
+    while (run_on_node(index, 0,
+                       [](auto&) { return get_metric_value("widecore_metadata_leader"); }) == 0) {
+      index = (index + 1) % nodes_.size();
+    }
+    return index;
   }
 
   std::vector<std::string> read_errors_;
@@ -152,6 +178,135 @@ TEST_F(MembershipTest, RefusesWhatWouldLoseDataOrAQuorum) {
   EXPECT_THAT(get_refusal(cluster::DecommissionNode{get_node_id(1)}),
               HasSubstr("too few other replicas"));
   EXPECT_FALSE(get_topology().transition);
+}
+
+TEST_F(MembershipTest, NodeWithoutALinkToTheLeaderRunsACommandAndPassesTheStages) {
+  locations_.resize(4, {"east", "rack1"});
+  locations_.emplace_back("west", "rack1");
+  replication_ = {ReplicationStrategy::network_topology, 0, {{"east", 3}}};
+  start_with_data(5);
+  const size_t leader = find_leader();
+  ASSERT_LT(leader, 3);
+  simulation_.partition_machines(*machines_[leader], *machines_[4]);
+  simulation_.run_for(5s);
+  ASSERT_OK(start_change(4, cluster::DecommissionNode{get_node_id(3)}));
+  read_until([&] { return get_topology().count_participants() == 4; }, {0},
+             ConsistencyLevel::quorum, 1);
+  EXPECT_EQ(find_leader(), leader);
+  for (const size_t index : {0, 1, 2}) expect_stored_keys(index, 1);
+}
+
+TEST_F(MembershipTest, DecommissionProceedsWhileAnotherRackIsDown) {
+  for (size_t index = 0; index < 7; ++index)
+    locations_.emplace_back("east", std::to_string(index % 3));
+  replication_ = {ReplicationStrategy::network_topology, 0, {{"east", 3}}};
+  start_with_data(7);
+  stop_node(2);
+  stop_node(5);
+  write_all_keys(2);
+  ASSERT_OK(execute_change(6, cluster::DecommissionNode{get_node_id(6)}));
+  EXPECT_EQ(get_topology().suspensions.size(), 2);
+  for (const size_t index : {0, 3}) expect_stored_keys(index, 2);
+  start_node(2);
+  start_node(5);
+  read_until([&] { return has_recovered(2) && has_recovered(5); }, {0, 2, 5},
+             ConsistencyLevel::quorum, 2);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(get_topology().suspensions.empty());
+  for (size_t index = 0; index < 6; ++index) expect_stored_keys(index, 2);
+}
+
+TEST_F(MembershipTest, SuspensionKeepsAQuorumInEachDatacenter) {
+  locations_.resize(4, {"east", "rack1"});
+  locations_.resize(7, {"west", "rack1"});
+  replication_ = {ReplicationStrategy::network_topology, 0, {{"east", 3}, {"west", 3}}};
+  start_with_data(7);
+  const cluster::DecommissionNode decommission{get_node_id(3)};
+  stop_node(5);
+  stop_node(6);
+  // Four of the six replicas are up, but a LOCAL_QUORUM write may be only on the other two.
+  const Result<> refusal = execute_change(3, decommission);
+  ASSERT_EQ(get_error_code(refusal), ErrorCode::unavailable);
+  EXPECT_THAT(refusal.error().message, HasSubstr("too few other replicas"));
+
+  start_node(5);
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(5); }, 1min));
+  for (int key = 0; key < kKeyCount; ++key) {
+    ASSERT_OK(write_partition(4, key, make_partition(key, 2), ConsistencyLevel::local_quorum));
+  }
+  ASSERT_OK(execute_change(3, decommission));
+  EXPECT_EQ(get_topology().suspensions.size(), 1);
+  start_node(6);
+  read_until([&] { return has_recovered(6); }, {4, 6}, ConsistencyLevel::local_quorum, 2);
+  simulation_.run_for(20s);
+  for (const size_t index : {0, 1, 2, 4, 5, 6}) expect_stored_keys(index, 2);
+}
+
+TEST_F(MembershipTest, MostVotersLeaveTogetherAndAreStoppedAtOnce) {
+  replication_.replication_factor = 2;
+  start_with_data(5);
+  slow_down_disks();
+  for (const size_t index : {2, 3, 4}) {
+    ASSERT_OK(start_change(0, cluster::DecommissionNode{get_node_id(index)}));
+  }
+  EXPECT_EQ(
+      std::ranges::count(get_topology().nodes, MemberState::leaving, &cluster::NodeInfo::state), 3);
+  EXPECT_EQ(get_error_code(start_change(0, cluster::DecommissionNode{get_node_id(1)})),
+            ErrorCode::invalid_argument);
+  EXPECT_EQ(get_error_code(start_change(0, cluster::DecommissionNode{get_node_id(2)})),
+            ErrorCode::conflict);
+  read_until([&] { return !get_topology().is_moving_data(); }, {0, 1}, ConsistencyLevel::one, 1);
+  ASSERT_TRUE(simulation_.run_until([&] { return !get_topology().transition; }, 1min));
+  for (const size_t index : {2, 3, 4}) machines_[index]->cut_power();
+  EXPECT_THAT(read_errors_, testing::IsEmpty());
+  for (const size_t index : {0, 1}) expect_stored_keys(index, 1);
+  change_replication_factor(1);
+}
+
+TEST_F(MembershipTest, DecommissionAndReplicationChangeShareAJoin) {
+  start_with_data(5);
+  slow_down_disks();
+  const size_t joining = add_node();
+  ASSERT_TRUE(simulation_.run_until(
+      [&] {
+        return get_topology().is_moving_data() &&
+               get_topology().transition->stage == cluster::TransitionStage::handover;
+      },
+      1min));
+  ASSERT_OK(start_change(0, cluster::DecommissionNode{get_node_id(4)}));
+  ASSERT_OK(alter_replication({.replication_factor = 2}));
+  EXPECT_EQ(get_topology().nodes.back().state, MemberState::joining);
+  EXPECT_EQ(get_error_code(alter_replication({.replication_factor = 4})),
+            ErrorCode::invalid_configuration);
+  write_all_keys(2);
+  read_until_transition_ends(ConsistencyLevel::quorum, 2);
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(joining); }, 1min));
+  simulation_.run_for(5s);
+  for (const size_t index : {0, 1, 2, 3, 5}) expect_stored_keys(index, 2);
+}
+
+TEST_F(MembershipTest, TransitionIsNotExtendedWhileANodeRunsAnOlderVersion) {
+  start_with_data(5);
+  slow_down_disks();
+  run_on_node(1, 0, [](auto& node) {
+    node.rpc->replace_raw_handler(cluster::TopologySupportRequest::kVerb, {});
+  });
+  ASSERT_OK(start_change(0, cluster::DecommissionNode{get_node_id(4)}));
+  const Result<> refusal = start_change(0, cluster::DecommissionNode{get_node_id(3)});
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("runs an older version"));
+}
+
+TEST_F(MembershipTest, ComparisonAfterAJoinIsPaced) {
+  configuration_.repair_bytes_per_second = {32_KiB};
+  start_with_data(3);
+  const size_t joining = add_node();
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(joining); }, 1min));
+  // The node has about 900 KiB.
+  simulation_.run_for(10s);
+  EXPECT_EQ(read_metric(joining, "widecore_catch_up_peers_needing_repair"), 3);
+  simulation_.run_for(1min);
+  EXPECT_EQ(read_metric({}, "widecore_catch_up_peers_needing_repair"), 0);
 }
 
 TEST_F(MembershipTest, RowsStayDeletedWhenARangeReturnsAfterAPurge) {

@@ -1,0 +1,235 @@
+"""One machine's part of a comparison of the throughput of several cluster sizes.
+
+A layout divides the same servers and clients into clusters of equal size, so all layouts have the
+same hardware, total load and client capacity for each server. They run side by side, on different
+ports. Every machine runs the same phases, with its own index; those after --servers are clients.
+
+start:   starts a node of each layout.
+load:    fills the table of each layout.
+measure: runs each of --steps, from --start-time.
+replace: runs one step, in which the last server freezes and then returns with an empty disk.
+stop:    kills the nodes.
+report:  prints a table from the output of all machines; for one machine only.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from scale.node import SEED_COUNT, fetch_metrics, sleep_until
+
+FIRST_PORT = 10000
+PORT_NAMES = ("cql", "shard-aware", "internode", "http")
+WAIT_TIMEOUT_S = 60
+# The clients connect, and warm up, in the first seconds of each step.
+SETUP_S = 2
+WARMUP_S = 1
+# In seconds from the start of the step of the replace phase.
+FREEZE_TIME_S = 12
+REPLACEMENT_TIME_S = 24
+
+
+@dataclass(frozen=True)
+class Layout:
+    index: int
+    node_count: int
+    settings: list[str]
+
+    def get_port(self, name: str) -> int:
+        return FIRST_PORT + len(PORT_NAMES) * self.index + PORT_NAMES.index(name)
+
+
+class Machine:
+    def __init__(self, options: argparse.Namespace, layout: Layout) -> None:
+        self.options = options
+        self.layout = layout
+        self.directory = options.directory / f"layout{layout.index}-node{options.index}"
+        self.is_server = options.index < len(options.servers)
+        self.client_count = options.client_count * layout.node_count // len(options.servers)
+        cluster_index, self.rank = (
+            divmod(options.index, layout.node_count)
+            if self.is_server
+            else divmod(options.index - len(options.servers), self.client_count)
+        )
+        self.members = options.servers[cluster_index * layout.node_count :][: layout.node_count]
+
+    def start_server(self) -> None:
+        self.directory.mkdir(parents=True, exist_ok=True)
+        command = [
+            *(self.options.binary, "server", "--cores=1"),
+            f"--listen-address={self.members[self.rank]}",
+            f"--seeds={','.join(self.members[:SEED_COUNT])}",
+            f"--data-directory={self.directory / 'data'}",
+            f"--superuser-password-file={self.options.password_file}",
+            f"--cluster-secret-file={self.options.password_file}",
+            *(f"--{name}-port={self.layout.get_port(name)}" for name in PORT_NAMES),
+            *(f"--{setting}" for setting in self.options.settings + self.layout.settings),
+        ]
+        with (self.directory / "widecore.log").open("a") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+        (self.directory / "pid").write_text(str(process.pid))
+
+    def send_signal(self, signal_number: int) -> None:
+        os.kill(int((self.directory / "pid").read_text()), signal_number)
+
+    def read_metrics(self) -> dict[str, float]:
+        return fetch_metrics(self.members[self.rank], self.layout.get_port("http"))
+
+    def wait_until_all_serve(self) -> None:
+        deadline = time.time() + WAIT_TIMEOUT_S
+        while self.read_metrics().get("widecore_nodes_serving") != len(self.members):
+            if time.time() > deadline:
+                raise TimeoutError((self.directory / "widecore.log").read_text()[-500:])
+            time.sleep(0.2)
+
+    def run_benchmark(self, *flags: str) -> str:
+        command = [
+            *(self.options.binary, "bench", "bid-lookup", "--json", "--threads=1"),
+            *("--metrics-port=0", "--username=admin", "--read-budget-ms=20"),
+            f"--hosts={self.members[self.rank % SEED_COUNT]}",
+            f"--port={self.layout.get_port('cql')}",
+            f"--password-file={self.options.password_file}",
+            f"--users={self.options.users_per_node * len(self.members)}",
+            *flags,
+        ]
+        with self.directory.with_suffix(".log").open("a") as log:
+            return subprocess.check_output(command, stderr=log, text=True)
+
+    def run_client_step(self, rate_per_core: int) -> dict[str, Any]:
+        output = self.run_benchmark(
+            f"--rate={rate_per_core * len(self.members) // self.client_count}",
+            f"--warmup={WARMUP_S}",
+            f"--duration={self.options.duration}",
+        )
+        return {"run": json.loads(output)["runs"][0], "end_time": time.time()}
+
+    def run_server_step(self, start_time: float) -> dict[str, Any]:
+        """Returns the rates of all metrics, from a window in which every client is running."""
+        sleep_until(start_time + SETUP_S + WARMUP_S)
+        first_time, first = time.time(), self.read_metrics()
+        sleep_until(start_time + WARMUP_S + self.options.duration)
+        seconds, last = time.time() - first_time, self.read_metrics()
+        return {"rates": {name: (last[name] - first.get(name, 0)) / seconds for name in last}}
+
+    def replace_server(self, start_time: float) -> dict[str, Any]:
+        sleep_until(start_time + FREEZE_TIME_S)
+        self.send_signal(signal.SIGSTOP)
+        sleep_until(start_time + REPLACEMENT_TIME_S - 1)
+        self.send_signal(signal.SIGKILL)
+        shutil.rmtree(self.directory / "data")
+        sleep_until(start_time + REPLACEMENT_TIME_S)
+        self.start_server()
+        while time.time() < start_time + WARMUP_S + self.options.duration:
+            time.sleep(0.5)
+            metrics = self.read_metrics()
+            streamed_bytes = metrics.get("widecore_streaming_received_bytes_total", 0)
+            if is_complete := streamed_bytes > 0 and metrics["widecore_recovery_lost_spans"] == 0:
+                break
+        seconds = round(time.time() - start_time - REPLACEMENT_TIME_S, 1)
+        return {"copy": {"seconds": seconds, "bytes": streamed_bytes, "is_complete": is_complete}}
+
+
+def run_steps(options: argparse.Namespace, machines: list[Machine]) -> None:
+    for number, step in enumerate(options.steps):
+        layout_index, rate_per_core = map(int, step.split(":"))
+        machine = machines[layout_index]
+        start_time = options.start_time + number * (SETUP_S + WARMUP_S + options.duration)
+        sleep_until(start_time)
+        if not machine.is_server:
+            result = machine.run_client_step(rate_per_core)
+        elif options.phase == "replace" and options.index == len(options.servers) - 1:
+            result = machine.replace_server(start_time)
+        else:
+            result = machine.run_server_step(start_time)
+        path = options.output_directory / f"step-{start_time}-{options.index}.json"
+        path.write_text(json.dumps({"start_time": start_time, "step": step, **result}))
+
+
+def summarize_step(results: list[dict[str, Any]]) -> dict[str, Any]:
+    runs = [result["run"] for result in results if "run" in result]
+    end_times = [result["end_time"] for result in results if "run" in result]
+    server_rates = [result["rates"] for result in results if result.get("rates")]
+    totals: Counter[str] = Counter()
+    for rates in server_rates:
+        totals.update(rates)
+    operation_rate = sum(run["rate"] for run in runs)
+    late_read_count = sum(run["late_read_fraction"] * run["reads"] for run in runs)
+    p99_values = sorted(round(run["read_ms"]["p99"], 1) for run in runs)
+    busy = "widecore_core_busy_seconds_total"
+    return {
+        "clients": len(runs),
+        "late_percent": round(100 * late_read_count / sum(run["reads"] for run in runs), 2),
+        "p99_ms": [p99_values[0], p99_values[len(runs) // 2], p99_values[-1]],
+        "errors": sum(sum(run["errors"].values()) for run in runs),
+        "wrong_answers": sum(run["wrong_answers"] for run in runs),
+        "sends_per_operation": round(totals["widecore_network_sends_total"] / operation_rate, 2),
+        "cpu_us_per_operation": round(1e6 * totals[busy] / operation_rate),
+        "max_core_load": round(max(rates[busy] for rates in server_rates), 2),
+        "client_skew_s": round(max(end_times) - min(end_times), 1),
+        **{"copy": result["copy"] for result in results if "copy" in result},
+    }
+
+
+def print_report(output_directory: Path) -> None:
+    steps = defaultdict(list)
+    for path in output_directory.rglob("step-*.json"):
+        result = json.loads(path.read_text())
+        steps[result["start_time"], result["step"]].append(result)
+    for (_, step), results in sorted(steps.items()):
+        print(step, *(f"{name}={value}" for name, value in summarize_step(results).items()))
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("phase", choices=("start", "load", "measure", "replace", "stop", "report"))
+    parser.add_argument("--binary", default="build/release/bin/widecore")
+    parser.add_argument("--servers", nargs="+", help="addresses")
+    parser.add_argument("--client-count", type=int, help="a multiple of the number of clusters")
+    parser.add_argument("--index", type=int)
+    parser.add_argument("--layouts", nargs="+", help="each is NODE_COUNT[,SETTING=VALUE...]")
+    parser.add_argument("--settings", nargs="+", default=[], help="SETTING=VALUE, for all layouts")
+    parser.add_argument("--users-per-node", type=int, default=45833)
+    parser.add_argument("--directory", type=Path, help="for the data and the logs")
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--password-file", help="also the cluster secret")
+    parser.add_argument("--steps", nargs="+", help="each is LAYOUT_INDEX:RATE_PER_CORE")
+    parser.add_argument("--duration", type=int, default=7, help="measured seconds of each step")
+    parser.add_argument("--start-time", type=int, help="Unix time, equal on all machines")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    if options.phase == "report":
+        print_report(options.output_directory)
+        return
+    machines = []
+    for index, text in enumerate(options.layouts):
+        node_count, *settings = text.split(",")
+        machines.append(Machine(options, Layout(index, int(node_count), settings)))
+    if options.phase in ("measure", "replace"):
+        run_steps(options, machines)
+    for machine in machines:
+        if options.phase == "start" and machine.is_server:
+            machine.start_server()
+        elif options.phase == "stop" and machine.is_server:
+            machine.send_signal(signal.SIGKILL)
+        elif options.phase == "load" and not machine.is_server:
+            machine.run_benchmark("--load-part", str(machine.rank), str(machine.client_count))
+    for machine in machines:
+        if options.phase == "start" and machine.is_server:
+            machine.wait_until_all_serve()
+
+
+if __name__ == "__main__":
+    main()
