@@ -15,7 +15,10 @@ Task<Result<ReadResult>> read_from_other_replicas(CoordinatorContext& context,
                                                   const ReadCommand& command,
                                                   RequestOptions options) {
   Result<ReadResult> result = co_await forward_read(context, replica_map, command, options);
-  if (result || result.error().code == ErrorCode::rate_limited) co_return result;
+  if (result || result.error().code == ErrorCode::rate_limited ||
+      result.error().code == ErrorCode::overloaded) {
+    co_return result;
+  }
   co_return co_await coordinate_read(context, replica_map, command, options);
 }
 

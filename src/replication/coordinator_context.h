@@ -7,6 +7,7 @@
 #include "replication/log_lag_detector.h"
 #include "replication/read_batcher.h"
 #include "replication/replica_directory.h"
+#include "replication/write_throttle.h"
 
 namespace widecore::replication {
 
@@ -40,7 +41,7 @@ struct CoordinatorContext {
 
   bool is_behind() const { return get_cached_time() < behind_until; }
   // Call while there are signs that this core has missed writes.
-  void mark_behind() { behind_until = get_cached_time() + 1s; }
+  void mark_behind() { behind_until = get_cached_time() + 2s; }
 
   uint64_t get_purge_epoch(const PartitionKey& key) const {
     return local_replica.get_purge_hooks().get_purge_epoch(key.table_id, key.token);
@@ -54,6 +55,7 @@ struct CoordinatorContext {
   ReplicaDirectory directory{rpc, cluster};
   DeliveryTracker deliveries{rpc, store};
   LocalReplica local_replica{rpc, store, deliveries, metrics};
+  WriteThrottle write_throttle{rpc};
   HedgePolicy hedge_policy{options};
   HedgePolicy forwarding_hedge_policy{options};
   HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};

@@ -202,7 +202,7 @@ bool can_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map
   if (!context.directory.plan_request(replica_map, token, consistency, Operation::read, plan))
     return false;
   const auto is_usable = [](const PlannedReplica& target) {
-    return target.is_live && !target.is_behind && target.replica->peer->is_connected();
+    return target.is_live && !target.is_far_behind && target.replica->peer->is_connected();
   };
   const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
   return plan.quorum.get_group_count() == 1 &&

@@ -171,9 +171,8 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
   if (!context.directory.is_current(replica_map)) [[unlikely]] {
     co_return co_await repeat_write(context, mutation, options);
   }
-  if (const Duration delay = round->get_throttle_delay(); delay != Duration::zero()) {
-    context.metrics.throttled_writes.increment();
-    co_await sleep_until(std::min(options.deadline, get_monotonic_time() + delay));
+  if (context.write_throttle.is_bulk_load_active() && round->has_lagging_replica()) {
+    co_await round->wait_for_lagging_replicas(options.deadline);
   }
   co_return {};
 }
@@ -338,8 +337,7 @@ Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutatio
     if (const auto round = WriteRound::start_round(context, plan, mutation, stamp, deadline)) {
       co_await (*round)->wait_for_outcome();
       if ((*round)->has_succeeded()) {
-        if (const Duration delay = (*round)->get_throttle_delay(); delay != Duration::zero())
-          co_await sleep_for(delay);
+        if ((*round)->has_lagging_replica()) co_await (*round)->wait_for_lagging_replicas(deadline);
         co_return {};
       }
       const Error error = (*round)->get_failure_cause().value_or((*round)->describe_failure());

@@ -7,6 +7,9 @@ namespace {
 // that is merely overloaded keeps answering, so this exemption does not add to an overload.
 constexpr Duration kSilenceThreshold = 3ms;
 constexpr Duration kMinBudgetRetryInterval = 1ms;
+// The answer of a replica that is far behind causes a read repair, which writes the whole partition
+// to all replicas. At the rate of ordinary hedges, those writes overload the cluster.
+constexpr Duration kFarBehindHedgeDelay = 50ms;
 
 // A busier core causes timeouts itself, and reading other replicas' cold caches would add to them.
 constexpr double kMaxLoadForDiskTiming = 0.75;
@@ -14,6 +17,8 @@ constexpr double kMaxLoadForDiskTiming = 0.75;
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
 constexpr Duration kBehindPenalty = 5ms;
+// Above every latency estimate of a replica that answers.
+constexpr Duration kFarBehindPenalty = 40ms;
 constexpr Duration kRemoteDatacenterPenalty = 50ms;
 constexpr Duration kSuspectPenalty = 1h;
 
@@ -57,6 +62,7 @@ Duration ReadRound::estimate_cost(const PlannedReplica& target, MonotonicTime no
   Duration cost = replica.read_latency.estimate_latency(now);
   if (!target.is_preferred) cost = 2 * cost + kNonPreferredPenalty;
   if (target.is_behind || replica.disk.is_slow(now)) cost += kBehindPenalty;
+  if (target.is_far_behind) cost += kFarBehindPenalty;
   if (!target.is_in_local_datacenter) cost += kRemoteDatacenterPenalty;
   if (!target.is_live || (!replica.is_local() && replica.peer->has_failed_to_connect())) {
     cost += kSuspectPenalty;
@@ -192,6 +198,10 @@ void ReadRound::arm_hedge_timer(MonotonicTime now) {
         quorum_.get_missing_count(spare.group) <= 0) {
       continue;
     }
+    if (spare.target->is_far_behind && is_adaptive()) {
+      wake_time = std::min(wake_time, now + kFarBehindHedgeDelay);
+      continue;
+    }
     const Duration spare_latency = spare.target->replica->read_latency.get_average();
     wake_time = std::min(
         wake_time, now + (is_adaptive() ? settings_.hedge_policy->get_hedge_delay(spare_latency)
@@ -214,6 +224,10 @@ void ReadRound::handle_timer() {
   for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count() && !is_finished_; ++group) {
     Attempt* spare = quorum_.get_missing_count(group) > 0 ? find_best_spare(group, now) : nullptr;
     if (spare == nullptr) continue;
+    if (spare->target->is_far_behind && is_adaptive() && !is_waiting_for_silent_replica(now) &&
+        now - start_time_ < (deadline_ - start_time_) / 4) {
+      continue;
+    }
     if (!try_spend_hedge(now)) return;
     start_attempt(*spare, now);
   }

@@ -193,7 +193,10 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
                                                         : metadata.get_owning_core(node_id, token));
     }
     target.is_live = is_replica_live(node_id, *target.replica);
-    target.is_behind = node_id < is_node_behind_.size() && is_node_behind_[node_id] != 0;
+    if (node_id < node_lags_.size()) {
+      target.is_behind = node_lags_[node_id].is_behind;
+      target.is_far_behind = node_lags_[node_id].is_far_behind;
+    }
     target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
     target.group = find_group(metadata, settings, scope, node_id);
     if (!is_joint) target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
@@ -206,9 +209,9 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
   return {};
 }
 
-void ReplicaDirectory::set_node_behind(NodeId node, bool is_behind) {
-  if (node >= is_node_behind_.size()) is_node_behind_.resize(node + 1);
-  is_node_behind_[node] = is_behind;
+void ReplicaDirectory::set_node_lag(NodeId node, NodeLag lag) {
+  if (node >= node_lags_.size()) node_lags_.resize(node + 1);
+  node_lags_[node] = lag;
 }
 
 std::vector<NodeId> ReplicaDirectory::list_remote_replicas(const PartitionKey& key) {

@@ -27,12 +27,23 @@ struct Replica {
   SlowDiskDetector disk;
   size_t unacknowledged_write_bytes = 0;
   MonotonicTime last_acknowledgement_time;
+  // Set from a write that it refused as `overloaded` until its next acknowledgement.
+  bool is_log_queue_full = false;
+  // See WriteThrottle.
+  bool is_probe_in_flight = false;
+  MonotonicTime last_probe_response_time;
   std::vector<PromisedWatermark> promised_watermarks;
 
   bool is_local() const { return peer == nullptr; }
   const rpc::Endpoint* get_remote_endpoint() const {
     return peer ? &peer->get_endpoint() : nullptr;
   }
+};
+
+// See the members of PlannedReplica.
+struct NodeLag {
+  bool is_behind = false;
+  bool is_far_behind = false;
 };
 
 struct PlannedReplica {
@@ -43,6 +54,8 @@ struct PlannedReplica {
   bool is_in_local_datacenter = false;
   // The node lacks older writes of this core, so reading from it would need repairs.
   bool is_behind = false;
+  // It lacks so many that most reads of a busy partition would.
+  bool is_far_behind = false;
   // Reads use the preferred replicas unless others are clearly faster. They are this node and its
   // successors in ring order, which spreads the load evenly.
   bool is_preferred = false;
@@ -64,7 +77,7 @@ class ReplicaDirectory {
 
   bool is_local_node_replica(const ReplicaMap& replica_map, Token token) const;
   CoreId get_local_owning_core(Token token) const;
-  void set_node_behind(NodeId node, bool is_behind);
+  void set_node_lag(NodeId node, NodeLag lag);
   // False if the topology has changed since `replica_map` was made.
   bool is_current(const ReplicaMap& replica_map) const;
   // Returns null if the table does not exist.
@@ -90,7 +103,7 @@ class ReplicaDirectory {
   // Filled on demand for one metadata epoch.
   std::map<TableId, std::shared_ptr<const ReplicaMap>> replica_maps_by_table_;
   cluster::Epoch replica_maps_epoch_ = 0;
-  std::vector<uint8_t> is_node_behind_;
+  std::vector<NodeLag> node_lags_;  // By node id.
   Replica local_replica_;
   std::map<rpc::Endpoint, Replica> remote_replicas_;
 };

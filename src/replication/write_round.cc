@@ -10,13 +10,8 @@ constexpr size_t kWriteOverheadBytes = 64;
 // Beyond this count, released rounds stop waiting for remote replicas.
 constexpr int64_t kMaxBackgroundWriteCount = 16384;
 
-// Without back-pressure, a client that waits for a quorum outruns the slowest replica until that
-// replica's queue overflows. The delay grows linearly with the replica's backlog between the two
-// sizes. A replica that has stopped acknowledging delays nothing.
-constexpr size_t kThrottleStartBytes = 512_KiB;
-constexpr size_t kThrottleFullBytes = 2_MiB;
-constexpr Duration kMaxThrottleDelay = 50ms;
-constexpr Duration kMaxThrottledSilence = 100ms;
+constexpr Duration kMinThrottlePollInterval = 1ms;
+constexpr Duration kMaxThrottlePollInterval = 16ms;
 
 }  // namespace
 
@@ -53,6 +48,7 @@ WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, siz
     attempts_[index].target = plan.replicas[index];
   }
   context_.metrics.unfinished_write_bytes.add_value(charged_bytes_ + sizeof(WriteRound));
+  context_.write_throttle.record_write(charged_bytes_);
   deadline_timer_.arm_at(deadline);
 }
 
@@ -104,18 +100,28 @@ void WriteRound::mark_attempt_started(Attempt& attempt) {
   attempt.target.replica->unacknowledged_write_bytes += charged_bytes_;
 }
 
-Duration WriteRound::get_throttle_delay() const {
-  size_t backlog_bytes = kThrottleStartBytes;
+bool WriteRound::has_lagging_replica() const {
+  size_t baseline_bytes = context_.options.max_unfinished_write_bytes;
   for (const Attempt& attempt : attempts_) {
-    const Replica& replica = *attempt.target.replica;
-    if (attempt.is_in_flight && attempt.target.is_in_local_datacenter &&
-        get_cached_time() - replica.last_acknowledgement_time < kMaxThrottledSilence) {
-      backlog_bytes = std::max(backlog_bytes, replica.unacknowledged_write_bytes);
-    }
+    if (!attempt.is_acknowledged) continue;
+    baseline_bytes = std::min(baseline_bytes, attempt.target.replica->unacknowledged_write_bytes);
   }
-  const auto excess_bytes =
-      static_cast<int64_t>(std::min(backlog_bytes, kThrottleFullBytes) - kThrottleStartBytes);
-  return kMaxThrottleDelay * excess_bytes / int64_t{kThrottleFullBytes - kThrottleStartBytes};
+  return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    return !attempt.is_acknowledged && attempt.target.is_in_local_datacenter &&
+           context_.write_throttle.should_wait_for(*attempt.target.replica, baseline_bytes);
+  });
+}
+
+Task<> WriteRound::wait_for_lagging_replicas(MonotonicTime deadline) const {
+  context_.metrics.throttled_writes.increment();
+  const MonotonicTime start_time = get_monotonic_time();
+  const MonotonicTime end_time =
+      start_time + std::min(WriteThrottle::kMaxDelay, (deadline - start_time) / 2);
+  for (Duration interval = kMinThrottlePollInterval;
+       get_monotonic_time() < end_time && has_lagging_replica();
+       interval = std::min(2 * interval, kMaxThrottlePollInterval)) {
+    co_await sleep_until(std::min(end_time, get_monotonic_time() + interval));
+  }
 }
 
 void WriteRound::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& /*record*/) {
@@ -127,7 +133,9 @@ void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
   if (error != nullptr) {
     record_failure(attempt, *error);
   } else {
+    attempt.is_acknowledged = true;
     attempt.target.replica->last_acknowledgement_time = get_cached_time();
+    attempt.target.replica->is_log_queue_full = false;
     quorum_.record_answer(attempt.target.group);
   }
   if (quorum_.get_failure_cause()) [[unlikely]]
@@ -164,6 +172,7 @@ void WriteRound::mark_attempt_ended(Attempt& attempt, bool is_acknowledged) {
 
 void WriteRound::record_failure(const Attempt& attempt, const Error& error) {
   context_.metrics.unacknowledged_writes.increment();
+  if (error.code == ErrorCode::overloaded) attempt.target.replica->is_log_queue_full = true;
   quorum_.record_failure(attempt.target.group, error);
   if (quorum_.is_unreachable()) has_outcome_.set();
 }

@@ -41,8 +41,10 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   Error describe_failure() const { return quorum_.describe_failure(/*is_write=*/true); }
   // An error of one of the replicas that count.
   const std::optional<Error>& get_failure_cause() const { return quorum_.get_failure_cause(); }
-  // The time by which to delay the client, so that a lagging replica can keep up.
-  Duration get_throttle_delay() const;
+  // Whether a replica is so far behind those that have acknowledged that the writer should wait.
+  bool has_lagging_replica() const;
+  // Returns once no replica is lagging, and well before `deadline`.
+  Task<> wait_for_lagging_replicas(MonotonicTime deadline) const;
 
  private:
   // The write to one replica.
@@ -53,6 +55,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
     WriteRound* round = nullptr;
     PlannedReplica target;
     bool is_in_flight = false;
+    bool is_acknowledged = false;
     // Set if the write is in this core's log, from which catch-up can repeat it.
     std::optional<PendingWrites::Ticket> ticket;
   };

@@ -398,6 +398,7 @@ Task<> Node::drain() {
   log_info("draining");
   state_ = NodeState::draining;
   co_await drain_requests();
+  co_await get_services().recovery->prepare_stop();
   co_await get_services().cluster->announce_liveness(cluster::Liveness::down);
   co_await run_on_all_cores([&] { return get_services().store->save_cache_keys(); });
   co_await sleep_for(kDrainGracePeriod);

@@ -235,8 +235,13 @@ Task<> Store::Components::run_write_loop() {
         write_count.increment();
         const auto [listener, tag] = completions.front();
         completions = completions.subspan(1);
-        if (listener != nullptr) listener->on_write_durable(tag, record);
-        co_await yield_if_needed();
+        if (listener != nullptr) {
+          listener->on_write_durable(tag, record);
+          co_await yield_if_needed();
+        } else if (should_yield()) {
+          // Hundreds of replayed writes arrive together, and must not keep out new requests.
+          co_await wait_for_admission_turn();
+        }
       }
     }
     log.release_batch();
@@ -363,6 +368,14 @@ Task<Result<>> Store::apply_mutation(Mutation mutation, Bytes origin) {
 Task<> Store::wait_for_accepted_writes() {
   const LogSequence sequence = components_.log.get_accepted_sequence();
   while (get_durable_sequence() < sequence) co_await components_.log.get_queue_progress().wait();
+}
+
+Task<> Store::wait_for_spare_capacity() {
+  MemtableSet& memtables = components_.memtables;
+  while (memtables.get_memory_bytes() > memtables.get_capacity_bytes() / 4 * 3 &&
+         !components_.flusher.get_error()) {
+    co_await memtables.get_state_change().wait();
+  }
 }
 
 void Store::prefetch_read(const ReadCommand& command, PrefetchStage stage) const {

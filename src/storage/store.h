@@ -67,6 +67,9 @@ class Store {
   Task<Result<>> apply_mutation(Mutation mutation, Bytes origin = {});
   // Completes when every write that is in the queue at the call is durable and visible.
   Task<> wait_for_accepted_writes();
+  // For bulk writers, which must not stall other writes: waits while the memtables are nearly full,
+  // unless flushes fail.
+  Task<> wait_for_spare_capacity();
 
   // Starts loading what try_read_cached() touches into the CPU cache.
   void prefetch_read(const ReadCommand& command, PrefetchStage stage) const;

@@ -8,9 +8,10 @@ from faults.injection import block_links, list_links_between, pause_node
 from harness.cluster import Node, wait_until
 from scenarios.context import Context, Options, Scenario
 from scenarios.monitor import Metrics, fetch_metrics
-from scenarios.report import Check, Recording, check_holds
+from scenarios.report import MAX_LATE_SHARE, Check, Recording, check_holds
 from scenarios.stock_driver import compare_driver_settings
 from scenarios.throttling import throttle_disk, throttle_link
+from scenarios.traffic import add_counts
 
 SLOW_DISK_REQUESTS_PER_SECOND = 200
 SLOW_LINK_MEGABITS_PER_SECOND = 10
@@ -89,8 +90,18 @@ def check_rolling_restart(recording: Recording) -> list[Check]:
 
 def cut_off_node(context: Context) -> None:
     nodes = context.cluster.nodes
+    start = fetch_metrics(nodes[0])
     with block_links(list_links_between(nodes[-1:], nodes)):
         time.sleep(context.options.outage_s)
+        end = fetch_metrics(nodes[0])
+    payload_bytes = end["log_record_bytes_total"] - start["log_record_bytes_total"]
+    context.notes |= {
+        "outage_s": context.options.outage_s,
+        "missed_writes": end["storage_writes_total"] - start["storage_writes_total"],
+        "backlog_to_payload": round(
+            (end["log_bytes"] - start["log_bytes"]) / max(payload_bytes, 1), 2
+        ),
+    }
     wait_for_catch_up(context)
 
 
@@ -108,9 +119,17 @@ def compare_replicas(context: Context) -> None:
 
 
 def check_outage(recording: Recording) -> list[Check]:
+    """The replay must hold by itself, since the much longer cut would hide its late reads."""
+    notes, heap = recording.notes, recording.allocated_bytes
+    replay = add_counts(recording.select_event()[int(notes["outage_s"]) :])
+    replayed_count = recording.increases["catch_up_replayed_writes_total"]
     return [
         *check_holds(recording),
+        Check("late % during replay", 100 * replay.late_read_share, 100 * MAX_LATE_SHARE),
         Check("failed writes", sum(recording.sum_event().write_errors.values()), 0),
+        Check("replayed per missed write", replayed_count / notes["missed_writes"], 1.1),
+        Check("backlog_to_payload", notes["backlog_to_payload"], 2),
+        Check("heap growth ratio", max(heap) / max(heap[: len(heap) // 4 + 1]), 1.15),
         Check("catch_up_s", recording.notes["catch_up_s"], 180),
         Check("dropped records", recording.increases["catch_up_dropped_records_total"], 0),
         Check("replica_differences", recording.notes["replica_differences"], 0),

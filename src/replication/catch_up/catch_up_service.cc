@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 // A restart delivers the writes of up to this long again.
 constexpr Duration kCheckpointInterval = 2s;
+// Longer than a write waits for its replicas.
+constexpr uint64_t kWriteExpiryTickCount = 15s / kTickInterval;
 constexpr Duration kMetadataPollInterval = 10ms;
 constexpr Duration kRecoveryRetryDelay = 1s;
 constexpr Duration kRepairRetryDelay = 5s;
@@ -40,12 +42,22 @@ CatchUpService::CatchUpService(CoordinatorContext& context)
   spawn(SchedulingClass::catch_up, run_service());
 }
 
-std::map<NodeId, LogSequence> CatchUpService::list_cursors() const {
-  std::map<NodeId, LogSequence> cursors;
-  for (const NodeId peer : deliveries_.get_pending_writes().list_peers()) {
-    cursors[peer] = get_cursor(peer);
-  }
-  return cursors;
+CursorSnapshot CatchUpService::capture_cursors() const {
+  const PendingWrites& pending = deliveries_.get_pending_writes();
+  CursorSnapshot snapshot;
+  if (recent_log_ends_.size() > kWriteExpiryTickCount)
+    snapshot.expired_end = recent_log_ends_.front();
+  for (const NodeId peer : pending.list_peers()) snapshot.cursors[peer] = get_cursor(peer);
+  return snapshot;
+}
+
+void CatchUpService::confirm_snapshot(NodeId peer, const CursorSnapshot& snapshot) {
+  const auto cursor = snapshot.cursors.find(peer);
+  if (cursor == snapshot.cursors.end()) return;
+  confirm_cursor(peer, cursor->second);
+  outages_.erase(peer);
+  // An observation says nothing about what an earlier process of the peer has acknowledged.
+  if (is_restart_replay_complete(peer)) settled_ranges_[peer].add_range({0, snapshot.expired_end});
 }
 
 void CatchUpService::confirm_cursor(NodeId peer, LogSequence cursor) {
@@ -55,14 +67,79 @@ void CatchUpService::confirm_cursor(NodeId peer, LogSequence cursor) {
   if (drop != unconfirmed_drops_.end() && cursor >= drop->second) unconfirmed_drops_.erase(drop);
 }
 
-void CatchUpService::rewind_cursor(NodeId peer, LogSequence last_sequence) {
+void CatchUpService::rewind_cursor(NodeId peer, LogSequence first, LogSequence last) {
+  PendingWrites& pending = deliveries_.get_pending_writes();
+  if (!is_backlog_recovered_) early_restarted_peers_.insert(peer);
   if (unconfirmed_drops_.contains(peer)) deliveries_.mark_for_repair(peer);
-  if (!list_cursors().contains(peer)) return;
-  const LogSequence first_sequence = get_confirmed_cursor(peer);
-  if (first_sequence > last_sequence) return;
-  deliveries_.get_pending_writes().add_recovered_records(peer, first_sequence, last_sequence);
+  if (std::ranges::count(pending.list_peers(), peer) == 0) return;
+  first = std::max({first, get_confirmed_cursor(peer), LogSequence{1}});
+
+  // A read may have returned a settled record from the peer's copy. No later read misses it if all
+  // other replicas have it, and there was no such read of a record from an outage that still lasts.
+  SettledRanges deferred;
+  const LogSequence replicated_end = get_min_confirmed_cursor(peer);
+  for (const SequenceRange& range : settled_ranges_[peer].ranges) {
+    deferred.add_range({range.first, std::min(range.end, replicated_end)});
+  }
+  if (const auto outage = outages_.extract(peer)) deferred.add_range(outage.mapped());
+
+  for (SequenceRange range : deferred.ranges) {
+    range = {std::max(range.first, first), std::min(range.end, last + 1)};
+    if (range.first >= range.end) continue;
+    pending.rewind_records(peer, ReplayCause::peer_restart, first, range.first - 1);
+    // The rest of the range is still pending, or the peer had it when it was observed.
+    const LogSequence delivered_end =
+        std::clamp(pending.get_late_delivery_end(peer), range.first, range.end);
+    pending.rewind_records(peer, ReplayCause::unknown_state, range.first, delivered_end - 1);
+    first = range.end;
+  }
+  pending.rewind_records(peer, ReplayCause::peer_restart, first, last);
   deliveries_.refresh_known_cursor(peer);
   start_replay(peer);
+}
+
+LogSequence CatchUpService::get_min_confirmed_cursor(NodeId excluded_peer) {
+  if (deliveries_.get_repair_marks().size() > size_t{needs_repair(excluded_peer)}) return 0;
+  LogSequence cursor = storage::kRetainNothing;
+  for (const NodeId peer : deliveries_.get_pending_writes().list_peers()) {
+    if (peer != excluded_peer) cursor = std::min(cursor, get_confirmed_cursor(peer));
+  }
+  return cursor;
+}
+
+// A write that the peer has acknowledged was logged here at most kWriteExpiryTickCount ticks before
+// or after that.
+void CatchUpService::track_outage(NodeId peer, uint64_t absent_tick_count) {
+  if (absent_tick_count < kWriteExpiryTickCount) return;
+  if (absent_tick_count == kWriteExpiryTickCount || !outages_.contains(peer)) {
+    outages_[peer].first = deliveries_.get_last_submitted_sequence() + 1;
+  }
+  outages_[peer].end = deliveries_.get_pending_writes().get_expired_end();
+  settled_ranges_[peer].add_range(outages_[peer]);
+}
+
+Task<> CatchUpService::recover_settled_ranges() {
+  saved_settled_ranges_ = (co_await load_settled_ranges(context_.store.get_directory()))
+                              .value_or(SettledRangesByPeer());
+  for (const auto& [peer, settled] : saved_settled_ranges_) {
+    for (const SequenceRange& range : settled.ranges) {
+      // A damaged log may have become shorter, and reuses sequences.
+      if (range.end > start_sequence_) continue;
+      settled_ranges_[peer].add_range(range);
+      deliveries_.get_pending_writes().set_expired_end(range.end);
+    }
+  }
+}
+
+// Without a backlog there are no ranges, and the file is not written.
+Task<> CatchUpService::checkpoint_settled_ranges() {
+  for (auto& [peer, settled] : settled_ranges_) settled.remove_below(get_confirmed_cursor(peer));
+  std::erase_if(settled_ranges_, [](const auto& entry) { return entry.second.ranges.empty(); });
+  if (settled_ranges_ == saved_settled_ranges_) co_return;
+  const SettledRangesByPeer ranges = settled_ranges_;
+  if (co_await save_settled_ranges(context_.store.get_directory(), ranges)) {
+    saved_settled_ranges_ = ranges;
+  }
 }
 
 LogSequence& CatchUpService::get_confirmed_cursor(NodeId peer) {
@@ -71,6 +148,7 @@ LogSequence& CatchUpService::get_confirmed_cursor(NodeId peer) {
 
 Task<> CatchUpService::run_service() {
   while (!context_.cluster.get_metadata()) co_await sleep_for(kMetadataPollInterval);
+  co_await recover_settled_ranges();
   while (true) {
     const Result<> recovered = co_await recover_pending_writes(start_sequence_);
     if (recovered) break;
@@ -79,6 +157,7 @@ Task<> CatchUpService::run_service() {
   }
   deliveries_.set_unrecovered_sequence(storage::kRetainNothing);
   is_backlog_recovered_ = true;
+  for (const NodeId peer : early_restarted_peers_) rewind_cursor(peer, 0, start_sequence_ - 1);
   spawn(run_checkpoint_loop());
   while (true) {
     start_peer_tasks();
@@ -135,7 +214,8 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
   for (const auto& [peer, first] : state.lagging_cursors) {
     if (first >= end_sequence) continue;
     confirmed_cursors_[peer] = first;
-    deliveries_.get_pending_writes().add_recovered_records(peer, first, end_sequence - 1);
+    deliveries_.get_pending_writes().rewind_records(peer, ReplayCause::unknown_state, first,
+                                                    end_sequence - 1);
   }
   co_return {};
 }
@@ -172,10 +252,17 @@ void CatchUpService::forget_removed_peers() {
 
 void CatchUpService::start_peer_tasks() {
   PendingWrites& pending = deliveries_.get_pending_writes();
+  if (recent_log_ends_.size() > kWriteExpiryTickCount) recent_log_ends_.pop_front();
+  recent_log_ends_.push_back(deliveries_.get_default_cursor());
+  if (recent_log_ends_.size() > kWriteExpiryTickCount) {
+    pending.set_expired_end(recent_log_ends_.front());
+  }
   for (const NodeId peer : pending.list_peers()) {
     const bool is_up = context_.cluster.is_node_up(peer);
-    pending.count_tick(peer, is_up);
-    context_.directory.set_node_behind(peer, get_cursor(peer) < previous_tick_sequence_);
+    track_outage(peer, pending.count_tick(peer, is_up));
+    const bool is_behind = get_cursor(peer) < previous_tick_sequence_;
+    context_.directory.set_node_lag(peer,
+                                    {is_behind, is_behind && pending.has_large_backlog(peer)});
     if (is_up) start_replay(peer);
   }
   previous_tick_sequence_ = deliveries_.get_default_cursor();
@@ -218,6 +305,7 @@ Task<> CatchUpService::run_checkpoint_loop() {
     forget_removed_peers();
     co_await enforce_quota();
     static_cast<void>(co_await save_checkpoint());
+    co_await checkpoint_settled_ranges();
     co_await sleep_for(kCheckpointInterval);
   }
 }

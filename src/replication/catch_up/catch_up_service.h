@@ -1,12 +1,21 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "replication/catch_up/cursor_file.h"
+#include "replication/catch_up/settled_ranges.h"
 #include "replication/coordinator.h"
 #include "replication/coordinator_context.h"
 
 namespace widecore::replication {
+
+struct CursorSnapshot {
+  // Only peers that were ever sent a write are listed.
+  std::map<NodeId, LogSequence> cursors;
+  // No coordinator counts an acknowledgement of a record below it any more.
+  LogSequence expired_end = 0;
+};
 
 // Makes every write in this core's commit log reach the other replicas. It keeps the peers' cursors
 // durable, retains the log for them within a quota, starts replays, and requests a repair for what
@@ -22,13 +31,17 @@ class CatchUpService {
   // A peer that loses its newest writes must get them again. So from this call on, the log is
   // retained, and a restart resumes, not from a peer's cursor but from its last confirmed one.
   void require_confirmations() { requires_confirmations_ = true; }
-  // `peer` has the records below its cursor. Only peers that were ever sent a write are listed.
+  // `peer` has the records below its cursor.
   LogSequence get_cursor(NodeId peer) const { return deliveries_.get_cursor(peer); }
-  std::map<NodeId, LogSequence> list_cursors() const;
-  // Call once the loss of a record below `cursor` by `peer` would be detected.
-  void confirm_cursor(NodeId peer, LogSequence cursor);
-  // Replays the records from the confirmed cursor through `last_sequence`, ahead of all others.
-  void rewind_cursor(NodeId peer, LogSequence last_sequence);
+  CursorSnapshot capture_cursors() const;
+  // Call once it would be detected if `peer` lost a record that it had at the time of `snapshot`.
+  void confirm_snapshot(NodeId peer, const CursorSnapshot& snapshot);
+  // `peer` has restarted. The unconfirmed records from `first` through `last` become pending again,
+  // and those that it must have before it serves reads are replayed ahead of all others.
+  void rewind_cursor(NodeId peer, LogSequence first, LogSequence last);
+  bool is_restart_replay_complete(NodeId peer) const {
+    return is_backlog_recovered_ && !deliveries_.get_pending_writes().has_restart_backlog(peer);
+  }
   // Whether `peer` may lack writes that no replay will deliver.
   bool needs_repair(NodeId peer) const { return deliveries_.get_repair_marks().contains(peer); }
   bool has_dropped_writes(NodeId peer) const { return deliveries_.has_dropped_writes(peer); }
@@ -42,6 +55,11 @@ class CatchUpService {
 
  private:
   LogSequence& get_confirmed_cursor(NodeId peer);
+  void confirm_cursor(NodeId peer, LogSequence cursor);
+  LogSequence get_min_confirmed_cursor(NodeId excluded_peer);
+  void track_outage(NodeId peer, uint64_t absent_tick_count);
+  Task<> recover_settled_ranges();
+  Task<> checkpoint_settled_ranges();
   void start_replay(NodeId peer);
   Task<> run_service();
   Task<Result<>> recover_pending_writes(LogSequence end_sequence);
@@ -70,7 +88,15 @@ class CatchUpService {
   LogSequence checkpoint_cursor_ = start_sequence_;
   // The end of the log at the previous tick. A peer whose cursor is below it is behind.
   LogSequence previous_tick_sequence_ = 0;
+  // The ends of the log at the last ticks, oldest first.
+  std::deque<LogSequence> recent_log_ends_;
+  SettledRangesByPeer settled_ranges_;
+  SettledRangesByPeer saved_settled_ranges_;
+  // The settled range of each peer's last outage, until the peer is observed again.
+  std::map<NodeId, SequenceRange> outages_;
   bool is_backlog_recovered_ = false;
+  // The peers that restarted before that.
+  std::set<NodeId> early_restarted_peers_;
   Semaphore checkpoint_mutex_{1};
   std::optional<CursorState> saved_state_;
   std::set<NodeId> replaying_peers_;

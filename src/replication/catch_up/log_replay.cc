@@ -38,6 +38,7 @@ bool is_transient(ErrorCode code) {
 
 Task<Result<uint32_t>> store_replayed_writes(CoordinatorContext& context, Bytes writes) {
   LocalReplica& replica = context.local_replica;
+  co_await context.store.wait_for_spare_capacity();
   uint32_t refused_count = 0;
   for (ByteReader reader(writes); !reader.is_at_end();) {
     CO_ASSIGN_OR_RETURN(const ReplicatedWrite write, replica.parse_write(reader));
@@ -160,10 +161,13 @@ class BacklogSender {
     ReplicatedWrite write{record.mutation, read_write_metadata(origin), stream_id_,
                           record.sequence};
     NodeList& peers = write.metadata.peers;
-    if (range.is_own && !write.metadata.is_own) return 0;
+    if (!context_.deliveries.get_pending_writes().should_replay(peer_, range, record.sequence,
+                                                                write.metadata.is_own)) {
+      return 0;
+    }
     if (const auto receiver = std::ranges::find(peers, peer_); receiver != peers.end()) {
       peers.erase(receiver);
-    } else if (range.is_recovered && write.metadata.stamp.is_replayed && !peers.empty() &&
+    } else if (range.includes_all_records() && write.metadata.stamp.is_replayed && !peers.empty() &&
                std::ranges::count(context_.directory.list_remote_replicas(record.mutation.key),
                                   peer_) != 0) {
       // A replayed record does not name the replicas that it came through, which may have lost it.

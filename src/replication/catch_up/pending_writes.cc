@@ -5,15 +5,13 @@
 namespace widecore::replication {
 namespace {
 
-// A backlog keeps one interval per record up to this count, and then one per kCoarseIntervalSpan
-// sequences: 24 bytes for 8,192 records.
-constexpr size_t kMaxExactIntervalCount = 1024;
-constexpr LogSequence kCoarseIntervalSpan = 8192;
-// Sending this many unneeded records costs about as much as another seek in the log.
+// A backlog keeps one interval per record up to the first count. Further intervals are merged, and
+// have a bitmap of 1 KiB up to the second count.
+constexpr size_t kMaxUnmergedIntervalCount = 1024;
+constexpr size_t kMaxBitmapCount = 256;
+constexpr LogSequence kMinLargeRecordCount = 1000;
+// Reading this many unneeded records costs about as much as another seek in the log.
 constexpr LogSequence kMaxReplayedGap = 256;
-
-// Like kNoStream it has no sender that could report. Real stream ids are greater.
-constexpr StreamId kRecoveredStream = 1;
 
 }  // namespace
 
@@ -26,24 +24,67 @@ LogSequence Backlog::find_run_end() const {
   return end;
 }
 
-void Backlog::append_interval(Interval interval) {
-  if (intervals_.size() < kMaxExactIntervalCount ||
-      interval.last - intervals_.back().first >= kCoarseIntervalSpan) {
-    return intervals_.push_back(interval);
+bool Backlog::contains_record(LogSequence sequence) const {
+  const auto interval = std::ranges::lower_bound(intervals_, sequence, {}, &Interval::last);
+  return interval != intervals_.end() && interval->first <= sequence &&
+         (interval->members == nullptr || interval->members->test(sequence % kMergedSpan));
+}
+
+bool Backlog::is_large() const {
+  LogSequence record_count = 0;
+  for (const Interval& interval : intervals_) {
+    record_count += interval.last - interval.first + 1;
+    if (record_count >= kMinLargeRecordCount) return true;
+  }
+  return false;
+}
+
+void Backlog::append_record(LogSequence sequence, LogSequence stream_sequence) {
+  if (intervals_.size() < kMaxUnmergedIntervalCount ||
+      sequence - intervals_.back().first >= kMergedSpan) {
+    return intervals_.push_back({sequence, sequence, stream_sequence});
   }
   Interval& last = intervals_.back();
-  last.last = interval.last;
-  last.stream_sequence = std::max(last.stream_sequence, interval.stream_sequence);
+  if (last.first == last.last && bitmap_count_ < kMaxBitmapCount) {
+    last.members = std::make_unique<std::bitset<kMergedSpan>>();
+    last.members->set(last.first % kMergedSpan);
+    ++bitmap_count_;
+  }
+  if (last.members != nullptr) last.members->set(sequence % kMergedSpan);
+  last.last = sequence;
+  last.stream_sequence = std::max(last.stream_sequence, stream_sequence);
 }
 
-void Backlog::remove_below(LogSequence sequence) {
-  while (!is_empty() && intervals_.front().last < sequence) intervals_.pop_front();
+void Backlog::add_range(LogSequence first, LogSequence last) {
+  std::erase_if(intervals_, [&](const Interval& interval) {
+    if (interval.last < first || interval.first > last) return false;
+    first = std::min(first, interval.first);
+    last = std::max(last, interval.last);
+    return true;
+  });
+  intervals_.insert(std::ranges::upper_bound(intervals_, first, {}, &Interval::first),
+                    Interval{first, last});
+}
+
+void Backlog::remove_first_interval() {
+  bitmap_count_ -= intervals_.front().members != nullptr;
+  intervals_.pop_front();
+}
+
+LogSequence Backlog::remove_below(LogSequence sequence) {
+  if (get_first_sequence() >= sequence) return 0;
+  while (!is_empty() && intervals_.front().last < sequence) remove_first_interval();
   if (!is_empty()) intervals_.front().first = std::max(intervals_.front().first, sequence);
+  return sequence;
 }
 
-void Backlog::remove_below_stream_sequence(LogSequence stream_sequence) {
-  while (!is_empty() && intervals_.front().stream_sequence < stream_sequence)
-    intervals_.pop_front();
+LogSequence Backlog::remove_below_stream_sequence(LogSequence stream_sequence) {
+  LogSequence end = 0;
+  while (!is_empty() && intervals_.front().stream_sequence < stream_sequence) {
+    end = intervals_.front().last + 1;
+    remove_first_interval();
+  }
+  return end;
 }
 
 PendingWrites::Ticket PendingWrites::add_own_write(NodeId peer_id, LogSequence sequence) {
@@ -54,11 +95,12 @@ PendingWrites::Ticket PendingWrites::add_own_write(NodeId peer_id, LogSequence s
 
 void PendingWrites::complete_own_write(NodeId peer_id, Ticket ticket, bool is_acknowledged) {
   Peer& peer = *peers_[peer_id];
-  peer.own_writes[ticket - peer.first_ticket].state =
-      is_acknowledged ? WriteState::acknowledged : WriteState::missed;
+  OwnWrite& write = peer.own_writes[ticket - peer.first_ticket];
+  if (is_acknowledged) record_delivery(peer, write.sequence, write.sequence + 1);
+  write.state = is_acknowledged ? WriteState::acknowledged : WriteState::missed;
   while (!peer.own_writes.empty() && peer.own_writes.front().state != WriteState::in_flight) {
     const auto [sequence, state] = peer.own_writes.front();
-    if (state == WriteState::missed) peer.missed_own_writes.append_interval({sequence, sequence});
+    if (state == WriteState::missed) peer.missed_own_writes.append_record(sequence);
     peer.own_writes.pop_front();
     ++peer.first_ticket;
   }
@@ -69,77 +111,126 @@ void PendingWrites::add_received_write(const ReplicatedWrite& write, LogSequence
     Stream& stream = get_stream(peer, write.stream_id);
     if (write.stream_sequence < stream.watermark) continue;
     if (stream.backlog.is_empty()) stream.stalled_tick_count = 0;
-    stream.backlog.append_interval({sequence, sequence, write.stream_sequence});
+    stream.backlog.append_record(sequence, write.stream_sequence);
   }
 }
 
-void PendingWrites::add_recovered_records(NodeId peer, LogSequence first, LogSequence last) {
-  Backlog& backlog = get_stream(peer, kRecoveredStream).backlog;
-  if (!backlog.is_empty()) {
-    first = std::min(first, backlog.get_first_sequence());
-    last = std::max(last, backlog.find_run_end());
-  }
-  backlog = {};
-  backlog.append_interval({first, last});
+void PendingWrites::rewind_records(NodeId peer_id, ReplayCause cause, LogSequence first,
+                                   LogSequence last) {
+  Peer& peer = get_peer(peer_id);
+  ++peer.rewind_count;
+  if (first > last) return;
+  (cause == ReplayCause::peer_restart ? peer.restart_backlog : peer.unknown_backlog)
+      .add_range(first, last);
+}
+
+bool PendingWrites::has_restart_backlog(NodeId peer_id) const {
+  const Peer* peer = find_peer(peer_id);
+  return peer != nullptr && !peer->restart_backlog.is_empty();
+}
+
+bool PendingWrites::has_large_backlog(NodeId peer_id) const {
+  const Peer& peer = *find_peer(peer_id);
+  return peer.missed_own_writes.is_large() || peer.restart_backlog.is_large() ||
+         peer.unknown_backlog.is_large() ||
+         std::ranges::any_of(peer.streams,
+                             [](const auto& stream) { return stream->backlog.is_large(); });
+}
+
+void PendingWrites::record_delivery(Peer& peer, LogSequence first, LogSequence end) const {
+  if (end == 0) return;
+  peer.absent_tick_count = 0;
+  if (first < expired_end_) peer.late_delivery_end = std::max(peer.late_delivery_end, end);
 }
 
 void PendingWrites::apply_watermark(StreamId stream_id, NodeId peer, LogSequence watermark) {
   Stream* stream = find_stream(peer, stream_id);
-  if (stream == nullptr || stream_id <= kRecoveredStream || watermark <= stream->watermark) return;
+  if (stream == nullptr || stream_id == kNoStream || watermark <= stream->watermark) return;
   stream->watermark = watermark;
   stream->stalled_tick_count = 0;
-  stream->backlog.remove_below_stream_sequence(watermark);
+  const LogSequence first = stream->backlog.get_first_sequence();
+  record_delivery(*peers_[peer], first, stream->backlog.remove_below_stream_sequence(watermark));
 }
 
-void PendingWrites::count_tick(NodeId peer_id, bool is_peer_up) {
-  std::erase_if(get_peer(peer_id).streams, [&](const std::unique_ptr<Stream>& stream) {
+uint64_t PendingWrites::count_tick(NodeId peer_id, bool is_peer_up) {
+  Peer& peer = get_peer(peer_id);
+  std::erase_if(peer.streams, [&](const std::unique_ptr<Stream>& stream) {
     // While the peer is down its senders cannot progress; they get the full time after it returns.
     const bool is_excused = !is_peer_up && !stream->backlog.is_empty();
     stream->stalled_tick_count = is_excused ? 0 : stream->stalled_tick_count + 1;
     return stream->backlog.is_empty() && stream->stalled_tick_count >= kStallTickCount;
   });
+  return peer.absent_tick_count = is_peer_up ? 0 : peer.absent_tick_count + 1;
 }
 
 std::optional<ReplayRange> PendingWrites::find_replay_range(NodeId peer_id) const {
   const Peer* peer = find_peer(peer_id);
   if (peer == nullptr) return std::nullopt;
-  // A restarted peer waits for these before it serves reads.
-  if (const Stream* stream = find_stream(peer_id, kRecoveredStream);
-      stream != nullptr && !stream->backlog.is_empty()) {
-    return ReplayRange{false, stream->backlog.get_first_sequence(), stream->backlog.find_run_end(),
-                       true};
-  }
-  // Own writes come next, because the other holders wait for their watermark.
-  if (const Backlog& backlog = peer->missed_own_writes; !backlog.is_empty()) {
-    return ReplayRange{true, backlog.get_first_sequence(), backlog.find_run_end()};
-  }
-  const Stream* oldest = nullptr;
+  const auto make_range = [&](ReplayCause cause, const Backlog& backlog) {
+    return ReplayRange{cause, backlog.get_first_sequence(), backlog.find_run_end(),
+                       peer->rewind_count};
+  };
+  using enum ReplayCause;
+  if (!peer->restart_backlog.is_empty()) return make_range(peer_restart, peer->restart_backlog);
+  if (!peer->missed_own_writes.is_empty()) return make_range(missed_write, peer->missed_own_writes);
+  if (!peer->unknown_backlog.is_empty()) return make_range(unknown_state, peer->unknown_backlog);
+  // One pass over the log serves all stalled streams.
+  std::vector<StreamId> stream_ids;
+  const Backlog* oldest = nullptr;
   for (const std::unique_ptr<Stream>& stream : peer->streams) {
-    if (stream->backlog.is_empty()) continue;
-    if (stream->stalled_tick_count < kStallTickCount) continue;
-    if (oldest == nullptr ||
-        stream->backlog.get_first_sequence() < oldest->backlog.get_first_sequence()) {
-      oldest = stream.get();
+    if (stream->backlog.is_empty() || stream->stalled_tick_count < kStallTickCount) continue;
+    stream_ids.push_back(stream->id);
+    if (oldest == nullptr || stream->backlog.get_first_sequence() < oldest->get_first_sequence()) {
+      oldest = &stream->backlog;
     }
   }
   if (oldest == nullptr) return std::nullopt;
-  return ReplayRange{false, oldest->backlog.get_first_sequence(), oldest->backlog.find_run_end()};
+  ReplayRange range = make_range(stalled_stream, *oldest);
+  range.stream_ids = std::move(stream_ids);
+  return range;
+}
+
+bool PendingWrites::should_replay(NodeId peer, const ReplayRange& range, LogSequence sequence,
+                                  bool is_own) const {
+  if (range.includes_all_records()) return true;
+  if (range.cause == ReplayCause::missed_write) {
+    return is_own && find_peer(peer)->missed_own_writes.contains_record(sequence);
+  }
+  return !is_own && std::ranges::any_of(range.stream_ids, [&](StreamId id) {
+    const Stream* stream = find_stream(peer, id);
+    return stream != nullptr && stream->backlog.contains_record(sequence);
+  });
 }
 
 void PendingWrites::complete_replay(NodeId peer_id, const ReplayRange& range,
                                     LogSequence end_sequence) {
   Peer& peer = get_peer(peer_id);
+  // The acknowledgement may be from a process that has lost the records since.
+  if (range.rewind_count != peer.rewind_count) return;
   const auto remove_replayed = [&](Backlog& backlog) {
-    if (backlog.get_first_sequence() >= range.first) backlog.remove_below(end_sequence);
+    const LogSequence first = backlog.get_first_sequence();
+    if (first >= range.first) record_delivery(peer, first, backlog.remove_below(end_sequence));
   };
-  remove_replayed(peer.missed_own_writes);
-  if (range.is_own) return;
-  for (const std::unique_ptr<Stream>& stream : peer.streams) remove_replayed(stream->backlog);
+  const bool includes_all = range.includes_all_records();
+  if (includes_all) {
+    remove_replayed(peer.restart_backlog);
+    remove_replayed(peer.unknown_backlog);
+  }
+  if (includes_all || range.cause == ReplayCause::missed_write) {
+    remove_replayed(peer.missed_own_writes);
+  }
+  for (const std::unique_ptr<Stream>& stream : peer.streams) {
+    if (includes_all || std::ranges::count(range.stream_ids, stream->id) != 0) {
+      remove_replayed(stream->backlog);
+    }
+  }
 }
 
 void PendingWrites::drop_backlogs(NodeId peer_id) {
   Peer& peer = get_peer(peer_id);
   peer.missed_own_writes = {};
+  peer.restart_backlog = {};
+  peer.unknown_backlog = {};
   peer.streams.clear();
 }
 
@@ -154,6 +245,8 @@ LogSequence PendingWrites::get_own_cursor(NodeId peer_id) const {
 LogSequence PendingWrites::get_cursor(NodeId peer_id) const {
   LogSequence cursor = get_own_cursor(peer_id);
   if (const Peer* peer = find_peer(peer_id)) {
+    cursor = std::min({cursor, peer->restart_backlog.get_first_sequence(),
+                       peer->unknown_backlog.get_first_sequence()});
     for (const std::unique_ptr<Stream>& stream : peer->streams) {
       cursor = std::min(cursor, stream->backlog.get_first_sequence());
     }

@@ -31,6 +31,8 @@ class RecoveryService {
   // Call once the node has cluster metadata. It waits, for a bounded time, until the reachable
   // witnesses have been heard. Errors: those of the filesystem.
   Task<Result<>> start_service();
+  // See Witness::prepare_stop().
+  Task<> prepare_stop() { return witness_.prepare_stop(); }
 
   RecoveryStatus get_status() const;
   RecoveryContext& get_context() { return context_; }

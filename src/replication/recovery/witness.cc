@@ -1,7 +1,6 @@
 #include "replication/recovery/witness.h"
 
 #include "base/logging.h"
-#include "replication/catch_up/catch_up_service.h"
 #include "replication/purge/purge_service.h"
 
 namespace widecore::replication {
@@ -13,8 +12,7 @@ constexpr size_t kIdleObservationsPerPeriod = 4;
 constexpr Duration kObservationTimeout = 2s;
 // Responses that arrive within this time of each other share one write of the state.
 constexpr Duration kSaveDelay = 5ms;
-// Longer than a write waits for its replicas.
-constexpr Duration kLongOutage = 15s;
+constexpr Duration kFinalObservationTimeout = 300ms;
 constexpr Duration kReplayWaitTimeout = 1s;
 // Longer than the delay after which the writes of a dead coordinator are replayed.
 constexpr Duration kDeliveryWaitTimeout = 5s;
@@ -44,17 +42,16 @@ Task<> Witness::run_observation_loop() {
     const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
     std::set<NodeId> peers = neighbors;
     for (const auto& core_cursors : cursors->by_core) {
-      for (const auto& [peer, cursor] : core_cursors) peers.insert(peer);
+      for (const auto& [peer, cursor] : core_cursors.cursors) peers.insert(peer);
     }
     const size_t turn_count = (peers.size() - 1) / kIdleObservationsPerPeriod + 1;
     size_t turn = period;
     for (const NodeId peer : peers) {
-      track_outage(peer, local_position.log_positions);
       const bool has_turn = turn++ % turn_count == 0;
       if (!context_.get_cluster().is_node_up(peer)) continue;
       LogPositions progress = local_position.log_positions;
       for (const auto& core_cursors : cursors->by_core) {
-        if (core_cursors.contains(peer)) progress.push_back(core_cursors.at(peer));
+        if (core_cursors.cursors.contains(peer)) progress.push_back(core_cursors.cursors.at(peer));
       }
       if (has_turn || progress != peers_[peer].idle_progress) {
         spawn(observe_in_background(peer, cursors, std::move(progress)));
@@ -66,16 +63,23 @@ Task<> Witness::run_observation_loop() {
   }
 }
 
-void Witness::track_outage(NodeId peer, const LogPositions& local_positions) {
-  PeerState& state = peers_[peer];
-  if (context_.get_cluster().is_node_up(peer)) {
-    state.down_time.reset();
-  } else if (!state.down_time) {
-    state.down_time = get_monotonic_time();
-    state.idle_progress.clear();
-    state.outage_positions.reset();
-  } else if (!state.outage_positions && get_monotonic_time() - *state.down_time >= kLongOutage) {
-    state.outage_positions = local_positions;
+Task<> Witness::prepare_stop() {
+  final_observations_.spawn(exchange_final_observations());
+  co_await final_observations_.wait_until(get_monotonic_time() + kFinalObservationTimeout);
+  co_await context_.run_on_cores(
+      [](const RecoveryCore& core) { return core.coordinator->get_catch_up().save_checkpoint(); });
+}
+
+Task<> Witness::exchange_final_observations() {
+  const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
+  const auto metadata = context_.get_metadata();
+  for (const NodeId peer : list_replica_neighbors(*metadata)) {
+    if (!context_.get_cluster().is_node_up(peer)) continue;
+    final_observations_.spawn(observe_peer(peer, cursors));
+    // Its handler first observes this node.
+    final_observations_.spawn(
+        context_.call_node(peer, DeliveryWaitRequest{.peer = metadata->get_local_node_id()},
+                           kFinalObservationTimeout));
   }
 }
 
@@ -112,12 +116,11 @@ Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors>
                                   kObservationTimeout));
   const bool has_restarted =
       last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
-  const std::optional<LogPositions> outage_positions = std::exchange(state.outage_positions, {});
   if (has_restarted) {
     state.idle_progress.clear();
-    state.replay_positions.reset();
-    state.replay_limit = outage_positions;
-    co_await rewind_cursors(peer, outage_positions);
+    state.rewound_positions.clear();
+    state.has_requested_replay = false;
+    co_await rewind_cursors(peer);
     state.rewind_time = get_monotonic_time();
   }
   context_.state.witnessed_positions[peer] = position;
@@ -125,10 +128,7 @@ Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors>
   CO_RETURN_IF_ERROR(co_await context_.save_state());
   if (cursors->capture_time <= state.rewind_time) co_return Result<>();
   co_await context_.run_on_cores([&](const RecoveryCore& core) {
-    const auto& core_cursors = cursors->by_core[get_core_id()];
-    if (const auto cursor = core_cursors.find(peer); cursor != core_cursors.end()) {
-      core.coordinator->get_catch_up().confirm_cursor(peer, cursor->second);
-    }
+    core.coordinator->get_catch_up().confirm_snapshot(peer, cursors->by_core[get_core_id()]);
   });
   co_return Result<>();
 }
@@ -136,18 +136,18 @@ Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors>
 Task<std::shared_ptr<const Witness::Cursors>> Witness::capture_cursors() {
   Cursors cursors{get_monotonic_time()};
   cursors.by_core = co_await context_.run_on_cores(
-      [](const RecoveryCore& core) { return core.coordinator->get_catch_up().list_cursors(); });
+      [](const RecoveryCore& core) { return core.coordinator->get_catch_up().capture_cursors(); });
   co_return std::make_shared<const Cursors>(std::move(cursors));
 }
 
-Task<LogPositions> Witness::rewind_cursors(NodeId peer,
-                                           std::optional<LogPositions> last_positions) {
-  co_return co_await context_.run_on_cores(
-      [&](const RecoveryCore& core) -> Task<storage::LogSequence> {
+Task<> Witness::rewind_cursors(NodeId peer) {
+  LogPositions& positions = peers_[peer].rewound_positions;
+  positions =
+      co_await context_.run_on_cores([&](const RecoveryCore& core) -> Task<storage::LogSequence> {
         co_await core.coordinator->wait_for_accepted_writes();
-        const storage::LogSequence last_sequence =
-            last_positions ? (*last_positions)[get_core_id()] : core.store->get_durable_sequence();
-        core.coordinator->get_catch_up().rewind_cursor(peer, last_sequence);
+        const storage::LogSequence last_sequence = core.store->get_durable_sequence();
+        core.coordinator->get_catch_up().rewind_cursor(
+            peer, positions.empty() ? 0 : positions[get_core_id()] + 1, last_sequence);
         co_return last_sequence;
       });
 }
@@ -170,11 +170,15 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
   const MonotonicTime deadline = get_monotonic_time() + kReplayWaitTimeout;
   PeerState& state = peers_[request.node];
-  if (!state.replay_positions) {
+  if (!state.has_requested_replay) {
     const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
-    state.replay_positions = co_await rewind_cursors(request.node, state.replay_limit);
+    co_await rewind_cursors(request.node);
+    state.has_requested_replay = true;
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_delivery(request.node, *state.replay_positions, deadline));
+  const auto is_replayed = [&](const CatchUpService& catch_up) {
+    return catch_up.is_restart_replay_complete(request.node);
+  };
+  CO_RETURN_IF_ERROR(co_await wait_on_all_cores(is_replayed, deadline));
   co_return ReplayWaitResponse{
       co_await holds_on_any_core(&CatchUpService::has_dropped_writes, request.node)};
 }
@@ -188,20 +192,23 @@ Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitReques
   std::vector<Loss> losses = context_.state.losses;
   CO_RETURN_IF_ERROR(co_await observe_peer(request.peer, co_await capture_cursors()));
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
-  CO_RETURN_IF_ERROR(co_await wait_for_delivery(request.peer, positions,
-                                                get_monotonic_time() + kDeliveryWaitTimeout));
+  const auto is_delivered = [&](const CatchUpService& catch_up) {
+    return catch_up.get_cursor(request.peer) > positions[get_core_id()];
+  };
+  CO_RETURN_IF_ERROR(
+      co_await wait_on_all_cores(is_delivered, get_monotonic_time() + kDeliveryWaitTimeout));
   if (co_await holds_on_any_core(&CatchUpService::needs_repair, request.peer)) {
     co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
   }
   co_return losses;
 }
 
-Task<Result<>> Witness::wait_for_delivery(NodeId peer, LogPositions positions,
+Task<Result<>> Witness::wait_on_all_cores(std::function<bool(const CatchUpService&)> is_delivered,
                                           MonotonicTime deadline) {
-  const auto is_replayed = [&](const RecoveryCore& core) -> uint8_t {
-    return core.coordinator->get_catch_up().get_cursor(peer) > positions[get_core_id()];
+  const auto evaluate = [&](const RecoveryCore& core) -> uint8_t {
+    return is_delivered(core.coordinator->get_catch_up());
   };
-  while (std::ranges::min(co_await context_.run_on_cores(is_replayed)) == 0) {
+  while (std::ranges::min(co_await context_.run_on_cores(evaluate)) == 0) {
     if (get_monotonic_time() >= deadline) {
       co_return make_error(ErrorCode::not_ready, "recent writes are still being replayed");
     }

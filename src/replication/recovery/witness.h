@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "replication/catch_up/catch_up_service.h"
 #include "replication/recovery/recovery_context.h"
 
 namespace widecore::replication {
@@ -15,12 +16,14 @@ class Witness {
   explicit Witness(RecoveryContext& context) : context_(context) {}
 
   void start();
+  // Call before a planned stop. It exchanges observations with the peers that are up and saves the
+  // cursors, so that the next start replays only later writes. It waits for a bounded time.
+  Task<> prepare_stop();
 
  private:
   struct Cursors {
     MonotonicTime capture_time;
-    // The catch-up cursors of each core, by peer.
-    std::vector<std::map<NodeId, storage::LogSequence>> by_core;
+    std::vector<CursorSnapshot> by_core;
   };
 
   struct PeerState {
@@ -30,35 +33,33 @@ class Witness {
     Semaphore observation_mutex{1};
     // Cursors from before this time describe an earlier process of the peer.
     MonotonicTime rewind_time = MonotonicTime::min();
-    std::optional<MonotonicTime> down_time;
-    // The local positions once the peer had been down for long: it acknowledged no later write.
-    std::optional<LogPositions> outage_positions;
-    std::optional<LogPositions> replay_limit;  // `outage_positions` at the peer's last restart.
-    // Up to where the peer's present boot waits for a replay.
-    std::optional<LogPositions> replay_positions;
+    // The local positions at the last rewind for the peer's present boot. Empty if there was none.
+    LogPositions rewound_positions;
+    bool has_requested_replay = false;
   };
 
   Task<> run_observation_loop();
-  void track_outage(NodeId peer, const LogPositions& local_positions);
+  Task<> exchange_final_observations();
   Task<> observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors,
                                LogPositions progress);
   std::optional<DiskPosition> find_witnessed_position(NodeId peer) const;
   // `cursors` are from before the call.
   Task<Result<>> observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors);
   Task<std::shared_ptr<const Cursors>> capture_cursors();
-  // Returns the last positions to be replayed.
-  Task<LogPositions> rewind_cursors(NodeId peer, std::optional<LogPositions> last_positions);
+  // Covers the records after PeerState::rewound_positions. The caller holds `observation_mutex`.
+  Task<> rewind_cursors(NodeId peer);
 
   Task<Result<FenceResponse>> handle_fence(FenceRequest request);
   Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
   Task<Result<std::vector<Loss>>> handle_delivery_wait(DeliveryWaitRequest request);
-  // Waits until `peer` has the log up to `positions`.
   // Errors: not_ready: `deadline` has expired.
-  Task<Result<>> wait_for_delivery(NodeId peer, LogPositions positions, MonotonicTime deadline);
+  Task<Result<>> wait_on_all_cores(std::function<bool(const CatchUpService&)> is_delivered,
+                                   MonotonicTime deadline);
   Task<bool> holds_on_any_core(bool (CatchUpService::*predicate)(NodeId) const, NodeId peer);
 
   RecoveryContext& context_;
   std::map<NodeId, PeerState> peers_;
+  WaitGroup final_observations_;
 };
 
 }  // namespace widecore::replication

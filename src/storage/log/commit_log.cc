@@ -13,6 +13,8 @@ constexpr size_t kMaxUnusedBatchCount = 2;
 constexpr Duration kSegmentRetryDelay = 500ms;
 // A flushed segment that stays retained for this long is part of a replica's backlog.
 constexpr Duration kRepackDelay = 5s;
+// During a backlog, segments are repacked in time to be recycled.
+constexpr Duration kRepackInterval = 100ms;
 
 // The last write of a process may have failed and still be readable. After a failed sync, a later
 // successful one does not make it durable; writing the same bytes again does.
@@ -33,7 +35,9 @@ CommitLog::CommitLog(CommitLogOptions options)
       sync_latency_(
           register_histogram("widecore_log_sync_seconds", "Duration of synced commit log writes.")),
       written_bytes_(register_counter("widecore_log_written_bytes_total",
-                                      "Bytes written to the commit log, including padding.")) {}
+                                      "Bytes written to the commit log, including padding.")),
+      record_bytes_(register_counter("widecore_log_record_bytes_total",
+                                     "Bytes of the records written to the commit log.")) {}
 
 Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
                                           absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
@@ -209,6 +213,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   }
   sync_latency_.record_value(to_microseconds(get_monotonic_time() - start_time));
   written_bytes_.increment(padded_size);
+  record_bytes_.increment(batch.size - kLogBatchHeaderSize);
   append_offset_ += padded_size;
   segment.payload_bytes += batch.size - kLogBatchHeaderSize;
   durable_sequence_ = batch.get_records().get_end_sequence() - 1;
@@ -263,14 +268,19 @@ std::optional<SegmentLocation> CommitLog::locate_record(LogSequence sequence) co
 void CommitLog::release_segments() {
   const LogSequence first_needed = std::min(flushed_sequence_ + 1, first_retained_sequence_);
   while (segments_.size() > 1 && segments_[1].first_sequence <= first_needed) {
-    retire_segment(std::move(segments_.front()));
+    LogSegment segment = std::move(segments_.front());
     segments_.pop_front();
+    retire_segment(std::move(segment));
   }
 }
 
 void CommitLog::retire_segment(LogSegment segment) {
-  const bool is_surplus = !spare_segments_.empty() && segments_.size() + spare_segments_.size() >
-                                                          options_.max_recycled_segment_count;
+  // Repacked segments are the oldest ones, and do not count.
+  const size_t limit = options_.max_recycled_segment_count;
+  const size_t allowed_count = limit - std::min(limit, spare_segments_.size() + 1);
+  const bool is_surplus =
+      !spare_segments_.empty() && segments_.size() > allowed_count &&
+      segments_[segments_.size() - allowed_count - 1].file.get_size() == options_.segment_bytes;
   if (is_surplus || segment.file.get_size() != options_.segment_bytes) {
     obsolete_segments_.push_back(std::move(segment));
   } else {
@@ -333,9 +343,18 @@ Task<> CommitLog::maintain_spare_segments() {
 // At a low write rate most of a segment is sync padding.
 Task<> CommitLog::repack_retained_segments() {
   LogSequence next_sequence = 0;  // The segments that start below it need no repacking.
+  LogSequence backlog_end = 0;    // The records below it were flushed at least kRepackDelay ago.
+  const auto has_segment_below = [this](LogSequence sequence) {
+    return segments_.size() > 1 && segments_[1].first_sequence <= sequence;
+  };
   while (true) {
+    if (!has_segment_below(backlog_end)) {
+      backlog_end = flushed_sequence_ + 1;
+      co_await sleep_for(kRepackDelay);
+      continue;
+    }
     const LogSequence end_sequence = flushed_sequence_ + 1;
-    co_await sleep_for(kRepackDelay);
+    co_await sleep_for(kRepackInterval);
     while (true) {
       const size_t index =
           std::ranges::lower_bound(segments_, next_sequence, {}, &LogSegment::first_sequence) -
@@ -348,6 +367,7 @@ Task<> CommitLog::repack_retained_segments() {
       if (size == options_.segment_bytes && segment.payload_bytes < size / 2) {
         if (const Result<> repacked = co_await repack_segment(index); !repacked) {
           log_debug("cannot repack a log segment: {}", repacked.error().message);
+          co_await sleep_for(kRepackDelay);
           break;
         }
       }

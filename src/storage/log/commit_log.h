@@ -146,6 +146,7 @@ class CommitLog {
 
   Histogram& sync_latency_;
   Counter& written_bytes_;
+  Counter& record_bytes_;
 };
 
 }  // namespace widecore::storage

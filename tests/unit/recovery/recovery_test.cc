@@ -9,6 +9,8 @@ namespace {
 
 using server::CoreServices;
 
+constexpr Bytes kReplayedWrites = "widecore_catch_up_replayed_writes_total";
+
 // Node 1 is the one whose disk fails.
 class RecoveryTest : public RepairFixture {
  protected:
@@ -43,6 +45,16 @@ class RecoveryTest : public RepairFixture {
            .deadline = get_monotonic_time() + 2s,
            .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s)});
     });
+  }
+
+  // Writes in the middle of a long outage of node 1.
+  void write_backlog(int key_count) {
+    ASSERT_OK(write_at_quorum(0, "first"));
+    simulation_.run_for(30s);
+    for (int key = 0; key < key_count; ++key) {
+      ASSERT_OK(write_at_quorum(0, fmt::format("backlog {}", key)));
+    }
+    simulation_.run_for(30s);
   }
 
   // Leaves what remains of a deletion of all rows after its tombstones were purged.
@@ -153,6 +165,67 @@ TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
       EXPECT_EQ(count_disk_losses(), 0);
     }
   }
+}
+
+TEST_F(RecoveryTest, WriteBeforeTheFirstObservationAfterAnOutageIsReplayedBeforeReads) {
+  int unobserved_rollback_count = 0;
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    const std::string key = std::to_string(attempt);
+    simulation_.isolate_machine(*machines_[1]);
+    write_backlog(100);
+    const auto snapshot = get_disk().take_snapshot();
+    simulation_.heal_network();
+    while (!write_at_level(0, key, ConsistencyLevel::all)) simulation_.run_for(5ms);
+    restore_disk(snapshot);
+    restart_and_watch_key(key);
+    unobserved_rollback_count += count_disk_losses() == 0;
+    simulation_.run_for(10s);
+  }
+  EXPECT_GT(unobserved_rollback_count, 0);
+}
+
+TEST_F(RecoveryTest, RestartedClusterServesBeforeABacklogIsReplayed) {
+  constexpr int kKeyCount = 20'000;
+  machines_[1]->cut_power();
+  write_backlog(kKeyCount);
+  ASSERT_OK(write_at_quorum(0, "recent"));
+  for (const size_t index : {0, 2}) machines_[index]->cut_power();
+  simulation_.set_link_delay(*machines_[0], *machines_[1], 40ms);
+  start_node(0);
+  restart_and_watch_key("recent");
+  EXPECT_LT(read_metric(0, kReplayedWrites), kKeyCount / 2);
+  simulation_.run_for(20s);
+  for (int key = 0; key < kKeyCount; key += 7) {
+    ASSERT_EQ(read_from_store(1, fmt::format("backlog {}", key)), row_);
+  }
+}
+
+TEST_F(RecoveryTest, RollbackDuringCatchUpLosesNoWrite) {
+  constexpr int kKeyCount = 20'000;
+  simulation_.isolate_machine(*machines_[1]);
+  write_backlog(kKeyCount);
+  simulation_.heal_network();
+  simulation_.set_link_delay(*machines_[0], *machines_[1], 100ms);
+  simulation_.run_for(4s);
+  const auto snapshot = get_disk().take_snapshot();
+  ASSERT_OK(write_at_level(0, "recent", ConsistencyLevel::all));
+  restore_disk(snapshot);
+  restart_and_watch_key("recent");
+  ASSERT_EQ(count_disk_losses(), 0);
+  EXPECT_NE(read_from_store(1, fmt::format("backlog {}", kKeyCount - 1)), row_);
+  simulation_.run_for(30s);
+  for (int key = 0; key < kKeyCount; key += 7) {
+    ASSERT_EQ(read_from_store(1, fmt::format("backlog {}", key)), row_);
+  }
+}
+
+TEST_F(RecoveryTest, PlannedRestartReplaysNoEarlierWrite) {
+  for (int key = 0; key < 300; ++key) ASSERT_OK(write_at_quorum(key % 3, std::to_string(key)));
+  simulation_.run_for(10ms);
+  machines_[1]->send_termination_signal();
+  ASSERT_TRUE(simulation_.run_until([&] { return !machines_[1]->is_running(); }, 1min));
+  restart_node(1);
+  EXPECT_EQ(read_metric(std::nullopt, kReplayedWrites), 0);
 }
 
 // Neither node 1 nor a witness has recorded a position that includes the write.

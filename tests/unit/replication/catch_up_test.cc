@@ -94,6 +94,26 @@ TEST_F(CatchUpTest, HolderDeliversWritesOfDeadCoordinator) {
   EXPECT_EQ(count_missing_keys(2), 0);
 }
 
+// Such writes have no stream, like those of a coordinator whose log queue is full.
+TEST_F(CatchUpTest, TakeoverSendsNoWriteOfAnotherStream) {
+  constexpr int kWriteCount = 3000;
+  const std::string row = make_row_write(1, 1, 10, "value");
+  for (int count = 0; count < kWriteCount; ++count) {
+    write_keys(2);
+    ByteBuffer request;
+    append_replicated_write(
+        request, {{make_partition_key("key"), row}, {.peers = {cluster.get_node_id(2)}}});
+    ASSERT_OK(cluster.simulation.run_task(cluster.get_machine(2), [&] {
+      return cluster.get_node(2).rpc_services[0]->call_raw(
+          cluster.get_node(1).rpc_services[0]->get_local_endpoint(), kWriteVerb, std::move(request),
+          get_monotonic_time() + 1s);
+    }));
+  }
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(sum_metric(kReplayedWrites), kWriteCount);
+  EXPECT_EQ(sum_metric(kPendingRecords), 0);
+}
+
 TEST_F(CatchUpTest, BacklogSurvivesFlushAndPowerLossOfAllHolders) {
   isolate_third_node();
   write_keys(1000, 2_KiB);
@@ -233,9 +253,13 @@ TEST_F(CatchUpQuotaTest, DroppedBacklogRequestsRepairAlsoAfterRestart) {
 TEST(BacklogTest, MemoryIsBoundedAndNoRecordIsForgotten) {
   Backlog backlog;
   for (LogSequence sequence = 1; sequence < 10'000'000; sequence += 2) {
-    backlog.append_interval({sequence, sequence, sequence + 5});
+    backlog.append_record(sequence, sequence + 5);
   }
   EXPECT_LT(backlog.get_interval_count(), 2500);
+  for (LogSequence sequence = 1; sequence < 10'000'000; sequence += 202) {
+    ASSERT_TRUE(backlog.contains_record(sequence));
+    ASSERT_TRUE(sequence > 2'000'000 || !backlog.contains_record(sequence + 1));
+  }
   backlog.remove_below_stream_sequence(5'000'006);
   EXPECT_THAT(backlog.get_first_sequence(),
               testing::AllOf(testing::Le(5'000'001), testing::Gt(4'990'000)));

@@ -6,6 +6,8 @@ namespace widecore::replication {
 namespace {
 
 constexpr Bytes kPendingRecords = "widecore_catch_up_pending_records";
+constexpr Bytes kReplayedWrites = "widecore_catch_up_replayed_writes_total";
+constexpr Bytes kThrottledWrites = "widecore_coordinator_throttled_writes_total";
 constexpr size_t kConcurrency = 50;
 
 class DegradedReplicaTest : public testing::Test {
@@ -83,8 +85,7 @@ TEST_F(DegradedReplicaTest, ReturningReplicaRarelyNeedsReadRepairWhileItIsBehind
   EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
   set_disk_latency(2, 20ms);
   cluster.simulation.heal_network();
-  while (cluster.read_metric(0, "widecore_catch_up_replayed_writes_total") < 500)
-    cluster.simulation.run_for(10ms);
+  while (cluster.read_metric(0, kReplayedWrites) < 500) cluster.simulation.run_for(10ms);
 
   for (size_t key = kKeyCount - 200; key < kKeyCount; ++key) {
     EXPECT_EQ(cluster.read_rows(2, std::to_string(key)).value().size(), 1);
@@ -98,6 +99,57 @@ TEST_F(DegradedReplicaTest, ReturningReplicaRarelyNeedsReadRepairWhileItIsBehind
   // Without enough other replicas it coordinates reads itself.
   cluster.get_machine(1).kill_process();
   EXPECT_EQ(cluster.read_rows(2, std::to_string(kKeyCount - 1)).value().size(), 1);
+}
+
+TEST_F(DegradedReplicaTest, SlowPeerCausesNoHedgeToAReplicaThatIsFarBehind) {
+  constexpr size_t kKeyCount = 10'000;
+  cut_off_third_node();
+  EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
+  set_disk_latency(2, 20ms);
+  cluster.simulation.heal_network();
+  while (cluster.read_metric(0, kReplayedWrites) < 500) cluster.simulation.run_for(10ms);
+
+  cluster.simulation.set_link_delay(cluster.get_machine(1), cluster.get_machine(0), 8ms);
+  for (size_t key = kKeyCount - 100; key < kKeyCount; ++key) {
+    EXPECT_EQ(cluster.read_rows(0, std::to_string(key)).value().size(), 1);
+  }
+  ASSERT_GT(cluster.read_metric(0, kPendingRecords), 1000);
+  EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_read_repairs_total"), 0);
+
+  cluster.get_machine(1).pause_process();
+  EXPECT_EQ(cluster.read_rows(0, std::to_string(kKeyCount - 1)).value().size(), 1);
+}
+
+TEST_F(DegradedReplicaTest, BulkLoadWaitsForAReplicaWhoseWritesStall) {
+  cluster.get_machine(2).spawn_task([this]() -> Task<> {
+    while (true) {
+      co_await sleep_for(200ms);
+      set_disk_latency(2, 700ms);  // Below the write timeout.
+      co_await sleep_for(10ms);
+      set_disk_latency(2, 200us);
+      co_await sleep_for(1s);
+    }
+  });
+  EXPECT_THAT(write_keys(50'000), testing::IsEmpty());
+  EXPECT_GT(cluster.read_metric(0, kThrottledWrites), 0);
+  EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_unacknowledged_replica_writes_total"), 0);
+}
+
+TEST_F(DegradedReplicaTest, FrozenReplicaDelaysEachBulkWriterAtMostOnce) {
+  EXPECT_THAT(write_keys(5000), testing::IsEmpty());
+  cluster.get_machine(2).pause_process();
+  EXPECT_THAT(write_keys(10'000), testing::IsEmpty());
+  EXPECT_LE(cluster.read_metric(0, kThrottledWrites), kConcurrency);
+}
+
+TEST_F(DegradedReplicaTest, SlowReplicaDelaysNoWriteAtAnOrdinaryRate) {
+  set_disk_latency(2, 500ms);
+  for (int round = 0; round < 200; ++round) {
+    EXPECT_THAT(write_keys(kConcurrency), testing::IsEmpty());
+    cluster.simulation.run_for(15ms);
+  }
+  EXPECT_GT(cluster.read_metric(0, kPendingRecords), 2000);
+  EXPECT_EQ(cluster.read_metric(0, kThrottledWrites), 0);
 }
 
 TEST_F(DegradedReplicaTest, SlowDiskDelaysFewCacheMissesOfAnyCoordinator) {

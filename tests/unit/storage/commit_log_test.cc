@@ -371,6 +371,24 @@ TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
   EXPECT_EQ(cursor.get_missing_record_count(), 0);
 }
 
+TEST_F(CommitLogTest, RecyclesSegmentsDuringALongBacklog) {
+  options_.retains_log_at_open = true;
+  ASSERT_OK(reopen_store());
+  std::set<std::string> segment_paths;
+  size_t early_segment_count = 0;
+  for (int round = 0; round < 60; ++round) {
+    write_records(round * 500, (round + 1) * 500);
+    ASSERT_OK(flush_memtables());
+    simulation_.run_for(500ms);
+    for (const std::string& path : disk_.list_files("/data/log")) {
+      if (path.ends_with("-65536.marker")) segment_paths.insert(path);
+    }
+    if (round == 30) early_segment_count = segment_paths.size();
+  }
+  EXPECT_GT(early_segment_count, 0);
+  EXPECT_EQ(segment_paths.size(), early_segment_count);
+}
+
 TEST_F(CommitLogTest, PowerLossDuringRepackingLosesNoRecord) {
   options_.retains_log_at_open = true;
   ASSERT_OK(reopen_store());
