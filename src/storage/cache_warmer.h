@@ -13,7 +13,7 @@ class Store;
 // Ownership: one core, until the process ends.
 class CacheWarmer {
  public:
-  CacheWarmer(Store& store, const RowCache& cache, std::string path, size_t memory_bytes)
+  CacheWarmer(Store& store, RowCache& cache, std::string path, size_t memory_bytes)
       : store_(store), cache_(cache), path_(std::move(path)), memory_bytes_(memory_bytes) {}
 
   // Loads the saved keys, and then saves the most used ones every `save_interval`. Never returns.
@@ -28,7 +28,7 @@ class CacheWarmer {
   Task<> load_partitions(ByteReader& keys);
 
   Store& store_;
-  const RowCache& cache_;
+  RowCache& cache_;
   const std::string path_;
   const size_t memory_bytes_;  // Of the store.
   Event is_loaded_;

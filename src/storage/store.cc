@@ -124,6 +124,7 @@ struct Store::Components {
   Task<> replay_batch(const LogBatch& batch);
   Task<> run_write_loop();
   Task<> run_maintenance_loop();
+  Task<> run_cache_compression_loop();
   Task<> check_disk_space();
   Task<> remove_cached_span(TokenSpan span) {
     read_path.record_removal();
@@ -274,6 +275,14 @@ Task<> Store::Components::run_maintenance_loop() {
   }
 }
 
+Task<> Store::Components::run_cache_compression_loop() {
+  while (true) {
+    // A pass visits every entry, so the interval grows with the cache.
+    co_await sleep_for(kMaintenanceInterval * (1 + budget.cache_and_index_bytes / 256_MiB));
+    co_await cache.compress_cold_partitions();
+  }
+}
+
 // Writes stop while there is still space to flush the memtables of all cores, and to compact.
 Task<> Store::Components::check_disk_space() {
   const Result<DiskSpace> space = co_await get_disk_space(options.directory);
@@ -335,6 +344,7 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
   components.register_metrics();
   spawn(SchedulingClass::write, components.run_write_loop());
   spawn(SchedulingClass::flush, components.run_maintenance_loop());
+  spawn(SchedulingClass::scan, components.run_cache_compression_loop());
   spawn(SchedulingClass::scan, components.cache_warmer.run_loop(kHotKeySaveInterval));
   co_return std::unique_ptr<Store>(new Store(components));
 }

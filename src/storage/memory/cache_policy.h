@@ -25,6 +25,8 @@ class CachePolicy {
   class Node : public ListNode {
    public:
     uint64_t hash = 0;
+    // By compression. Scores ignore the saving, because new entries do not have it yet.
+    uint32_t saved_bytes = 0;
 
    private:
     friend class CachePolicy;
@@ -55,6 +57,8 @@ class CachePolicy {
   }
 
   bool is_hot(const Node& node) const { return get_read_count(node) >= kHotReadCount; }
+
+  static bool is_in_window(const Node& node) { return node.state_.is_in_window; }
 
   void record_read(Node& node) {
     node.state_.read_count = std::min<uint8_t>(get_read_count(node) + 1, kMaxReadCount);

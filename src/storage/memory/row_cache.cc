@@ -1,5 +1,8 @@
 #include "storage/memory/row_cache.h"
 
+#include <lz4.h>
+
+#include "base/assert.h"
 #include "runtime/scheduler.h"
 
 namespace widecore::storage {
@@ -12,6 +15,9 @@ constexpr size_t kMaxBlockCount = 2048;
 // Blocks and group heads make hits faster, but take half as much memory again. Up to this size only
 // a hot partition has them.
 constexpr size_t kMaxUnsplitSize = 32_KiB;
+// Compression must save an eighth of at least this many bytes.
+constexpr size_t kMinCompressedSize = 512;
+constexpr size_t kMinSavingDivisor = 8;
 // The entry, the key and the start of the contents.
 constexpr size_t kEntryPrefetchSize = 256;
 
@@ -97,6 +103,13 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
   Entry*& entry = find_link(key);
   if (entry == nullptr) return false;
   policy_.record_read(*entry);
+  if (entry->is_compressed()) {
+    if (!policy_.is_hot(*entry)) {
+      select_from_partition(command, decompress_contents(*entry), result);
+      return true;
+    }
+    decompress_entry(entry);
+  }
   if (entry->is_unsplit() && policy_.is_hot(*entry)) [[unlikely]] {
     replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents()));
     update_size(*entry);
@@ -127,6 +140,7 @@ void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
   if (replacement == nullptr) return;
   replacement->next_in_bucket = entry->next_in_bucket;
   replacement->heads = entry->heads;
+  replacement->is_incompressible = entry->is_incompressible;
   CachePolicy::replace_node(*entry, *replacement);
   PackedPartition::destroy(std::exchange(entry, replacement));
 }
@@ -212,6 +226,7 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
 void RowCache::apply_change(const HashedKey& key, Bytes change) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return;
+  decompress_entry(entry);
   if (entry->heads.is_valid() && !entry->heads.try_splice_row(*entry, change, scratch_)) {
     store_heads(entry, entry->heads.merge_change(entry->get_contents(), change, scratch_, heads_));
   }
@@ -222,23 +237,77 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
   enforce_capacity();
 }
 
-Task<> RowCache::visit_partitions(
-    absl::FunctionRef<void(const PartitionUse&)> visit_partition) const {
-  constexpr size_t kBucketsPerStep = 128;
-  for (size_t first = 0; first < buckets_.size(); first += kBucketsPerStep) {
-    const auto step =
-        std::span(buckets_).subspan(first, std::min(kBucketsPerStep, buckets_.size() - first));
-    for (const Entry* entry : step) {
-      if (entry != nullptr) prefetch_bytes(entry, sizeof(Entry));
+Task<> RowCache::visit_links(absl::FunctionRef<bool(Entry*&)> visit_link) {
+  constexpr size_t kPrefetchDistance = 64;
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    if (const Entry* entry = buckets_[std::min(index + kPrefetchDistance, buckets_.size() - 1)]) {
+      prefetch_bytes(entry, sizeof(Entry));
     }
-    for (const Entry* entry : step) {
-      for (; entry != nullptr; entry = entry->next_in_bucket) {
-        visit_partition({entry->get_key(), policy_.get_read_count(*entry),
-                         entry->heads.get_group_component_count()});
-      }
+    bool may_yield = index % kPrefetchDistance == 0;
+    for (Entry** link = &buckets_[index]; *link != nullptr; link = &(*link)->next_in_bucket) {
+      may_yield |= visit_link(*link);
     }
-    co_await yield_if_needed();
+    if (may_yield) co_await yield_if_needed();
   }
+}
+
+Task<> RowCache::visit_partitions(absl::FunctionRef<void(const PartitionUse&)> visit_partition) {
+  co_await visit_links([&](const Entry* entry) {
+    visit_partition({entry->get_key(), policy_.get_read_count(*entry),
+                     entry->heads.get_group_component_count()});
+    return false;
+  });
+}
+
+Task<> RowCache::compress_cold_partitions() {
+  if (!std::exchange(has_evicted_, false)) co_return;
+  co_await visit_links([&](Entry*& entry) {
+    const bool is_eligible = !entry->is_compressed() && !entry->is_incompressible &&
+                             entry->get_blocks() == nullptr && !policy_.is_hot(*entry) &&
+                             !CachePolicy::is_in_window(*entry) &&
+                             entry->get_contents().size() >= kMinCompressedSize;
+    if (is_eligible) compress_entry(entry);
+    return is_eligible;
+  });
+}
+
+void RowCache::compress_entry(Entry*& entry) {
+  entry->prefetch_contents();
+  const Bytes contents = entry->get_contents();
+  scratch_.resize(contents.size() - contents.size() / kMinSavingDivisor);
+  const size_t size =
+      LZ4_compress_default(contents.data(), scratch_.data(), contents.size(), scratch_.size());
+  entry->is_incompressible = size == 0;
+  if (entry->is_incompressible) return;
+  auto* compressed =
+      PackedPartition::create<Entry>(entry->get_key(), scratch_.view().substr(0, size), nullptr);
+  compressed->saved_bytes = contents.size() - size;
+  replace_entry(entry, compressed);
+  update_size(*entry);
+}
+
+Bytes RowCache::decompress_contents(const Entry& entry) {
+  entry.prefetch_contents();
+  const Bytes compressed = entry.get_contents();
+  scratch_.resize(compressed.size() + entry.saved_bytes);
+  const int size =
+      LZ4_decompress_safe(compressed.data(), scratch_.data(), compressed.size(), scratch_.size());
+  WIDECORE_ASSERT(std::cmp_equal(size, scratch_.size()), "a cached partition has size={}, not {}",
+                  size, scratch_.size());
+  return scratch_;
+}
+
+void RowCache::decompress_entry(Entry*& entry) {
+  if (!entry->is_compressed()) return;
+  replace_entry(
+      entry, PackedPartition::create<Entry>(entry->get_key(), decompress_contents(*entry), nullptr));
+  update_size(*entry);
+}
+
+const PackedPartition* RowCache::find_partition(const HashedKey& key) {
+  Entry*& entry = find_link(key);
+  if (entry != nullptr) decompress_entry(entry);
+  return entry;
 }
 
 void RowCache::remove_partition(const HashedKey& key) {
@@ -267,6 +336,7 @@ size_t RowCache::trim_entry(CachePolicy::Node& node) {
 }
 
 void RowCache::evict_partition() {
+  has_evicted_ = true;
   destroy_entry(static_cast<Entry&>(policy_.evict_node(trim_entry)));
 }
 

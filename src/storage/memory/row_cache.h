@@ -24,7 +24,7 @@ struct HashedKey {
 // data and applies every write, so a cached header or block always equals the merge of all
 // memtables and SSTables. An absent partition is cached, as an empty one, only if it is read
 // repeatedly. Ownership: one core. A returned pointer is valid until the next call that adds or
-// changes data.
+// changes data, or until the caller suspends.
 class RowCache {
  public:
   struct PartitionUse {
@@ -60,7 +60,7 @@ class RowCache {
   bool read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
                       ByteBuffer* uncached_ranges = nullptr);
   // Returns null if the partition is not cached.
-  const PackedPartition* find_partition(const HashedKey& key) { return find_link(key); }
+  const PackedPartition* find_partition(const HashedKey& key);
 
   // Adds `block` of a partition with the encoded `header`, unless `point` is cached already. The
   // block's range includes `point`, or is empty to add only the header.
@@ -75,7 +75,11 @@ class RowCache {
   void apply_change(const HashedKey& key, Bytes change);
 
   // Yields, and may omit the partitions that are added meanwhile.
-  Task<> visit_partitions(absl::FunctionRef<void(const PartitionUse&)> visit_partition) const;
+  Task<> visit_partitions(absl::FunctionRef<void(const PartitionUse&)> visit_partition);
+
+  // If anything was evicted since the previous call, compresses the small partitions of the main
+  // queue that are not hot. A write decompresses its partition. It yields.
+  Task<> compress_cold_partitions();
 
   void remove_partition(const HashedKey& key);
   // Removes the partitions of `span`, in all tables, that were cached at the call.
@@ -99,6 +103,9 @@ class RowCache {
     Entry* next_in_bucket = nullptr;
     // If valid, they are the contents of a large partition.
     GroupHeads heads;
+    bool is_incompressible = false;
+
+    bool is_compressed() const { return saved_bytes != 0; }
   };
 
   static size_t scale_hash(uint64_t hash, size_t bound) {
@@ -111,6 +118,13 @@ class RowCache {
   const Entry* find_entry_by_hash(uint64_t hash) const;
   // `replacement` may be null. The caller then calls update_size().
   static void replace_entry(Entry*& entry, Entry* replacement);
+  // Passes the link of each entry to `visit_link`, which may replace the entry. It yields between
+  // buckets, also after each one for which `visit_link` returns true.
+  Task<> visit_links(absl::FunctionRef<bool(Entry*&)> visit_link);
+  void compress_entry(Entry*& entry);
+  // The result is in scratch_.
+  Bytes decompress_contents(const Entry& entry);
+  void decompress_entry(Entry*& entry);
   // Makes heads_ the contents of `entry` if `are_valid`, and otherwise just its header.
   void store_heads(Entry*& entry, bool are_valid);
   bool admit_absent_partition(uint64_t hash);
@@ -127,6 +141,7 @@ class RowCache {
   CachePolicy policy_;
   // The hashes of the absent partitions that were read last.
   std::array<uint32_t, 2048> absent_hash_suffixes_{};
+  bool has_evicted_ = false;
   ByteBuffer scratch_;
   ReadResult heads_;
 };

@@ -125,6 +125,46 @@ TEST_F(RowCacheTest, SplitsMediumPartitionOnlyWhenItIsHot) {
   EXPECT_NE(cache_.find_partition(key)->get_blocks(), nullptr);
 }
 
+TEST_F(RowCacheTest, CompressesColdPartitionsOnlyWhenFullAndServesThemUnchanged) {
+  Simulation simulation(1);
+  Machine& machine = simulation.add_machine({});
+  machine.start_process([]() -> Task<> { co_return; });
+  const auto compress_partitions = [&] {
+    simulation.run_task(machine, [&] { return cache_.compress_cold_partitions(); });
+  };
+  for (int index = 0; index < 500; ++index) access_partition(std::to_string(index));
+  const size_t half_full_bytes = cache_.get_memory_bytes();
+  compress_partitions();
+  EXPECT_EQ(cache_.get_memory_bytes(), half_full_bytes);
+
+  for (int index = 500; index < 1000; ++index) access_partition(std::to_string(index));
+  const size_t cached_count = cache_.get_partition_count();
+  ASSERT_LT(cached_count, 1000);
+  compress_partitions();
+  EXPECT_LT(cache_.get_memory_bytes(), kCapacity / 2);
+
+  const ByteBuffer change = encode_row(1, 1, 10);
+  ByteBuffer changed;
+  merge_partitions(std::array<Bytes, 2>{row_, change}, changed);
+  size_t hit_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    const std::string key_bytes = std::to_string(index);
+    const HashedKey key = cache_.hash_key(make_key(key_bytes));
+    ReadResult result;
+    if (!cache_.read_partition(key, {}, result)) continue;
+    ++hit_count;
+    EXPECT_EQ(result.partition.view(), row_.view());
+    const bool is_written = index % 8 == 0;
+    if (is_written) cache_.apply_change(key, change);
+    if (index % 8 == 1) EXPECT_EQ(cache_.find_partition(key)->get_contents(), row_.view());
+    for (int count = index % 8 == 2 ? CachePolicy::kMaxReadCount : 1; count > 0; --count) {
+      ASSERT_TRUE(cache_.read_partition(key, {}, result));
+      ASSERT_EQ(result.partition.view(), is_written ? changed.view() : row_.view());
+    }
+  }
+  EXPECT_EQ(hit_count, cached_count);
+}
+
 TEST_F(RowCacheTest, AppendedPartitionKeepsOnlyBlocksThatAreRead) {
   const HashedKey key = cache_.hash_key(make_key("large"));
   cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});
