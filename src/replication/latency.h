@@ -52,18 +52,24 @@ class LatencyEstimator {
 };
 
 // Notices a replica whose storage reads are slow. Its read latency does not show that, because it
-// answers checks and cache hits from memory.
+// answers checks and cache hits from memory. It ignores a short stall: the other replicas have not
+// cached this one's keys, so their extra disk reads would prolong it. See journal/cache-miss.md.
 class SlowDiskDetector {
  public:
   bool is_slow(MonotonicTime now) const { return now < avoidance_end_; }
 
-  void record_answer() { timeout_share_ -= timeout_share_ * kSampleWeight; }
+  void record_answer() {
+    timeout_share_ -= timeout_share_ * kSampleWeight;
+    if (timeout_share_ < kMaxTimeoutShare) slow_since_.reset();
+  }
   // The replica is avoided for twice as long each time that it is still slow afterwards.
   void record_timeout(MonotonicTime now) {
     if (is_slow(now)) return;
     const bool was_slow = now < avoidance_end_ + kRelapseInterval;
     timeout_share_ += (1 - timeout_share_) * kSampleWeight;
     if (timeout_share_ < kMaxTimeoutShare) return;
+    if (!slow_since_) slow_since_ = now;
+    if (now - *slow_since_ < kMinSlowDuration) return;
     avoidance_ = was_slow ? std::min(2 * avoidance_, kMaxAvoidance) : kMinAvoidance;
     avoidance_end_ = now + avoidance_;
   }
@@ -71,11 +77,13 @@ class SlowDiskDetector {
  private:
   static constexpr double kSampleWeight = 1.0 / 32;
   static constexpr double kMaxTimeoutShare = 0.2;
+  static constexpr Duration kMinSlowDuration = 50ms;
   static constexpr Duration kMinAvoidance = 5ms;
   static constexpr Duration kMaxAvoidance = 320ms;
   static constexpr Duration kRelapseInterval = 50ms;
 
   double timeout_share_ = 0;
+  std::optional<MonotonicTime> slow_since_;
   Duration avoidance_ = kMinAvoidance;
   MonotonicTime avoidance_end_;
 };

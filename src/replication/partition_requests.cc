@@ -12,8 +12,7 @@ constexpr int kMaxWriteReconnectCount = 4;
 
 // Holds a typical result without growing.
 constexpr size_t kInitialResultCapacity = 4_KiB;
-// A tracked read waits this long for its data replica before it tries others, within the hedge
-// budget. That costs reads of cold caches, so the delay is well above a disk read.
+// See RoundSettings::data_replica_timeout. It is well above a disk read.
 constexpr Duration kDataReplicaTimeout = 1500us;
 // One in this many cache misses of a key that another replica prefers loads it here, so that the
 // hottest keys are cached on all replicas.

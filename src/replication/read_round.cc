@@ -14,6 +14,9 @@ constexpr Duration kFarBehindHedgeDelay = 50ms;
 // A busier core causes timeouts itself, and reading other replicas' cold caches would add to them.
 constexpr double kMaxLoadForDiskTiming = 0.75;
 
+// A classic read takes two disk reads more, so it does not replace a read that is merely queued.
+constexpr Duration kMaxDataReplicaWait = 40ms;
+
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
 constexpr Duration kBehindPenalty = 5ms;
@@ -215,11 +218,7 @@ void ReadRound::handle_timer() {
   if (now >= deadline_) return finish_round(now);
   if (settings_.data_replica_timeout && attempts_[0].state == State::in_flight &&
       now - attempts_[0].start_time >= *settings_.data_replica_timeout) {
-    if (!std::exchange(has_data_replica_timed_out_, true) &&
-        get_foreground_load() < kMaxLoadForDiskTiming)
-      attempts_[0].target->replica->disk.record_timeout(now);
-    if (try_spend_hedge(now)) finish_round(now);
-    return;
+    return handle_data_replica_timeout(now);
   }
   for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count() && !is_finished_; ++group) {
     Attempt* spare = quorum_.get_missing_count(group) > 0 ? find_best_spare(group, now) : nullptr;
@@ -232,6 +231,21 @@ void ReadRound::handle_timer() {
     start_attempt(*spare, now);
   }
   if (!is_finished_) arm_hedge_timer(now);
+}
+
+void ReadRound::handle_data_replica_timeout(MonotonicTime now) {
+  Replica& replica = *attempts_[0].target->replica;
+  if (!std::exchange(has_data_replica_timed_out_, true) &&
+      get_foreground_load() < kMaxLoadForDiskTiming) {
+    replica.disk.record_timeout(now);
+  }
+  const Duration elapsed = now - attempts_[0].start_time;
+  const bool is_silent = !replica.is_local() &&
+                         replica.read_latency.get_silence(now) >= *settings_.data_replica_timeout;
+  if (elapsed < kMaxDataReplicaWait && !replica.disk.is_slow(now) && !is_silent) {
+    return timer_.arm_at(std::min(deadline_, now + elapsed));
+  }
+  if (try_spend_hedge(now)) finish_round(now);
 }
 
 bool ReadRound::try_spend_hedge(MonotonicTime now) {

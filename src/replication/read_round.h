@@ -13,8 +13,8 @@ struct RoundSettings {
   // If null, the round hedges after `fixed_hedge_delay`, and its latencies are not recorded.
   HedgePolicy* hedge_policy = nullptr;
   Duration fixed_hedge_delay{};
-  // If set, the plan's first replica must be among those that answer. The round fails if it takes
-  // longer than this and the hedge budget allows another attempt.
+  // If set, the plan's first replica must be among those that answer. If it takes longer than
+  // this, and is silent or has a slow disk, the round fails as the hedge budget allows.
   std::optional<Duration> data_replica_timeout;
 };
 
@@ -94,6 +94,7 @@ class ReadRound {
   void record_failure(Attempt& attempt, const Error& error);
   void arm_hedge_timer(MonotonicTime now);
   void handle_timer();
+  void handle_data_replica_timeout(MonotonicTime now);
   // Otherwise arms the timer for another try.
   bool try_spend_hedge(MonotonicTime now);
   bool is_waiting_for_silent_replica(MonotonicTime now) const;

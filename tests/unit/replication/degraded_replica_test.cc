@@ -43,6 +43,13 @@ class DegradedReplicaTest : public testing::Test {
     DiskOptions& disk = cluster.get_machine(node).get_disk().get_options();
     disk.min_latency = disk.max_latency = latency;
   }
+  void compact_stores() {
+    for (size_t node = 0; node < 3; ++node) {
+      EXPECT_OK(cluster.simulation.run_task(cluster.get_machine(node), [&] {
+        return cluster.get_node(node).stores[0]->compact_sstables();
+      }));
+    }
+  }
   void cut_off_third_node() {
     cluster.simulation.isolate_machine(cluster.get_machine(2));
     cluster.simulation.run_for(10s);
@@ -155,11 +162,7 @@ TEST_F(DegradedReplicaTest, SlowReplicaDelaysNoWriteAtAnOrdinaryRate) {
 TEST_F(DegradedReplicaTest, SlowDiskDelaysFewCacheMissesOfAnyCoordinator) {
   constexpr size_t kKeyCount = 6000;
   EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
-  for (size_t node = 0; node < 3; ++node) {
-    EXPECT_OK(cluster.simulation.run_task(cluster.get_machine(node), [&] {
-      return cluster.get_node(node).stores[0]->compact_sstables();
-    }));
-  }
+  compact_stores();
   set_disk_latency(2, 50ms);
   // All in virtual time.
   size_t delayed_count = 0;
@@ -185,6 +188,29 @@ TEST_F(DegradedReplicaTest, ReplicaPassesItsReadsOnOnlyWhileItsLogLagsBehindTheP
   EXPECT_FALSE(is_reading_locally());
   for (const size_t node : {1, 2}) set_disk_latency(node, 20ms);
   EXPECT_TRUE(is_reading_locally());
+}
+
+TEST_F(DegradedReplicaTest, ShortDiskStallCausesNoReadsOnOtherReplicas) {
+  constexpr size_t kKeyCount = 300;
+  EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
+  compact_stores();
+  for (size_t node = 0; node < 3; ++node) set_disk_latency(node, 5ms);
+  cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+    const auto read_key = [&](std::string key) -> Task<> {
+      const ReadCommand command{.key = make_partition_key(key)};
+      EXPECT_OK(co_await cluster.get_node(0).coordinators[0]->read(
+          cluster.get_replica_map(), command,
+          ReplicaCluster::make_options(ConsistencyLevel::quorum)));
+    };
+    WaitGroup readers;
+    for (size_t key = 0; key < kKeyCount; ++key) readers.spawn(read_key(std::to_string(key)));
+    co_await readers.wait();
+  });
+  double disk_read_count = 0;
+  for (size_t node = 0; node < 3; ++node) {
+    disk_read_count += cluster.read_metric(node, "widecore_sstable_disk_reads_total");
+  }
+  EXPECT_EQ(disk_read_count, kKeyCount);
 }
 
 class SmallWriteQueueTest : public DegradedReplicaTest {

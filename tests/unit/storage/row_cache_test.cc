@@ -127,7 +127,7 @@ TEST_F(RowCacheTest, SplitsMediumPartitionOnlyWhenItIsHot) {
 
 TEST_F(RowCacheTest, CompressesColdPartitionsOnlyWhenFullAndServesThemUnchanged) {
   Simulation simulation(1);
-  Machine& machine = simulation.add_machine({});
+  SimulatedMachine& machine = simulation.add_machine({});
   machine.start_process([]() -> Task<> { co_return; });
   const auto compress_partitions = [&] {
     simulation.run_task(machine, [&] { return cache_.compress_cold_partitions(); });
