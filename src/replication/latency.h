@@ -58,7 +58,14 @@ class SlowDiskDetector {
  public:
   bool is_slow(MonotonicTime now) const { return now < avoidance_end_; }
 
-  void record_answer() {
+  // A saturated disk is slow too, but it completes reads at a high rate.
+  bool is_making_progress(MonotonicTime now) const {
+    return now < last_answer_time_ + kMaxAnswerInterval;
+  }
+
+  void record_answer(MonotonicTime now, bool has_timed_out) {
+    last_answer_time_ = now;
+    if (has_timed_out) return;
     timeout_share_ -= timeout_share_ * kSampleWeight;
     if (timeout_share_ < kMaxTimeoutShare) slow_since_.reset();
   }
@@ -78,12 +85,14 @@ class SlowDiskDetector {
   static constexpr double kSampleWeight = 1.0 / 32;
   static constexpr double kMaxTimeoutShare = 0.2;
   static constexpr Duration kMinSlowDuration = 50ms;
+  static constexpr Duration kMaxAnswerInterval = 5ms;
   static constexpr Duration kMinAvoidance = 5ms;
   static constexpr Duration kMaxAvoidance = 320ms;
   static constexpr Duration kRelapseInterval = 50ms;
 
   double timeout_share_ = 0;
   std::optional<MonotonicTime> slow_since_;
+  MonotonicTime last_answer_time_;
   Duration avoidance_ = kMinAvoidance;
   MonotonicTime avoidance_end_;
 };

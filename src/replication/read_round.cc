@@ -15,7 +15,8 @@ constexpr Duration kFarBehindHedgeDelay = 50ms;
 constexpr double kMaxLoadForDiskTiming = 0.75;
 
 // A classic read takes two disk reads more, so it does not replace a read that is merely queued.
-constexpr Duration kMaxDataReplicaWait = 40ms;
+constexpr Duration kMaxStalledDiskWait = 40ms;
+constexpr Duration kMaxQueuedReadWait = 500ms;
 
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
@@ -148,9 +149,8 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
     attempt.target->replica->read_latency.record_answer(now - attempt.start_time);
     settings_.hedge_policy->record_latency(now - attempt.start_time);
   }
-  if (settings_.data_replica_timeout && &attempt == attempts_.data() &&
-      !has_data_replica_timed_out_) {
-    attempt.target->replica->disk.record_answer();
+  if (settings_.data_replica_timeout && &attempt == attempts_.data()) {
+    attempt.target->replica->disk.record_answer(now, has_data_replica_timed_out_);
   }
   quorum_.record_answer(attempt.group);
   if (quorum_.is_reached()) finish_round(now);
@@ -242,7 +242,9 @@ void ReadRound::handle_data_replica_timeout(MonotonicTime now) {
   const Duration elapsed = now - attempts_[0].start_time;
   const bool is_silent = !replica.is_local() &&
                          replica.read_latency.get_silence(now) >= *settings_.data_replica_timeout;
-  if (elapsed < kMaxDataReplicaWait && !replica.disk.is_slow(now) && !is_silent) {
+  const bool is_disk_failing = (elapsed >= kMaxStalledDiskWait || replica.disk.is_slow(now)) &&
+                               !replica.disk.is_making_progress(now);
+  if (!is_disk_failing && !is_silent && elapsed < kMaxQueuedReadWait) {
     return timer_.arm_at(std::min(deadline_, now + elapsed));
   }
   if (try_spend_hedge(now)) finish_round(now);
