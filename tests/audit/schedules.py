@@ -184,6 +184,31 @@ def roll_back_disk(context: Context) -> None:
     context.start_node(node)
 
 
+def roll_back_disk_during_replay(context: Context) -> None:
+    node, witness, absent = context.draw_members()
+    node.kill_process()
+    copy = shutil.copytree(node.data_directory, node.directory / "data.copy")
+    sleep_between(18, 40)
+    context.start_node(node)
+    with context.isolate_node(absent):
+        if random.random() < 0.5:
+            sleep_between(0, 1)
+            shutil.rmtree(copy)
+            copy = copy_data_directory(node)
+        sleep_between(0.1, 1)
+        node.kill_process()
+    replace_data_directory(node, copy)
+    context.start_node(node)
+    with context.isolate_node(witness):
+        sleep_between(5, 6)
+
+
+def restart_nodes_safely(context: Context) -> None:
+    for node in context.draw_members():
+        context.cluster.stop_node_safely(node)
+        context.start_node(node)
+
+
 def upgrade_one_node(context: Context) -> None:
     node = next(iter(context.old_binaries), context.draw_members()[0])
     context.cluster.stop_node_safely(node)
@@ -252,6 +277,7 @@ PROCESS_FAULTS: list[Fault] = [
     crash_repeatedly,
     rotate_isolation,
     restart_cluster_with_backlog,
+    restart_nodes_safely,
     pause_nodes,
     crash_during_replay,
     block_single_links,
@@ -260,7 +286,7 @@ PROCESS_FAULTS: list[Fault] = [
 MIXED_VERSION_FAULTS = [rotate_isolation, restart_cluster_with_backlog, empty_disk]
 SCHEDULES: dict[str, list[Fault]] = {
     "processes": PROCESS_FAULTS,
-    "disks": [empty_disk, roll_back_disk, corrupt_files],
+    "disks": [empty_disk, roll_back_disk, roll_back_disk_during_replay, corrupt_files],
     "topology": [join_and_decommission, join_and_remove, replace_node],
     "upgrade": [*[upgrade_one_node, *MIXED_VERSION_FAULTS] * 2, upgrade_one_node],
 }
