@@ -6,6 +6,7 @@ ports. Every machine runs the same phases, with its own index; those after --ser
 
 start:   starts a node of each layout.
 load:    fills the table of each layout.
+settle:  waits until the backlogs of the load have drained.
 measure: runs each of --steps, from --start-time.
 replace: runs one step, in which the last server freezes and then returns with an empty disk.
 stop:    kills the nodes.
@@ -20,6 +21,8 @@ import signal
 import subprocess
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -83,12 +86,27 @@ class Machine:
     def read_metrics(self) -> dict[str, float]:
         return fetch_metrics(self.members[self.rank], self.layout.get_port("http"))
 
-    def wait_until_all_serve(self) -> None:
+    def wait_for_metric(self, name: str, is_expected: Callable[[float], bool]) -> None:
         deadline = time.time() + WAIT_TIMEOUT_S
-        while self.read_metrics().get("widecore_nodes_serving") != len(self.members):
+        while (value := self.read_metrics().get(name)) is None or not is_expected(value):
             if time.time() > deadline:
-                raise TimeoutError((self.directory / "widecore.log").read_text()[-500:])
+                raise TimeoutError(f"{name}={value} in layout {self.layout.index}")
             time.sleep(0.2)
+
+    def run_untimed_phase(self) -> None:
+        match self.options.phase, self.is_server:
+            case "start", True:
+                self.start_server()
+                self.wait_for_metric(
+                    "widecore_nodes_serving", lambda count: count == len(self.members)
+                )
+            case "load", False:
+                self.run_benchmark("--load-part", str(self.rank), str(self.client_count))
+            case "settle", True:
+                self.wait_for_metric("widecore_catch_up_pending_records", lambda count: count == 0)
+                self.wait_for_metric("widecore_compaction_backlog_ratio", lambda ratio: ratio <= 1)
+            case "stop", True:
+                self.send_signal(signal.SIGKILL)
 
     def run_benchmark(self, *flags: str) -> str:
         command = [
@@ -191,12 +209,14 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("phase", choices=("start", "load", "measure", "replace", "stop", "report"))
+    parser.add_argument(
+        "phase", choices=("start", "load", "settle", "measure", "replace", "stop", "report")
+    )
     parser.add_argument("--binary", default="build/release/bin/widecore")
     parser.add_argument("--servers", nargs="+", help="addresses")
     parser.add_argument("--client-count", type=int, help="a multiple of the number of clusters")
     parser.add_argument("--index", type=int)
-    parser.add_argument("--layouts", nargs="+", help="each is NODE_COUNT[,SETTING=VALUE...]")
+    parser.add_argument("--layouts", nargs="+", help="each is SIZE[,SETTING=VALUE...]")
     parser.add_argument("--settings", nargs="+", default=[], help="SETTING=VALUE, for all layouts")
     parser.add_argument("--users-per-node", type=int, default=45833)
     parser.add_argument("--directory", type=Path, help="for the data and the logs")
@@ -219,16 +239,9 @@ def main() -> None:
         machines.append(Machine(options, Layout(index, int(node_count), settings)))
     if options.phase in ("measure", "replace"):
         run_steps(options, machines)
-    for machine in machines:
-        if options.phase == "start" and machine.is_server:
-            machine.start_server()
-        elif options.phase == "stop" and machine.is_server:
-            machine.send_signal(signal.SIGKILL)
-        elif options.phase == "load" and not machine.is_server:
-            machine.run_benchmark("--load-part", str(machine.rank), str(machine.client_count))
-    for machine in machines:
-        if options.phase == "start" and machine.is_server:
-            machine.wait_until_all_serve()
+        return
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(Machine.run_untimed_phase, machines))
 
 
 if __name__ == "__main__":
