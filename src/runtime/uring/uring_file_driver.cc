@@ -16,8 +16,6 @@
 namespace widecore {
 namespace {
 
-constexpr uint32_t kMinSectorBytes = 512;
-
 SystemResult<> check_call(int result) {
   if (result < 0) return std::unexpected(errno);
   return {};
@@ -82,16 +80,13 @@ SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::
           path);
     }
   }
-  struct statx status{};
-  RETURN_IF_ERROR(check_call(statx(descriptor.get(), "", AT_EMPTY_PATH,
-                                   STATX_TYPE | STATX_SIZE | STATX_DIOALIGN, &status)));
-  if (S_ISDIR(status.stx_mode)) return std::unexpected(EISDIR);
+  struct stat status{};
+  RETURN_IF_ERROR(check_call(fstat(descriptor.get(), &status)));
+  if (S_ISDIR(status.st_mode)) return std::unexpected(EISDIR);
   auto file = std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor));
-  file->size_bytes = status.stx_size;
-  if ((status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0) {
-    file->alignment =
-        std::max({status.stx_dio_offset_align, status.stx_dio_mem_align, kMinSectorBytes});
-  }
+  file->size_bytes = status.st_size;
+  // A device that accepts 512-byte sectors usually emulates them, and reads whole pages faster.
+  file->alignment = kDiskAlignment;
   return file;
 }
 
