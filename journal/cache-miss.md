@@ -76,3 +76,52 @@ A small partition is merged once, in one step. An unknown key is answered withou
 
 A write of one row to a cached partition is spliced into place instead of merged, which leaves 1.3 to
 1.4 us for each write in `store_benchmark`, with about half of them cached. The splice was not timed by itself.
+
+## What really stopped `bid-lookup` at 17,000 per core
+
+The profile said "disk": syncs took over 1 ms while 30% of the CPU was idle. The guess was the device's
+limit, and it was wrong. The device did 21,000 reads/s of 100,000.
+
+Runs of different builds were too noisy to compare, so a temporary build read its settings from shared memory, and
+one long run switched between them every 2 s in random order. Quarter scale, 15,000 operations/s per core,
+on a busy host whose disk gave 45,000 reads/s; three periods for each row:
+
+| One change | Late reads, % | Disk reads per lookup |
+|---|---|---|
+| None | 11.2 | 0.327 |
+| Reads aligned to 4 KiB | 10.0 | 0.332 |
+| Syncs every 1.5 ms; every 3 ms | 10.7; 11.4 | 0.331; 0.336 |
+| Background I/O in flight limited to 128 KiB; 64 KiB | 10.9; 5.7 | 0.331; 0.309 |
+| **Data replica timeout of 20 ms instead of 1.5** | **0.2** | **0.235** |
+
+A read that waited 1.5 ms for the disk was repeated as a classic read. The other replicas have not cached its
+key, so that is two more disk reads, and the hedge budget of 10% of all reads is 40% of the misses. Ten such
+timeouts also marked the disk as slow, which sent its hits to cold caches. Any stall of a few milliseconds
+started the cycle, and it sustained itself. The hedge could not have met a 2 ms budget anyway.
+
+Now a disk is slow only after 50 ms of timeouts, and a read leaves its data replica only if that is silent, or its
+disk completes almost nothing. A first version without the last condition still hedged 1,000 reads/s per core on a
+saturated disk.
+
+## What remains, on a quiet machine
+
+Full scale, with that timeout off, by the same method: four periods of 2 s for each cell at 29,000 operations/s per
+core, and three at 35,000. Cells are the late reads in percent, overall and in the median second. The
+reference has aligned reads, syncs on common ticks of 2 ms, and 128 KiB of background I/O.
+
+| One change | 29,000 | 35,000 | Decision |
+|---|---|---|---|
+| Reference | 0.34, 0.24 | 1.09, 0.41 | |
+| Reads aligned to 512 bytes | 0.52, 0.71 | 1.09, 0.83 | 4 KiB: `fio` gets 103,000 reads/s of 6.5 KiB at 512-byte offsets, but 144,000 of 8 KiB and 127,000 of 12 KiB |
+| No sync interval | 1.09, 1.37 | 1.80, 1.59 | An interval; see [commit-log.md](commit-log.md) |
+| Syncs every 1 ms | 0.89, 0.80 | 0.31, 0.26 | |
+| Syncs every 4 ms | 0.24, 0.17 | 1.47, 0.31 | |
+| No common ticks, which were meant to merge the cores' cache flushes | 1.77, 0.65 | 0.24, 0.22 | No ticks |
+| 256 KiB of background I/O | 0.93, 0.42 | 0.44, 0.50 | It stays at 256 KiB |
+| 64 KiB of background I/O | 0.53, 0.27 | 0.47, 0.33 | No: compaction got 60% of the rate that it needs |
+| A pause of 200 us after each background request | 0.56, 0.67 | 1.00, 1.05 | No |
+| No disk batching | 0.32, 0.24 | 2.68, 2.06 | It stays |
+
+At 40,000 per core 2.5 to 11% were late. By `fio`'s figures the device was then 83% busy: 34% with 46,000 lookups/s, 34% with
+the rolling merge, which read and wrote 65 MB/s for each core, and 15% with syncs. The resident runs therefore
+got 28% of the store's memory instead of 20%. By calculation that saves 29% of the merge for 6% more lookups.

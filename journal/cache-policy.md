@@ -84,3 +84,19 @@ That is no clear result, and it exposed the short epochs above, which only the r
 also too short for the block cache's main cost: at this rate the rolling merge rewrites all blocks in
 about two minutes, and a marginal key is read six times in that period. Each block hit also pays the
 8 us of user time of a miss, against 1.5 us for a row hit, which rules out the target for cached data.
+
+## Compressing cold partitions
+
+A row with 72 bytes of value takes 118 in the cache. A denser encoding was rejected above because every hit would pay for
+it. But most of the cache's bytes serve few hits, so a background task now compresses those with LZ4, and hot
+partitions stay as they are. Compressing at insertion was rejected on paper: it costs 6 us, and most entries
+never leave the window. Scores ignore the saving, or a new entry would compete against smaller incumbents.
+
+| Without, with | Cached partitions | Disk reads per lookup |
+|---|---|---|
+| 64 MiB per core, one run each | 6,056, 7,681 | |
+| Full scale at 23,000 operations/s per core, in this order, 40 s apart | | 0.238, 0.210 |
+
+Part of the second gain may be the policy still learning. The values are incompressible, so this is the least gain.
+It costs 3% of a core at 17,000 operations/s, two thirds of it to compress again after writes. A cache that
+is not full does none of this.

@@ -15,7 +15,7 @@ struct StoreOptions {
   // The shares of `memory_bytes` for memtables and for the newest runs. The row cache gets what
   // these and the indexes leave.
   double memtable_fraction = 0.08;
-  double resident_run_fraction = 0.2;
+  double resident_run_fraction = 0.28;
   // A multiple of `log_alignment`, and the limit of a mutation's size. 0 selects
   // memory_bytes / 64, within 64 KiB and 32 MiB.
   size_t log_segment_bytes = 0;
