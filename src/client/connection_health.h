@@ -13,7 +13,10 @@ class ConnectionHealth {
   bool is_avoided(MonotonicTime now) const { return now < avoidance_end_; }
 
   // The node refused a request that another node may accept.
-  void record_refusal(MonotonicTime now) { avoidance_end_ = now + kAvoidanceDuration; }
+  void record_refusal(MonotonicTime now) {
+    avoidance_end_ = refusal_end_ = now + kAvoidanceDuration;
+  }
+  bool has_refused(MonotonicTime now) const { return now < refusal_end_; }
 
   // A single pause of the node or the client does not move its load to the other replicas. After
   // an avoidance, one late read among the next few renews it.
@@ -36,6 +39,7 @@ class ConnectionHealth {
   double late_share_ = 0;
   std::optional<MonotonicTime> slow_since_;
   MonotonicTime avoidance_end_;
+  MonotonicTime refusal_end_;
 };
 
 }  // namespace widecore::client

@@ -202,7 +202,13 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
     return connection->get_silence_duration(now) < max_silence &&
            !(options_.min_hedge_delay && connection->get_health().is_avoided(now));
   };
-  std::ranges::rotate(route, std::ranges::find_if(route, is_healthy));
+  auto first = std::ranges::find_if(route, is_healthy);
+  if (first == route.end()) {
+    // A slow node is better than a draining one, which may close its connection at any time.
+    first = std::ranges::find_if(
+        route, [&](const auto& connection) { return !connection->get_health().has_refused(now); });
+  }
+  std::ranges::rotate(route, first);
   if (route.size() == kMaxRouteSize && !is_healthy(route[1])) std::swap(route[1], route[2]);
   return route;
 }

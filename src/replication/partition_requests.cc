@@ -1,6 +1,7 @@
 #include "replication/partition_requests.h"
 
 #include "replication/forwarding.h"
+#include "replication/hot_keys/tie_breaker.h"
 #include "replication/read_repair.h"
 #include "replication/write_round.h"
 
@@ -244,12 +245,18 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
     } else {
       context.metrics.classic_reads.increment();
     }
-    if (answers.has_mismatch) [[unlikely]] {
+    const ByteBuffer* data = answers.has_mismatch ? nullptr : answers.data;
+    // Every replica caches a hot partition, and many reads overlap each of its writes.
+    if (data == nullptr && context.hot_keys.is_hot(key) &&
+        can_track_read(context, replica_map, plan, command, options.consistency)) [[unlikely]] {
+      data = co_await break_tie(context, plan, round, request, options.deadline);
+    }
+    if (data == nullptr) [[unlikely]] {
       MismatchResolver resolver(context, plan, command, options, start);
       co_return co_await resolver.resolve_answers(round, local_result);
     }
-    if (answers.data->empty()) co_return local_result;
-    co_return deserialize<ReadResult>(*answers.data);
+    if (data->empty()) co_return local_result;
+    co_return deserialize<ReadResult>(*data);
   }
 }
 

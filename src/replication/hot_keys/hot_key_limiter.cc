@@ -6,7 +6,7 @@ namespace widecore::replication {
 namespace {
 
 // Below this load a core sends smaller batches, so rejections alone could reach a lower target.
-constexpr double kReadTargetLoad = 0.85;
+constexpr double kReadTargetLoad = 0.8;
 // Writes also need time for flushes and compaction.
 constexpr double kWriteTargetLoad = 0.65;
 // The rate changes once in each step, which is as long as a measurement of the load.

@@ -9,7 +9,7 @@ constexpr uint32_t kMeanSampleInterval = 16;
 constexpr Duration kWindow = 250ms;
 constexpr size_t kMaxHotKeyCount = 4;
 // A key is examined after each this many samples, since a core cannot queue a window's requests.
-constexpr uint32_t kPromotionSampleCount = 64;
+constexpr uint32_t kPromotionSampleCount = 32;
 // Spreading divides a key's rate between its replicas, and it must then stay hot.
 constexpr double kHotRateHysteresis = 0.25;
 
@@ -63,14 +63,17 @@ void HotKeyMonitor::sample_request(const PartitionKey& key, bool is_write) {
   if (index == kCandidateCount) {
     index = std::ranges::min_element(weights_) - weights_.begin();
     tokens_[index] = key.token;
-    candidates_[index] = {key.table_id, std::string(key.bytes)};
+    candidates_[index] = {.table_id = key.table_id,
+                          .key = std::string(key.bytes),
+                          .interval_start = get_cached_time(),
+                          .interval_first_sample = sample_count_};
   }
   ++sample_count_;
   ++weights_[index];
   Candidate& candidate = candidates_[index];
   ++(is_write ? candidate.write_count : candidate.read_count);
   const uint32_t key_sample_count = candidate.read_count + candidate.write_count;
-  if (key_sample_count % kPromotionSampleCount == 0) promote_key(key, key_sample_count);
+  if (key_sample_count % kPromotionSampleCount == 0) promote_key(key, candidate);
 }
 
 double HotKeyMonitor::compute_rate(uint32_t sample_count) const {
@@ -83,9 +86,14 @@ bool HotKeyMonitor::is_dominant(double key_rate) const {
   return key_rate >= kMinDominantShare * core_rate && core_rate - key_rate >= kMinProtectedRate;
 }
 
-void HotKeyMonitor::promote_key(const PartitionKey& key, uint32_t key_sample_count) {
-  const double rate = compute_rate(key_sample_count);
-  if (rate < hot_key_rate_) return;
+void HotKeyMonitor::promote_key(const PartitionKey& key, Candidate& candidate) {
+  const MonotonicTime now = get_cached_time();
+  const Duration interval = now - std::exchange(candidate.interval_start, now);
+  const uint32_t interval_sample_count =
+      sample_count_ - std::exchange(candidate.interval_first_sample, sample_count_);
+  if (kPromotionSampleCount * kMeanSampleInterval <
+      hot_key_rate_ * to_seconds(std::max<Duration>(interval, 1ms)))
+    return;
   HotKey* hot_key = find_hot_key(key.table_id, key.token);
   if (hot_key == nullptr) {
     // The window's end keeps the hottest ones.
@@ -93,7 +101,10 @@ void HotKeyMonitor::promote_key(const PartitionKey& key, uint32_t key_sample_cou
     hot_key = &hot_keys_.emplace_back(key.table_id, key.token);
   }
   // One sample of another key early in a window would pass for a high rate.
-  hot_key->is_dominant |= is_dominant(rate) && sample_count_ - key_sample_count >= 4;
+  const uint32_t other_sample_count = sample_count_ - candidate.read_count - candidate.write_count;
+  hot_key->is_dominant |= kPromotionSampleCount >= kMinDominantShare * interval_sample_count &&
+                          other_sample_count >= 4 &&
+                          compute_rate(other_sample_count) >= kMinProtectedRate;
 }
 
 void HotKeyMonitor::close_window() {

@@ -68,6 +68,9 @@ class HotKeyMonitor {
     // The samples since the key entered the sketch: a lower bound.
     uint32_t read_count = 0;
     uint32_t write_count = 0;
+    // When the key was last examined or entered the sketch, and the core's sample count then.
+    MonotonicTime interval_start;
+    uint32_t interval_first_sample = 0;
   };
 
   struct HotKey {
@@ -87,7 +90,7 @@ class HotKeyMonitor {
   Verdict admit_request(HotKey& hot_key, bool is_write);
   bool should_reject(const HotKey& hot_key, bool is_write) const;
   void sample_request(const PartitionKey& key, bool is_write);
-  void promote_key(const PartitionKey& key, uint32_t key_sample_count);
+  void promote_key(const PartitionKey& key, Candidate& candidate);
   void close_window();
   double compute_rate(uint32_t sample_count) const;
   bool is_dominant(double key_rate) const;

@@ -38,7 +38,9 @@ TEST_F(ConnectionHealthTest, AvoidsSlowConnectionWithFewProbesUntilItRecovers) {
 
 TEST_F(ConnectionHealthTest, RefusalAvoidsConnectionForOneSecond) {
   health.record_refusal(now);
+  EXPECT_TRUE(health.has_refused(now));
   EXPECT_EQ(offer_reads(1500, 0), 500);
+  EXPECT_FALSE(health.has_refused(now));
 }
 
 }  // namespace

@@ -65,6 +65,22 @@ TEST(HotKeyMonitorTest, FindsDominantKeyBeforeItsFirstWindowEnds) {
   });
 }
 
+TEST(HotKeyMonitorTest, FindsFloodThatStartsLateInAWindow) {
+  run_in_simulation([]() -> Task<> {
+    HotKeyMonitor monitor(4000);
+    monitor.set_overload_probe([] { return true; });
+    for (int index = 0; index < 10'000; ++index) {
+      monitor.classify_request(make_partition_key(std::to_string(index)), false);
+    }
+    co_await sleep_for(240ms);
+    int admitted_count = 0;
+    while (monitor.classify_request(make_partition_key(kViralKey), true) != rejected) {
+      ++admitted_count;
+    }
+    EXPECT_LT(admitted_count, 700);
+  });
+}
+
 TEST(HotKeyMonitorTest, UnfinishedWritesOfDominantKeyLimitOnlyItsWrites) {
   run_in_simulation([]() -> Task<> {
     HotKeyMonitor monitor(4000);
@@ -118,7 +134,7 @@ TEST_F(HotKeyLimiterTest, KeepsIdleTimeFromARejectionUntilTheExcessEnds) {
   EXPECT_EQ(count_admissions(140), 140'000);
   limiter.record_request(/*is_write=*/false, /*is_rejected=*/true, load, now);
   count_admissions(400);
-  EXPECT_NEAR(count_admissions(400), 107'000, 7000);
+  EXPECT_NEAR(count_admissions(400), 95'000, 7000);
   EXPECT_NEAR(count_admissions(400, /*is_write=*/true), 60'000, 5000);
   count_admissions(60);
   EXPECT_EQ(count_admissions(140), 140'000);
@@ -169,6 +185,54 @@ TEST_P(ReadCoalescerTest, SharedReadsAreFreshAndMatchTheirOwnCommand) {
   };
   cluster.simulation.run_task(cluster.get_machine(0), [&] { return run_on_all_cores(run_reads); });
   EXPECT_GT(cluster.read_metric(0, "widecore_coordinator_coalesced_reads_total"), kReadCount / 2);
+}
+
+TEST(TieBreakerTest, HotReadsAreMonotonicAndDoNotWaitForTheSyncOfAWrite) {
+  ReplicaCluster cluster({{1}, {1}, {1}});
+  for (size_t node = 0; node < 3; ++node) {
+    DiskOptions& disk = cluster.get_machine(node).get_disk().get_options();
+    disk.min_latency = 3ms;
+    disk.max_latency = 15ms;
+  }
+  int64_t min_value = 0;  // The highest that was acknowledged or read.
+  const auto write_value = [&](int64_t value) -> Task<> {
+    const std::string row = make_row_write(1, 1, value, std::to_string(value));
+    EXPECT_OK(co_await cluster.get_node(0).coordinators[0]->write(
+        cluster.get_replica_map(), {make_partition_key(kViralKey), row},
+        ReplicaCluster::make_options(ConsistencyLevel::quorum)));
+    min_value = std::max(min_value, value);
+  };
+  cluster.simulation.run_task(cluster.get_machine(0), [&] { return write_value(1); });
+  cluster.get_machine(0).spawn_task([&]() -> Task<> {
+    for (int64_t value = 2;; ++value) {
+      co_await write_value(value);
+      co_await sleep_for(30ms);
+    }
+  });
+  int late_count = 0;
+  const auto check_read = [&]() -> Task<> {
+    const int64_t expected_min_value = min_value;
+    const MonotonicTime start_time = get_monotonic_time();
+    const ReadCommand command{make_partition_key(kViralKey), {}, kDefaultByteLimit, kNow};
+    CO_ASSERT_OK_AND_ASSIGN(const ReadResult result,
+                            co_await cluster.get_node(0).coordinators[0]->read(
+                                cluster.get_replica_map(), command,
+                                ReplicaCluster::make_options(ConsistencyLevel::quorum)));
+    const int64_t value = std::stoll(list_row_values({}, result).at(0));
+    EXPECT_GE(value, expected_min_value);
+    min_value = std::max(min_value, value);
+    late_count += get_monotonic_time() - start_time > 2ms;
+  };
+  cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+    WaitGroup reads;
+    for (int index = 0; index < 30'000; ++index) {
+      if (index == 10'000) late_count = 0;  // By now the key is hot, and cached everywhere.
+      reads.spawn(check_read());
+      co_await sleep_for(50us);
+    }
+    co_await reads.wait();
+  });
+  EXPECT_EQ(late_count, 0);
 }
 
 }  // namespace
