@@ -27,37 +27,59 @@ bool has_whole_partition(const Slice& slice, std::span<const ReadResult* const> 
          std::ranges::none_of(versions, &ReadResult::has_more);
 }
 
+// Whether reconciliation ended `result` before a limit of `command` did.
+bool is_short_read(const ReadCommand& command, const ReadResult& result) {
+  return result.has_more && result.live_row_count < command.slice.row_limit &&
+         result.partition.size() < command.byte_limit;
+}
+
 }  // namespace
 
 Task<Result<ReadResult>> MismatchResolver::resolve_answers(const ReadRound& first_round,
                                                            const ReadResult& local_result) {
   context_.metrics.read_mismatches.increment();
   CO_ASSIGN_OR_RETURN(ReplicaResults results, decode_answers(first_round, local_result));
-  ReadRequest request{command_};
   while (true) {
-    const std::vector<const ReadResult*> versions = list_versions(results);
-    co_await yield_if_needed();
-    ReadResult reconciled = reconcile_results(command_, request.command.slice, versions);
-    // If one replica deleted all that another returned, continuing with the same limits could
-    // advance by a single row per round.
-    if (reconciled.live_row_count == 0 && reconciled.has_more &&
-        widen_slice(request.command.slice, versions)) {
-      context_.metrics.short_read_retries.increment();
-    } else if (!options_.has_blocking_read_repair) {
+    CO_ASSIGN_OR_RETURN(Attempt attempt, co_await complete_short_read(std::move(results)));
+    if (!options_.has_blocking_read_repair) {
+      ReadResult reconciled = copy_result(attempt.reconciled);
       if (Semaphore::Permit permit = context_.background_read_repair_slots.try_acquire()) {
         ByteBuffer encoded_command;
-        append_read_command(encoded_command, request.command);
+        append_read_command(encoded_command, command_);
         spawn(repair_in_background(context_, plan_, std::move(encoded_command), options_, start_,
-                                   copy_result(reconciled), std::move(results), std::move(permit)));
+                                   std::move(attempt), std::move(permit)));
       }
       co_return reconciled;
-    } else {
-      CO_RETURN_IF_ERROR(co_await repair_result(reconciled, results, request.command.slice));
-      // A replica that was counted may have lost its copy since.
-      if (std::exchange(start_.fence_count, context_.fence_count) == context_.fence_count) {
-        co_return reconciled;
-      }
     }
+    CO_RETURN_IF_ERROR(co_await repair_result(attempt.reconciled, attempt.results, attempt.slice));
+    // A replica that was counted may have lost its copy since.
+    if (std::exchange(start_.fence_count, context_.fence_count) == context_.fence_count) {
+      co_return std::move(attempt.reconciled);
+    }
+    CO_ASSIGN_OR_RETURN(results,
+                        co_await read_replicas({command_}, {kReadVerb, &context_.hedge_policy}));
+  }
+}
+
+// If the caller continued after a short result, it would combine two states of the partition and
+// could return a part of a batch. So each repetition starts at the beginning of the slice.
+Task<Result<MismatchResolver::Attempt>> MismatchResolver::complete_short_read(
+    ReplicaResults results) {
+  ReadRequest request{command_};
+  std::optional<Attempt> longest;
+  while (true) {
+    Attempt attempt{request.command.slice, std::exchange(results, {})};
+    const std::vector<const ReadResult*> versions = list_versions(attempt.results);
+    co_await yield_if_needed();
+    attempt.reconciled = reconcile_results(command_, attempt.slice, versions);
+    if (!is_short_read(command_, attempt.reconciled)) co_return attempt;
+    const bool is_widened = widen_slice(request.command.slice, versions);
+    // Without grouping, the byte limit may end a read of a large partition earlier than before.
+    if (!longest || attempt.reconciled.live_row_count >= longest->reconciled.live_row_count) {
+      longest = std::move(attempt);
+    }
+    if (!is_widened) co_return std::move(*longest);
+    context_.metrics.short_read_retries.increment();
     CO_ASSIGN_OR_RETURN(results,
                         co_await read_replicas(request, {kReadVerb, &context_.hedge_policy}));
   }
@@ -92,14 +114,14 @@ Result<MismatchResolver::ReplicaResults> MismatchResolver::decode_answers(
 
 Task<> MismatchResolver::repair_in_background(CoordinatorContext& context, ReplicaPlan plan,
                                               ByteBuffer encoded_command, RequestOptions options,
-                                              ReadStart start, ReadResult reconciled,
-                                              ReplicaResults results,
+                                              ReadStart start, Attempt attempt,
                                               Semaphore::Permit /*permit*/) {
   ByteReader reader(encoded_command);
   const ReadCommand command = read_read_command(reader);
   options.trace = nullptr;
   MismatchResolver resolver(context, plan, command, options, start);
-  std::ignore = co_await resolver.repair_result(reconciled, results, command.slice);
+  attempt.slice.ranges = command.slice.ranges;
+  std::ignore = co_await resolver.repair_result(attempt.reconciled, attempt.results, attempt.slice);
 }
 
 // A slice may hold only some rows of a write, which must not reach a replica without the others.
@@ -108,7 +130,7 @@ Task<Result<>> MismatchResolver::repair_result(ReadResult& reconciled,
   const ByteBuffer required = get_required_data(reconciled.partition);
   const Differences differences = co_await compute_differences(required, results);
   if (std::ranges::all_of(differences, &ByteBuffer::empty)) co_return {};
-  if (!has_whole_partition(slice, list_versions(results))) {
+  if (reconciled.has_more || !has_whole_partition(command_.slice, list_versions(results))) {
     // Most mismatches are writes in flight, which need no repair once they are synced.
     ReadRequest request{.command = command_, .mode = ReadMode::after_sync};
     request.command.slice = slice;

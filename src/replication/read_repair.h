@@ -33,15 +33,23 @@ class MismatchResolver {
   using ReplicaResults = std::vector<std::optional<ReadResult>>;
   // What each of those results lacks, as an encoded partition, or no bytes.
   using Differences = std::vector<ByteBuffer>;
+  // The results of one round, which read `slice`, and their merge under the command's own limits.
+  struct Attempt {
+    Slice slice;
+    ReplicaResults results;
+    ReadResult reconciled;
+  };
 
+  // Reconciles `results`, and reads again with wider limits until the result reaches a limit of the
+  // command, or a replica's result reaches the byte limit.
+  Task<Result<Attempt>> complete_short_read(ReplicaResults results);
   Result<ReplicaResults> decode_answers(const ReadRound& round,
                                         const ReadResult& local_result) const;
   Task<Result<ReplicaResults>> read_replicas(ReadRequest request, RoundSettings settings);
   // It owns its arguments, because it outlives the read.
   static Task<> repair_in_background(CoordinatorContext& context, ReplicaPlan plan,
                                      ByteBuffer encoded_command, RequestOptions options,
-                                     ReadStart start, ReadResult reconciled, ReplicaResults results,
-                                     Semaphore::Permit permit);
+                                     ReadStart start, Attempt attempt, Semaphore::Permit permit);
   // `results` answer `slice`. It may replace `reconciled` with a newer result.
   Task<Result<>> repair_result(ReadResult& reconciled, const ReplicaResults& results, Slice slice);
   // Returns false if the partition is too large.

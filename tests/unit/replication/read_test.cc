@@ -122,6 +122,38 @@ TEST_F(ReadTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
   }
 }
 
+TEST_F(ReadTest, RowDeletedOnOneReplicaDoesNotSplitTheResult) {
+  cluster.get_machine(2).kill_process();
+  int key_index = 0;
+  for (const bool is_blocking : {false, true}) {
+    for (const Slice slice : {Slice{.row_limit = 2}, Slice{.group_component_count = 1}}) {
+      const std::string key = std::to_string(key_index++);
+      cluster.write_to_store(
+          0, key,
+          merge_changes({make_row_write(1, 1, 10, "a"), make_row_write(2, 1, 10, "b"),
+                         make_row_write(2, 2, 10, "c"), make_row_write(2, 3, 10, "d")}));
+      cluster.write_to_store(1, key, make_row_deletion(2, 1, 20));
+      const ReadCommand command{.key = make_partition_key(key), .slice = slice};
+      EXPECT_THAT(
+          list_row_values(slice, cluster.read_page(0, command, quorum, is_blocking).value()),
+          ElementsAre("a", "c"));
+      cluster.simulation.run_for(100ms);
+      EXPECT_THAT(cluster.read_from_store(1, key), ElementsAre("a", "c", "d"));
+    }
+  }
+}
+
+TEST_F(ReadTest, LimitThatOnlyTheMergeReachesRepairsWholeBatches) {
+  cluster.get_machine(2).kill_process();
+  for (const uint32_t node : {0, 1}) {
+    cluster.write_to_store(
+        node, kKey,
+        merge_changes({make_row_write(node, 1, 10, "a"), make_row_write(node, 2, 10, "b")}));
+  }
+  ASSERT_OK(cluster.read_rows(0, kKey, quorum, {.row_limit = 3}));
+  EXPECT_THAT(cluster.read_from_store(0, kKey), ElementsAre("a", "b", "a", "b"));
+}
+
 // Node 1 lacks only the first row of the batch, and node 2, which is not read, lacks both.
 TEST_F(ReadTest, RepairGivesAnUnreadReplicaAllRowsOfABatch) {
   cluster.write_to_store(0, kKey, make_row_write(1, 1, 10, "batch"));
@@ -246,7 +278,7 @@ TEST_F(ReadTest, AvoidsSlowPeer) {
   EXPECT_LT(latencies.get_max(), 1500);
 }
 
-TEST_F(ReadTest, HedgesStayWithinBudgetWhenAllPeersAreErratic) {
+TEST_F(ReadTest, HedgesStayWithinBudgetWhenAllPeersHaveVariableLatency) {
   cluster.simulation.set_network_options({.spike_probability = 0.2, .max_spike = 2ms});
   measure_reads(20000);
   EXPECT_LT(count_hedges(), 20000 * 0.15);
