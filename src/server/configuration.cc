@@ -9,6 +9,8 @@
 #include <set>
 #include <sstream>
 
+#include "model/cql_value.h"
+
 namespace widecore::server {
 namespace {
 
@@ -262,8 +264,13 @@ Result<> validate_configuration(const Configuration& configuration) {
                                    {"data_directory", configuration.data_directory},
                                    {"datacenter", configuration.datacenter},
                                    {"rack", configuration.rack}}) {
-    if (!text.empty()) continue;
-    return make_error(ErrorCode::invalid_configuration, "setting '{}' must not be empty", name);
+    if (text.empty()) {
+      return make_error(ErrorCode::invalid_configuration, "setting '{}' must not be empty", name);
+    }
+    // Drivers decode the names as UTF-8 when they connect.
+    if (std::string_view(name) != "data_directory" && !is_valid_utf8(text)) {
+      return make_error(ErrorCode::invalid_configuration, "setting '{}' must be UTF-8", name);
+    }
   }
   if (configuration.get_advertised_address().is_wildcard()) {
     return make_error(ErrorCode::invalid_configuration,

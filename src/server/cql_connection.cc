@@ -17,6 +17,8 @@ using protocol::Opcode;
 
 // A larger body counts against CqlServer::large_frame_memory_, and is refused during the handshake.
 constexpr size_t kMaxSmallBodySize = 64_KiB;
+// The protocol's own limit. A larger size is evidence of a framing error.
+constexpr size_t kMaxProtocolBodySize = 256_MiB;
 // The estimated memory of a request in the coordinator, apart from its body and its response.
 constexpr size_t kRequestOverheadBytes = 8_KiB;
 // Above this, a connection is not read until the client has consumed half of it.
@@ -30,6 +32,29 @@ constexpr size_t kMaxCompressedSize = 64_KiB;
 constexpr Duration kClientTimeout = 60s;
 
 MonotonicTime get_client_deadline() { return get_cached_time() + kClientTimeout; }
+
+// Drivers close the connection after a protocol_error, but not after an invalid_argument.
+Result<> check_body_size(size_t body_size, size_t max_body_size) {
+  if (body_size <= max_body_size) return {};
+  return make_error(
+      body_size > kMaxProtocolBodySize ? ErrorCode::protocol_error : ErrorCode::invalid_argument,
+      "request of {} bytes exceeds the limit of {} bytes, the lower of max_frame_size and 1/32 of "
+      "memory_per_core",
+      body_size, max_body_size);
+}
+
+// Returns false if the connection ends or the client stalls before `byte_count` bytes.
+Task<bool> discard_input(Socket& socket, size_t byte_count) {
+  const MonotonicTime deadline = get_client_deadline();
+  while (byte_count > 0) {
+    if (!co_await socket.wait_for_input(1, deadline)) co_return false;
+    const size_t size = std::min(byte_count, socket.get_input().size());
+    socket.consume_input(size);
+    byte_count -= size;
+    co_await yield_if_needed();
+  }
+  co_return true;
+}
 
 }  // namespace
 
@@ -55,6 +80,12 @@ Task<> CqlConnection::read_frames() {
     }
     Semaphore::Permit large_frame_permit;
     if (header.body_size > kMaxSmallBodySize) [[unlikely]] {
+      if (const Result<> fits = check_body_size(header.body_size, get_max_body_size()); !fits) {
+        if (!co_await discard_input(socket_, kFrameHeaderSize + header.body_size)) co_return;
+        arrivals_ = {};
+        send_error(header.stream, fits.error());
+        continue;
+      }
       large_frame_permit = co_await server_.large_frame_memory_.acquire(header.body_size);
     }
     const size_t frame_size = kFrameHeaderSize + header.body_size;
@@ -156,7 +187,7 @@ Result<> CqlConnection::check_header(const FrameHeader& header) const {
     return make_error(ErrorCode::protocol_error, "Invalid or unsupported protocol version: {}",
                       header.version);
   }
-  const size_t max_size = get_max_body_size();
+  const size_t max_size = phase_ == Phase::ready ? kMaxProtocolBodySize : kMaxSmallBodySize;
   if (header.body_size > max_size) [[unlikely]] {
     return make_error(ErrorCode::protocol_error,
                       "frame body of {} bytes exceeds the limit of {} bytes", header.body_size,
@@ -179,6 +210,9 @@ Result<> CqlConnection::dispatch_frame(const FrameHeader& header, Bytes body,
   if (!(header.flags & protocol::kCompressedFlag)) {
     state->body.assign(body);
   } else if (startup_options_.uses_lz4) {
+    if (phase_ == Phase::ready) {
+      RETURN_IF_ERROR(check_body_size(protocol::get_decompressed_size(body), get_max_body_size()));
+    }
     RETURN_IF_ERROR(protocol::decompress_body(body, get_max_body_size(), state->body));
   } else {
     return make_error(ErrorCode::protocol_error,

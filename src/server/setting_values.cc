@@ -17,8 +17,9 @@ std::unexpected<Error> make_expectation_error(std::string_view expectation) {
 }  // namespace
 
 Result<> parse_value(std::string_view text, bool& value) {
-  if (text != "true" && text != "false") return make_expectation_error("true or false");
-  value = text == "true";
+  const std::string name = absl::AsciiStrToLower(std::string(text));
+  if (name != "true" && name != "false") return make_expectation_error("true or false");
+  value = name == "true";
   return {};
 }
 
@@ -40,6 +41,7 @@ Result<> parse_value(std::string_view text, ByteSize& value) {
   const size_t suffix_index = number.empty() ? number.npos : kSizeSuffixes.find(number.back());
   const int shift = suffix_index == number.npos ? 0 : 10 * (suffix_index + 1);
   if (shift > 0) number.remove_suffix(1);
+  if (number.ends_with(' ')) number.remove_suffix(1);
   size_t count = 0;
   if (!parse_value(number, count) || count > SIZE_MAX >> shift) {
     return make_expectation_error("a size such as 65536, 512M or 4G");
@@ -75,7 +77,7 @@ Result<> parse_value(std::string_view text, IpAddress& value) {
 
 Result<> parse_value(std::string_view text, LogLevel& value) {
   for (LogLevel level : {LogLevel::debug, LogLevel::info, LogLevel::warning, LogLevel::error}) {
-    if (text != format_value(level)) continue;
+    if (absl::AsciiStrToLower(std::string(text)) != format_value(level)) continue;
     value = level;
     return {};
   }

@@ -61,3 +61,10 @@ def test_cqlsh_restores_a_described_schema_and_copied_rows(
         address, f"{schema}\nCONSISTENCY QUORUM; COPY dump.t FROM 'rows.csv' {options};", tmp_path
     )
     assert list(session.execute("SELECT JSON * FROM dump.t")) == expected_rows
+
+
+def test_cqlsh_lists_roles_and_permissions(shared_cluster: LocalCluster, tmp_path: Path) -> None:
+    address = shared_cluster.nodes[0].address
+    run_cqlsh(address, "CREATE ROLE bidder; GRANT SELECT ON ALL KEYSPACES TO bidder;", tmp_path)
+    assert "bidder | False | False" in run_cqlsh(address, "LIST ROLES;", tmp_path)
+    assert "SELECT" in run_cqlsh(address, "LIST ALL PERMISSIONS OF bidder;", tmp_path)

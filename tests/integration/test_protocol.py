@@ -14,6 +14,7 @@ from harness.cluster import SHARD_AWARE_PORT, ClusterOptions, LocalCluster
 from harness.frames import HEADER, Frame, Opcode, RawConnection, encode_string, make_query_frame
 
 PROTOCOL_ERROR = 0x000A
+INVALID_ERROR = 0x2200
 UNPREPARED_ERROR = 0x2500
 LOCAL_QUERY = "SELECT key FROM system.local"
 
@@ -60,6 +61,15 @@ def test_oversized_frame_is_refused_from_its_header(address: str) -> None:
         connection.socket.sendall(HEADER.pack(4, 0, 1, Opcode.QUERY, 2**32 - 1))
         assert connection.read_frame().get_error_code() == PROTOCOL_ERROR
         assert connection.is_closed_by_server()
+
+
+def test_request_above_max_frame_size_is_invalid_and_keeps_the_connection(address: str) -> None:
+    with RawConnection(address) as connection:
+        connection.send_startup()
+        response = connection.exchange_frame(make_query_frame(LOCAL_QUERY + " " * 2**25))
+        assert response.get_error_code() == INVALID_ERROR
+        assert b"max_frame_size" in response.body
+        assert connection.exchange_frame(make_query_frame(LOCAL_QUERY)).opcode == Opcode.RESULT
 
 
 def test_query_before_startup_is_refused(address: str) -> None:
@@ -114,6 +124,8 @@ def test_lz4_request(address: str) -> None:
         assert response.body.endswith(b"local")
         oversized = Frame(Opcode.QUERY, b"\x7f\xff\xff\xff" + compressed_body[4:], flags=0x01)
         assert connection.exchange_frame(oversized).get_error_code() == PROTOCOL_ERROR
+        above_limit = Frame(Opcode.QUERY, b"\x02\x00\x00\x00" + compressed_body[4:], flags=0x01)
+        assert connection.exchange_frame(above_limit).get_error_code() == INVALID_ERROR
 
 
 def test_unknown_statement_id_is_reported_as_unprepared(address: str) -> None:

@@ -62,6 +62,7 @@ Result<ReplicationSettings> parse_replication(const OptionValue& value,
   }
   ReplicationSettings settings;
   ASSIGN_OR_RETURN(settings.strategy, parse_strategy(*entries));
+  if (entries->size() == 1) return make_replication_error("'replication_factor' is missing");
   for (const auto& [key, text] : *entries) {
     if (key == "class") continue;
     const auto factor = parse_option_number<uint16_t>(text);

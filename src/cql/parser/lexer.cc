@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/bytes.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -157,8 +158,9 @@ void skip_blanks(std::string_view& input) {
 std::string describe_malformed_lexeme(LexemeKind kind, std::string_view input) {
   if (kind == LexemeKind::string) return "unterminated string";
   if (kind == LexemeKind::quoted_name) return "unterminated quoted identifier";
-  return fmt::format("unexpected character '{}'",
-                     input.substr(0, skip_while(input, 1, is_continuation_byte)));
+  // The character may be invisible, such as a byte order mark or a no-break space.
+  const Bytes character = input.substr(0, skip_while(input, 1, is_continuation_byte));
+  return fmt::format("unexpected character '{}' (0x{})", character, format_hex(character));
 }
 
 // Removes numbers that are followed by `designators`, each optional and in that order.

@@ -81,6 +81,7 @@ RoleStatement parse_permission_change(ParseCursor& cursor, Kind kind) {
 
 ListStatement parse_list_statement(ParseCursor& cursor) {
   ListStatement statement;
+  if (cursor.accept_syntax("users")) cursor.refuse_feature("LIST USERS (use LIST ROLES)");
   if (!cursor.accept_syntax("roles")) statement.permissions = parse_permission(cursor);
   if (cursor.accept_syntax("of")) statement.role = parse_role_name(cursor);
   return statement;

@@ -76,6 +76,13 @@ Task<std::vector<SystemRow>> read_system_table(const cluster::ClusterService& cl
   SystemRowWriter writer(table);
   if (table.name == "local") write_local_row(writer, cluster);
   if (table.name == "peers") co_await write_peer_rows(writer, cluster, key_prefix);
+  // cqlsh prints the result of LIST only if it knows a keyspace of this name.
+  constexpr std::string_view kAuthKeyspace = "system_auth";
+  if (table.keyspace == "system_virtual_schema" && table.name == "keyspaces" &&
+      cluster.get_metadata()->get_schema().find_keyspace(kAuthKeyspace) == nullptr) {
+    writer.add_row();
+    writer.set_value("keyspace_name", kAuthKeyspace);
+  }
   co_return writer.release_rows();
 }
 

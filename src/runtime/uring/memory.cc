@@ -74,7 +74,8 @@ Result<std::span<char>> map_memory_arena(size_t size) {
                                    MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) {
     return make_error(ErrorCode::invalid_configuration,
-                      "cannot reserve a memory budget of {} MiB; the machine has {} MiB",
+                      "cannot reserve a memory budget of {} MiB; the machine has {} MiB. Reduce "
+                      "cores or memory_per_core",
                       size / 1_MiB, physical_bytes / 1_MiB);
   }
   auto* const start =

@@ -76,7 +76,8 @@ Task<Result<HttpMessage>> read_message(Socket& socket, http_parser_type type,
     const Bytes input = socket.get_input().substr(0, remaining_size);
     const size_t parsed_size = http_parser_execute(&parser, &settings, input.data(), input.size());
     if (!state.is_complete && HTTP_PARSER_ERRNO(&parser) != HPE_OK) {
-      co_return make_error(ErrorCode::protocol_error, "malformed HTTP message: {}",
+      co_return make_error(ErrorCode::protocol_error, "malformed HTTP message from {}: {}",
+                           format_socket_address(socket.get_remote_address()),
                            http_errno_description(HTTP_PARSER_ERRNO(&parser)));
     }
     socket.consume_input(parsed_size);

@@ -165,8 +165,9 @@ Result<> CommitLog::start_batch(size_t record_size) {
       std::max(batch_capacity_, get_padded_size(kLogBatchHeaderSize + record_size));
   if (capacity > options_.segment_bytes) {
     return make_error(ErrorCode::invalid_argument,
-                      "mutation of {} bytes does not fit log_segment_bytes={}", record_size,
-                      options_.segment_bytes);
+                      "mutation of {} bytes exceeds the commit log segment size of {} bytes, which "
+                      "grows with memory_per_core",
+                      record_size, options_.segment_bytes);
   }
   if (!queue_.empty() && queued_bytes_ + capacity > options_.max_queued_bytes) {
     return make_error(ErrorCode::overloaded, "commit log queue is full: {} bytes are waiting",

@@ -56,6 +56,17 @@ TEST(ConfigurationTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(configuration.cores, 3);
 }
 
+TEST(ConfigurationTest, AcceptsUpperCaseKeywordsAndSpaceBeforeUnit) {
+  Configuration configuration;
+  ASSERT_OK(apply_yaml_settings(
+      configuration,
+      "cql_tls: True\ntracked_reads: FALSE\nlog_level: ERROR\nmemory_per_core: 4 GB"));
+  EXPECT_TRUE(configuration.cql_tls);
+  EXPECT_FALSE(configuration.tracked_reads);
+  EXPECT_EQ(configuration.log_level, LogLevel::error);
+  EXPECT_EQ(configuration.memory_per_core.bytes, 4_GiB);
+}
+
 TEST(ConfigurationTest, ErrorsNameTheSetting) {
   for (const auto& [yaml, expected_text] : std::vector<std::pair<std::string, std::string>>{
            {"cql_prot: 1", "unknown setting 'cql_prot'"},
@@ -70,6 +81,7 @@ TEST(ConfigurationTest, ErrorsNameTheSetting) {
            {"memory_per_core: 99999999999T", "expected a size"},
            {"rack: {a: b}", "'rack' must be a scalar"},
            {"rack: ''", "'rack' must not be empty"},
+           {"rack: caf\xE9", "'rack' must be UTF-8"},
            {"seeds: 'a:port'", "'seeds'"},
            {"listen_address: 0.0.0.0", "'listen_address'"},
            {"http_port: 9042", "'cql_port' and 'http_port'"},
