@@ -14,13 +14,18 @@ struct RecordFormat {
   uint32_t version = 0;
 };
 
-template <typename T>
-ByteBuffer seal_record(RecordFormat format, const T& value) {
+inline ByteBuffer seal_serialized_value(RecordFormat format, Bytes serialized_value) {
   ByteBuffer contents(format.magic);
+  contents.reserve(contents.size() + serialized_value.size() + 2 * sizeof(uint32_t));
   append_little_endian(contents, format.version);
-  serialize_into(contents, value);
+  contents.append(serialized_value);
   append_little_endian(contents, compute_crc32c(contents));
   return contents;
+}
+
+template <typename T>
+ByteBuffer seal_record(RecordFormat format, const T& value) {
+  return seal_serialized_value(format, serialize(value));
 }
 
 // `path` names the file in errors. Errors: corruption, unsupported_version.

@@ -1,6 +1,7 @@
 #include "client/session.h"
 
 #include "protocol/routing.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::client {
 namespace {
@@ -57,7 +58,7 @@ Duration Session::get_hedge_delay() const {
 
 int64_t Session::get_timestamp(const RequestOptions& options) {
   if (options.timestamp) return *options.timestamp;
-  last_timestamp_ = std::max(last_timestamp_ + 1, get_wall_time().time_since_epoch().count());
+  last_timestamp_ = std::max(last_timestamp_ + 1, get_wall_microseconds());
   return last_timestamp_;
 }
 

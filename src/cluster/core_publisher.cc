@@ -19,12 +19,15 @@ Task<std::shared_ptr<const Schema>> copy_schema(const Schema& source, const Sche
   auto schema = std::make_shared<Schema>(source);
   schema->roles = std::make_shared<RoleMap>(*source.roles);
   for (auto& [keyspace_name, keyspace] : schema->keyspaces) {
-    auto copy = std::make_shared<KeyspaceSchema>(*keyspace);
-    for (auto& [name, table] : copy->tables) {
+    auto copy = std::make_shared<KeyspaceSchema>(keyspace->name, keyspace->replication);
+    copy->user_types = keyspace->user_types;
+    for (const auto& [name, table] : keyspace->tables) {
       auto existing = previous != nullptr ? previous->find_table(keyspace_name, name) : nullptr;
       const bool is_unchanged =
           existing && existing->version == table->version && existing->uuid == table->uuid;
-      table = is_unchanged ? std::move(existing) : std::make_shared<TableSchema>(*table);
+      copy->tables.emplace_hint(
+          copy->tables.end(), name,
+          is_unchanged ? std::move(existing) : std::make_shared<TableSchema>(*table));
       co_await yield_if_needed();
     }
     keyspace = std::move(copy);

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "runtime/metrics.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cluster {
 namespace {
@@ -33,7 +34,7 @@ FailureDetector::FailureDetector(const FailureDetectorOptions& options, NodeId l
                       .liveness = Liveness::up,
                       .schema_version = replica_.get_state().schema->version,
                       .schema_change_count = replica_.get_state().schema->change_count},
-                     std::max<int64_t>(0, get_wall_time().time_since_epoch().count()));
+                     std::max<int64_t>(0, get_wall_microseconds()));
 }
 
 void FailureDetector::start() {

@@ -1,9 +1,9 @@
 #include "cluster/node_storage.h"
 
 #include "base/logging.h"
-#include "base/sealed_record.h"
 #include "runtime/clock.h"
-#include "runtime/file.h"
+#include "runtime/preemptible_serialization.h"
+#include "runtime/record_file.h"
 
 namespace widecore::cluster {
 namespace {
@@ -13,18 +13,12 @@ constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftFile = "raft";
 constexpr std::string_view kMetadataFile = "metadata";
 
-Task<Result<>> write_contents(std::string path, ByteBuffer contents) {
-  co_return co_await replace_file(std::move(path), contents);
-}
-
 // Returns nothing if the file does not exist or is damaged.
 template <typename T>
 Task<Result<std::optional<T>>> read_value(std::string path) {
-  Result<ByteBuffer> contents = co_await read_whole_file(path);
-  if (!contents && contents.error().code == ErrorCode::not_found) co_return std::optional<T>();
-  if (!contents) co_return std::unexpected(std::move(contents.error()));
-  Result<T> value = unseal_record<T>(kFormat, *contents, path);
+  Result<T> value = co_await load_record_file<T>(kFormat, std::move(path));
   if (value) co_return std::optional(std::move(*value));
+  if (value.error().code == ErrorCode::not_found) co_return std::optional<T>();
   if (value.error().code != ErrorCode::corruption) co_return std::unexpected(value.error());
   log_warning("replacing a damaged file: {}", value.error().message);
   co_return std::optional<T>();
@@ -58,15 +52,17 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
 }
 
 Task<Result<>> NodeStorage::save_identity(const NodeIdentity& identity) {
-  return write_contents(get_path(kIdentityFile), seal_record(kFormat, identity));
+  return save_record_file(kFormat, get_path(kIdentityFile), identity);
 }
 
 Task<Result<>> NodeStorage::save_raft_record(const RaftRecord& record) {
-  return write_contents(get_path(kRaftFile), seal_record(kFormat, record));
+  return save_record_file(kFormat, get_path(kRaftFile), record);
 }
 
 Task<Result<>> NodeStorage::save_metadata(const MetadataState& state) {
-  return write_contents(get_path(kMetadataFile), seal_record(kFormat, state));
+  ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state);
+  co_return co_await save_serialized_record(kFormat, get_path(kMetadataFile),
+                                            std::move(serialized));
 }
 
 std::string NodeStorage::get_path(std::string_view file_name) const {

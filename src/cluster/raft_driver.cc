@@ -4,12 +4,13 @@
 #include "base/logging.h"
 #include "cluster/raft_witnesses.h"
 #include "runtime/metrics.h"
+#include "runtime/preemptible_serialization.h"
 
 namespace widecore::cluster {
 namespace {
 
 // A node that no leader has contacted needs ticks only to retry its registration.
-constexpr int kOutsiderTickFactor = 5;
+constexpr int kNonMemberTickFactor = 5;
 
 std::unique_ptr<raft::RaftServer> make_server(const RaftRecord& record) {
   return std::make_unique<raft::RaftServer>(record.incarnation, record.state, raft::RaftOptions(),
@@ -93,7 +94,7 @@ Task<> RaftDriver::run_tick_loop() {
   while (true) {
     signal_activity();
     const bool has_joined_group = !server_->get_log().get_configuration().voters.empty();
-    co_await sleep_for(has_joined_group ? tick_period_ : kOutsiderTickFactor * tick_period_);
+    co_await sleep_for(has_joined_group ? tick_period_ : kNonMemberTickFactor * tick_period_);
     if (server_->is_leader() || !is_disk_stalled()) server_->advance_tick();
   }
 }
@@ -117,7 +118,10 @@ Task<> RaftDriver::run_output_loop() {
     }
     // A message has no effect here until its sender's version is durable.
     if (std::exchange(has_unsaved_witness_, false) || output.state) co_await save_record();
+    const raft::LogIndex committed_index =
+        output.committed_entries.empty() ? 0 : output.committed_entries.back().index;
     apply_output(std::move(output));
+    co_await compact_log_if_long(committed_index);
     co_await has_output_.wait();
     has_output_.reset();
   }
@@ -189,7 +193,6 @@ void RaftDriver::apply_output(raft::Output output) {
     last_confirmed_read_ = output.confirmed_reads.back();
     read_confirmed_.notify_all();
   }
-  if (!output.committed_entries.empty()) compact_log_if_long(output.committed_entries.back().index);
   activity_.notify_all();
 }
 
@@ -204,12 +207,14 @@ void RaftDriver::send_message(raft::Message message) {
 }
 
 // The replica is a snapshot only while a peer has not brought it ahead of the Raft server.
-void RaftDriver::compact_log_if_long(raft::LogIndex committed_index) {
+Task<> RaftDriver::compact_log_if_long(raft::LogIndex committed_index) {
   if (replica_.get_epoch() != committed_index ||
       committed_index < server_->get_log().get_snapshot().index + kMaxLogEntryCount) {
-    return;
+    co_return;
   }
-  server_->compact_log(committed_index, std::string(serialize(replica_.get_state()).view()));
+  const ByteBuffer snapshot = co_await serialize_preemptibly<TableSchema>(replica_.get_state());
+  server_->compact_log(committed_index, std::string(snapshot.view()));
+  co_await yield_if_needed();
   signal_activity();
 }
 

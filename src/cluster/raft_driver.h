@@ -56,7 +56,7 @@ class RaftDriver {
   void signal_activity();
   void apply_output(raft::Output output);
   void send_message(raft::Message message);
-  void compact_log_if_long(raft::LogIndex committed_index);
+  Task<> compact_log_if_long(raft::LogIndex committed_index);
 
   RaftRecord record_;
   NodeId local_node_id_;

@@ -73,23 +73,28 @@ using Target = SchemaEvent::Target;
 template <typename T, typename IsEqual>
 void diff_objects(std::vector<SchemaEvent>& events, Target target, const std::string& keyspace,
                   const NameMap<T>& old_objects, const NameMap<T>& new_objects, IsEqual is_equal) {
-  for (const auto& [name, object] : old_objects) {
-    if (!new_objects.contains(name)) events.push_back({Change::dropped, target, keyspace, name});
-  }
-  for (const auto& [name, object] : new_objects) {
-    const auto old_object = old_objects.find(name);
-    if (old_object == old_objects.end()) {
-      events.push_back({Change::created, target, keyspace, name});
-    } else if (!is_equal(old_object->second, object)) {
-      events.push_back({Change::updated, target, keyspace, name});
+  auto old_entry = old_objects.begin();
+  auto new_entry = new_objects.begin();
+  while (old_entry != old_objects.end() || new_entry != new_objects.end()) {
+    const int order = old_entry == old_objects.end()   ? 1
+                      : new_entry == new_objects.end() ? -1
+                                                       : old_entry->first.compare(new_entry->first);
+    if (order < 0) {
+      events.push_back({Change::dropped, target, keyspace, old_entry->first});
+    } else if (order > 0) {
+      events.push_back({Change::created, target, keyspace, new_entry->first});
+    } else if (!is_equal(old_entry->second, new_entry->second)) {
+      events.push_back({Change::updated, target, keyspace, new_entry->first});
     }
+    if (order <= 0) ++old_entry;
+    if (order >= 0) ++new_entry;
   }
 }
 
 // TRUNCATE changes a table's version, but nothing that a client sees.
 bool has_equal_definition(const std::shared_ptr<const TableSchema>& left,
                           const std::shared_ptr<const TableSchema>& right) {
-  return left->version == right->version ||
+  return left == right || left->version == right->version ||
          std::tie(left->uuid, left->columns, left->options) ==
              std::tie(right->uuid, right->columns, right->options);
 }

@@ -1,7 +1,7 @@
 #include "server/data_directory.h"
 
-#include "base/sealed_record.h"
 #include "runtime/file.h"
+#include "runtime/record_file.h"
 #include "server/core_redistribution.h"
 
 namespace widecore::server {
@@ -44,9 +44,8 @@ std::string get_metadata_directory(const std::string& data_directory) {
 }
 
 Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory) {
-  const std::string path = get_layout_path(data_directory);
-  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
-  co_return unseal_record<ShardingLayout>(kLayoutFormat, contents, path);
+  co_return co_await load_record_file<ShardingLayout>(kLayoutFormat,
+                                                      get_layout_path(data_directory));
 }
 
 Result<> check_same_stripes(const std::string& data_directory, ShardingLayout stored,
@@ -81,7 +80,7 @@ Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout la
     const ShardingLayout found{store_count == 0 ? layout.core_count : store_count,
                                layout.ignore_msb};
     CO_RETURN_IF_ERROR(
-        co_await replace_file(get_layout_path(data_directory), seal_record(kLayoutFormat, found)));
+        co_await save_record_file(kLayoutFormat, get_layout_path(data_directory), found));
   }
 }
 

@@ -4,6 +4,7 @@
 #include "base/sealed_record.h"
 #include "runtime/file.h"
 #include "runtime/synchronization.h"
+#include "runtime/unix_time.h"
 #include "storage/store.h"
 
 namespace widecore::storage {
@@ -58,11 +59,10 @@ Task<> CacheWarmer::load_saved_keys() {
 Task<> CacheWarmer::load_partitions(ByteReader& keys) {
   ReadResult result;
   while (!keys.is_at_end()) {
-    const ReadCommand command{
-        .key = read_partition_key(keys),
-        .slice = {.group_component_count = keys.read_byte()},
-        .byte_limit = kLoadByteLimit,
-        .now = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s)};
+    const ReadCommand command{.key = read_partition_key(keys),
+                              .slice = {.group_component_count = keys.read_byte()},
+                              .byte_limit = kLoadByteLimit,
+                              .now = get_wall_seconds()};
     if (keys.has_failed() || !store_.owns_token(command.key.token)) continue;
     // A client's read of the partition would report the same error.
     static_cast<void>(co_await store_.read_partition(command, result));

@@ -84,7 +84,7 @@ def has_blob_for_tinyint(difference: Difference) -> bool:
     return difference.is_refused_only_by_widecore(r"invalid value 0x\w* for .* of type tinyint")
 
 
-def has_needless_refusal(difference: Difference) -> bool:
+def has_spurious_refusal(difference: Difference) -> bool:
     """Covers multi-column filters, collections in descending key columns, and a false report."""
     patterns = ["Multi-?column .* filter", r"argument c\d of type frozen", r"non-\w+ column c\d"]
     if Unset.UNSET not in difference.request.values:
@@ -137,7 +137,7 @@ EXPLANATIONS: dict[str, Callable[[Difference], bool]] = {
     "Cassandra skips checks once an IN list or a slice is empty": has_skipped_check,
     "Cassandra ignores a null bound, or a null in an IN filter": has_null_bound,
     "Cassandra accepts a blob literal of any size as a tinyint": has_blob_for_tinyint,
-    "Cassandra refuses a valid statement": has_needless_refusal,
+    "Cassandra refuses a valid statement": has_spurious_refusal,
     "Cassandra reads the whole ring for the token of the empty key": has_empty_key_token,
     "Cassandra prints a float with a needless digit": has_longer_float_text,
     "Cassandra does not sort SELECT JSON * over several partitions": has_unsorted_json,

@@ -11,6 +11,7 @@
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
 #include "runtime/cross_core.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cql {
 namespace {
@@ -48,8 +49,6 @@ ByteBuffer encode_row(Bytes position, std::span<Cell> cells, Tombstone tombstone
   return partition;
 }
 
-WallSeconds get_current_seconds() { return get_wall_microseconds() / 1'000'000; }
-
 }  // namespace
 
 struct BatchLog::StoredMutation {
@@ -79,8 +78,7 @@ ConsistencyLevel BatchLog::raise_consistency(ConsistencyLevel requested) {
 }
 
 replication::RequestOptions BatchLog::make_background_options() const {
-  return {.deadline = get_monotonic_time() + write_timeout_,
-          .creation_time = get_current_seconds()};
+  return {.deadline = get_monotonic_time() + write_timeout_, .creation_time = get_wall_seconds()};
 }
 
 Task<Result<std::shared_ptr<const TableSchema>>> BatchLog::ensure_table(std::string keyspace) {
@@ -181,7 +179,7 @@ Task<Result<>> BatchLog::replay_batch(Record record, Bytes encoded_batch) {
 Task<Result<>> BatchLog::replay_bucket(Record record, const ReplicaMap& replica_map, Bytes ranges) {
   ReadCommand command{.key = {record.table_id, compute_token(record.bucket_key), record.bucket_key},
                       .slice = {.ranges = ranges},
-                      .now = get_current_seconds(),
+                      .now = get_wall_seconds(),
                       .bypass_cache = true};
   Result<> status;
   ByteBuffer unread_ranges;

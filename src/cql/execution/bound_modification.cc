@@ -51,7 +51,7 @@ Result<> BoundModification::bind_times(Timestamp timestamp) {
     return make_invalid_error("TTL {} is not between 0 and {} seconds", ttl_seconds,
                               kMaxTtlSeconds);
   }
-  const WallSeconds now = get_wall_seconds(context_);
+  const WallSeconds now = get_statement_time(context_);
   const auto ttl = static_cast<uint32_t>(ttl_seconds);
   times_ = {{timestamp, ttl == 0 ? 0 : now + ttl, ttl}, {timestamp, now}};
   return {};

@@ -19,9 +19,7 @@ struct ExecutionServices {
   BatchLog batch_log{cluster, coordinator, options};
 };
 
-inline int64_t get_wall_microseconds() { return get_wall_time().time_since_epoch().count(); }
-
-inline WallSeconds get_wall_seconds(const EvaluationContext& context) {
+inline WallSeconds get_statement_time(const EvaluationContext& context) {
   return context.now_microseconds / 1'000'000;
 }
 

@@ -7,6 +7,7 @@
 #include "cql/execution/system_table_reader.h"
 #include "replication/coordinator.h"
 #include "runtime/synchronization.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cql {
 namespace {
@@ -73,7 +74,7 @@ class SelectExecution {
   ReadCommand make_command(Bytes key, Bytes ranges) const {
     return {.key = {plan_.table->table_id, compute_token(key), key},
             .slice = page_->get_slice(ranges),
-            .now = get_wall_seconds(context_),
+            .now = get_statement_time(context_),
             .bypass_cache = plan_.bypasses_cache};
   }
   Task<Result<ReadResult>> read_partition(const ReadCommand& command,
@@ -204,7 +205,7 @@ Result<> SelectExecution::bind_request(std::span<const BindMarker> markers,
   RETURN_IF_ERROR(bind_keys());
   RETURN_IF_ERROR(bind_deadline(parameters.consistency));
   ASSIGN_OR_RETURN(const PageOptions options, bind_page_options(parameters));
-  page_.emplace(plan_, filter_, context_, options, get_wall_seconds(context_), output);
+  page_.emplace(plan_, filter_, context_, options, get_statement_time(context_), output);
   return {};
 }
 
@@ -267,7 +268,7 @@ Task<Result<>> SelectExecution::scan_token_range() {
                       .first_token = token_range_.first,
                       .last_token = token_range_.last,
                       .byte_limit = kScanByteLimit,
-                      .now = get_wall_seconds(context_)};
+                      .now = get_statement_time(context_)};
   if (paging_state_) {
     command.after_key = paging_state_->partition_key;
     command.first_token = compute_token(command.after_key);

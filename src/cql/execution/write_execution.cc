@@ -7,6 +7,7 @@
 #include "model/merge.h"
 #include "replication/coordinator.h"
 #include "runtime/synchronization.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cql {
 namespace {
@@ -73,7 +74,7 @@ class WriteSet {
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
             .deadline = start_time_ + timeout_,
-            .creation_time = get_wall_seconds(context_)};
+            .creation_time = get_statement_time(context_)};
   }
   Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestTrace& trace) {
     trace.table_id = pending.mutation.key.table_id;
@@ -149,7 +150,7 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   BoundModification modification(plan, context_, services_.write_clock);
   CO_RETURN_IF_ERROR(bind_modification(plan, modification));
   ReadCommand command{.slice = {.ranges = modification.encode_read_ranges()},
-                      .now = get_wall_seconds(context_)};
+                      .now = get_statement_time(context_)};
   for (const Bytes key : modification.get_partition_keys()) {
     command.key = make_partition_key(plan, key);
     CO_ASSIGN_OR_RETURN(const ByteBuffer current, co_await read_whole_slice(replica_map, command));

@@ -1,7 +1,7 @@
 #include "replication/catch_up/cursor_file.h"
 
-#include "base/sealed_record.h"
 #include "runtime/file.h"
+#include "runtime/record_file.h"
 
 namespace widecore::replication {
 namespace {
@@ -17,13 +17,11 @@ LogSequence CursorState::get_min_cursor() const {
 }
 
 Task<Result<CursorState>> load_cursor_state(std::string path) {
-  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
-  co_return unseal_record<CursorState>(kFormat, contents, path);
+  return load_record_file<CursorState>(kFormat, std::move(path));
 }
 
 Task<Result<>> save_cursor_state(std::string path, const CursorState& state) {
-  const ByteBuffer contents = seal_record(kFormat, state);
-  co_return co_await replace_file(std::move(path), contents);
+  return save_record_file(kFormat, std::move(path), state);
 }
 
 }  // namespace widecore::replication

@@ -156,8 +156,8 @@ uint64_t PendingWrites::count_tick(NodeId peer_id, bool is_peer_up) {
   Peer& peer = get_peer(peer_id);
   std::erase_if(peer.streams, [&](const std::unique_ptr<Stream>& stream) {
     // While the peer is down its senders cannot progress; they get the full time after it returns.
-    const bool is_excused = !is_peer_up && !stream->backlog.is_empty();
-    stream->stalled_tick_count = is_excused ? 0 : stream->stalled_tick_count + 1;
+    const bool is_stall_expected = !is_peer_up && !stream->backlog.is_empty();
+    stream->stalled_tick_count = is_stall_expected ? 0 : stream->stalled_tick_count + 1;
     return stream->backlog.is_empty() && stream->stalled_tick_count >= kStallTickCount;
   });
   return peer.absent_tick_count = is_peer_up ? 0 : peer.absent_tick_count + 1;

@@ -3,10 +3,11 @@
 #include <set>
 
 #include "base/logging.h"
-#include "base/sealed_record.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
+#include "runtime/record_file.h"
 #include "runtime/timer.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::replication {
 namespace {
@@ -20,10 +21,6 @@ constexpr Duration kRecoveryRetryInterval = 500ms;
 
 WallSeconds subtract_saturating(WallSeconds time, Duration duration) {
   return std::max<int64_t>(0, time - std::chrono::ceil<std::chrono::seconds>(duration).count());
-}
-
-WallSeconds get_wall_seconds() {
-  return std::chrono::floor<std::chrono::seconds>(get_wall_time()).time_since_epoch().count();
 }
 
 // Returns the replicas of `token` in any keyspace of `schema` that `metadata` has.
@@ -63,13 +60,9 @@ PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, P
     : rpc_(rpc), cores_(std::move(cores)), options_(std::move(options)) {}
 
 Task<Result<>> PurgeService::load_state() {
-  const Result<ByteBuffer> contents = co_await read_whole_file(options_.state_path);
-  Result<PurgeState> state = PurgeState();
-  if (contents) {
-    state = unseal_record<PurgeState>(kStateFormat, *contents, options_.state_path);
-  } else if (contents.error().code != ErrorCode::not_found) {
-    state = std::unexpected(contents.error());
-  }
+  Result<PurgeState> state =
+      co_await load_record_file<PurgeState>(kStateFormat, options_.state_path);
+  if (!state && state.error().code == ErrorCode::not_found) state = PurgeState();
   if (!state) {
     if (state.error().code != ErrorCode::corruption) co_return std::unexpected(state.error());
     log_warning("{}; writes are refused until the peers have supplied the purge state",
@@ -227,8 +220,7 @@ Task<Result<>> PurgeService::merge_state(PurgeState addition) {
   PurgeState state = get_state();
   state.merge_from(addition);
   if (state == get_state() && cores_[0].gate->is_state_known()) co_return Result<>();
-  const ByteBuffer contents = seal_record(kStateFormat, state);
-  CO_RETURN_IF_ERROR(co_await replace_file(options_.state_path, contents));
+  CO_RETURN_IF_ERROR(co_await save_record_file(kStateFormat, options_.state_path, state));
   co_await run_on_all_cores([&] {
     const PurgeCore& core = cores_[get_core_id()];
     core.gate->install_state(state);
@@ -239,19 +231,19 @@ Task<Result<>> PurgeService::merge_state(PurgeState addition) {
 
 // Every round that let this node purge a range was also stored by the range's other replicas.
 Task<> PurgeService::recover_state() {
-  std::set<NodeId> unheard_nodes;
+  std::set<NodeId> pending_nodes;
   visit_local_ranges(*get_metadata(), [&](Token /*token*/, std::span<const NodeId> replicas) {
-    unheard_nodes.insert(replicas.begin(), replicas.end());
+    pending_nodes.insert(replicas.begin(), replicas.end());
   });
   PurgeState learned_state;
   while (true) {
-    for (const NodeId node : std::set(unheard_nodes)) {
+    for (const NodeId node : std::set(pending_nodes)) {
       const auto state = co_await call_node(node, PurgeStateRequest());
       if (!state) continue;
       if (*state) learned_state.merge_from(**state);
-      unheard_nodes.erase(node);
+      pending_nodes.erase(node);
     }
-    if (unheard_nodes.empty() && co_await merge_state(learned_state)) break;
+    if (pending_nodes.empty() && co_await merge_state(learned_state)) break;
     co_await sleep_for(kRecoveryRetryInterval);
   }
   log_info("recovered the purge state from the peers");

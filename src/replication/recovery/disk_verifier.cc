@@ -39,7 +39,7 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
 
 Task<> DiskVerifier::run_verification() {
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    if (co_await hear_witnesses()) {
+    if (co_await query_witnesses()) {
       if (TableSpans unverified = compute_unverified_spans(); unverified != context_.unverified) {
         context_.unverified = std::move(unverified);
         co_await context_.publish_restrictions();
@@ -56,8 +56,8 @@ Task<> DiskVerifier::run_verification() {
 
 // All fences precede the replays, so that no write with an acknowledgement of the previous process
 // completes after a witness has chosen what to replay.
-Task<bool> DiskVerifier::hear_witnesses() {
-  const std::set<NodeId> witnesses = list_unheard_witnesses();
+Task<bool> DiskVerifier::query_witnesses() {
+  const std::set<NodeId> witnesses = list_pending_witnesses();
   bool is_complete = true;
   const auto record_outcome = [&](NodeId peer, Task<Result<>> request,
                                   std::set<NodeId>& succeeded_peers) -> Task<> {
@@ -83,7 +83,7 @@ Task<bool> DiskVerifier::hear_witnesses() {
   co_await requests.wait();
   // Newer metadata may have brought further witnesses.
   if (!is_complete) co_return false;
-  co_return std::ranges::includes(witnesses, list_unheard_witnesses());
+  co_return std::ranges::includes(witnesses, list_pending_witnesses());
 }
 
 // After a total loss everything is copied anyway.
@@ -118,7 +118,7 @@ Task<> DiskVerifier::pull_dropped_writes(NodeId peer) {
 }
 
 // Without neighbors, any peer can tell whether the local schema lacks tables.
-std::set<NodeId> DiskVerifier::list_unheard_witnesses() const {
+std::set<NodeId> DiskVerifier::list_pending_witnesses() const {
   const auto metadata = context_.get_metadata();
   std::set<NodeId> witnesses = list_replica_neighbors(*metadata);
   const size_t node_count = metadata->get_nodes().size();

@@ -23,10 +23,10 @@ class DiskVerifier {
  private:
   Task<> run_verification();
   // Returns false if a reachable witness has not been heard yet.
-  Task<bool> hear_witnesses();
+  Task<bool> query_witnesses();
   Task<Result<>> request_replay(NodeId peer);
   Task<> pull_dropped_writes(NodeId peer);
-  std::set<NodeId> list_unheard_witnesses() const;
+  std::set<NodeId> list_pending_witnesses() const;
   bool is_reachable(NodeId peer, const Error& error) const;
   TableSpans compute_unverified_spans() const;
   Task<Result<>> compare_purge_state(NodeId peer, const PurgeState& peer_state);

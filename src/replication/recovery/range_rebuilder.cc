@@ -154,7 +154,7 @@ bool RangeRebuilder::can_list_tables() const {
 }
 
 // Every write of a gained range has reached a quorum of its current replicas.
-void RangeRebuilder::omit_needless_sources(Job& job) const {
+void RangeRebuilder::remove_redundant_sources(Job& job) const {
   std::erase_if(job.sources,
                 [&](NodeId id) { return std::ranges::count(job.range.gaining_replicas, id) != 0; });
   const auto metadata = context_.get_metadata();
@@ -179,7 +179,7 @@ std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_los
   for (const Loss& loss : context_.state.losses) {
     const ReplicatedSpan& range = find_overlapping_spans(replicated_spans, loss).front();
     Job job{loss, range, range.other_replicas, metadata->get_topology().placement_epoch};
-    if (range.is_gained) omit_needless_sources(job);
+    if (range.is_gained) remove_redundant_sources(job);
     const auto down_source = std::ranges::find_if(job.sources, is_down);
     if (job.sources.empty()) {
       wait_reason_ = "a table has no other replica; see the admin command accept-data-loss";

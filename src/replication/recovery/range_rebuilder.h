@@ -42,7 +42,7 @@ class RangeRebuilder {
   Task<Result<size_t>> run_round(bool accepts_data_loss);
   Task<Result<>> import_storage_losses();
   bool can_list_tables() const;
-  void omit_needless_sources(Job& job) const;
+  void remove_redundant_sources(Job& job) const;
   std::vector<Job> plan_jobs(bool accepts_data_loss);
   Task<> request_repair_with_all_peers();
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);

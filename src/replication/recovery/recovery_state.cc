@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/sealed_record.h"
 #include "runtime/file.h"
+#include "runtime/record_file.h"
 
 namespace widecore::replication {
 namespace {
@@ -14,8 +14,7 @@ constexpr RecordFormat kStateFormat{"WCRS", 1};
 }  // namespace
 
 Task<Result<RecoveryState>> load_recovery_state(std::string path) {
-  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
-  co_return unseal_record<RecoveryState>(kStateFormat, contents, path);
+  return load_record_file<RecoveryState>(kStateFormat, std::move(path));
 }
 
 ByteBuffer seal_recovery_state(const RecoveryState& state) {

@@ -1,9 +1,10 @@
 #include "replication/repair/repair_scheduler.h"
 
 #include "base/logging.h"
-#include "base/sealed_record.h"
 #include "replication/purge/purge_service.h"
 #include "runtime/file.h"
+#include "runtime/record_file.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::replication {
 namespace {
@@ -16,8 +17,6 @@ constexpr size_t kConcurrentSpanCount = 32;
 constexpr Duration kDelegationTimeout = 12h;
 constexpr int kMaxReconnectCount = 3;
 constexpr Duration kReconnectDelay = 250ms;
-
-int64_t get_wall_microseconds() { return get_wall_time().time_since_epoch().count(); }
 
 // Tells whether `is_matching` accepts any replica of `token`, in any keyspace.
 bool has_replica(const cluster::ClusterMetadata& metadata, Token token,
@@ -107,21 +106,19 @@ Task<> RepairScheduler::run_schedule() {
 
 // Without the file, all spans count as new, which delays their repair by at most one interval.
 Task<> RepairScheduler::load_repair_times() {
-  const Result<ByteBuffer> contents = co_await read_whole_file(options_.state_path);
-  if (!contents) co_return;
   Result<RepairTimes> times =
-      unseal_record<RepairTimes>(kStateFormat, *contents, options_.state_path);
+      co_await load_record_file<RepairTimes>(kStateFormat, options_.state_path);
   if (times) {
     repair_times_ = std::move(*times);
-  } else {
+  } else if (times.error().code != ErrorCode::not_found) {
     log_warning("ignoring the times of earlier repairs: {}", times.error().message);
   }
 }
 
 Task<> RepairScheduler::store_repair_times() {
   const Semaphore::Permit permit = co_await state_mutex_.acquire();
-  const ByteBuffer contents = seal_record(kStateFormat, repair_times_);
-  const Result<> stored = co_await replace_file(options_.state_path, contents);
+  const Result<> stored =
+      co_await save_record_file(kStateFormat, options_.state_path, repair_times_);
   if (!stored) log_warning("cannot record the progress of repair: {}", stored.error().message);
 }
 

@@ -1,6 +1,7 @@
 #include "replication/repair/slice_synchronizer.h"
 
 #include "model/merge.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::replication {
 namespace {
@@ -99,7 +100,7 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
       .selection = {bounds_, 2 * chunk_bytes, get_random()(),
                     accepts_incomplete_data && job_.mode != RepairMode::pull_complete},
       .stamp = {.source = MutationSource::repair,
-                .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s),
+                .creation_time = get_wall_seconds(),
                 .purge_epoch = purge_hooks.get_range_purge_epoch(job_.span.first, job_.span.last)}};
   const uint32_t local_limit = is_streaming_ ? chunk_bytes / kStreamingChunkDivisor : chunk_bytes;
   // A recovering core is then no source, whatever its state.

@@ -43,7 +43,7 @@ Task<std::vector<NodeId>> StreamPlanner::stream_span(const Loss& loss, const Rep
                                    : sources.begin() + get_random().draw_below(sources.size()));
   for (const NodeId source : sources) {
     if (std::ranges::count(range.gaining_replicas, source) != 0) continue;
-    if (!(co_await run_receiver(source, &StreamReceiver::check_is_worthwhile)).value_or(false))
+    if (!(co_await run_receiver(source, &StreamReceiver::check_should_stream)).value_or(false))
       break;
     std::vector<NodeId> remaining_sources;
     for (const NodeId other : sources) {

@@ -45,7 +45,7 @@ StreamReceiver::StreamReceiver(const RecoveryCore& core, NodeId source, const Re
       source_address_(core.cluster->get_metadata()->get_node(source).address),
       source_core_count_(core.cluster->get_metadata()->get_node(source).core_count) {}
 
-Task<Result<bool>> StreamReceiver::check_is_worthwhile() const {
+Task<Result<bool>> StreamReceiver::check_should_stream() const {
   const CoreId source_core =
       storage::find_overlapping_cores(get_core_id(), get_core_count(), source_core_count_).first;
   CO_ASSIGN_OR_RETURN(

@@ -13,7 +13,7 @@ class StreamReceiver {
   StreamReceiver(const RecoveryCore& core, NodeId source, const ReplicatedSpan& part);
 
   // Whether the source has so much more than this core that comparing rows would be slower.
-  Task<Result<bool>> check_is_worthwhile() const;
+  Task<Result<bool>> check_should_stream() const;
   // On success the store durably has all that the source had synced at the call.
   // Errors: those of the source, of the store and of the connection. conflict: a purge round
   // intervened. The batches that were imported before an error remain.

@@ -179,7 +179,7 @@ size_t Core::run_background_slice() {
   const bool has_had_share = queue->virtual_time > foreground_virtual_time_;
   if (has_had_share && has_run_foreground_) return 0;
   // After a long iteration, one short slice would be far less than the class's share.
-  const Duration owed_time = std::min(
+  const Duration time_deficit = std::min(
       (foreground_virtual_time_ - queue->virtual_time) * shares[class_index] / kForegroundShares,
       (cached_time_ - iteration_start_) / kIterationToSliceRatio);
   // Idle time is free, but it is given back as soon as I/O completes.
@@ -189,7 +189,7 @@ size_t Core::run_background_slice() {
 
   const Duration virtual_start = queue->virtual_time;
   const MonotonicTime start = cached_time_ = backend_.read_clock();
-  slice_deadline_ = start + std::clamp(owed_time, kTimeSlice, kMaxBackgroundSlice);
+  slice_deadline_ = start + std::clamp(time_deficit, kTimeSlice, kMaxBackgroundSlice);
   size_t task_count = 0;
   while (!queue->tasks.empty() && !is_stopped_) {
     const std::coroutine_handle<> handle = queue->tasks.front();

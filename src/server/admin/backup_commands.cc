@@ -1,4 +1,5 @@
 #include "runtime/clock.h"
+#include "runtime/unix_time.h"
 #include "server/admin/admin_command.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/snapshot.h"
@@ -12,7 +13,7 @@ using SnapshotOperation = Task<Result<SnapshotSummary>> (*)(Node&, SnapshotReque
 
 Task<Result<Json>> run_snapshot_operation(AdminCall& call, SnapshotOperation operation) {
   // The default is the current Unix time, so that each call makes a new snapshot.
-  const auto default_name = std::to_string(get_wall_time().time_since_epoch() / 1s);
+  const auto default_name = std::to_string(get_wall_seconds());
   SnapshotRequest request{call.arguments.emplace("name", default_name).first->second,
                           [&](uint64_t count) { call.report_progress(format_byte_count(count)); }};
   CO_ASSIGN_OR_RETURN(const SnapshotSummary summary,
@@ -46,7 +47,7 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
     Json& snapshot = snapshots[table.snapshot_name];
     if (table.schema) snapshot["state"] = "pending";
     snapshot["remaining_seconds"] =
-        dropped_tables.get_expiry_time(table) - get_wall_time().time_since_epoch() / 1s;
+        dropped_tables.get_expiry_time(table) - int64_t{get_wall_seconds()};
   }
   co_return snapshots;
 }

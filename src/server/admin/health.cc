@@ -8,6 +8,7 @@
 #include "rpc/rpc_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
+#include "runtime/unix_time.h"
 #include "server/backup/dropped_tables.h"
 #include "server/node.h"
 #include "storage/store.h"
@@ -55,7 +56,7 @@ Task<NodeHealth> assess_local_health(Node& node) {
   if (const size_t count = node.get_dropped_tables().count_pending_snapshots()) {
     health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
   }
-  health.wall_microseconds = get_wall_time().time_since_epoch().count();
+  health.wall_microseconds = get_wall_microseconds();
   co_return health;
 }
 

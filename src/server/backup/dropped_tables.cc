@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "base/sealed_record.h"
 #include "cluster/cluster_service.h"
 #include "model/table_options.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
+#include "runtime/preemptible_serialization.h"
+#include "runtime/record_file.h"
+#include "runtime/unix_time.h"
 #include "server/backup/snapshot.h"
 #include "server/backup/snapshot_format.h"
 #include "server/node.h"
@@ -19,8 +21,6 @@ namespace {
 constexpr RecordFormat kStateFormat{"WCDROPPD", 1};
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
-
-WallSeconds get_wall_seconds() { return get_wall_time().time_since_epoch() / 1s; }
 
 // Returns the ids in ascending order.
 std::vector<TableId> list_table_ids(const Schema& schema) {
@@ -39,7 +39,7 @@ DroppedTable describe_dropped_table(const KeyspaceSchema& keyspace,
       keyspace.name, keyspace.replication, {{table->name, table}}, keyspace.user_types});
   return {table->table_id,
           fmt::format("dropped-{:.90}-{:.90}-{}", keyspace.name, table->name, table->table_id),
-          get_wall_seconds(), std::move(schema)};
+          get_wall_seconds(), std::make_shared<Schema>(std::move(schema))};
 }
 
 }  // namespace
@@ -54,13 +54,11 @@ WallSeconds DroppedTableService::get_expiry_time(const DroppedTable& table) cons
 
 size_t DroppedTableService::count_pending_snapshots() const {
   return std::ranges::count_if(state_.tables,
-                               [](const auto& table) { return table.schema.has_value(); });
+                               [](const auto& table) { return table.schema != nullptr; });
 }
 
 Task<Result<>> DroppedTableService::start_service() {
-  const Result<ByteBuffer> contents = co_await read_whole_file(get_state_path());
-  Result<State> state = contents ? unseal_record<State>(kStateFormat, *contents, get_state_path())
-                                 : std::unexpected(contents.error());
+  Result<State> state = co_await load_record_file<State>(kStateFormat, get_state_path());
   if (state) {
     state_ = std::move(*state);
   } else if (state.error().code == ErrorCode::corruption) {
@@ -110,11 +108,13 @@ Task<> DroppedTableService::run_publication_loop() {
       if (table.schema) table_ids.push_back(table.table_id);
     }
     const TableId next_table_id = state_.schema.next_table_id;
-    const ByteBuffer contents = seal_record(kStateFormat, state_);
+    ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state_);
     // A full disk may refuse the state until the stores have discarded something.
     co_await run_on_all_cores(
         [&] { node_.get_services().store->retain_tables(table_ids, next_table_id); });
-    if (const Result<> saved = co_await replace_file(get_state_path(), contents); !saved) {
+    const Result<> saved =
+        co_await save_serialized_record(kStateFormat, get_state_path(), std::move(serialized));
+    if (!saved) {
       log_warning("cannot save the dropped tables, will retry: {}", saved.error().message);
       co_await sleep_for(kSaveRetryDelay);
       has_unpublished_change_.set();
@@ -153,8 +153,8 @@ Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id) {
   };
   if (find_table() == state_.tables.end()) co_return Result<>();
   const DroppedTable table = *find_table();
-  CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(node_, table.snapshot_name,
-                                                            table.schema.value_or(Schema())));
+  CO_RETURN_IF_ERROR(
+      co_await create_dropped_table_snapshot(node_, table.snapshot_name, *table.schema));
   log_info("wrote snapshot {}, which is kept for dropped_table_retention_s={}", table.snapshot_name,
            node_.get_configuration().dropped_table_retention_s.count());
   find_table()->schema.reset();

@@ -17,7 +17,7 @@ struct DroppedTable {
   std::string snapshot_name;
   WallSeconds drop_time = 0;  // When this node learned of it.
   // Has only this table. Present until the snapshot is written; the stores keep the data meanwhile.
-  std::optional<Schema> schema;
+  std::shared_ptr<const Schema> schema;
   WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema)
 };
 

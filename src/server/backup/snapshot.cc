@@ -5,6 +5,7 @@
 #include "replication/coordinator.h"
 #include "replication/purge/purge_gate.h"
 #include "replication/recovery/recovery_service.h"
+#include "runtime/unix_time.h"
 #include "server/backup/partition_converter.h"
 #include "server/backup/snapshot_format.h"
 #include "server/node.h"
@@ -194,7 +195,7 @@ Task<Result<>> restore_partition(CoreServices& services, const RestoreTarget& ta
     if (replica_map == nullptr) {
       co_return make_error(ErrorCode::conflict, "keyspace {} was dropped", target.keyspace);
     }
-    const WallSeconds now = get_wall_time().time_since_epoch() / 1s;
+    const WallSeconds now = get_wall_seconds();
     const ByteBuffer converted = target.converter.convert_partition(partition, now);
     Result<> result =
         co_await services.coordinator->write(*replica_map, {key, converted},

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "base/sealed_record.h"
+#include "runtime/preemptible_serialization.h"
+#include "runtime/record_file.h"
 
 namespace widecore::server {
 namespace {
@@ -48,14 +49,14 @@ Task<Result<bool>> check_snapshot_is_complete(const std::string& directory) {
 }
 
 Task<Result<>> write_snapshot_manifest(std::string directory, const SnapshotManifest& manifest) {
-  co_return co_await replace_file(get_manifest_path(directory),
-                                  seal_record(kManifestFormat, manifest));
+  ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(manifest);
+  co_return co_await save_serialized_record(kManifestFormat, get_manifest_path(directory),
+                                            std::move(serialized));
 }
 
 Task<Result<SnapshotManifest>> read_snapshot_manifest(std::string directory) {
-  const std::string path = get_manifest_path(directory);
-  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
-  co_return unseal_record<SnapshotManifest>(kManifestFormat, contents, path);
+  co_return co_await load_record_file<SnapshotManifest>(kManifestFormat,
+                                                        get_manifest_path(directory));
 }
 
 Task<Result<>> append_snapshot_record(File& file, const SnapshotRecord& record) {

@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "model/merge.h"
 #include "runtime/synchronization.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::storage {
 namespace {
@@ -52,7 +53,7 @@ SSTableWriter::SSTableWriter(SSTableContext& context, SSTableWriterOptions optio
       salt_(get_random()()),
       output_(std::make_shared<Output>(context.file_pool)),
       resident_copy_(context.resident_budget),
-      purge_statistics_(get_wall_time().time_since_epoch() / 1s),
+      purge_statistics_(get_wall_seconds()),
       row_block_size_(kMinRowBlockSize) {}
 
 void SSTableWriter::add_partition(const PartitionKey& key, Bytes partition) {

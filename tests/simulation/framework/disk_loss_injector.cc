@@ -133,13 +133,13 @@ Result<> DiskLossInjector::roll_back_recent_writes() {
   RETURN_IF_ERROR(wait_until("start of all witnesses", [&] {
     if (machine.is_running()) machine.cut_power();
     return std::ranges::all_of(cluster_.list_active_nodes(), [this](size_t node) {
-      return node == affected_node_ || cluster_.is_witness(node) || cluster_.is_outsider(node);
+      return node == affected_node_ || cluster_.is_witness(node) || cluster_.is_non_member(node);
     });
   }));
   machine.get_disk().restore_snapshot(old_disks_.at(affected_node_));
   cluster_.start_node(affected_node_);
   return wait_until("verification after a rollback", [this] {
-    return cluster_.is_verified(affected_node_) || cluster_.is_outsider(affected_node_);
+    return cluster_.is_verified(affected_node_) || cluster_.is_non_member(affected_node_);
   });
 }
 

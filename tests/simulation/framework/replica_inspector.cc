@@ -4,14 +4,13 @@
 
 #include "cluster/cluster_service.h"
 #include "model/partition_format.h"
+#include "runtime/unix_time.h"
 #include "server/data_directory.h"
 #include "simulation/framework/statements.h"
 #include "storage/store.h"
 
 namespace widecore::simulation {
 namespace {
-
-WallSeconds get_wall_seconds() { return get_wall_time().time_since_epoch() / 1s; }
 
 int consume_key_integer(Bytes& position) {
   ByteBuffer component;

@@ -146,7 +146,7 @@ bool TestCluster::is_witness(size_t index) const {
   return find_started_services(index) != nullptr && !members_[index].is_terminating;
 }
 
-bool TestCluster::is_outsider(size_t index) const {
+bool TestCluster::is_non_member(size_t index) const {
   const cluster::ClusterMetadata* newest = nullptr;
   for (size_t node = 0; node < members_.size(); ++node) {
     const server::CoreServices* services = find_started_services(node);

@@ -43,7 +43,7 @@ class TestCluster {
   // It answers as a witness, which a joining node does too, and was not told to terminate.
   bool is_witness(size_t index) const;
   // The newest metadata of any node does not list it: it waits for admission, or was removed.
-  bool is_outsider(size_t index) const;
+  bool is_non_member(size_t index) const;
   // All serving nodes consider it up.
   bool is_up_everywhere(size_t index) const;
   // Verified by its witnesses.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::simulation {
 namespace {
@@ -264,8 +265,7 @@ int Workload::count_replicas(ConsistencyLevel consistency) const {
 }
 
 int64_t Workload::draw_timestamp() {
-  int64_t timestamp =
-      get_wall_time().time_since_epoch().count() - get_random().draw_below(kMaxTimestampLagUs);
+  int64_t timestamp = get_wall_microseconds() - get_random().draw_below(kMaxTimestampLagUs);
   while (!used_timestamps_.insert(timestamp).second) ++timestamp;
   return timestamp;
 }

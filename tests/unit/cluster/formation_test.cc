@@ -104,9 +104,9 @@ TEST(FormationTest, NewNodeNeedsATransitionOnceTablesExist) {
 TEST(FormationTest, RefusesAnotherClusterName) {
   TestCluster cluster(1, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
-  TestNode& stranger = cluster.add_node();
-  stranger.options.cluster_name = "other";
-  expect_refusal(cluster, stranger, ErrorCode::invalid_configuration, "seed 10.0.0.1:7000");
+  TestNode& foreign_node = cluster.add_node();
+  foreign_node.options.cluster_name = "other";
+  expect_refusal(cluster, foreign_node, ErrorCode::invalid_configuration, "seed 10.0.0.1:7000");
   cluster.nodes[0].options.cluster_name = "renamed";
   expect_refusal(cluster, cluster.nodes[0], ErrorCode::invalid_configuration, "named 'test'");
 }
@@ -114,16 +114,16 @@ TEST(FormationTest, RefusesAnotherClusterName) {
 TEST(FormationTest, IgnoresAnotherClusterAtAMembersAddress) {
   TestCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
-  TestNode& stranger = cluster.nodes[2];
-  const NodeId old_id = stranger.get_id();
-  wipe_node(stranger);
-  stranger.options.seeds.clear();
-  TestCluster::start_node(stranger);
-  ASSERT_OK(cluster.wait_for_start(stranger));
+  TestNode& foreign_node = cluster.nodes[2];
+  const NodeId old_id = foreign_node.get_id();
+  wipe_node(foreign_node);
+  foreign_node.options.seeds.clear();
+  TestCluster::start_node(foreign_node);
+  ASSERT_OK(cluster.wait_for_start(foreign_node));
   cluster.simulation.run_for(10s);
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
   EXPECT_FALSE(cluster.nodes[0].services[0]->is_node_up(old_id));
-  EXPECT_TRUE(stranger.get_metadata().get_schema().keyspaces.empty());
+  EXPECT_TRUE(foreign_node.get_metadata().get_schema().keyspaces.empty());
 
   expect_refusal(cluster, cluster.add_node(), ErrorCode::invalid_configuration,
                  "belongs to cluster");

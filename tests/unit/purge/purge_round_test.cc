@@ -1,4 +1,5 @@
 #include "purge_fixture.h"
+#include "runtime/unix_time.h"
 #include "server/data_directory.h"
 #include "storage/store.h"
 
@@ -24,7 +25,7 @@ class PurgeRoundTest : public PurgeFixture {
       EXPECT_TRUE(is_purged(node, key)) << key << " on " << node;
   }
   int64_t get_time_us() {
-    return run_on_node(0, [](CoreServices&) { return get_wall_time().time_since_epoch().count(); });
+    return run_on_node(0, [](CoreServices&) { return get_wall_microseconds(); });
   }
   void restart_node(size_t node) {
     cluster.get_machine(node).cut_power();

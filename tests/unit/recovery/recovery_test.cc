@@ -2,6 +2,7 @@
 
 #include "replication/recovery/recovery_service.h"
 #include "replication/repair/repair_service.h"
+#include "runtime/unix_time.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace widecore::replication {
@@ -38,12 +39,11 @@ class RecoveryTest : public RepairFixture {
   }
   Result<> write_at_level(size_t coordinator, Bytes key, ConsistencyLevel consistency) {
     return run_on_node(coordinator, 0, [&](CoreServices& node) {
-      return node.coordinator->write(
-          *node.cluster->get_metadata()->find_replica_map("ks"),
-          {{table_id_, compute_token(key), key}, row_},
-          {.consistency = consistency,
-           .deadline = get_monotonic_time() + 2s,
-           .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s)});
+      return node.coordinator->write(*node.cluster->get_metadata()->find_replica_map("ks"),
+                                     {{table_id_, compute_token(key), key}, row_},
+                                     {.consistency = consistency,
+                                      .deadline = get_monotonic_time() + 2s,
+                                      .creation_time = get_wall_seconds()});
     });
   }
 

@@ -86,7 +86,7 @@ TEST_F(TransitionTest, NewOwnerHasTheWritesThatWereHeldForARemovedNode) {
 }
 
 // Node 3 is paused, so no node has started its copy.
-TEST_F(TransitionTest, GainingReplicaIsNoSourceOfItsLeftoverRows) {
+TEST_F(TransitionTest, GainingReplicaIsNoSourceOfItsResidualRows) {
   std::string key = "deleted";
   while (is_replica(2, key)) key += "+";
   write_to_store(2, key, row_);

@@ -250,7 +250,7 @@ TEST_F(CatchUpQuotaTest, DroppedBacklogRequestsRepairAlsoAfterRestart) {
   EXPECT_EQ(cluster.read_metric(1, "widecore_catch_up_peers_needing_repair"), 0);
 }
 
-TEST(BacklogTest, MemoryIsBoundedAndNoRecordIsForgotten) {
+TEST(BacklogTest, MemoryIsBoundedAndNoRecordIsLost) {
   Backlog backlog;
   for (LogSequence sequence = 1; sequence < 10'000'000; sequence += 2) {
     backlog.append_record(sequence, sequence + 5);

@@ -218,7 +218,7 @@ class SmallWriteQueueTest : public DegradedReplicaTest {
   SmallWriteQueueTest() : DegradedReplicaTest({.max_unfinished_write_bytes = 1_MiB}) {}
 };
 
-TEST_F(SmallWriteQueueTest, DeadNodeAndStalledDiskGiveExplicitErrorsAndRecoverUnaided) {
+TEST_F(SmallWriteQueueTest, DeadNodeAndStalledDiskGiveExplicitErrorsAndRecoverAutomatically) {
   cluster.get_machine(2).kill_process();
   set_disk_latency(1, 3s);
   EXPECT_THAT(write_keys(10'000, /*concurrency=*/5000),

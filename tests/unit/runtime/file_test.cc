@@ -45,10 +45,9 @@ TEST_P(FileTest, AllocatesTruncatesAndReportsTheEndOfTheFile) {
     CO_ASSERT_OK(co_await file.allocate_space(64_KiB));
     CO_ASSERT_OK(co_await file.truncate_to(5000));
     CO_ASSERT_OK(co_await file.sync_data());
-    AlignedBuffer buffer = make_random_buffer(16_KiB);
-    EXPECT_EQ(co_await file.read_into(0, buffer.span()), 5000);
+    CO_ASSERT_OK_AND_ASSIGN(const AlignedBuffer buffer, co_await file.read_at(0, 5000));
     EXPECT_EQ(buffer.view().substr(0, 5000), std::string(5000, '\0'));
-    EXPECT_EQ(co_await file.read_into(8_KiB, buffer.span()), 0);
+    EXPECT_EQ(get_error_code(co_await file.read_at(8_KiB, 1)), ErrorCode::corruption);
     EXPECT_EQ(get_error_code(co_await file.read_at(4999, 2)), ErrorCode::corruption);
   });
 }

@@ -2,6 +2,7 @@
 
 #include "model/partition_writer.h"
 #include "runtime/metrics.h"
+#include "runtime/unix_time.h"
 #include "unit/storage/store_test_support.h"
 
 namespace widecore::storage {
@@ -180,7 +181,7 @@ TEST_F(PurgeTest, DiskUseLevelsOffUnderExpiringWrites) {
   constexpr WallSeconds kTtl = 20;
   constexpr int kRowsPerSecond = 20;
   constexpr size_t kValueSize = 2000;
-  const WallSeconds start_time = run_task([] { return get_wall_time().time_since_epoch() / 1s; });
+  const WallSeconds start_time = run_task([] { return get_wall_seconds(); });
   for (uint16_t second = 0; second < 300; ++second) {
     horizon_ = start_time + second;
     for (int user = 0; user < kRowsPerSecond; ++user) {

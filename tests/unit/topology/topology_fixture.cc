@@ -3,6 +3,7 @@
 #include "model/partition_format.h"
 #include "replication/recovery/recovery_service.h"
 #include "replication/topology/topology_service.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::replication {
 namespace {
@@ -12,7 +13,7 @@ using server::CoreServices;
 RequestOptions make_request_options(ConsistencyLevel consistency) {
   return {.consistency = consistency,
           .deadline = get_monotonic_time() + 2s,
-          .creation_time = static_cast<WallSeconds>(get_wall_time().time_since_epoch() / 1s)};
+          .creation_time = get_wall_seconds()};
 }
 
 }  // namespace

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "base/serialization.h"
+#include "runtime/scheduler.h"
+
+namespace widecore {
+namespace serialization_detail {
+
+template <typename Unit, typename T>
+Task<> append_preemptibly(ByteBuffer& output, const T& value);
+
+template <typename Unit, typename Tuple, size_t... Index>
+Task<> append_elements_preemptibly(ByteBuffer& output, const Tuple& tuple,
+                                   std::index_sequence<Index...> /*indexes*/) {
+  (co_await append_preemptibly<Unit>(output, std::get<Index>(tuple)), ...);
+}
+
+template <typename Unit, typename T>
+Task<> append_preemptibly(ByteBuffer& output, const T& value) {
+  if constexpr (std::same_as<T, Unit>) {
+    serialize_into(output, value);
+    co_await yield_if_needed();
+  } else if constexpr (Record<T>) {
+    const size_t start = output.size();
+    output.extend(sizeof(uint32_t));
+    const auto fields = value.get_fields();
+    co_await append_preemptibly<Unit>(output, fields);
+    store_little_endian<uint32_t>(output.data() + start, output.size() - start - sizeof(uint32_t));
+  } else if constexpr (kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>) {
+    serialize_into(output, static_cast<bool>(value));
+    if (value) co_await append_preemptibly<Unit>(output, *value);
+  } else if constexpr (TupleLike<T>) {
+    co_await append_elements_preemptibly<Unit>(output, value,
+                                               std::make_index_sequence<std::tuple_size_v<T>>());
+  } else if constexpr (std::ranges::range<T> && !ByteString<T>) {
+    append_varint(output, std::ranges::size(value));
+    for (const auto& element : value) co_await append_preemptibly<Unit>(output, element);
+  } else {
+    serialize_into(output, value);
+  }
+  co_return;
+}
+
+}  // namespace serialization_detail
+
+// Returns the same bytes as serialize(value), and may yield after each nested object of type
+// `Unit`. Objects that `value` shares with its original must be immutable.
+template <typename Unit, typename T>
+Task<ByteBuffer> serialize_preemptibly(T value) {
+  ByteBuffer output;
+  co_await serialization_detail::append_preemptibly<Unit>(output, value);
+  co_return output;
+}
+
+}  // namespace widecore
