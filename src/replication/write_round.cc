@@ -10,6 +10,10 @@ constexpr size_t kWriteOverheadBytes = 64;
 // Beyond this count, released rounds stop waiting for remote replicas.
 constexpr int64_t kMaxBackgroundWriteCount = 16384;
 
+// A replica with this many unacknowledged bytes and no response for this long counts as down.
+constexpr size_t kMaxUnresponsiveBytes = 1_MiB;
+constexpr Duration kUnresponsiveTimeout = 500ms;
+
 constexpr Duration kMinThrottlePollInterval = 1ms;
 constexpr Duration kMaxThrottlePollInterval = 16ms;
 
@@ -198,7 +202,12 @@ void WriteRound::handle_deadline() {
 // each time that a connection attempt times out.
 bool WriteRound::is_waiting_only_for_down_replicas() const {
   return std::ranges::none_of(attempts_, [](const Attempt& attempt) {
-    return attempt.is_pending() && attempt.target.is_live;
+    const Replica& replica = *attempt.target.replica;
+    const bool is_unresponsive = replica.unacknowledged_write_bytes > kMaxUnresponsiveBytes &&
+                                 get_cached_time() - std::max(replica.last_acknowledgement_time,
+                                                              replica.last_probe_response_time) >
+                                     kUnresponsiveTimeout;
+    return attempt.is_pending() && attempt.target.is_live && !is_unresponsive;
   });
 }
 

@@ -127,6 +127,8 @@ std::vector<Setting> build_settings() {
                      "may be rate-limited."),
       define_setting("max_backlog_size", &C::max_backlog_size,
                      "The commit log that each core keeps for a replica that missed writes."),
+      define_setting("max_replay_rate", &C::max_replay_rate,
+                     "Missed writes that a serving core accepts per second. 0 is unlimited."),
       define_setting("min_sync_interval_us", &C::min_sync_interval_us, 0us, 100ms,
                      "The least time between commit log syncs while writes queue up."),
       define_setting("repair_interval_s", &C::repair_interval_s, 0s, 8760h,

@@ -279,7 +279,8 @@ Task<Result<>> Node::create_replica_services() {
             .uses_tracked_reads = configuration_.tracked_reads,
             .hot_key_rate = configuration_.hot_key_rate,
             .max_unfinished_write_bytes = get_memory_share(kUnfinishedWriteMemoryFraction),
-            .max_backlog_bytes = configuration_.max_backlog_size.bytes});
+            .max_backlog_bytes = configuration_.max_backlog_size.bytes,
+            .max_replay_bytes_per_second = configuration_.max_replay_rate.bytes});
     services.coordinator->set_purge_hooks(*services.purge_gate);
     services.coordinator->set_recovery_hooks(*services.recovery_gate);
     services.coordinator->get_catch_up().require_confirmations();

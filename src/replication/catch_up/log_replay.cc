@@ -18,6 +18,7 @@ constexpr LogSequence kMaxCursorSkip = 65536;
 // The receiver of a backlog with more log records lets other replicas coordinate its reads.
 constexpr LogSequence kLargeBacklogSpan = 2048;
 constexpr Duration kBatchTimeout = 10s;
+constexpr Duration kMaxBurstDuration = 200ms;
 constexpr size_t kMaxSentCopyCount = 14'000;  // 144 KiB of memory.
 
 struct ReplayRequest {
@@ -56,6 +57,40 @@ Task<Result<uint32_t>> store_replayed_writes(CoordinatorContext& context, Bytes 
   co_await replica.wait_until_synced();
   co_return refused_count;
 }
+
+// Limits the rate of all senders together, because flushing and compacting their writes competes
+// with reads.
+class ReplayReceiver {
+ public:
+  explicit ReplayReceiver(CoordinatorContext& context) : context_(context) {}
+
+  Task<Result<uint32_t>> handle_request(ReplayRequest request) {
+    if (request.has_large_backlog) {
+      context_.mark_behind();
+      // A restarted replica serves no reads until it has these writes.
+      ByteReader reader(request.writes);
+      if (context_.local_replica.can_serve_reads(read_mutation(reader).key)) {
+        co_await wait_for_rate_limit(request.writes.size());
+      }
+    }
+    co_return co_await store_replayed_writes(context_, request.writes);
+  }
+
+ private:
+  Task<> wait_for_rate_limit(size_t size_bytes) {
+    const uint64_t rate = context_.options.max_replay_bytes_per_second;
+    if (rate == 0) co_return;
+    const MonotonicTime now = get_monotonic_time();
+    // A batch that has timed out is sent again, so a longer delay would prevent all progress.
+    const MonotonicTime start_time =
+        std::clamp(next_batch_time_, now - kMaxBurstDuration, now + kBatchTimeout / 10);
+    next_batch_time_ = start_time + std::chrono::microseconds(size_bytes * 1'000'000 / rate);
+    if (start_time > now) co_await sleep_until(start_time);
+  }
+
+  CoordinatorContext& context_;
+  MonotonicTime next_batch_time_;
+};
 
 // Iterates log records in a range that only moves forward cheaply.
 class RecordReader {
@@ -278,9 +313,9 @@ class BacklogSender {
 
 void register_replay_handler(CoordinatorContext& context) {
   context.rpc.register_call_handler<ReplayRequest>(
-      [&context](const rpc::Endpoint& /*source*/, ReplayRequest request) {
-        if (request.has_large_backlog) context.mark_behind();
-        return store_replayed_writes(context, request.writes);
+      [receiver = std::make_shared<ReplayReceiver>(context)](const rpc::Endpoint& /*source*/,
+                                                             ReplayRequest request) {
+        return receiver->handle_request(request);
       });
 }
 

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxUnmergedIntervalCount = 1024;
 constexpr size_t kMaxBitmapCount = 256;
 constexpr LogSequence kMinLargeRecordCount = 1000;
+// A stalled stream holds a healthy peer's cursor back, so that reads of all partitions written
+// since are classic. That costs more than sending a few records twice.
+constexpr uint32_t kShortStallTickCount = 2;
 // Reading this many unneeded records costs about as much as another seek in the log.
 constexpr LogSequence kMaxReplayedGap = 256;
 
@@ -160,6 +163,8 @@ uint64_t PendingWrites::count_tick(NodeId peer_id, bool is_peer_up) {
     stream->stalled_tick_count = is_stall_expected ? 0 : stream->stalled_tick_count + 1;
     return stream->backlog.is_empty() && stream->stalled_tick_count >= kStallTickCount;
   });
+  peer.healthy_tick_count =
+      is_peer_up && peer.missed_own_writes.is_empty() ? peer.healthy_tick_count + 1 : 0;
   return peer.absent_tick_count = is_peer_up ? 0 : peer.absent_tick_count + 1;
 }
 
@@ -178,7 +183,13 @@ std::optional<ReplayRange> PendingWrites::find_replay_range(NodeId peer_id) cons
   std::vector<StreamId> stream_ids;
   const Backlog* oldest = nullptr;
   for (const std::unique_ptr<Stream>& stream : peer->streams) {
-    if (stream->backlog.is_empty() || stream->stalled_tick_count < kStallTickCount) continue;
+    const bool is_urgent =
+        stream->id == kNoStream ||
+        (peer->healthy_tick_count >= kStallTickCount && !stream->backlog.is_large());
+    if (stream->backlog.is_empty() ||
+        stream->stalled_tick_count < (is_urgent ? kShortStallTickCount : kStallTickCount)) {
+      continue;
+    }
     stream_ids.push_back(stream->id);
     if (oldest == nullptr || stream->backlog.get_first_sequence() < oldest->get_first_sequence()) {
       oldest = &stream->backlog;

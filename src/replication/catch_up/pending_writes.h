@@ -154,6 +154,8 @@ class PendingWrites {
     Backlog unknown_backlog;
     uint64_t rewind_count = 0;
     uint64_t absent_tick_count = 0;
+    // For how long it has been up without missing an own write.
+    uint64_t healthy_tick_count = 0;
     LogSequence late_delivery_end = 0;
     std::vector<std::unique_ptr<Stream>> streams;
   };

@@ -94,6 +94,16 @@ TEST_F(CatchUpTest, HolderDeliversWritesOfDeadCoordinator) {
   EXPECT_EQ(count_missing_keys(2), 0);
 }
 
+TEST_F(CatchUpTest, SurvivorsSettleTheLastWritesOfADeadCoordinatorWithinASecond) {
+  write_keys(50);
+  cluster.simulation.run_for(5s);
+  ASSERT_OK(cluster.write_partition(2, "key", make_row_write(1, 1, 10, "value"), all));
+  cluster.get_machine(2).cut_power();
+  cluster.simulation.run_for(1s);
+  EXPECT_EQ(cluster.read_metric(0, kReplayedWrites), 1);
+  EXPECT_EQ(cluster.read_metric(1, kReplayedWrites), 1);
+}
+
 // Such writes have no stream, like those of a coordinator whose log queue is full.
 TEST_F(CatchUpTest, TakeoverSendsNoWriteOfAnotherStream) {
   constexpr int kWriteCount = 3000;
@@ -248,6 +258,24 @@ TEST_F(CatchUpQuotaTest, DroppedBacklogRequestsRepairAlsoAfterRestart) {
   heal_and_wait();
   EXPECT_THAT(repaired_peers, testing::ElementsAre(cluster.get_node_id(2)));
   EXPECT_EQ(cluster.read_metric(1, "widecore_catch_up_peers_needing_repair"), 0);
+}
+
+class CatchUpRateTest : public CatchUpTest {
+ protected:
+  CatchUpRateTest() : CatchUpTest({.max_replay_bytes_per_second = 100_KiB}) {}
+};
+
+TEST_F(CatchUpRateTest, ReceiverLimitsTheRateOfAllSenders) {
+  isolate_third_node();
+  cluster.simulation.run_for(10s);
+  write_keys(6000, 1_KiB);
+  cluster.simulation.heal_network();
+  while (sum_metric(kReplayedWrites) == 0) cluster.simulation.run_for(10ms);
+  cluster.simulation.run_for(5s);
+  // The receiver has three cores.
+  EXPECT_THAT(sum_metric(kReplayedWrites), testing::AllOf(testing::Gt(1000), testing::Lt(1700)));
+  heal_and_wait();
+  EXPECT_EQ(count_missing_keys(2), 0);
 }
 
 TEST(BacklogTest, MemoryIsBoundedAndNoRecordIsLost) {
