@@ -6,7 +6,6 @@ source "$(dirname "$0")/common.sh"
 
 address_prefix=${1:-127.0.0.}
 widecore=build/release/bin/widecore
-# With fewer than four CPUs, the nodes and the load generator share them.
 if (($(nproc) >= 12)); then
   cores_per_node=2 rate=60000
 elif (($(nproc) >= 6)); then
@@ -28,4 +27,7 @@ $widecore cluster start --directory "$cluster_directory" --nodes 3 \
 $widecore bench bid-lookup-cached \
   --hosts "${address_prefix}1,${address_prefix}2,${address_prefix}3" \
   --users 50000 --rate $rate --duration 10
+if (($(nproc) < 4)); then
+  echo "The nodes and the load generator shared $(nproc) CPUs, so the latency target may show FAIL."
+fi
 $widecore admin --host "${address_prefix}1" status

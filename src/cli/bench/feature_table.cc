@@ -154,7 +154,8 @@ client::RequestOptions FeatureTable::order_write(client::RequestOptions options,
 }
 
 Task<Result<client::ResultSet>> FeatureTable::write_row(UserId user, uint32_t feature,
-                                                        EventTime time) {
+                                                        WriteVersion version) {
+  const EventTime time = version.time;
   const UserKey key(dataset_.get_options().key_type, user);
   const FeatureKind kind = dataset_.get_feature_kind(user, feature);
   ByteBuffer buffer;
@@ -164,8 +165,13 @@ Task<Result<client::ResultSet>> FeatureTable::write_row(UserId user, uint32_t fe
     statement = &delete_;
     values.resize(2);
   }
-  co_return co_await session_->execute_prepared(
-      *statement, values, order_write(request_options_, time - tracker_.get_first_event_time()));
+  // A timestamp in the past would keep the server from purging the partition's tombstones.
+  client::RequestOptions options = request_options_;
+  options.timestamp = version.timestamp;
+  if (dataset_.get_options().overwrites) {
+    options = order_write(options, time - tracker_.get_first_event_time());
+  }
+  co_return co_await session_->execute_prepared(*statement, values, options);
 }
 
 Task<Result<>> FeatureTable::load_version(UserId user, uint32_t version) {

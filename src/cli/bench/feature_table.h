@@ -29,7 +29,7 @@ class FeatureTable {
   // An unmeasured read, with retries and the long timeout of the load.
   Task<Result<client::ResultSet>> read_rows_for_setup(ReadRequest request);
   // Inserts the version, or deletes the feature if WriteTracker::is_deletion() says so.
-  Task<Result<client::ResultSet>> write_row(UserId user, uint32_t feature, EventTime time);
+  Task<Result<client::ResultSet>> write_row(UserId user, uint32_t feature, WriteVersion version);
   // Writes one loaded version of all features of `user` that have it.
   Task<Result<>> load_version(UserId user, uint32_t version);
 

@@ -3,6 +3,7 @@
 #include "cli/bench/server_metrics.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cli::bench {
 namespace {
@@ -140,11 +141,16 @@ Task<> LoadGenerator::run_read(const TrafficPhase& phase, ReadRequest request,
 Task<> LoadGenerator::run_write(const TrafficPhase& phase, UserId user, uint32_t feature,
                                 MonotonicTime intended_time) {
   const size_t feature_index = dataset_.get_feature_index(user, feature);
-  const EventTime time = tracker_.begin_write(feature_index);
-  if (dataset_.get_feature_kind(user, feature) == FeatureKind::expiring) {
+  const FeatureKind kind = dataset_.get_feature_kind(user, feature);
+  const WriteVersion version =
+      kind == FeatureKind::deleted
+          ? tracker_.begin_ordered_write(feature_index, get_wall_microseconds())
+          : WriteVersion{tracker_.begin_write(feature_index)};
+  const EventTime time = version.time;
+  if (kind == FeatureKind::expiring) {
     tracker_.record_send_time(feature_index, time, get_wall_time());
   }
-  const Result<client::ResultSet> result = co_await table_->write_row(user, feature, time);
+  const Result<client::ResultSet> result = co_await table_->write_row(user, feature, version);
   if (result) tracker_.acknowledge_write(feature_index, time);
   record_outcome(phase,
                  {user, /*is_read=*/false, intended_time, result ? nullptr : &result.error()});

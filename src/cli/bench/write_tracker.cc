@@ -42,6 +42,12 @@ EventTime WriteTracker::begin_write(size_t feature_index) {
   return first_event_time_ + state.issued_count;
 }
 
+WriteVersion WriteTracker::begin_ordered_write(size_t feature_index, int64_t now_us) {
+  const std::scoped_lock lock(ordered_write_mutex_);
+  last_timestamp_ = std::max(last_timestamp_ + 1, now_us);
+  return {begin_write(feature_index), last_timestamp_};
+}
+
 void WriteTracker::acknowledge_write(size_t feature_index, EventTime time) {
   FeatureState state = get_state(feature_index);
   FeatureState next;

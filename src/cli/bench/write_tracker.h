@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,11 @@ struct FeatureState {
   std::optional<uint32_t> find_acknowledged_version(uint32_t limit) const;
 };
 
+struct WriteVersion {
+  EventTime time = 0;
+  std::optional<int64_t> timestamp;  // If absent, the sender selects one.
+};
+
 // Numbers the appended versions of every feature and records their acknowledgements, so that a read
 // on any thread can be checked against the writes of all threads. Thread-safe.
 class WriteTracker {
@@ -33,6 +39,8 @@ class WriteTracker {
   EventTime get_first_event_time() const { return first_event_time_; }
   FeatureState get_state(size_t feature_index) const { return states_[feature_index].load(); }
   EventTime begin_write(size_t feature_index);
+  // Also assigns a write timestamp of at least `now_us` that increases with the version.
+  WriteVersion begin_ordered_write(size_t feature_index, int64_t now_us);
   void acknowledge_write(size_t feature_index, EventTime time);
   // Whether the write of `time` to a feature of this kind is a deletion.
   bool is_deletion(FeatureKind kind, EventTime time) const {
@@ -52,6 +60,8 @@ class WriteTracker {
   std::vector<std::atomic<FeatureState>> states_;
   std::vector<std::atomic<SendTime>> send_times_;
   const EventTime first_event_time_;
+  std::mutex ordered_write_mutex_;
+  int64_t last_timestamp_ = 0;
 };
 
 }  // namespace widecore::cli::bench
