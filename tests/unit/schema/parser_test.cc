@@ -177,7 +177,7 @@ TEST(ParserTest, NamesPositionOfSyntaxError) {
        "line 1:12 expected a column name, found the reserved keyword 'from'"},
       {"SELECT * FROM t WHERE k = 'a", "line 1:26 unterminated string"},
       {"SELECT * FROM t /* a", "line 1:16 unterminated comment"},
-      {"SELECT \u201cv\u201d FROM t", "line 1:7 unexpected character '\u201c'"},
+      {"SELECT \u201cv\u201d FROM t", "line 1:7 unexpected character '\u201c' (0xe2809c)"},
       {"SELECT \"\" FROM t", "line 1:7 empty identifier"},
       {"USE '\xff'", "line 1:0 the statement is not valid UTF-8"},
       {"USE a; USE b", "line 1:7 expected the end of the statement, found 'USE'"},
