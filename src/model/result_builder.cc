@@ -80,13 +80,32 @@ void ResultBuilder::consume_block(Bytes block, PositionRange covered) {
   } while (!is_finished_ && is_boundary_covered());
 }
 
+void ResultBuilder::copy_plain_rows(EntryCursor& entry, Bytes end) {
+  EntryCursor cursor = entry;
+  const char* const start = cursor.get_remaining().data();
+  const bool is_unbounded = end == kMaxPosition;
+  uint32_t row_count = result_.live_row_count;
+  while (cursor.is_valid() && row_count + 1 < slice_.row_limit &&
+         result_.partition.size() + (cursor.get_bytes().end() - start) < byte_limit_ &&
+         (is_unbounded || compare_positions(cursor.get_position(), end) < 0) && cursor.is_row() &&
+         !cursor.get_range_tombstone() && cursor.get_row().is_live(now_)) {
+    ++row_count;
+    cursor.advance();
+  }
+  if (std::exchange(result_.live_row_count, row_count) == row_count) return;
+  writer_.append_encoded_rows({start, cursor.get_remaining().data()}, {});
+  entry = cursor;
+}
+
 // Reads from the boundary to `end`. A skipped group may leave the boundary beyond `end`.
 void ResultBuilder::read_forward(EntryCursor& entry, Bytes end) {
   const auto open_at_boundary = [&] {
     entry.advance_past(get_boundary());
     if (entry.is_valid() && entry.get_range_tombstone()) writer_.append_marker(get_boundary(), {});
   };
-  for (open_at_boundary(); entry.is_valid();) {
+  open_at_boundary();
+  if (slice_.group_component_count == 0) copy_plain_rows(entry, end);
+  while (entry.is_valid()) {
     const Bytes position = entry.get_position();
     const Tombstone range_tombstone = entry.get_range_tombstone();
     if (compare_positions(position, end) >= 0) {

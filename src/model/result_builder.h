@@ -41,6 +41,8 @@ class ResultBuilder {
   void set_boundary_after(Bytes prefix);
   void select_next_range();
   void read_forward(EntryCursor& entry, Bytes end);
+  // Copies the live rows from `entry` on that need no boundary, marker or limit.
+  void copy_plain_rows(EntryCursor& entry, Bytes end);
   void read_backward(Bytes block, Bytes start);
   void finish_result(bool has_more);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cql/execution/row_transcoder.h"
+
 namespace widecore::cql {
 namespace {
 
@@ -230,6 +232,18 @@ bool PageBuilder::test_filter() {
   return false;
 }
 
+void PageBuilder::transcode_rows(EntryCursor& entry, const ByteBuffer& source) {
+  const uint32_t remaining_count =
+      std::min(max_row_count_ - row_count_, remaining_partition_limit_);
+  if (plan_.layout.output_steps.empty() || !filter_.is_empty() || remaining_count == 0) return;
+  const RowTranscoder transcoder{plan_.layout.output_steps, context_.inputs, source, now_};
+  const uint32_t count = transcoder.append_rows(
+      entry, remaining_count - 1, std::min(options_.byte_limit, kMaxRowBytes), output_);
+  row_count_ += count;
+  remaining_partition_limit_ -= count;
+  has_partition_rows_ |= count != 0;
+}
+
 Result<> PageBuilder::consume_result(const ReadResult& result) {
   const PartitionView partition = parse_partition(result.partition);
   has_static_values_ = decoder_.decode_static_cells(partition.header.static_cells);
@@ -244,6 +258,8 @@ Result<> PageBuilder::consume_result(const ReadResult& result) {
                               [this](const EntryCursor& entry) { return consume_entry(entry); });
   } else {
     for (EntryCursor entry(partition.entries); is_consumed && entry.is_valid(); entry.advance()) {
+      transcode_rows(entry, result.partition);
+      if (!entry.is_valid()) break;
       is_consumed = consume_entry(entry);
     }
   }

@@ -71,6 +71,8 @@ class PageBuilder {
   bool record_error(Error error);
   bool record_size_error(size_t limit_bytes);
 
+  // Emits the rows from `entry` on that RowTranscoder accepts and that reach no limit.
+  void transcode_rows(EntryCursor& entry, const ByteBuffer& source);
   bool test_filter();
   void open_group(Bytes position);
   void finish_partition();

@@ -35,4 +35,30 @@ RowLayout::RowLayout(const TableSchema& table, std::span<const RowInput> row_inp
   }
 }
 
+void RowLayout::plan_output_steps(std::span<const uint32_t> input_indexes) {
+  using Kind = OutputStep::Kind;
+  if (!regular_inputs.derived_indexes.empty()) return;
+  std::vector<OutputStep> steps;
+  size_t next_key_index = 0;
+  uint32_t next_column_id = 0;
+  for (const uint32_t index : input_indexes) {
+    const ColumnSchema& column = *inputs[index].column;
+    if (column.kind == ColumnKind::clustering) {
+      const KeyOrder order = clustering[column.key_index].order;
+      if (column.key_index < next_key_index || order == KeyOrder::transformed) return;
+      steps.insert(steps.end(), column.key_index - next_key_index, {Kind::skipped_component});
+      next_key_index = column.key_index + 1;
+      steps.push_back(
+          {order == KeyOrder::signed_integer ? Kind::integer_component : Kind::bytes_component});
+    } else if (column.kind == ColumnKind::regular) {
+      if (column.id < next_column_id) return;
+      next_column_id = column.id + 1;
+      steps.push_back({Kind::cell, column.id});
+    } else {
+      steps.push_back({Kind::partition_input, index});
+    }
+  }
+  output_steps = std::move(steps);
+}
+
 }  // namespace widecore::cql

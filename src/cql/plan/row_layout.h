@@ -31,8 +31,24 @@ struct RowLayout {
     std::vector<uint32_t> derived_indexes;
   };
 
+  // One step of RowTranscoder. Each except `skipped_component` writes one output.
+  struct OutputStep {
+    enum class Kind : uint8_t {
+      cell,
+      bytes_component,
+      integer_component,
+      skipped_component,
+      partition_input,
+    };
+    Kind kind = Kind::cell;
+    uint32_t operand = 0;  // The ColumnId of a `cell`, or the index of a `partition_input`.
+  };
+
   RowLayout() = default;
   RowLayout(const TableSchema& table, std::span<const RowInput> row_inputs);
+
+  // Sets `output_steps`, if one pass over a stored row yields these inputs in this order.
+  void plan_output_steps(std::span<const uint32_t> input_indexes);
 
   std::vector<RowInput> inputs;
   // The input index of each partition key column. Empty if none is an input.
@@ -42,6 +58,7 @@ struct RowLayout {
   std::vector<CellTarget> cell_targets;  // By ColumnId.
   CellInputs static_inputs;
   CellInputs regular_inputs;
+  std::vector<OutputStep> output_steps;
 };
 
 }  // namespace widecore::cql

@@ -262,6 +262,10 @@ Result<SelectPlan> compile_select(const SelectStatement& statement, TermCompiler
     for (const Term& output : plan.outputs) plan.plain_output_indexes.push_back(output.index);
   }
   plan.layout = RowLayout(*plan.table, compiler.get_inputs());
+  if (restrictions.filters.empty() && plan.aggregates.empty() && !plan.reads_first_row_only &&
+      (!plan.group_column_count || plan.pushes_down_groups)) {
+    plan.layout.plan_output_steps(plan.plain_output_indexes);
+  }
   plan.metadata = protocol::RowsMetadata(plan.result_columns);
   return plan;
 }

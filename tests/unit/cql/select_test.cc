@@ -209,6 +209,41 @@ TEST_F(SelectTest, RefusesInvalidQueries) {
   expect_invalid({fmt::format("SELECT * FROM t WHERE p IN ({})", values)});
 }
 
+// A filter makes a query use RowDecoder for every row.
+TEST_F(SelectTest, TranscodedRowsEqualDecodedRows) {
+  execute_statements(
+      {"CREATE TABLE u (p int, b blob, i smallint, l bigint, s text STATIC, v blob, w int, x int, "
+       "PRIMARY KEY (p, b, i, l)) WITH CLUSTERING ORDER BY (b ASC, i ASC, l DESC)",
+       "INSERT INTO u (p, s) VALUES (1, 'static')"});
+  Random random(1);
+  const auto draw_blob = [&](size_t max_size) {
+    std::string bytes(random.draw_below(max_size), '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random.draw_below(32) - 16);
+    return "0x" + format_hex(bytes);
+  };
+  for (int index = 0; index < 150; ++index) {
+    const std::string key = fmt::format(
+        "p = 1 AND b = {} AND i = {} AND l = {}", draw_blob(20), static_cast<int16_t>(random()),
+        index % 13 == 0 ? "blobAsBigint(0x)" : std::to_string(static_cast<int64_t>(random())));
+    const auto draw_cell = [&](const std::string& value) {
+      return random.draw_bool(0.3) ? "null" : value;
+    };
+    execute_statements(
+        {fmt::format("UPDATE u SET v = {}, w = {}, x = {} WHERE {}", draw_cell(draw_blob(200)),
+                     draw_cell("-2"), draw_cell("3"), key)});
+  }
+  for (const char* columns : {"*", "b, l, x", "l, v, p, w", "v, i, s", "x, v", "l, b", "w, w"}) {
+    for (const char* clause : {"", "LIMIT 7", "PER PARTITION LIMIT 9", "GROUP BY p, b"}) {
+      EXPECT_EQ(select_rows(fmt::format("SELECT {} FROM u WHERE p = 1 {}", columns, clause)),
+                fetch_all_pages(
+                    fmt::format("SELECT {} FROM u WHERE p = 1 AND s = 'static' {} ALLOW FILTERING",
+                                columns, clause),
+                    0))
+          << columns << " " << clause;
+    }
+  }
+}
+
 TEST_F(SelectTest, ReadsSystemTables) {
   EXPECT_EQ(select_rows("SELECT key, data_center FROM system.local USING TIMEOUT 2000ms"),
             "'local' 'datacenter1'");
