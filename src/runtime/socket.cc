@@ -23,6 +23,10 @@ NetworkDriver& get_network_driver() {
 
 }  // namespace
 
+Duration scale_batching_interval(Duration interval) {
+  return get_current_core().scale_batching_interval(interval);
+}
+
 AcceptedConnection::AcceptedConnection() = default;
 AcceptedConnection::AcceptedConnection(std::unique_ptr<UnattachedSocket> socket)
     : socket_(std::move(socket)) {}
@@ -103,8 +107,10 @@ ByteBuffer& Socket::get_output() {
   return stream_->output_;
 }
 
-void Socket::expedite_output() {
-  stream_->next_send_time_ = {};
+void Socket::expedite_output(MonotonicTime deadline) {
+  if (deadline >= stream_->next_send_time_) return;
+  stream_->next_send_time_ = deadline;
+  stream_->send_timer_.cancel();
   stream_->request_flush();
 }
 

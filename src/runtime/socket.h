@@ -28,6 +28,9 @@ struct BatchingIntervals {
   Duration receive{};
 };
 
+// Returns `interval`, which is meant for a fully loaded core, reduced for the current load.
+Duration scale_batching_interval(Duration interval);
+
 // A connection that belongs to no core yet, so it may be moved to another core. Destruction closes
 // it.
 class AcceptedConnection {
@@ -94,8 +97,8 @@ class Socket {
   // send interval, in one send. It may already hold other messages. Call again after every
   // suspension. Once the connection has ended, output is discarded.
   ByteBuffer& get_output();
-  // Ends the current send interval.
-  void expedite_output();
+  // Ends the current send interval at `deadline`, unless it ends earlier.
+  void expedite_output(MonotonicTime deadline = {});
   // The bytes that the kernel has not accepted yet. Writers bound this themselves.
   size_t get_unsent_bytes() const;
   // Waits until get_unsent_bytes() is at most `max_unsent_bytes`. Returns false if the connection

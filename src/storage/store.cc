@@ -5,11 +5,13 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "runtime/cross_core.h"
+#include "runtime/socket.h"
 #include "storage/cache_warmer.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
 #include "storage/read_path.h"
 #include "storage/store_paths.h"
+#include "storage/sync_pacer.h"
 
 namespace widecore::storage {
 namespace {
@@ -215,6 +217,7 @@ Task<> Store::Components::replay_batch(const LogBatch& batch) {
 
 Task<> Store::Components::run_write_loop() {
   MonotonicTime next_sync_time;
+  SyncPacer pacer;
   while (true) {
     co_await log.wait_for_records();
     if (get_cached_time() < next_sync_time && !log.has_full_batch())
@@ -223,8 +226,10 @@ Task<> Store::Components::run_write_loop() {
     while (memtables.is_full()) co_await memtables.get_state_change().wait();
     next_sync_time = get_cached_time();
     const QueuedBatch& batch = *co_await log.commit_batch();
-    if (batch.completions.size() >= kBusyBatchRecordCount)
-      next_sync_time += options.min_sync_interval;
+    const bool is_busy = batch.completions.size() >= kBusyBatchRecordCount;
+    const Duration paced_interval = scale_batching_interval(pacer.update_interval(
+        tree->get_context().foreground_read_count.get_value(), get_cached_time()));
+    next_sync_time += std::max<Duration>(paced_interval, is_busy ? options.min_sync_interval : 0us);
     LogRecordCursor cursor(batch.get_records());
     for (std::span completions(batch.completions); !completions.empty();) {
       std::array<LogRecord, kPrefetchGroupSize> group;
