@@ -4,6 +4,7 @@ project(widecore VERSION 0.1.0 LANGUAGES CXX)
 option(WIDECORE_BUILD_TESTS "Build the unit and simulation tests" ON)
 option(WIDECORE_SANITIZE "Use the system allocator, for AddressSanitizer" OFF)
 option(WIDECORE_FUZZ "Build the fuzzers, which need the flags of the fuzz preset" OFF)
+set(WIDECORE_PROFILE "" CACHE FILEPATH "Optimize with this output of scripts/train_profile.sh")
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -14,6 +15,11 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initiali
 add_link_options(-fuse-ld=lld-19 -Wl,--thinlto-cache-dir=${CMAKE_BINARY_DIR}/lto-cache)
 add_compile_definitions(WIDECORE_VERSION="${PROJECT_VERSION}"
                         $<$<BOOL:${WIDECORE_SANITIZE}>:WIDECORE_SANITIZE>)
+if(WIDECORE_PROFILE)
+  # Code that the training never ran, such as failure handling, is still optimized for speed.
+  add_compile_options(-fprofile-use=${WIDECORE_PROFILE} -Wno-backend-plugin "SHELL:-mllvm -pgso=false")
+  add_link_options(-Wl,-mllvm,-pgso=false)
+endif()
 
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)

@@ -1,8 +1,18 @@
 #!/usr/bin/env bash
 # Installs missing build packages and writes the optimized binary to build/release/bin/widecore.
+# With --profile-guided it first trains the compiler on a local cluster.
 source "$(dirname "$0")/common.sh"
 
+profile=
+if [[ $* == --profile-guided ]]; then
+  # A new path changes the compiler's command line, which rebuilds every file.
+  profile=$PWD/build/instrumented/$(date +%s).profdata
+  scripts/train_profile.sh "$profile"
+elif (($# > 0)); then
+  echo "usage: scripts/build.sh [--profile-guided]" >&2
+  exit 2
+fi
 install_build_packages
-configure_preset release -DWIDECORE_BUILD_TESTS=OFF
+configure_preset release -DWIDECORE_BUILD_TESTS=OFF -DWIDECORE_PROFILE="$profile"
 cmake --build build/release --target widecore --parallel "$(nproc)"
 echo "Built build/release/bin/widecore"
