@@ -15,6 +15,9 @@ namespace widecore {
 namespace {
 
 constexpr Duration kMinLogInterval = 5s;
+// In a virtual machine, arming the timer 4,000 times a second costs about 4% of a core.
+constexpr Duration kBusyArmingInterval = 2ms;
+constexpr Duration kPreciseArmingDuration = 30s;
 // The signal handler and the kernel's signal frame.
 constexpr int kHandlerFrameCount = 2;
 
@@ -58,7 +61,11 @@ void StallDetector::capture_backtrace(int /*signal_number*/, siginfo_t* informat
 }
 
 void StallDetector::arm_timer(MonotonicTime now) {
-  const Duration delay = threshold_ * 3 / 2;
+  arming_interval_ = threshold_ / 2;
+  if (now < next_log_time_ || now >= precise_arming_end_) {
+    arming_interval_ += core_.scale_batching_interval(kBusyArmingInterval);
+  }
+  const Duration delay = arming_interval_ + threshold_;
   const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
   timer_settime(timer_, 0, &setting, nullptr);
   frame_count_ = 0;
@@ -87,6 +94,7 @@ void StallDetector::report_long_task(const Core::LongestTask& task) {
     if (address < &__executable_start || address >= &etext) continue;
     addresses += fmt::format(" {:#x}", address - &__executable_start);
   }
+  precise_arming_end_ = addresses.empty() ? now + kPreciseArmingDuration : now;
   log_warning("stall: a task of class {} used {} us of CPU time without yielding; backtrace:{}",
               get_scheduling_class_name(task.scheduling_class), to_microseconds(cpu_time),
               addresses.empty() ? " none" : addresses);

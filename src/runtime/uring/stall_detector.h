@@ -22,7 +22,7 @@ class StallDetector {
 
   // Call before running tasks.
   void begin_iteration(MonotonicTime now) {
-    if (now - armed_time_ > threshold_ / 2) [[unlikely]]
+    if (now - armed_time_ > arming_interval_) [[unlikely]]
       arm_timer(now);
   }
   void end_iteration() {
@@ -45,6 +45,9 @@ class StallDetector {
   Counter& interruptions_;
   timer_t timer_{};
   MonotonicTime armed_time_;
+  Duration arming_interval_{};
+  // Until then a busy core also arms the timer often, because a stall had no backtrace.
+  MonotonicTime precise_arming_end_;
   Duration armed_cpu_time_{};
   MonotonicTime next_log_time_;
   std::array<void*, 24> frames_{};
