@@ -6,7 +6,7 @@ namespace widecore::client {
 namespace {
 
 constexpr size_t kStreamCount = 32768;
-constexpr Duration kSendInterval = 150us;
+constexpr Duration kSendInterval = 300us;
 constexpr size_t kMaxResponseSize = 256_MiB;
 
 }  // namespace

@@ -116,7 +116,7 @@ std::vector<Setting> build_settings() {
                      "The largest CQL request. At most 1/32 of memory_per_core takes effect."),
       define_setting(
           "cql_batching_interval_us", &C::cql_batching_interval_us, 0, 10000,
-          "The time between a fully loaded core's sends to a client. It shrinks with the load."),
+          "The time between a fully loaded core's reads of a client. It shrinks with the load."),
       define_setting(
           "internode_send_interval_us", &C::internode_send_interval_us, 0, 10000,
           "The time between a fully loaded core's sends to a replica. It shrinks with the load."),

@@ -59,7 +59,7 @@ struct Configuration {
   std::chrono::seconds purge_margin_s{300};
   uint32_t max_connections = 30'000;
   ByteSize max_frame_size{16_MiB};
-  uint32_t cql_batching_interval_us = 500;
+  uint32_t cql_batching_interval_us = 600;
   uint32_t internode_send_interval_us = 200;
   bool tracked_reads = true;
   uint32_t hot_key_rate = 4000;

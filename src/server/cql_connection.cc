@@ -311,13 +311,23 @@ DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<Request
   cql::Response& response = state->response;
   Request request;
   Result<> result = protocol::decode_request(message, request);
-  if (result) result = co_await server_.processor_.execute_request(session_, request, response);
+  const auto is_read = [&] {
+    return response.error_context.operation == protocol::OperationKind::read;
+  };
+  if (result) {
+    Task<Result<>> execution = server_.processor_.execute_request(session_, request, response);
+    const size_t read_count = is_read() ? 1 : 0;
+    unfinished_read_count_ += read_count;
+    result = co_await execution;
+    unfinished_read_count_ -= read_count;
+  }
   if (result) [[likely]] {
     send_result(state->stream, response);
   } else {
     response.error_context.accepts_rate_limit_error = startup_options_.accepts_rate_limit_error;
     send_error(state->stream, result.error(), response.error_context);
   }
+  if (is_read()) expedite_read_response(*state);
   record_latency(*state, result);
   server_.release_request_state(std::move(state));
   server_.requests_in_flight_.mark_done();
@@ -356,6 +366,12 @@ void CqlConnection::send_error(int16_t stream, const Error& error,
   protocol::append_error_frame(socket_.get_output(), stream, error, context);
 }
 
+void CqlConnection::expedite_read_response(const RequestState& state) {
+  if (unfinished_read_count_ == 0) return socket_.expedite_output();
+  const Duration interval = scale_batching_interval(server_.options_.batching_interval);
+  socket_.expedite_output(std::max(state.start_time + interval, get_cached_time() + interval / 8));
+}
+
 void CqlConnection::record_latency(const RequestState& state, const Result<>& result) {
   using protocol::OperationKind;
   const OperationKind operation = state.response.error_context.operation;
@@ -365,10 +381,6 @@ void CqlConnection::record_latency(const RequestState& state, const Result<>& re
                                                                     : metrics.other_latency;
   const Duration latency = get_monotonic_time() - state.start_time;
   histogram.record_value(to_microseconds(latency));
-  // A read that has missed its batch would otherwise wait for a third interval.
-  if (operation == OperationKind::read && latency > server_.options_.batching_interval * 3 / 2) {
-    socket_.expedite_output();
-  }
   const Duration queue_time = state.start_time - state.arrival_time;
   if (server_.slow_requests_.is_slow(queue_time + latency)) [[unlikely]] {
     server_.slow_requests_.record_request(

@@ -54,6 +54,8 @@ class CqlConnection {
   DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
   void send_result(int16_t stream, const cql::Response& response);
   void send_error(int16_t stream, const Error& error, const protocol::ErrorContext& context = {});
+  // Schedules the send of a read's response, which may wait for the other reads of its batch.
+  void expedite_read_response(const RequestState& state);
   void record_latency(const RequestState& state, const Result<>& result);
 
   CqlServer& server_;
@@ -67,6 +69,7 @@ class CqlConnection {
   protocol::StartupOptions startup_options_;
   protocol::EventSubscriptions subscriptions_;
   WaitGroup requests_in_flight_;
+  size_t unfinished_read_count_ = 0;  // Of prepared statements.
   size_t average_response_size_ = 0;
 };
 

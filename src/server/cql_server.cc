@@ -50,7 +50,9 @@ Task<> CqlServer::serve_connection(AcceptedConnection accepted) {
   Result<Socket> socket = co_await open_server_socket(std::move(accepted), options_.tls);
   if (!socket) metrics_.protocol_errors.increment();
   if (!socket || is_draining_) co_return;
-  socket->set_batching_intervals({options_.batching_interval, options_.batching_interval});
+  // Reads end the send interval, so it only makes other responses wait for the next batch of reads.
+  socket->set_batching_intervals(
+      {.send = 2 * options_.batching_interval, .receive = options_.batching_interval});
   CqlConnection connection(*this, std::move(*socket));
   connection.index_in_server = connections_.size();
   connections_.push_back(&connection);

@@ -33,7 +33,7 @@ struct CqlServerOptions {
   size_t request_memory_bytes = 32_MiB;
   // The largest frame body, before and after decompression.
   size_t max_frame_size = 16_MiB;
-  Duration batching_interval = 500us;  // See BatchingIntervals.
+  Duration batching_interval = 600us;  // See BatchingIntervals.
   // See OverloadDetector.
   Duration max_queue_delay = 50ms;
   Authenticator* authenticator = nullptr;  // Null: clients need not log in.

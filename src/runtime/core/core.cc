@@ -22,6 +22,8 @@ constexpr Duration kLoadWindow = 10ms;
 // Batching starts at the first foreground load, and has its full intervals from the second.
 constexpr double kMinBatchingLoad = 0.3;
 constexpr double kFullBatchingLoad = 0.8;
+// The intervals keep growing beyond that load, since queueing would add more latency than they do.
+constexpr double kMaxBatchingFactor = 1.3;
 constexpr uint32_t kForegroundShares = 1000;
 constexpr uint32_t kDefaultShares = 100;
 constexpr size_t kFirstBackgroundIndex = std::to_underlying(SchedulingClass::flush);
@@ -165,7 +167,8 @@ void Core::account_foreground_time() {
     // Batching lowers the load, so the factor follows slowly in order not to oscillate.
     const double target_factor =
         (foreground_load_ - kMinBatchingLoad) / (kFullBatchingLoad - kMinBatchingLoad);
-    batching_factor_ = std::clamp((3 * batching_factor_ + target_factor) / 4, 0.0, 1.0);
+    batching_factor_ =
+        std::clamp((3 * batching_factor_ + target_factor) / 4, 0.0, kMaxBatchingFactor);
     load_window_start_ = cached_time_;
     load_window_busy_time_ = {};
   }

@@ -101,8 +101,9 @@ void SocketStream::flush_output() {
   next_send_time_ = core_.get_cached_time() + core_.scale_batching_interval(intervals_.send);
   start_send(sending_);
   // The send acknowledges the waiting input. A receive at another time would send an empty segment
-  // for that, which costs as much as a send.
-  if (is_receiving_deferred()) {
+  // for that, so one that is nearly due starts now.
+  if (is_receiving_deferred() && receive_timer_.get_deadline() - core_.get_cached_time() <
+                                     core_.scale_batching_interval(intervals_.receive / 4)) {
     receive_timer_.cancel();
     resume_receiving();
   }

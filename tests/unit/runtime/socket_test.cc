@@ -67,15 +67,36 @@ TEST_P(SocketTest, BusyCoreHoldsOutputUntilItIsExpeditedOrLarge) {
   });
 }
 
-TEST_P(SocketTest, SendEndsTheReceiveInterval) {
+TEST_P(SocketTest, EarlySendDoesNotEndTheReceiveInterval) {
+  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "a simulated core measures no load";
+  for (const Duration interval : {Duration(1h), Duration(1ms)}) {
+    run_with_connection([interval](Socket& client, Socket& server) -> Task<> {
+      server.set_batching_intervals({.receive = interval});
+      co_await keep_core_busy();
+      client.get_output().append("a");
+      CO_ASSERT_TRUE(co_await server.wait_for_input(1));
+      client.get_output().append("b");
+      server.get_output().append("c");
+      const bool is_input_expected = interval == 1ms;
+      const MonotonicTime deadline = get_monotonic_time() + (is_input_expected ? 10s : 20ms);
+      EXPECT_EQ(co_await server.wait_for_input(2, deadline), is_input_expected);
+    });
+  }
+}
+
+TEST_P(SocketTest, ExpeditedOutputLeavesAtItsDeadline) {
+  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "a simulated core measures no load";
   run_with_connection([](Socket& client, Socket& server) -> Task<> {
-    server.set_batching_intervals({.receive = 1h});
+    client.set_batching_intervals({.send = 1h});
     co_await keep_core_busy();
-    for (size_t size = 1; size <= 3; ++size) {
-      client.get_output().append("x");
-      server.get_output().append("y");
-      CO_ASSERT_TRUE(co_await server.wait_for_input(size, get_monotonic_time() + 10s));
-    }
+    client.get_output().append("a");
+    CO_ASSERT_TRUE(co_await server.wait_for_input(1));
+    client.get_output().append("b");
+    const MonotonicTime deadline = get_monotonic_time() + 20ms;
+    client.expedite_output(deadline);
+    client.expedite_output(deadline + 1min);
+    CO_ASSERT_TRUE(co_await server.wait_for_input(2, deadline + 10s));
+    EXPECT_GE(get_monotonic_time(), deadline);
   });
 }
 
