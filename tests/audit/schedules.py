@@ -216,6 +216,19 @@ def upgrade_one_node(context: Context) -> None:
     context.start_node(node)
 
 
+def upgrade_with_backlog(context: Context) -> None:
+    """The new binary must recover and replay a log that the old one has retained and repacked."""
+    node = next(iter(context.old_binaries), context.members[0])
+    absent, holder = (each for each in context.draw_members() if each != node)
+    absent.kill_process()
+    sleep_between(20, 25)
+    kill_nodes([node, holder])
+    context.old_binaries.pop(node, None)
+    context.start_nodes(node, absent)
+    sleep_between(4, 8)
+    context.start_node(holder)
+
+
 def add_member(context: Context, *arguments: str) -> None:
     node = context.cluster.declare_node()
     context.start_node(node, *arguments)
@@ -288,5 +301,11 @@ SCHEDULES: dict[str, list[Fault]] = {
     "processes": PROCESS_FAULTS,
     "disks": [empty_disk, roll_back_disk, roll_back_disk_during_replay, corrupt_files],
     "topology": [join_and_decommission, join_and_remove, replace_node],
-    "upgrade": [*[upgrade_one_node, *MIXED_VERSION_FAULTS] * 2, upgrade_one_node],
+    "upgrade": [
+        upgrade_one_node,
+        *MIXED_VERSION_FAULTS,
+        upgrade_with_backlog,
+        *MIXED_VERSION_FAULTS,
+        upgrade_one_node,
+    ],
 }

@@ -68,6 +68,9 @@ func computeValue(key int64, rowIndex int32, timestamp int64) []byte {
 	for len(value) < size {
 		value = value.addLong(int64(generator.Uint64()))
 	}
+	if key%2 == 0 {
+		clear(value[size/2:]) // Makes the partition compressible.
+	}
 	return value[:size]
 }
 

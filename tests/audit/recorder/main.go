@@ -106,7 +106,9 @@ func checkHistory(directory string) {
 	})
 	counts["total operations on the hot key"] = len(history[hotKey])
 	slices.SortFunc(violations, func(first, second Violation) int { return cmp.Compare(first.Operation.Start, second.Operation.Start) })
+	lastViolationTimes := map[string]string{}
 	for _, violation := range violations {
+		lastViolationTimes[violation.Operation.Host] = time.UnixMicro(violation.Operation.End).Format(time.TimeOnly)
 		label := "violated: " + string(violation.Promise)
 		if counts[label]++; counts[label] <= maxExampleCount {
 			fmt.Printf("%s: %.300s: %.1000s\n", label, violation.Detail, formatOperation(violation.Operation))
@@ -116,7 +118,7 @@ func checkHistory(directory string) {
 		fmt.Printf("%9d %s\n", counts[label], label)
 	}
 	if len(violations) > 0 || len(history) == 0 {
-		exitWithMessage("%d violations in %d keys", len(violations), len(history))
+		exitWithMessage("%d violations in %d keys; the last of each host: %v", len(violations), len(history), lastViolationTimes)
 	}
 	fmt.Println("0 violations")
 }
