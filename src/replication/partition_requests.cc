@@ -62,6 +62,21 @@ bool can_track_read(const CoordinatorContext& context, const ReplicaMap& replica
          plan.quorum.get_missing_count(0) > 1;
 }
 
+// A pair of replicas that awaits a repair, as after a topology change, reads the storage of both.
+void prefer_repaired_checkers(const DeliveryTracker& deliveries, ReplicaPlan& plan) {
+  for (PlannedReplica& target : plan.replicas) {
+    if (!target.is_preferred || !deliveries.needs_repair(target.node)) continue;
+    for (PlannedReplica& spare : plan.replicas) {
+      if (spare.is_preferred || !spare.is_live || spare.group != target.group ||
+          deliveries.needs_repair(spare.node)) {
+        continue;
+      }
+      std::swap(target.is_preferred, spare.is_preferred);
+      break;
+    }
+  }
+}
+
 // Returns the index in `plan` of the remote replica whose cache should hold `key`, or of one that
 // relieves a slow local disk. Returns 0 if this core reads it.
 size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
@@ -187,6 +202,9 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   ReadResult local_result;
   local_result.partition.reserve(kInitialResultCapacity);
   bool is_tracked = can_track_read(context, replica_map, plan, command, options.consistency);
+  if (is_tracked && !context.deliveries.get_repair_marks().empty()) [[unlikely]] {
+    prefer_repaired_checkers(context.deliveries, plan);
+  }
   auto outcome = ReadBatcher::Outcome::unconfirmed;
   if (is_tracked)
     outcome = co_await context.read_batcher.try_read(plan, command, local_result, options);

@@ -78,6 +78,15 @@ def test_unusable_data_directory(single_node: LocalCluster) -> None:
         assert "the setting data_directory" in result.stderr
 
 
+def test_node_of_another_cluster_is_refused(single_node: LocalCluster) -> None:
+    flags = ["--cluster-name=other", f"--data-directory={single_node.directory}/other"]
+    command = make_second_node_command(single_node, *flags)
+    result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=60)
+    assert result.returncode == 1
+    assert "cluster_name" in result.stderr
+    assert len(single_node.nodes[0].run_admin_command("status")["nodes"]) == 1
+
+
 def test_node_with_only_newer_protocol_versions_is_refused(single_node: LocalCluster) -> None:
     """The seed is a relay, which turns the new node's offer into that of versions 100 to 101."""
     relay_address = f"{single_node.address_prefix}3"

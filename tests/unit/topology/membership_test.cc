@@ -297,7 +297,7 @@ TEST_F(MembershipTest, TransitionIsNotExtendedWhileANodeRunsAnOlderVersion) {
   EXPECT_THAT(refusal.error().message, HasSubstr("runs an older version"));
 }
 
-TEST_F(MembershipTest, ComparisonAfterAJoinIsPaced) {
+TEST_F(MembershipTest, ComparisonAfterAJoinIsPacedAndOldReplicasCheckEachOther) {
   configuration_.repair_bytes_per_second = {32_KiB};
   start_with_data(3);
   const size_t joining = add_node();
@@ -305,6 +305,12 @@ TEST_F(MembershipTest, ComparisonAfterAJoinIsPaced) {
   // The node has about 900 KiB.
   simulation_.run_for(10s);
   EXPECT_EQ(read_metric(joining, "widecore_catch_up_peers_needing_repair"), 3);
+  for (int key = 0; key < kKeyCount; ++key) {
+    if (is_replica(0, std::to_string(key)))
+      ASSERT_OK(read_partition(0, key, ConsistencyLevel::quorum));
+  }
+  EXPECT_LT(read_metric(0, "widecore_coordinator_reads_total", {{"protocol", "classic"}}),
+            kKeyCount / 10);
   simulation_.run_for(1min);
   EXPECT_EQ(read_metric({}, "widecore_catch_up_peers_needing_repair"), 0);
 }
