@@ -12,7 +12,7 @@ namespace {
 
 // The value is a string of items: a partition key, and the group component count of its reads.
 constexpr RecordFormat kFileFormat{"WCHOTKEY", 1};
-constexpr size_t kConcurrentLoadCount = 8;
+constexpr size_t kConcurrentLoadCount = 4;
 // The limits of the file, in bytes and as a part of the store's memory.
 constexpr size_t kMaxPeriodicFileBytes = 1_MiB;
 constexpr size_t kPeriodicFileMemoryDivisor = 1024;

@@ -223,7 +223,10 @@ Task<> Store::Components::run_write_loop() {
     if (get_cached_time() < next_sync_time && !log.has_full_batch())
       co_await sleep_until(next_sync_time);
     write_stall_count.increment(memtables.is_full());
-    while (memtables.is_full()) co_await memtables.get_state_change().wait();
+    // After a failed flush new writes are refused, and the accepted ones must not wait forever.
+    while (memtables.is_full() && !flusher.get_error()) {
+      co_await memtables.get_state_change().wait();
+    }
     next_sync_time = get_cached_time();
     const QueuedBatch& batch = *co_await log.commit_batch();
     const bool is_busy = batch.completions.size() >= kBusyBatchRecordCount;

@@ -139,6 +139,7 @@ def drop_table(context: Context) -> None:
         lambda: not any(fetch_metrics(node)["pending_snapshots"] for node in context.cluster.nodes),
         "the automatic snapshots are written",
     )
+    context.sleep_through_event()  # The table's files are removed only now.
 
 
 def check_background_work(recording: Recording) -> list[Check]:

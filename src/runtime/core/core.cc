@@ -192,7 +192,10 @@ size_t Core::run_background_slice() {
 
   const Duration virtual_start = queue->virtual_time;
   const MonotonicTime start = cached_time_ = backend_.read_clock();
-  slice_deadline_ = start + std::clamp(time_deficit, kTimeSlice, kMaxBackgroundSlice);
+  // Only the other classes have a backlog that grows while they get less than their share.
+  const bool is_scan = class_index == std::to_underlying(SchedulingClass::scan);
+  slice_deadline_ =
+      start + std::clamp(time_deficit, kTimeSlice, is_scan ? kTimeSlice : kMaxBackgroundSlice);
   size_t task_count = 0;
   while (!queue->tasks.empty() && !is_stopped_) {
     const std::coroutine_handle<> handle = queue->tasks.front();

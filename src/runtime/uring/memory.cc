@@ -88,6 +88,9 @@ void install_memory_arena(std::span<char> arena) {
   if (arena.empty()) return;
   // Otherwise a thread's first segment would come from the operating system.
   mi_option_set(mi_option_eager_commit_delay, 0);
+  // Fragmentation can add segments outside of the arena. Decommitting their free pages, and the
+  // later page faults, would stall a core for a millisecond each time.
+  mi_option_disable(mi_option_allow_decommit);
   // Memory that is declared large is never decommitted or reset, so freeing makes no system call.
   mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/true, /*is_large=*/true,
                       /*is_zero=*/true, /*numa_node=*/-1);

@@ -9,6 +9,8 @@
 namespace widecore::storage {
 namespace {
 
+// A requested compaction is not urgent, and at the maximum rate it delays the commit log's syncs.
+constexpr double kRequestedRateFraction = 0.25;
 constexpr Duration kRetryDelay = 1s;
 // The core counts as serving requests for this long after a read or a flush.
 constexpr Duration kActivityWindow = 2s;
@@ -287,6 +289,10 @@ double Compactor::get_rate(StepKind kind) const {
   if (is_run_count_urgent(backlog_.max_run_count, options_) || step_mutex_.has_waiters())
     return kUnlimited;
   const bool has_reads = has_recent_reads();
+  if (requested_job_count_ != 0 && has_reads) {
+    return std::max(kRequestedRateFraction * options_.max_compaction_bytes_per_second,
+                    get_rolling_rate(backlog_, options_));
+  }
   if (kind == StepKind::tier || requested_job_count_ != 0) {
     return has_reads ? options_.max_compaction_bytes_per_second : kUnlimited;
   }

@@ -10,6 +10,7 @@ constexpr Bytes kMagic = "WCSSTABL";
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kBlocksPerSlot = 4;
 constexpr size_t kSlotsPerExtension = 256;
+constexpr BlockIndex kMaxLinearSearchLength = 16;
 
 static_assert(std::has_unique_object_representations_v<LargePartition>);
 
@@ -106,12 +107,16 @@ bool SSTableIndex::extend_slots() {
   const size_t full_size = get_slot_count(*this) + 1;
   const size_t end = std::min(slot_blocks.size() + kSlotsPerExtension, full_size);
   slot_blocks.reserve(full_size);
+  const auto is_before_slot = [this](BlockIndex block) {
+    return block < get_block_count() && get_slot(*this, first_tokens[block]) < slot_blocks.size();
+  };
   for (BlockIndex block = slot_blocks.empty() ? 0 : slot_blocks.back(); slot_blocks.size() < end;) {
-    if (block < get_block_count() && get_slot(*this, first_tokens[block]) < slot_blocks.size()) {
-      ++block;
-    } else {
-      slot_blocks.push_back(block);
+    // A slot with a large partition has up to millions of blocks.
+    if (is_before_slot(block + kMaxLinearSearchLength)) {
+      block = find_partition_point(block, get_block_count(), is_before_slot);
     }
+    while (is_before_slot(block)) ++block;
+    slot_blocks.push_back(block);
   }
   return end < full_size;
 }

@@ -24,6 +24,30 @@ constexpr size_t kMaxTokenCount = 512 * 1024;  // Bounds the memory of SSTableWr
 
 constexpr size_t kChunksPerWriteRound = 4;
 
+// The index arrays of a large partition have megabytes, which one time slice cannot copy.
+constexpr size_t kCopyStepBytes = 64_KiB;
+
+template <typename T>
+Task<> set_capacity(std::vector<T>& array, size_t capacity) {
+  std::vector<T> copy;
+  copy.reserve(capacity);
+  while (copy.size() < array.size()) {
+    const size_t count = std::min(kCopyStepBytes / sizeof(T), array.size() - copy.size());
+    const auto step = std::span(array).subspan(copy.size(), count);
+    copy.insert(copy.end(), step.begin(), step.end());
+    co_await yield_if_needed();
+  }
+  array = std::move(copy);
+}
+
+// Grows a large array before an append would do so without yielding.
+template <typename T>
+Task<> grow_if_nearly_full(std::vector<T>& array) {
+  if (array.size() * sizeof(T) > kCopyStepBytes && array.size() > array.capacity() / 8 * 7) {
+    co_await set_capacity(array, 2 * array.size());
+  }
+}
+
 }  // namespace
 
 struct SSTableWriter::Output {
@@ -240,6 +264,13 @@ Task<Result<>> SSTableWriter::wait_for_writes() {
 }
 
 Task<Result<>> SSTableWriter::write_buffered() {
+  // Once data_size is set, append_index() has views of the arrays.
+  if (index_.data_size == 0) {
+    co_await grow_if_nearly_full(index_.first_tokens);
+    co_await grow_if_nearly_full(index_.offsets_and_flags);
+    co_await grow_if_nearly_full(index_.string_ends);
+    co_await grow_if_nearly_full(index_.string_bytes);
+  }
   if (!output_->pooled.file.is_open()) {
     CO_ASSIGN_OR_RETURN(output_->pooled,
                         co_await context_.file_pool.acquire_file(options_.expected_size));
@@ -271,12 +302,11 @@ Task<Result<>> SSTableWriter::append_index() {
   index_.purge_statistics = purge_statistics_.build_statistics();
   co_await build_filter();
   while (index_.extend_slots()) co_await yield_if_needed();
-  index_.first_tokens.shrink_to_fit();
-  index_.offsets_and_flags.shrink_to_fit();
-  co_await yield_if_needed();
+  co_await set_capacity(index_.first_tokens, index_.first_tokens.size());
+  co_await set_capacity(index_.offsets_and_flags, index_.offsets_and_flags.size());
   index_.large_partitions.shrink_to_fit();
-  index_.string_ends.shrink_to_fit();
-  index_.string_bytes.shrink_to_fit();
+  co_await set_capacity(index_.string_ends, index_.string_ends.size());
+  co_await set_capacity(index_.string_bytes, index_.string_bytes.size());
 
   start_checksum();
   ByteBuffer header;
