@@ -47,15 +47,17 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
   co_await run_on_all_cores([&, epoch = state.epoch]() -> Task<> {
     co_await yield_if_needed();
     ClusterService& service = *services_by_core_[get_core_id()];
-    const ClusterMetadata* previous = service.get_metadata().get();
+    std::shared_ptr<const ClusterMetadata> previous = service.get_metadata();
     auto schema = previous != nullptr ? previous->share_schema() : nullptr;
     if (is_schema_new) schema = co_await copy_schema(*state.schema, schema.get());
     auto metadata = std::make_shared<ClusterMetadata>(
         epoch, std::move(schema),
         is_topology_new ? decode_topology(topology) : previous->share_topology(), local_node_id_);
-    co_await metadata->compute_placement(previous);
+    co_await metadata->compute_placement(previous.get());
     co_await yield_if_needed();
     service.install_metadata(std::move(metadata));
+    co_await yield_if_needed();
+    previous.reset();  // Freeing a large schema takes a time slice of its own.
   });
 }
 

@@ -1,5 +1,7 @@
 #include "replication/purge/purge_gate.h"
 
+#include <algorithm>
+
 #include "model/schema.h"
 
 namespace widecore::replication {
@@ -32,9 +34,12 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key, const MutationStamp&
 
 WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
   const PurgeHorizon& horizon = state_.get_range_state(token).horizon;
-  const auto grace_seconds = grace_seconds_by_table_.find(table_id);
-  if (table_id >= horizon.table_id_limit || grace_seconds == grace_seconds_by_table_.end())
+  const auto grace_seconds =
+      std::ranges::lower_bound(grace_seconds_by_table_, std::pair(table_id, 0U));
+  if (table_id >= horizon.table_id_limit || grace_seconds == grace_seconds_by_table_.end() ||
+      grace_seconds->first != table_id) {
     return 0;
+  }
   return horizon.time - std::min(horizon.time, grace_seconds->second);
 }
 
@@ -47,9 +52,10 @@ void PurgeGate::install_grace_periods(const Schema& schema) {
   grace_seconds_by_table_.clear();
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) {
-      grace_seconds_by_table_[table->table_id] = table->options.gc_grace_seconds;
+      grace_seconds_by_table_.emplace_back(table->table_id, table->options.gc_grace_seconds);
     }
   }
+  std::ranges::sort(grace_seconds_by_table_);
 }
 
 }  // namespace widecore::replication

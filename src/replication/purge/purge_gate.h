@@ -1,7 +1,8 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "replication/purge/purge_state.h"
@@ -41,7 +42,7 @@ class PurgeGate final : public PurgeHooks {
  private:
   bool is_state_known_ = true;
   PurgeState state_;
-  std::map<TableId, uint32_t> grace_seconds_by_table_;
+  std::vector<std::pair<TableId, uint32_t>> grace_seconds_by_table_;  // Sorted.
   Counter& refused_mutations_ =
       register_counter("widecore_purge_refused_mutations_total",
                        "Mutations refused because they were made before a purge fence.");

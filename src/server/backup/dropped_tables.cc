@@ -125,7 +125,8 @@ Task<> DroppedTableService::run_publication_loop() {
 Task<> DroppedTableService::run_snapshot_loop() {
   while (true) {
     has_new_tables_.reset();
-    for (const DroppedTable& table : std::vector(state_.tables)) {
+    for (DroppedTable& entry : std::vector(state_.tables)) {
+      const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
       if (get_expiry_time(table) <= get_wall_seconds()) {
         result = co_await delete_snapshot(table.snapshot_name);
