@@ -23,3 +23,16 @@ stores what to discard.
 
 `widecore bench --reload` would have copied its whole table during the next load, and kept it for a
 day, so Cassandra's `allow_auto_snapshot` is honoured and the benchmark turns it off.
+
+## The end of the copy
+
+One run had two bad seconds, with 43,000 rejected requests, when the copy of 500 MB ended. Two things happen
+then on all nodes at once: each core syncs its whole snapshot file, and removes a file every 10 ms, on an ext4
+that is mounted with `discard`. The snapshot is now synced every 8 MiB, and free files are truncated at 32 MiB/s
+per core. **Which of the two caused it is not established**: a repetition on a busy machine did not show the
+event above its noise. A probe of one reader and one syncing writer saw no effect of freeing 192 MB either
+(3.1 ms for each 16 MiB, 1.4 ms for 4 MiB), or of syncing 190 MB.
+
+Renaming the SSTables into the snapshot would save the copy, since a dropped table's files need not be recycled.
+It was rejected without a trial: reads already held during the copy, the snapshot would need a second format and
+restore path, and `snapshots` may be another filesystem. The deletion of an expired snapshot is not paced.

@@ -66,3 +66,48 @@ What failed:
   admitted and other keys were rejected. The limit of 64 unfinished writes answers that, but is only unit-tested.
 - The other keys of a saturated core still miss 2 ms (41% at 400,000 reads/s). Sharing the encoded response
   between identical frames, which would leave the core headroom, was not built.
+
+## Third design: a tie-breaker and a rate limit
+
+Single runs of 4 to 6 s at quarter scale on tmpfs, while other CPUs were compiling. The host's speed varied by a
+factor of two between runs, so only large differences count.
+
+### Reads waited for the key's own writes
+
+At 60,000 other operations/s, 1.2% of the viral key's reads were late, against 0.3% in the control. The first
+guess was CPU time, and a shared encoded response was designed for it. The slow-request counters refuted that:
+the cause was `other`, which means a read that waits for its batch, beside 120 to 150 mismatches a second, about
+one for each write. A mismatch waits until the replicas have synced the write, and so does every read of its batch.
+
+With one write in flight, two of three replicas always agree, and two identical answers are a classic quorum
+read. Reading the third replica gave 0.07% late and 0 to 4 mismatches a second. (That build also had other changes;
+its control was unchanged, at 0.23%.) Only hot keys do this: for others the third replica would read its disk,
+and the stale replica would not be repaired. The shared response was not built. It would also need to exclude
+`uuid()` and `now()`.
+
+### Shedding by delay leaves no idle time
+
+A core that rejects only what has waited 400 us is always saturated, and another key's read passes its loop
+three times. The key now gets the rate that holds a target load.
+
+| Flood | Other load | Version | Served/s | Other keys of the core, late |
+|---|---|---|---|---|
+| 300,000 writes/s | 40,000 | Delay and 64 unfinished writes | 79,000 | 22% |
+| | | Target load 0.7 | 47,000 | 1.1% |
+| 300,000 reads/s | 40,000 | Delay | 297,000 | 1.6% |
+| | | Target load 0.7 | **7,300** | 1.0% |
+| 300,000 reads/s | 60,000, slow host | Delay | 149,000 | 28% |
+| 400,000 reads/s | 60,000 | Target load 0.7 | 33,000 | 1.2% |
+| | | 0.85 | 129,000 | 1.4% |
+| | | 0.8, with faster detection (chosen) | 105,000 | 0.9% |
+| 400,000 writes/s | 60,000 | 0.65 | 43,000 | 2.9%, and 298 rejected |
+| | | 0.65, with faster detection (chosen) | 4,700 | 0.8% |
+
+- A target of 0.7 starved the key. A rejection costs about half as much as a coalesced read, mostly in the kernel,
+  and below 0.8 the core sends smaller batches.
+- The 298 rejections came from a second node, to which the client had moved the flood. A key had to reach 30% of
+  the whole 250 ms window, which can take 2,048 writes or 50 ms, and by then general shedding had started. The
+  share is now that of the key's last 512 requests.
+- Most of the remaining late reads fall in the first second, before the limit has settled.
+- A series of short pauses counted as 20 ms of congestion, which can shed a key within capacity. Most requests
+  must now be delayed. Only a unit test shows this gain.
