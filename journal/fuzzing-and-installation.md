@@ -28,3 +28,11 @@ tests those, and also the claim that Linux 6.1 suffices.
 
 A test of the `O_DIRECT` warning on ramfs found that the node then refused every write: it treated a
 filesystem without `fallocate` as a disk error, and one that reports no size as full.
+
+## Use as a new operator
+
+| Finding | Fix |
+|---|---|
+| A request above `max_frame_size` was a broken pipe: the server closed the socket while the driver was still sending | Discard the body and answer Invalid. Drivers close a connection after a protocol error |
+| cqlsh printed "Keyspace 'system_auth' not found" for every `LIST`; the tests had used only the driver | List it as a virtual keyspace. Reserving the name would have changed the replicated state machine |
+| A seed whose name no longer resolved stopped every restart | Only a node that is not a member needs its seeds |

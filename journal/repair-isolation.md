@@ -25,3 +25,20 @@ partitions keep the old behavior, and the guarantees say so.
 Reading the whole partition on every mismatch would slow down the hottest keys, whose mismatches are
 nearly all writes in flight. So the replicas are first asked again after their next sync, which a repair
 write would have waited for too. Such a mismatch now writes nothing.
+
+## Reads must not split one either
+
+A recorded history under load had half of a batch in 510 of 8.0 million operations, without any fault.
+When two replicas differed under `LIMIT` or `GROUP BY`, reconciliation ended the result early, and the
+query continued from there in a later round, after further writes.
+
+| Option | Result |
+|---|---|
+| Widen the read only if no live row remains (before) | One response holds two states |
+| Read the whole partition after every short result | Not built: 256 KiB for a `LIMIT 1` |
+| Restart the slice with 8 times the limit, without grouping | Chosen: 0 in 1.8 million operations |
+
+Without grouping, a partition above 256 KiB can yield fewer groups than the first round did, so the
+longest result is kept, and the query continues as before. The first version of this fix would have
+repaired half a batch: repair took the result for the whole partition whenever the *replicas' answers*
+were whole. That was already wrong for a `LIMIT` that only their merge reached.

@@ -1,7 +1,6 @@
 #include "replication/catch_up/settled_ranges.h"
 
-#include "base/sealed_record.h"
-#include "runtime/file.h"
+#include "runtime/record_file.h"
 
 namespace widecore::replication {
 namespace {
@@ -30,14 +29,11 @@ void SettledRanges::remove_below(LogSequence sequence) {
 }
 
 Task<Result<SettledRangesByPeer>> load_settled_ranges(std::string store_directory) {
-  const std::string path = std::move(store_directory) + kFileName;
-  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
-  co_return unseal_record<SettledRangesByPeer>(kFormat, contents, path);
+  return load_record_file<SettledRangesByPeer>(kFormat, std::move(store_directory) + kFileName);
 }
 
 Task<Result<>> save_settled_ranges(std::string store_directory, const SettledRangesByPeer& ranges) {
-  const ByteBuffer contents = seal_record(kFormat, ranges);
-  co_return co_await replace_file(std::move(store_directory) + kFileName, contents);
+  return save_record_file(kFormat, std::move(store_directory) + kFileName, ranges);
 }
 
 }  // namespace widecore::replication
