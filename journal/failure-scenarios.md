@@ -40,6 +40,9 @@ The stall detector's backtraces named three causes, with partitions of 500 and 6
 3. Allocation and freeing took up to 1.6 ms, while resident memory was 20 MiB above the arena. The allocator's
    decommitting of pages outside of the arena is now off.
 
+Stalls over 1 ms went from 17 to 11 with the first two changes, and to 0 in a run with all three. That run had newly
+loaded data, a lower rate and no memory outside of the arena, so it does not prove the third.
+
 What remains is disk traffic. A partition is one file, so each rolling pass rewrites all of it: 3.5 GB to load
 500 MB, at up to 256 MiB/s on each replica. A requested compaction now runs at a quarter of that, but only while the
 rolling compaction is not behind. Splitting a partition over files, or leaving a huge one out of rolling passes,
@@ -51,6 +54,11 @@ A background class that is behind its share got slices of up to 300 us. Scans ha
 them. On tmpfs only 0.03% of slices exceeded 150 us even before, so this gain was not measured alone. The two stalls
 of one scan occurred within 4 ms on several nodes and in unrelated functions: the host had taken the CPUs, which the
 guest counts as CPU time.
+
+## An unexplained collapse
+
+In one run at 50,000 operations/s, disk reads on all nodes went from 7 ms to 500 ms before any event, and stayed
+there for the remaining 16 s. Other work may have used the disk, or the host throttled it. It did not recur.
 
 ## The harness
 
