@@ -1,5 +1,8 @@
 """Scenarios in which a node is killed, frozen, slow, restarted or cut off."""
 
+import itertools
+import math
+import sys
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -19,11 +22,30 @@ OUTAGE_WRITE_FRACTION = 37_500 / 97_500
 # The pending records of a healthy node include those whose delivery is not yet confirmed.
 CONFIRMATION_DELAY_S = 8
 CATCH_UP_TIMEOUT_S = 1800
+PROGRESS_INTERVAL_S = 20
+PROGRESS_COUNTERS = {
+    "replayed": "catch_up_replayed_writes_total",
+    "missed": "coordinator_unacknowledged_replica_writes_total",
+    "repairs": "coordinator_read_repairs_total",
+    "disk reads": "sstable_disk_reads_total",
+    "syncs": "log_sync_seconds_count",
+    "shed": "cql_shed_requests_total",
+}
 
 
-def wait_for_catch_up(context: Context) -> None:
+def print_progress(old: list[Metrics], new: list[Metrics]) -> None:
+    """Prints each node's pending records, and the increases of its counters."""
+    parts = ["pending " + "/".join(f"{each['catch_up_pending_records']:.0f}" for each in new)]
+    for label, name in PROGRESS_COUNTERS.items():
+        increases = (after[name] - before[name] for before, after in zip(old, new, strict=True))
+        parts.append(f"{label} " + "/".join(f"{increase:.0f}" for increase in increases))
+    print(", ".join(parts), file=sys.stderr)
+
+
+def wait_for_catch_up(context: Context, timeout_s: float = CATCH_UP_TIMEOUT_S) -> None:
     """Waits for a second without replay, and with no more pending records than are normal."""
     previous = [fetch_metrics(node) for node in context.cluster.nodes]
+    poll_counts = itertools.count(1)
 
     def is_replay_finished(old: Metrics, new: Metrics) -> bool:
         write_count = new["storage_writes_total"] - old["storage_writes_total"]
@@ -36,10 +58,12 @@ def wait_for_catch_up(context: Context) -> None:
         nonlocal previous
         time.sleep(1)
         old, previous = previous, [fetch_metrics(node) for node in context.cluster.nodes]
+        if next(poll_counts) % PROGRESS_INTERVAL_S == PROGRESS_INTERVAL_S // 2:
+            print_progress(old, previous)
         return all(map(is_replay_finished, old, previous))
 
     with context.measure_duration("catch_up_s"):
-        wait_until(has_caught_up, "the backlog of missed writes has drained", CATCH_UP_TIMEOUT_S)
+        wait_until(has_caught_up, "the backlog of missed writes has drained", timeout_s)
 
 
 def start_node(context: Context, node: Node) -> None:
@@ -102,7 +126,10 @@ def cut_off_node(context: Context) -> None:
             (end["log_bytes"] - start["log_bytes"]) / max(payload_bytes, 1), 2
         ),
     }
-    wait_for_catch_up(context)
+    try:
+        wait_for_catch_up(context, timeout_s=60 + context.options.outage_s / 4)
+    except AssertionError:
+        context.notes["catch_up_s"] = math.inf  # The report then shows why.
 
 
 def compare_replicas(context: Context) -> None:
@@ -113,6 +140,7 @@ def compare_replicas(context: Context) -> None:
             )
         ),
         "no write is pending",
+        CATCH_UP_TIMEOUT_S,
     )
     comparison = context.cluster.nodes[0].run_admin_command("compare-replicas")
     context.notes["replica_differences"] = comparison["difference_count"]

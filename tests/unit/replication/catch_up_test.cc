@@ -268,7 +268,7 @@ class CatchUpRateTest : public CatchUpTest {
 TEST_F(CatchUpRateTest, ReceiverLimitsTheRateOfAllSenders) {
   isolate_third_node();
   cluster.simulation.run_for(10s);
-  write_keys(6000, 1_KiB);
+  write_keys(9000, 1_KiB);  // The last 2,048 records of each log are not limited.
   cluster.simulation.heal_network();
   while (sum_metric(kReplayedWrites) == 0) cluster.simulation.run_for(10ms);
   cluster.simulation.run_for(5s);
