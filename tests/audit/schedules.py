@@ -231,7 +231,8 @@ def upgrade_with_backlog(context: Context) -> None:
 
 def add_member(context: Context, *arguments: str) -> None:
     node = context.cluster.declare_node()
-    context.start_node(node, *arguments)
+    seeds = ",".join(member.address for member in context.members)
+    context.start_node(node, f"--set=seeds={seeds}", *arguments)
     context.members.append(node)
 
 

@@ -3,6 +3,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,14 +12,15 @@ import (
 )
 
 const (
-	selectPrefix    = "SELECT key, feature, version, value, writetime(value) FROM audit.rows WHERE "
-	sliceCondition  = "key = ? AND (feature, version) >= (?, ?) AND (feature, version) <= (?, ?)"
-	insertRow       = "INSERT INTO audit.rows (key, feature, version, value) VALUES (?, ?, ?, ?) USING TTL ?"
-	deletePrefix    = "DELETE FROM audit.rows WHERE "
-	selectTokenSpan = selectPrefix + "token(key) >= ? AND token(key) <= ?"
-	reversedClause  = " ORDER BY feature DESC, version DESC"
-	groupedClause   = " GROUP BY feature"
-	limitClause     = " LIMIT ?"
+	selectPrefix     = "SELECT key, feature, version, value FROM audit.rows WHERE "
+	sliceCondition   = "key = ? AND (feature, version) >= (?, ?) AND (feature, version) <= (?, ?)"
+	insertRow        = "INSERT INTO audit.rows (key, feature, version, value) VALUES (?, ?, ?, ?) USING TTL ?"
+	deletePrefix     = "DELETE FROM audit.rows WHERE "
+	selectTokenSpan  = "SELECT key, feature, version, value, writetime(value) FROM audit.rows WHERE token(key) >= ? AND token(key) <= ?"
+	reversedClause   = " ORDER BY feature DESC, version DESC"
+	groupedClause    = " GROUP BY feature"
+	plainColumnCount = 4
+	limitClause      = " LIMIT ?"
 )
 
 var conditions = []string{"key = ?", "key = ? AND feature = ?", "key = ? AND feature = ? AND version = ?", sliceCondition}
@@ -61,10 +63,11 @@ func bindCondition(operation *Operation) (string, []any) {
 	return sliceCondition, values
 }
 
+// computeValue starts with `timestamp`, so that a read can select plain columns like the main job.
 func computeValue(key int64, rowIndex int32, timestamp int64) []byte {
 	generator := rand.NewPCG(uint64(key*wideRowCount)+uint64(rowIndex), uint64(timestamp))
 	size := 16 + int(generator.Uint64()%400)
-	value := make(Encoder, 0, size+8)
+	value := make(Encoder, 0, size+8).addLong(timestamp)
 	for len(value) < size {
 		value = value.addLong(int64(generator.Uint64()))
 	}
@@ -201,14 +204,20 @@ func readPages(connection *Connection, operation *Operation, statement string, v
 			return err
 		}
 		page := &response.body
-		_, pageFlags, _ := page.readInt(), page.readInt(), page.readInt() // The kind, and the column count.
+		page.readInt() // The result kind.
+		pageFlags, columnCount := page.readInt(), page.readInt()
 		if pageFlags&morePagesFlag != 0 {
 			pagingState = page.readBytes()
 		}
 		for range page.readInt() {
 			key := page.readIntegerValue()
 			index := int32(page.readIntegerValue()*versionCount + page.readIntegerValue())
-			value, timestamp := page.readBytes(), page.readIntegerValue()
+			value, timestamp := page.readBytes(), int64(0)
+			if columnCount > plainColumnCount {
+				timestamp = page.readIntegerValue()
+			} else if len(value) >= 8 {
+				timestamp = int64(binary.BigEndian.Uint64(value))
+			}
 			addRow(key, Row{index, timestamp, !bytes.Equal(value, computeValue(key, index, timestamp))})
 		}
 		if pageFlags&morePagesFlag == 0 {
