@@ -22,6 +22,9 @@ constexpr size_t kMinLogAlignment = 512;
 constexpr size_t kPrefetchGroupSize = 12;
 // A batch of this many records shows that writes arrive faster than syncs complete.
 constexpr size_t kBusyBatchRecordCount = 4;
+// A busy core with few disk reads per second spends more on cache compression than it saves.
+constexpr double kLowDiskReadRate = 1000;
+constexpr double kBusyLoad = 0.6;
 constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
 
@@ -286,7 +289,12 @@ Task<> Store::Components::run_maintenance_loop() {
 Task<> Store::Components::run_cache_compression_loop() {
   while (true) {
     // A pass visits every entry, so the interval grows with the cache.
-    co_await sleep_for(kMaintenanceInterval * (1 + budget.cache_and_index_bytes / 256_MiB));
+    const Duration interval = kMaintenanceInterval * (1 + budget.cache_and_index_bytes / 256_MiB);
+    const Counter& disk_reads = tree->get_context().foreground_read_count;
+    const uint64_t initial_read_count = disk_reads.get_value();
+    co_await sleep_for(interval);
+    const double read_rate = (disk_reads.get_value() - initial_read_count) / to_seconds(interval);
+    if (read_rate < kLowDiskReadRate && get_foreground_load() > kBusyLoad) continue;
     co_await cache.compress_cold_partitions();
   }
 }
