@@ -8,8 +8,8 @@
 
 namespace widecore::storage {
 
-// Spaces commit log syncs while lookups read the disk, because each sync delays those reads.
-// Without them a longer interval only makes replicas differ for longer. See journal/commit-log.md.
+// Spaces the commit log syncs of a busy core. Each costs CPU time and delays the disk reads of
+// lookups, but a long interval makes replicas differ for longer. See journal/socket-batching.md.
 class SyncPacer {
  public:
   // Returns the interval for a fully loaded core. `disk_read_count` is cumulative.
@@ -19,11 +19,13 @@ class SyncPacer {
         static_cast<double>(disk_read_count - std::exchange(disk_read_count_, disk_read_count)) /
         to_seconds(now - std::exchange(window_start_, now));
     return interval_ = std::chrono::duration_cast<Duration>(
-               kMaxInterval * std::min(1.0, read_rate / kReadRateOfMaxInterval));
+               kMaxInterval *
+               std::clamp(read_rate / kReadRateOfMaxInterval, kMinIntervalFraction, 1.0));
   }
 
  private:
   static constexpr Duration kMaxInterval = 2ms;
+  static constexpr double kMinIntervalFraction = 0.25;
   static constexpr double kReadRateOfMaxInterval = 3000;
   static constexpr Duration kWindow = 50ms;
 
