@@ -14,10 +14,28 @@ constexpr double kSkippedReadWeight = 1.0 / 4096;
 
 bool have_same_replicas(const ReplicaPlan& left, const ReplicaPlan& right) {
   return left.quorum.get_missing_count(0) == right.quorum.get_missing_count(0) &&
-         std::ranges::equal(left.replicas, right.replicas,
-                            [](const PlannedReplica& first, const PlannedReplica& second) {
-                              return first.replica == second.replica && first.group == second.group;
-                            });
+         std::ranges::is_permutation(left.replicas, right.replicas,
+                                     [](const PlannedReplica& first, const PlannedReplica& second) {
+                                       return first.replica == second.replica &&
+                                              first.group == second.group;
+                                     });
+}
+
+// In a small cluster every node follows every other one somewhere on the ring. The order of node
+// ids is as balanced, and gives a node fewer checkers, so that fewer sends carry its checks.
+void prefer_next_node_id(const CoordinatorContext& context, ReplicaPlan& plan) {
+  if (context.cluster.get_metadata()->get_nodes().size() > 2 * plan.replicas.size()) return;
+  const NodeId local_node = plan.replicas[0].node;
+  const auto get_rank = [&](NodeId node) { return std::pair(node < local_node, node); };
+  for (PlannedReplica& spare : plan.replicas) {
+    if (!spare.is_live || context.deliveries.needs_repair(spare.node)) continue;
+    for (PlannedReplica& target : plan.replicas) {
+      if (target.is_preferred && !spare.is_preferred && spare.group == target.group &&
+          get_rank(spare.node) < get_rank(target.node)) {
+        std::swap(target.is_preferred, spare.is_preferred);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -48,6 +66,7 @@ void ReadBatcher::add_read(Read& read) {
 
 Task<> ReadBatcher::run_batch(Read& first_read) {
   Batch batch{first_read.plan, first_read.options.deadline, {&first_read}};
+  prefer_next_node_id(context_, batch.plan);
   open_batches_.push_back(&batch);
   co_await wait_for_phase_end();
   std::erase(open_batches_, &batch);
@@ -65,7 +84,7 @@ Task<> ReadBatcher::run_batch(Read& first_read) {
     if (index + 1 < reads.size()) {
       context_.store.prefetch_read(reads[index + 1]->command, storage::PrefetchStage::rows);
     }
-    if (read_from_cache(*reads[index])) {
+    if (read_from_cache(*reads[index], batch.plan)) {
       reads[cached_count++] = reads[index];
     } else {
       reads[index]->waiter.wake();
@@ -76,7 +95,7 @@ Task<> ReadBatcher::run_batch(Read& first_read) {
   if (!reads.empty()) co_await check_reads(batch);
 }
 
-bool ReadBatcher::read_from_cache(Read& read) {
+bool ReadBatcher::read_from_cache(Read& read, const ReplicaPlan& plan) {
   DeliveryTracker& deliveries = context_.deliveries;
   read.last_write = deliveries.get_last_write(read.command.key);
   const auto may_lack_write = [&](const PlannedReplica& target) {
@@ -84,7 +103,7 @@ bool ReadBatcher::read_from_cache(Read& read) {
            !deliveries.is_delivered(target.node, read.last_write);
   };
   if (read.last_write > context_.store.get_durable_sequence() ||
-      std::ranges::any_of(read.plan.replicas, may_lack_write))
+      std::ranges::any_of(plan.replicas, may_lack_write))
     return false;
   if (context_.local_replica.try_read_cached(read.command, read.result)) return true;
   read.outcome = Outcome::uncached;

@@ -50,7 +50,7 @@ class ReadBatcher {
   bool should_skip_batch();
   void add_read(Read& read);
   Task<> run_batch(Read& first_read);
-  bool read_from_cache(Read& read);
+  bool read_from_cache(Read& read, const ReplicaPlan& plan);
   Task<> check_reads(const Batch& batch);
 
   CoordinatorContext& context_;

@@ -166,7 +166,10 @@ void Connection::dispatch_request(const Frame& frame) {
                             kResponseQueueFactor * context_.options.max_unsent_bytes) [[unlikely]] {
     responder.send_error({ErrorCode::overloaded, "the internode response queue is full"});
   } else {
+    const size_t unsent_bytes = get_unsent_bytes();
     handler(responder, frame.payload);
+    // The caller has batched these calls already, so their answers gain nothing by waiting.
+    if (is_call && get_unsent_bytes() != unsent_bytes) socket_.expedite_output();
   }
 }
 

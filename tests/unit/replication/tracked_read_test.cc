@@ -70,6 +70,17 @@ TEST_F(TrackedReadTest, OnlyPreferredReplicaReadsStorage) {
   EXPECT_GT(count_reads(1, "tracked_remote"), kKeyCount * 0.9);
 }
 
+TEST_F(TrackedReadTest, SmallClusterSendsAllBatchedChecksToOnePeer) {
+  constexpr int kKeyCount = 200;
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_OK(cluster.read_rows(0, find_preferred_key(0, index)));
+  }
+  const auto count_checks = [&](size_t node) {
+    return cluster.read_metric(node, "widecore_replica_requests_total", {{"operation", "check"}});
+  };
+  EXPECT_GT(std::max(count_checks(1), count_checks(2)), kKeyCount * 0.9);
+}
+
 TEST_F(TrackedReadTest, StaysTrackedWhileThirdReplicaIsDown) {
   cluster.get_machine(2).kill_process();
   ASSERT_OK(write_value(1, 10, "value"));
