@@ -59,8 +59,30 @@ carries about 200 a second and none do. One node at 2,330 operations/s made 10,5
 | 560 | Hedges, and their answers |
 | About 2,400 (the remainder) | Mostly watermark reports |
 
-Not tried: letting a watermark report wait for the next frame on its link would save up to a fifth of the sends.
-Fewer tokens would give fewer peers, 31 with 8 tokens, which is too little to batch at this rate.
+### A fair method, and a worse result
+
+The guess was that the method had caused part of the miss: 28 clients served eight times the load, and the five
+nodes were five machines of the 40. `tests/scale/throughput.py` runs eight clusters of five and one of 40 on the same
+machines with the same 16 clients. The guess was wrong: **2,000 against at least 5,000 (40% at most)**, on other machines
+than before. A node also has 30 peers, not 39.
+
+| Option | Result |
+|---|---|
+| A watermark waits up to 8 ms for the next frame on its link | Kept. 40 local processes at 800 operations/s each, alternating: 3.85, 3.87, 3.84 sends per operation against 4.10, 4.06, 4.03. CPU was 184, 189, 169 us against 187, 168, 165, so no gain shows there. Checks lose nothing, since the watermark precedes them. It helps five nodes too, so it does not improve the ratio. |
+| 4 tokens: 14 peers | 2,500 instead of 2,000 operations/s, but the fullest node owns 1.11 times the mean, and 1.17 after growing to 50 in three racks. Available as `tokens_per_node`. Its CPU per operation was higher; each layout ran on another virtual CPU, which may be the cause. |
+| 1 token: 4 peers, as in five nodes | Not run. The fullest node owns 1.22 times the mean. An evenly spaced ring would be exact at 40, but ten more nodes relieve only 30 of the 40, which leaves 1.25. |
+| Checks go to fewer peers | Not built. A node's 36 ranges need about two checkers for each token. At 20,000 reads/s and a send interval of 200 us, Poisson arrivals then share 7% of their sends instead of 2%. |
+
+So the limits on balance and the target for throughput pull against each other while tokens never move. Both could
+hold with one token for each node and a transition that moves tokens after a join.
+
+Both layouts reach 20 ms at a similar packet rate: 33,000 TCP segments/s for each machine with 40 nodes and over 46,000
+with five, at 2.0 to 2.2 busy cores, of which the server has 0.4. Five nodes fell from 2.5 to 2.1 sends per operation
+between 3,000 and 5,000 operations/s.
+
+Nine earlier steps of the same run are not published. They began after their start time, so the clients drifted up to 4 s
+apart and the layouts overlapped. Their late shares at 3,000, 4,000 and 6,000 were 3.6%, 0.4% and 4.3% for five nodes,
+5.5%, 19% and 40% for 40, and 2.3%, 5.5% and 18% with 4 tokens.
 
 ## A hang that looked like a Raft bug
 

@@ -30,7 +30,8 @@ rack is allocated alone.
 
 **Choice.** 12 tokens, rack weight 0.25, range weight 0.0015. At 300 nodes a node has 31, 46 or 60 neighbors
 with 8, 12 or 16 tokens. Eight would meet the target for one rack with little margin, and five racks reach
-0.90 to 1.09 with them. The effect of the neighbor count on rebuild time was not measured.
+0.90 to 1.09 with them. The effect of the neighbor count on throughput is in
+[cluster size](cluster-size.md); that on rebuild time was not measured.
 
 **`ignore_msb`.** At 1,000 nodes a node replicates runs of about 3/12,000 of the ring. With the usual value 12
 that is one stripe, so a run covers its cores unevenly. With 20 it is 260 stripes.

@@ -44,6 +44,24 @@ others, so joins and replacements enter the running transition without invalidat
 three, all replicas of a range can change at once, and 5 reads of a test found no replica between the moments at which
 two nodes learned of the cleanup. A former replica now forwards again if its placement is newer than the sender's.
 
+**Decommissions and replication changes share it too.** They can give a node a range that the first plan did not, so they
+restart the copy with a new plan epoch, as a removal does. Two things were not obvious:
+
+- Every node applies the log by itself, so an old entry type cannot get a new meaning: an old version would refuse what a new
+  one applies. The extension is a new entry type, proposed only after every node has confirmed that it can decode it.
+- Three of five voters can now leave at the same moment. The handover therefore ends only when at most one leaving node votes.
+
+The test with a real driver then failed in 3 of 36 runs, with a few timeouts and one `Unavailable`; 8,000 simulated seeds had
+passed, since they allow errors. Each gaining node fences each source twice, and both sides close their connection. That used up a
+write's four retries, and a connection that was closed before its handshake counted as a failed attempt, with a back-off. With 32
+retries during a transition and no back-off in that case, it passed 90 of 90 (and another 90 with 64 retries).
+
+**A broken link to the leader.** The failure detector probes indirectly, so such a node is up and cannot be suspended, and
+each barrier waited for it. Moving the leadership fails with a second broken link. The leader now repeats a failed request
+through a random node, and a node sends its own changes through a voter. Relaying data was left out. Letting replicas that
+stay skip their wait for each other in the handover was rejected on paper: when the factor grows from 3 to 5, a delayed write
+on two old replicas needs the third.
+
 **A new core count.** Opening the old stores as `Store`s was rejected, because those are never destroyed and compact in
 the background. They are read through the same export as streaming, with a token filter. Copying the whole retained log
 would keep every backlog, but a flushed record may lie under a tombstone that was purged since, so only unflushed

@@ -38,12 +38,8 @@ void LogClient::start() {
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline));
-  if (const auto* alteration = std::get_if<AlterKeyspace>(&change);
-      alteration && outcome.error_code == ErrorCode::invalid_configuration &&
-      replica_.get_topology().is_moving_data()) {
-    CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*alteration}, deadline));
-  }
+  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
+                      co_await decide_or_extend<AlterKeyspace>(change, deadline));
   const uint64_t change_count = replica_.get_state().schema->change_count;
   co_await failure_detector_.wait_for_schema_agreement(
       change_count, get_monotonic_time() + options_.schema_agreement_timeout);
@@ -62,12 +58,8 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
 
 Task<Result<>> LogClient::change_topology(const TopologyChange& change) {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline));
-  if (const auto* decommission = std::get_if<DecommissionNode>(&change);
-      decommission && outcome.error_code == ErrorCode::conflict &&
-      replica_.get_topology().is_moving_data()) {
-    CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*decommission}, deadline));
-  }
+  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
+                      co_await decide_or_extend<DecommissionNode>(change, deadline));
   CO_RETURN_IF_ERROR(co_await replica_.wait_until_published(outcome.epoch, deadline));
   co_return outcome.get_result();
 }
@@ -188,6 +180,22 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
     if (command.base_epoch < state.evicted_epoch) {
       co_return make_unknown_outcome_error("too many changes ran concurrently");
     }
+  }
+}
+
+template <typename Operation, typename Change>
+Task<Result<ChangeOutcome>> LogClient::decide_or_extend(const Change& change,
+                                                        MonotonicTime deadline) {
+  const Operation* operation = std::get_if<Operation>(&change);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline));
+    if (!operation || !outcome.error_code || !replica_.get_topology().transition) co_return outcome;
+    if (replica_.get_topology().is_moving_data()) {
+      CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*operation}, deadline));
+      if (!outcome.error_code || replica_.get_topology().is_moving_data()) co_return outcome;
+    }
+    if (get_monotonic_time() + RaftDriver::kRequestTimeout >= deadline) co_return outcome;
+    co_await sleep_for(kLeaderRetryDelay);
   }
 }
 

@@ -45,6 +45,10 @@ class LogClient {
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline);
+  // Like decide_change(), but an `Operation` extends a running transition, or waits for its
+  // cleanup.
+  template <typename Operation, typename Change>
+  Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline);
   // Refuses `extension` unless every node has confirmed that its version can apply it.
   Task<Result<ChangeOutcome>> decide_extension(ExtendTransition extension, MonotonicTime deadline);
   // The nodes that must confirm `change`: the replicas of a table that it truncates.

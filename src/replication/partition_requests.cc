@@ -8,8 +8,10 @@
 namespace widecore::replication {
 namespace {
 
-// A topology change fences several replicas at once, each of them twice and from both sides.
+// A node that copies a range fences each source twice, and both sides close their connections.
 constexpr int kMaxWriteReconnectCount = 4;
+// In a topology change, all replicas of a range may do that to each other at once.
+constexpr int kMaxTransitionReconnectCount = 32;
 
 // Holds a typical result without growing.
 constexpr size_t kInitialResultCapacity = 4_KiB;
@@ -178,7 +180,8 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
     Error failure = round->describe_failure();
     // A timeout before the deadline means lost connections. A fence closes those of live replicas.
     if (failure.code != ErrorCode::timeout || get_monotonic_time() >= options.deadline ||
-        ++reconnect_count > kMaxWriteReconnectCount) {
+        ++reconnect_count > (replica_map.get_next_placement() ? kMaxTransitionReconnectCount
+                                                              : kMaxWriteReconnectCount)) {
       co_return context.report_failure(std::move(failure));
     }
     fence_count.reset();

@@ -78,6 +78,11 @@ void Connection::close_connection(Error reason) {
   deferral_timer_.cancel();
   socket_.close();
   peer_.detach_connection(*this, *close_reason_);
+  // A live peer that fences this node may close a connection before its `accept` frame has left.
+  if (is_connected_ && !is_established() && close_reason_->code == ErrorCode::connection_failed &&
+      peer_.reconnect_delay_ < context_.options.max_reconnect_delay) {
+    peer_.reconnect_time_ = {};
+  }
 }
 
 void Connection::release_deferred_frames() {

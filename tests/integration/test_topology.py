@@ -62,17 +62,22 @@ def test_decommissioned_node_completes_the_writes_that_it_has_accepted(
     assert find_wrong_keys(session, load.acknowledged_keys) == []
 
 
-def test_two_nodes_are_decommissioned_together(
+def test_two_decommissions_and_a_replication_change_run_together(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
     cluster = start_cluster(ClusterOptions(node_count=5, cores_per_node=1))
-    session = create_records_table(cluster.open_session(cluster.nodes[0]))
+    session = create_records_table(cluster.open_session(cluster.nodes[0]), replication_factor=2)
     with WriteLoad(session) as load, ThreadPoolExecutor() as executor:
         load.wait_for_writes(500)
         results = executor.map(
             lambda node: node.run_admin_command("decommission"), cluster.nodes[3:]
         )
+        session.execute(
+            "ALTER KEYSPACE ks WITH replication = "
+            "{'class': 'NetworkTopologyStrategy', 'replication_factor': 3}"
+        )
         assert min(result["node_count"] for result in results) == 3
+        wait_until(lambda: get_topology_change(cluster.nodes[0]) == "", "all changes have ended")
         load.wait_for_writes(500)
     assert load.errors == []
     for node in cluster.nodes[2:]:

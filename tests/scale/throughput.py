@@ -156,6 +156,8 @@ class Machine:
 
 
 def run_steps(options: argparse.Namespace, machines: list[Machine]) -> None:
+    if time.time() > options.start_time:
+        raise ValueError(f"--start-time={options.start_time} has passed")
     for number, step in enumerate(options.steps):
         layout_index, rate_per_core = map(int, step.split(":"))
         machine = machines[layout_index]
@@ -192,7 +194,7 @@ def summarize_step(results: list[dict[str, Any]]) -> dict[str, Any]:
         "cpu_us_per_operation": round(1e6 * totals[busy] / operation_rate),
         "max_core_load": round(max(rates[busy] for rates in server_rates), 2),
         "client_skew_s": round(max(end_times) - min(end_times), 1),
-        **{"copy": result["copy"] for result in results if "copy" in result},
+        "copies": [result["copy"] for result in results if "copy" in result],
     }
 
 

@@ -37,6 +37,12 @@ def decommission_joined_node(context: Context) -> None:
     node.kill_process()
     shutil.rmtree(node.directory)
 
+    def have_comparisons_ended() -> bool:
+        nodes = context.cluster.nodes
+        return not any(fetch_metrics(each)["catch_up_peers_needing_repair"] for each in nodes)
+
+    wait_until(have_comparisons_ended, "the replicas have compared their ranges", COPY_TIMEOUT_S)
+
 
 def replace_node(context: Context) -> None:
     node = context.cluster.nodes[-1]

@@ -166,6 +166,17 @@ TEST_F(RpcTest, DeferredMessageLeavesBeforeTheNextFrameOrAfterItsDelay) {
   EXPECT_THAT(server.notices, testing::ElementsAre(1, 2));
 }
 
+TEST_F(RpcTest, ReconnectsAtOnceIfThePeerClosesBeforeItsHandshakeIsSent) {
+  simulation.run_task(server.machine, [&] {
+    server.services[0]->register_raw_handler(UnregisteredEcho::kVerb, [&](const Responder&, Bytes) {
+      server.services[0]->close_connections(client.get_endpoint().address, Lane::control);
+    });
+  });
+  EXPECT_EQ(get_error_code(client.call_peer(server.get_endpoint(), UnregisteredEcho{})),
+            ErrorCode::connection_failed);
+  EXPECT_OK(call_server());
+}
+
 TEST_F(RpcTest, ReturnsErrorsOfPeer) {
   const auto response = call_server({.should_fail = true});
   ASSERT_EQ(get_error_code(response), ErrorCode::conflict);

@@ -3,6 +3,7 @@
 #include "cluster/messages.h"
 #include "model/partition_format.h"
 #include "replication/coordinator.h"
+#include "replication/messages.h"
 #include "rpc/rpc_service.h"
 #include "unit/topology/topology_fixture.h"
 
@@ -196,6 +197,19 @@ TEST_F(MembershipTest, NodeWithoutALinkToTheLeaderRunsACommandAndPassesTheStages
   for (const size_t index : {0, 1, 2}) expect_stored_keys(index, 1);
 }
 
+TEST_F(MembershipTest, HandoverNamesTheReplicaThatLacksWrites) {
+  start_with_data(3);
+  simulation_.partition_machines(*machines_[1], *machines_[2]);
+  write_all_keys(2, 1);
+  const size_t joining = add_node();
+  simulation_.run_for(30s);
+  EXPECT_THAT(describe_transition(), HasSubstr("it holds writes that 10.0.0.3:7000 lacks"));
+  simulation_.heal_network();
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(joining); }, 1min));
+  simulation_.run_for(10s);
+  for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 2);
+}
+
 TEST_F(MembershipTest, DecommissionProceedsWhileAnotherRackIsDown) {
   for (size_t index = 0; index < 7; ++index)
     locations_.emplace_back("east", std::to_string(index % 3));
@@ -283,6 +297,36 @@ TEST_F(MembershipTest, DecommissionAndReplicationChangeShareAJoin) {
   ASSERT_TRUE(simulation_.run_until([&] { return is_serving(joining); }, 1min));
   simulation_.run_for(5s);
   for (const size_t index : {0, 1, 2, 3, 5}) expect_stored_keys(index, 2);
+}
+
+TEST_F(MembershipTest, ReplicationChangeWaitsForTheCleanup) {
+  start_with_data(3);
+  slow_down_disks();
+  ASSERT_OK(alter_replication({.replication_factor = 2}));
+  ASSERT_TRUE(simulation_.run_until([&] { return !get_topology().is_moving_data(); }, 1min));
+  ASSERT_TRUE(get_topology().transition);
+  change_replication_factor(3);
+  for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 1);
+}
+
+TEST_F(MembershipTest, WriteSurvivesManyFencesDuringATransition) {
+  start_with_data(3);
+  const size_t joining = add_node();
+  ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_moving_data(); }, 1min));
+  machines_[joining]->cut_power();
+  simulation_.run_for(10s);
+  for (const size_t index : {1, 2}) {
+    run_on_node(index, 0, [](auto& node) {
+      const auto close_or_write = [&node, close_count = 0,
+                                   handler = node.rpc->replace_raw_handler(kWriteVerb, {})](
+                                      const rpc::Responder& responder, Bytes payload) mutable {
+        if (++close_count > 5) return handler(responder, payload);
+        node.rpc->close_connections(responder.get_source().address, rpc::Lane::foreground);
+      };
+      node.rpc->replace_raw_handler(kWriteVerb, close_or_write);
+    });
+  }
+  write_all_keys(2);
 }
 
 TEST_F(MembershipTest, TransitionIsNotExtendedWhileANodeRunsAnOlderVersion) {
