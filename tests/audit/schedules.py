@@ -229,10 +229,15 @@ def upgrade_with_backlog(context: Context) -> None:
     context.start_node(holder)
 
 
+def draw_with_non_seed_first(context: Context) -> list[Node]:
+    """The first member must stay, because a new node needs one running seed."""
+    nodes = context.draw_members()
+    return nodes[::-1] if nodes[0] == context.members[0] else nodes
+
+
 def add_member(context: Context, *arguments: str) -> None:
     node = context.cluster.declare_node()
-    seeds = ",".join(member.address for member in context.members)
-    context.start_node(node, f"--set=seeds={seeds}", *arguments)
+    context.start_node(node, *arguments)
     context.members.append(node)
 
 
@@ -255,7 +260,7 @@ def crash_during(context: Context, victim: Node, change_topology: Callable[[], N
 
 
 def join_and_decommission(context: Context) -> None:
-    leaving, first, second = context.draw_members()
+    leaving, first, second = draw_with_non_seed_first(context)
     crash_during(context, first, lambda: add_member(context))
     context.wait_until_healthy()
     with context.isolate_node(first):  # Leaves a backlog for the transition.
@@ -265,7 +270,7 @@ def join_and_decommission(context: Context) -> None:
 
 
 def join_and_remove(context: Context) -> None:
-    dead, first, second = context.draw_members()
+    dead, first, second = draw_with_non_seed_first(context)
     with context.isolate_node(first):
         sleep_between(4, 8)
     add_member(context)
@@ -277,7 +282,7 @@ def join_and_remove(context: Context) -> None:
 
 
 def replace_node(context: Context) -> None:
-    dead, first, _ = context.draw_members()
+    dead, first, _ = draw_with_non_seed_first(context)
     with context.isolate_node(first):
         sleep_between(4, 8)
         forget_member(context, dead)
