@@ -33,10 +33,22 @@ constexpr bool kIsInstance<Template<Args...>, Template> = true;
 template <typename T>
 concept Record = requires(T& value) { value.get_fields(); };
 template <typename T>
+concept Nullable = kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>;
+template <typename T>
 concept TupleLike = requires { std::tuple_size<T>::value; };
 template <typename T>
 concept ByteString =
     std::same_as<T, std::string> || std::same_as<T, Bytes> || std::same_as<T, ByteBuffer>;
+
+// Reserves a record's size prefix, and returns its offset for finish_record().
+inline size_t begin_record(ByteBuffer& output) {
+  output.extend(sizeof(uint32_t));
+  return output.size() - sizeof(uint32_t);
+}
+
+inline void finish_record(ByteBuffer& output, size_t start) {
+  store_little_endian<uint32_t>(output.data() + start, output.size() - start - sizeof(uint32_t));
+}
 
 }  // namespace serialization_detail
 
@@ -51,11 +63,10 @@ void serialize_into(ByteBuffer& output, const T& value) {
   } else if constexpr (ByteString<T>) {
     append_sized_bytes(output, value);
   } else if constexpr (Record<T>) {
-    const size_t start = output.size();
-    output.extend(sizeof(uint32_t));
+    const size_t start = begin_record(output);
     std::apply(serialize_all, value.get_fields());
-    store_little_endian<uint32_t>(output.data() + start, output.size() - start - sizeof(uint32_t));
-  } else if constexpr (kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>) {
+    finish_record(output, start);
+  } else if constexpr (Nullable<T>) {
     serialize_into(output, static_cast<bool>(value));
     if (value) serialize_into(output, *value);
   } else if constexpr (kIsInstance<T, std::variant>) {

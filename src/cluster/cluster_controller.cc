@@ -37,6 +37,10 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
                             .datacenter = options_.datacenter,
                             .rack = options_.rack};
   const bool is_new_member = !stored.metadata;
+  if (const std::optional<Error>& error = options_.resolution_error) {
+    if (is_new_member) co_return std::unexpected(*error);
+    log_warning("{}", error->message);
+  }
   if (is_new_member) CO_RETURN_IF_ERROR(co_await acquire_membership(local_node, stored));
   CO_ASSIGN_OR_RETURN(const NodeId local_node_id,
                       find_local_node_id(*stored.metadata->topology, local_node));

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "runtime/clock.h"
 #include "runtime/socket_address.h"
 
@@ -28,6 +29,9 @@ struct ClusterOptions {
   SocketAddress client_address;
   // When the node first joins, it takes over the tokens of the dead node with this address.
   std::optional<SocketAddress> replaced_address;
+  // Set if a name in `seeds` or `replaced_address` could not be resolved. A member does not need
+  // them; any other node fails to start with this error.
+  std::optional<Error> resolution_error;
   std::string datacenter = "datacenter1";
   std::string rack = "rack1";
 

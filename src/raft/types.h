@@ -25,7 +25,6 @@ struct Configuration {
   WIDECORE_FIELDS(voters, learners)
 
   bool has_voter(ServerId id) const { return std::ranges::count(voters, id) != 0; }
-  bool has_learner(ServerId id) const { return std::ranges::count(learners, id) != 0; }
   bool operator==(const Configuration&) const = default;
 };
 

@@ -72,7 +72,7 @@ class SlowDiskDetector {
   // The replica is avoided for twice as long each time that it is still slow afterwards.
   void record_timeout(MonotonicTime now) {
     if (is_slow(now)) return;
-    const bool was_slow = now < avoidance_end_ + kRelapseInterval;
+    const bool was_slow = now < avoidance_end_ + kRecurrenceInterval;
     timeout_share_ += (1 - timeout_share_) * kSampleWeight;
     if (timeout_share_ < kMaxTimeoutShare) return;
     if (!slow_since_) slow_since_ = now;
@@ -88,7 +88,7 @@ class SlowDiskDetector {
   static constexpr Duration kMaxAnswerInterval = 5ms;
   static constexpr Duration kMinAvoidance = 5ms;
   static constexpr Duration kMaxAvoidance = 320ms;
-  static constexpr Duration kRelapseInterval = 50ms;
+  static constexpr Duration kRecurrenceInterval = 50ms;
 
   double timeout_share_ = 0;
   std::optional<MonotonicTime> slow_since_;

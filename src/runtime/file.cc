@@ -100,14 +100,6 @@ Task<Result<AlignedBuffer>> File::read_at(uint64_t offset, size_t size) const {
   co_return buffer;
 }
 
-Task<Result<size_t>> File::read_into(uint64_t offset, std::span<char> destination) const {
-  check_alignment(*this, offset, destination.data(), destination.size());
-  const SystemResult<size_t> count = co_await get_current_core().disk_scheduler.transfer_data(
-      *handle_, {DiskOperation::read, offset, destination.data(), destination.size()});
-  if (!count) co_return make_file_error("read", path_, count.error());
-  co_return *count;
-}
-
 Task<Result<>> File::write_range(uint64_t offset, Bytes data, bool is_synced) {
   check_alignment(*this, offset, data.data(), data.size());
   const SystemResult<size_t> count = co_await get_current_core().disk_scheduler.transfer_data(

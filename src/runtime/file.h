@@ -49,9 +49,6 @@ class File {
   // Reads exactly `size` bytes at any `offset`; only the sectors that hold them are transferred.
   // Errors: corruption: the file ends before `offset + size`.
   Task<Result<AlignedBuffer>> read_at(uint64_t offset, size_t size) const;
-  // Returns the byte count, which is short only at the end of the file. `offset` and the address
-  // and size of `destination` must be aligned.
-  Task<Result<size_t>> read_into(uint64_t offset, std::span<char> destination) const;
 
   // Writes all of `data`, extending the file if needed. `offset` and the address and size of `data`
   // must be aligned. After an error the range holds any mix of old and new sectors.

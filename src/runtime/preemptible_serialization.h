@@ -21,12 +21,11 @@ Task<> append_preemptibly(ByteBuffer& output, const T& value) {
     serialize_into(output, value);
     co_await yield_if_needed();
   } else if constexpr (Record<T>) {
-    const size_t start = output.size();
-    output.extend(sizeof(uint32_t));
+    const size_t start = begin_record(output);
     const auto fields = value.get_fields();
     co_await append_preemptibly<Unit>(output, fields);
-    store_little_endian<uint32_t>(output.data() + start, output.size() - start - sizeof(uint32_t));
-  } else if constexpr (kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>) {
+    finish_record(output, start);
+  } else if constexpr (Nullable<T>) {
     serialize_into(output, static_cast<bool>(value));
     if (value) co_await append_preemptibly<Unit>(output, *value);
   } else if constexpr (TupleLike<T>) {

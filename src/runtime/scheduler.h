@@ -49,7 +49,6 @@ class Waiter {
   explicit Waiter(std::coroutine_handle<> handle,
                   SchedulingClass scheduling_class = get_scheduling_class());
 
-  bool is_waiting() const { return static_cast<bool>(handle_); }
   // Queues the coroutine, if there is one, and clears this object. It never resumes the coroutine
   // inline. A call from another core aborts, except in a simulation, where tests may use it.
   void wake();

@@ -97,8 +97,6 @@ class Semaphore {
     void release() {
       if (semaphore_ != nullptr) std::exchange(semaphore_, nullptr)->add_units(units_);
     }
-    // Keeps the units acquired; the caller returns them with add_units().
-    void detach() { semaphore_ = nullptr; }
 
    private:
     Semaphore* semaphore_ = nullptr;

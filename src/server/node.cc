@@ -86,15 +86,8 @@ rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreS
           .max_send_interval = configuration.internode_send_interval_us * 1us};
 }
 
-Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& configuration) {
-  cluster::ClusterOptions options{
-      .directory = get_metadata_directory(configuration.data_directory),
-      .cluster_name = configuration.cluster_name,
-      .client_address = {configuration.get_advertised_address(), configuration.cql_port},
-      .datacenter = configuration.datacenter,
-      .rack = configuration.rack,
-      .tokens_per_node = configuration.tokens_per_node,
-      .ignore_msb = configuration.sharding_ignore_msb};
+Task<Result<>> resolve_peer_addresses(const Configuration& configuration,
+                                      cluster::ClusterOptions& options) {
   for (const std::string& seed : configuration.seeds) {
     CO_ASSIGN_OR_RETURN(const SocketAddress address,
                         co_await resolve_address(seed, configuration.internode_port));
@@ -104,6 +97,24 @@ Task<Result<cluster::ClusterOptions>> make_cluster_options(const Configuration& 
     CO_ASSIGN_OR_RETURN(
         options.replaced_address,
         co_await resolve_address(configuration.replace_address, configuration.internode_port));
+  }
+  co_return Result<>();
+}
+
+Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configuration) {
+  cluster::ClusterOptions options{
+      .directory = get_metadata_directory(configuration.data_directory),
+      .cluster_name = configuration.cluster_name,
+      .client_address = {configuration.get_advertised_address(), configuration.cql_port},
+      .datacenter = configuration.datacenter,
+      .rack = configuration.rack,
+      .tokens_per_node = configuration.tokens_per_node,
+      .ignore_msb = configuration.sharding_ignore_msb};
+  if (const Result<> resolved = co_await resolve_peer_addresses(configuration, options);
+      !resolved) {
+    options.resolution_error =
+        Error{resolved.error().code,
+              resolved.error().message + "; check the settings seeds and replace_address"};
   }
   co_return options;
 }
@@ -262,8 +273,7 @@ Task<Result<>> Node::open_stores() {
 }
 
 Task<Result<>> Node::create_replica_services() {
-  CO_ASSIGN_OR_RETURN(const cluster::ClusterOptions cluster_options,
-                      co_await make_cluster_options(configuration_));
+  const cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
   CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {
     CoreServices& services = get_services();
     services.rpc =

@@ -52,11 +52,6 @@ Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, Partition
   co_return {};
 }
 
-void PartitionReader::close_partition() {
-  reset_partition({});
-  snapshot_.reset();
-}
-
 void PartitionReader::reset_partition(const Slice& slice) {
   slice_ = slice;
   // Unlike clear(), resize() keeps the allocation.

@@ -39,8 +39,6 @@ class PartitionReader {
   // direction; its ranges must stay valid while the reader is used.
   Task<Result<>> open_partition(TableSnapshot snapshot, PartitionKey key, Slice slice = {},
                                 LostSpanPolicy policy = LostSpanPolicy::fail);
-  // Releases the snapshot and the loaded blocks.
-  void close_partition();
 
   // If false, the header is empty and read_block() returns one empty block.
   bool has_partition() const { return !sources_.empty(); }

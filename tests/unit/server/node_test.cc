@@ -112,6 +112,24 @@ class NodeTest : public testing::Test {
   std::vector<Node*> nodes_;  // Each lives as long as its simulated process.
 };
 
+TEST_F(NodeTest, UnresolvableSeedStopsOnlyANewNode) {
+  start_nodes(1);
+  SimulatedMachine& machine = *machines_[0];
+  for (const std::string directory : {"/data", "/empty"}) {
+    machine.kill_process();
+    nodes_[0] = nullptr;
+    machine.start_process([&] {
+      nodes_[0] = new Node({.data_directory = directory,
+                            .seeds = {"unknown-host"},
+                            .listen_address = machine.get_address()});
+      return nodes_[0]->run_until_terminated();
+    });
+    const bool is_serving = simulation_.run_until(
+        [&] { return nodes_[0] && nodes_[0]->get_state() == NodeState::serving; }, 1min);
+    EXPECT_EQ(is_serving, directory == "/data");
+  }
+}
+
 TEST_F(NodeTest, RequestsInFlightAreBoundedAndAllComplete) {
   constexpr int kRequestCount = 5000;
   start_nodes(2, {.max_queue_delay_ms = 0ms});
