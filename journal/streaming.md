@@ -38,5 +38,23 @@ watermarks, so during a transition every replica replayed every write to every o
 replayed writes before, 505,000 after, with other changes in between), each handover took 3 s, and a replica that restarted
 refused reads until it had compared all of its data. Marks now have a cause.
 
-**Left as it is.** After a transition each new pair still compares its ranges, from both sides. A delayed write of the old
+**The comparison after a transition.** Each new pair still compares its ranges, from both sides. A delayed write of the old
 placement can reach an old replica after the copy without naming the new one, and nothing else would deliver it.
+
+It ran at full speed with every peer at once, and a new node of a large cluster has 30. Each pair now gets
+`repair_bytes_per_second` times the fraction of tokens that it shares, which bounds the sum on both sides without any
+message. The price is that the pair's reads stay classic for longer, so the old replicas now check each other instead.
+
+A fourth node joins three; the machine was compiling. Reads over 2 ms:
+
+| Disk, cores for each node, operations/s | Comparison | Before | During | After |
+|---|---|---|---|---|
+| Real, 2, 60,000; before the change of checkers and before the changes to compaction and log syncs | Paced | 2.1% | 23% | 24% |
+| The same, while the disk was saturated from the start | Unpaced | 71% | 81% | 88% |
+| Real, 2, 60,000 | Paced | 0.11% | 0.18% | 0.00% |
+| Memory, 1, 30,000 | Paced | 0.37%, 0.22% | 0.31%, 0.36% | 0.37%, 0.19% |
+| The same; the first run also had the comparisons of an earlier decommission | Unpaced | 1.00%, 0.21% | 1.02%, 0.24% | 0.62%, 0.11% |
+
+So no gain from pacing is shown on four nodes: the guess that it caused the join's late reads was not confirmed. It is kept
+for the bound on large clusters. The change of checkers was not timed alone. A replacement on the memory disk had 1.39% late
+reads, against 0.18% before, and 8% in its worst second; the cause was not found.
