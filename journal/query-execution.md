@@ -46,6 +46,20 @@ exceeded 0.2 us, so it was not tuned further.
 In the timings of `docs/cql.md`, the worst gap to Cassandra is a small logged batch, 16.5 ms against
 9.3, because the record and the mutations are synced one after the other. Atomicity needs that order.
 
+## A fast path after all
+
+With batched sockets the two row loops were 7.4% of a core, the largest cost outside the kernel. `RowTranscoder` now
+copies plain columns in one pass, with fixed-size copies, and leaves every other row to the general code. A read
+without groups also copies its run of live rows from the cache at once. Time of the read class, in us per operation:
+
+| Without | Busy machine: median increase, of nine pairs | Quiet machine: mean of three, against 3.68 |
+|---|---|---|
+| `RowTranscoder` | 0.47 (-0.04 to 0.91) | 3.82 |
+| The copy of a run | 0.49 (-0.69 to 0.87) | 3.68 |
+
+Partitions of 1 MB cost 34 us per operation, and no function had over 6% of the busy time. That variant returns six
+times as many rows, and has so few users (300 in this run) that 18% of reads meet a pending write. It was not changed.
+
 ## Comparison with Cassandra
 
 Comparing the bytes of rows and metadata, rather than a driver's decoded values, found these defects

@@ -46,12 +46,31 @@ Timed only in profiles, as shares of a core:
 
 The second profile had 22% idle time and the first 11%.
 
-## Profile-guided optimization: not adopted
+## Profile-guided optimization
 
 A build trained on both lookup workloads was compared with the plain one on a quiet machine, at 100,000
 operations/s per core: 9.5 against 10.7 us, and 9.6 against 10.1 us. At 60,000 it was 13.4 against 15.4 us.
-So it gains 5 to 13%. It needs either a committed binary profile that goes stale silently, or a cluster
-inside the build. It is the cheapest gain that remains.
+So it gains 5 to 13%. A committed profile would go stale silently, so `scripts/build.sh --profile-guided`
+trains on a local cluster, with five workloads of different schemas and a repair. That takes 3 minutes on 32
+cores, and needs io_uring during the build, so it is not the default. At 80,000 per core, in three runs that did
+not alternate, tasks of the read class took 3.37 against 3.68 us per operation, and p99 was 2.10, 2.03, 2.36
+against 3.34, 2.75, 2.36 ms. Saturation in runs of 1 s was not better: 93,000 to 98,000 against 94,000 to 115,000.
+
+## Memory stalls: no gain
+
+Many samples are first stores to a coroutine frame or a response buffer. Three remedies changed nothing. Times
+of the read class on a quiet machine, in us per operation, against 3.68:
+
+| Change | Time |
+|---|---|
+| Prefetch the next free block of the pool | 3.65 |
+| Prefetch the next read's frames and rows when a batch resumes | 3.82 |
+| Recycled response buffers, as before, instead of the one freed last | 3.52 |
+
+## Second rounds
+
+The guess that second rounds set the p99 was wrong: at 100,000 per core they are 0.26% of reads, and
+mismatches 0.19%. Near saturation nearly all late reads come in bursts, while a core is behind.
 
 ## A result cache: not built
 

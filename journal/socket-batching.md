@@ -70,9 +70,67 @@ A read waits up to one interval to be received and one more to be sent. About 1%
 and missed the next send, so a read that has taken 1.5 intervals now ends the interval. That was not timed
 by itself. At the same time batching was set to start at 30% load instead of 20%.
 
+## Sending when the reads have finished
+
+The variants below were switches in one binary, changed between runs of 1 or 2 s on one cluster. The quiet
+machine had an older CPU than the busy one. A core's busy time shrinks little when work is removed, because
+its iterations get shorter, so a gain shows better in p99 near saturation.
+
+A read used to wait a whole interval between its receive and its send. Now the interval spaces only the
+receives, and a connection sends when its last read has finished. Quiet machine, profile-guided build; the
+new rows also have a longer client interval (250 us) and 600 us between syncs:
+
+| Client sockets | p99 at 90,000 per core, ms | p50; p99 at 22,000, ms |
+|---|---|---|
+| Send and receive every 500 us | 8.4, 2.16, errors | 0.42; 1.05, 1.03, 1.00 |
+| **Receive every 700 us, send when finished** | 2.03, 1.77, 1.90 | |
+| The same, with all sockets read at one tick | 3.47, 1.67, 4.59 | 0.34; 0.92, 0.77, 0.83 |
+| The same, and batching starts at 55% load | | 0.26; 0.83, 0.72, 0.79 |
+
+The send rule alone, on the busy machine at 70,000, gave 1.38, 1.38, 2.82 against 1.70, 1.41, 2.42 ms, which
+is no clear gain. The default is 600 us, to leave more of the budget to disk reads.
+
+- **Wrong guess: one tick for all sockets is better,** since batches are eight times as large. It saved 7% of
+  the sends, but each read then waits for the whole batch twice: p50 was 1.31 ms instead of 0.88.
+- **Batching only in the client** (700 us) raised receives by 25%, and p99 from 1.4 to 2.8 ms at best.
+- **300 us instead of 150 in the client library** gave 8.7, 8.3 against 9.3, 8.9 us per operation, and no
+  difference in a second series. It was kept because the client's threads were 53% busy instead of 58%.
+- **Multishot receives for sparse connections,** at 128 connections: 23.5, 25.3, 25.4, 23.9, 23.8 us against
+  22.8, 24.3, 24.9, 24.7, 23.4. Removed.
+- **Reno instead of this machine's BBR** looked better in one series at 128 connections and equal in two others.
+  The system's choice stays.
+- **Intervals keep growing** to 1.3 times their value between 80 and 95% load. Not timed by itself.
+
+## One-way checks
+
+A check waited for the internode interval in each direction. An answer from memory now leaves at once, since
+the requests were batched already, and the interval is 400 us. That saves sends only if a socket carries checks
+in one direction, so in a small cluster batches go to the next node id. Quiet machine, 83,000 per core:
+
+| Variant | CPU per operation, us | Median p50, ms | Runs with errors |
+|---|---|---|---|
+| 200 us both ways | 10.8, 10.4, 10.8, 10.8, 12.0, 10.4 | 1.25 | 4 |
+| 320 us both ways | 10.5, 9.7, 10.3, 9.7, 12.0, 9.8 | 1.18 | 1 |
+| One checker, 200 us | 10.1, 11.0, 9.5, 18.6, 11.4, 9.7 | 1.28 | 3 |
+| **One checker, 400 us, immediate answers** | 9.9, 9.8, 9.4, 9.5, 10.3, 10.0 | 0.93 | 0 |
+
+That version chose one checker for all reads. A test showed that the other peer then seems silent during a
+disk stall, so the choice now applies only to batches of cached reads.
+
+## Other costs of the loop
+
+- **The stall detector** armed its timer 4,000 times a second. Profiles gave it 1.3%, but without it an
+  operation took 9.8, 9.6, 9.1, 9.6, 9.5 us against 10.5, 10.5, 10.0, 9.7, 9.8, or 4% less. A series at saturation was too
+  noisy to confirm that. A busy core now arms it every 2 ms, unless a stall had no backtrace.
+- **Log syncs** at 3,300 a second took 7% of a core in a profile. An interval of 600 us halved them, and gave 9.1, 9.0,
+  8.6, 7.9, 9.0 us against 8.3, 9.5, 9.0, 8.7, 8.4, which is within the noise. A busy core keeps 500 us.
+  `bid-lookup` needs 1 to 2 ms (0.25% late reads against 1.5%), but a read whose replicas differ waits for a
+  sync, so the interval grows with the rate of disk reads.
+- **Cache compression** took 8% of a saturated core once the cached data had outgrown the cache, because writes
+  decompress partitions. A busy core with few disk reads skips it. The gain was not timed.
+
 ## What remains
 
-With 128 connections per core each send carries one response, and an operation costs about 20 us, 56% of
-it in the kernel. Under overload the empty acknowledgements return (10% of the samples), because responses
-then take longer than the interval. Multishot receives for sparse connections would save about 2%, and
-were not built.
+With 128 connections per core each send carries one response. Empty acknowledgements take 3% of the samples,
+and 8% under overload. At 22,000 operations/s per core p99 is still 0.9 ms, against 0.6 without batching, and an
+operation reports 31 us: it has 1.2 sends of its own, on a core that has nothing else to do.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs missing build packages and writes the optimized binary to build/release/bin/widecore.
-# --profile-guided first trains the compiler on a local cluster, which saves 5 to 10% of the CPU time
+# --profile-guided first trains the compiler on a local cluster, which saves up to 10% of the CPU time
 # per request. It is off by default because it builds twice and must run a cluster. Use it for
 # production and benchmarks. See journal/read-batching.md.
 source "$(dirname "$0")/common.sh"
