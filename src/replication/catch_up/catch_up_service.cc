@@ -257,18 +257,28 @@ void CatchUpService::start_peer_tasks() {
   if (recent_log_ends_.size() > kWriteExpiryTickCount) {
     pending.set_expired_end(recent_log_ends_.front());
   }
+  // If all peers counted as far behind, reads would choose the stalest one as often as the others.
+  const auto get_lag = [&](NodeId peer) {
+    return deliveries_.get_default_cursor() - get_cursor(peer);
+  };
+  LogSequence max_lag = 0;
+  for (const NodeId peer : pending.list_peers()) {
+    if (context_.cluster.is_node_up(peer)) max_lag = std::max(max_lag, get_lag(peer));
+  }
   for (const NodeId peer : pending.list_peers()) {
     const bool is_up = context_.cluster.is_node_up(peer);
     track_outage(peer, pending.count_tick(peer, is_up));
     const bool is_behind = get_cursor(peer) < previous_tick_sequence_;
-    context_.directory.set_node_lag(peer,
-                                    {is_behind, is_behind && pending.has_large_backlog(peer)});
+    const bool is_far_behind =
+        is_behind && 2 * get_lag(peer) >= max_lag && pending.has_large_backlog(peer);
+    context_.directory.set_node_lag(peer, {is_behind, is_far_behind});
     if (is_up) start_replay(peer);
   }
   previous_tick_sequence_ = deliveries_.get_default_cursor();
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
+    // A repair would copy the backlog as whole partitions, to all replicas.
     if (repair_with_peer_ && context_.cluster.is_node_up(peer) &&
-        repairing_peers_.insert(peer).second) {
+        !pending.has_large_backlog(peer) && repairing_peers_.insert(peer).second) {
       spawn(SchedulingClass::catch_up, run_repair(peer));
     }
   }

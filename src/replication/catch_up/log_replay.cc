@@ -179,7 +179,10 @@ class BacklogSender {
     for (size_t bytes = 0; bytes < kBatchBytes && reader_.get_next_sequence() <= last;) {
       CO_ASSIGN_OR_RETURN(const storage::LogRecord* record, co_await reader_.read_next_record());
       if (record == nullptr) {
-        drop_writes(1, "they are missing from the commit log");
+        // A watermark may have arrived during the batch, and let the log release the record.
+        if (context_.deliveries.get_cursor(peer_) < reader_.get_next_sequence()) {
+          drop_writes(1, "they are missing from the commit log");
+        }
       } else {
         CO_ASSIGN_OR_RETURN(const size_t added_bytes, add_record(*record, range));
         bytes += added_bytes;

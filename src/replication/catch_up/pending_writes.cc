@@ -133,11 +133,15 @@ bool PendingWrites::has_restart_backlog(NodeId peer_id) const {
 }
 
 bool PendingWrites::has_large_backlog(NodeId peer_id) const {
-  const Peer& peer = *find_peer(peer_id);
-  return peer.missed_own_writes.is_large() || peer.restart_backlog.is_large() ||
-         peer.unknown_backlog.is_large() ||
-         std::ranges::any_of(peer.streams,
-                             [](const auto& stream) { return stream->backlog.is_large(); });
+  const Peer* peer = find_peer(peer_id);
+  // That this core was sent a write by a replay is no sign that a third replica lacks it.
+  const auto is_large = [](const std::unique_ptr<Stream>& stream) {
+    const bool is_replay_stream = stream->id % 2 == 1;
+    return !is_replay_stream && stream->backlog.is_large();
+  };
+  return peer != nullptr &&
+         (peer->missed_own_writes.is_large() || peer->restart_backlog.is_large() ||
+          peer->unknown_backlog.is_large() || std::ranges::any_of(peer->streams, is_large));
 }
 
 void PendingWrites::record_delivery(Peer& peer, LogSequence first, LogSequence end) const {

@@ -124,6 +124,23 @@ TEST_F(CatchUpTest, TakeoverSendsNoWriteOfAnotherStream) {
   EXPECT_EQ(sum_metric(kPendingRecords), 0);
 }
 
+// The coordinator completes the replay while node 1 is still reading its log for one batch.
+TEST_F(CatchUpTest, SegmentsReleasedDuringATakeoverCauseNoRepair) {
+  isolate_third_node();
+  const std::string row = make_row_write(1, 1, 10, std::string(8_KiB, 'x'));
+  for (int key = 0; key < 2000; ++key)
+    ASSERT_OK(cluster.write_partition(0, std::to_string(key), row));
+  cluster.simulation.run_for(20s);
+  DiskOptions& disk = cluster.get_machine(1).get_disk().get_options();
+  disk.min_latency = disk.max_latency = 100ms;
+  cluster.simulation.heal_network();
+  cluster.simulation.partition_machines(cluster.get_machine(0), cluster.get_machine(2));
+  while (cluster.read_metric(1, kReplayedWrites) == 0) cluster.simulation.run_for(10ms);
+  heal_and_wait();
+  EXPECT_EQ(sum_metric(kPendingRecords), 0);
+  EXPECT_EQ(sum_metric("widecore_catch_up_dropped_records_total"), 0);
+}
+
 TEST_F(CatchUpTest, BacklogSurvivesFlushAndPowerLossOfAllHolders) {
   isolate_third_node();
   write_keys(1000, 2_KiB);
@@ -276,6 +293,18 @@ TEST_F(CatchUpRateTest, ReceiverLimitsTheRateOfAllSenders) {
   EXPECT_THAT(sum_metric(kReplayedWrites), testing::AllOf(testing::Gt(1000), testing::Lt(1700)));
   heal_and_wait();
   EXPECT_EQ(count_missing_keys(2), 0);
+}
+
+TEST(PendingWritesTest, ReplayedCopiesAreNoLargeBacklogOfAThirdReplica) {
+  constexpr StreamId kOwnStreamId = 10;
+  for (const StreamId stream_id : {kOwnStreamId, kOwnStreamId + 1}) {
+    PendingWrites pending;
+    for (LogSequence sequence = 1; sequence < 2000; ++sequence) {
+      pending.add_received_write({{}, {.peers = {1}}, stream_id, sequence}, sequence);
+    }
+    EXPECT_EQ(pending.has_large_backlog(1), stream_id == kOwnStreamId);
+    EXPECT_EQ(pending.get_cursor(1), 1);
+  }
 }
 
 TEST(BacklogTest, MemoryIsBoundedAndNoRecordIsLost) {
