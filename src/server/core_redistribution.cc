@@ -21,6 +21,12 @@ constexpr std::string_view kUnfinishedGenerationName = "retiring";
 // A store gets this name before it is removed, so that no partly removed store is imported.
 constexpr std::string_view kImportedStoreName = "imported";
 
+// Once a store has moved or was imported, the others no longer reveal the core count. A generation
+// therefore has a second copy of its layout file, in this directory.
+std::string get_copy_directory(const std::string& generation) {
+  return generation + "/layout_copy";
+}
+
 Task<Result<std::vector<std::string>>> list_generations(std::string data_directory) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(data_directory));
   std::vector<std::string> paths;
@@ -70,13 +76,31 @@ Task<Result<storage::RetiredLogBounds>> inspect_store(std::string data_directory
   co_return co_await storage::inspect_retired_store(directory, record_loss);
 }
 
+Task<Result<bool>> has_stores(std::string generation) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(generation));
+  co_return std::ranges::any_of(
+      entries, [](const DirectoryEntry& entry) { return entry.name.starts_with(kStorePrefix); });
+}
+
 // The layout file moves last: while it is here, some stores may be too.
 Task<Result<>> finish_retirement(std::string data_directory) {
   const std::string generation = fmt::format("{}/{}", data_directory, kUnfinishedGenerationName);
   CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await check_path_exists(generation));
   if (!is_unfinished) co_return {};
-  const Result<ShardingLayout> layout = co_await read_sharding_layout(data_directory);
+  Result<ShardingLayout> layout = co_await read_sharding_layout(data_directory);
+  if (!layout && layout.error().code == ErrorCode::corruption) {
+    layout = co_await read_sharding_layout(get_copy_directory(generation));
+    if (!layout) {
+      // If no store has moved, the caller infers the layout from them.
+      CO_ASSIGN_OR_RETURN(const bool has_moved_stores, co_await has_stores(generation));
+      if (has_moved_stores) co_return std::unexpected(layout.error());
+      CO_RETURN_IF_ERROR(co_await remove_directory_tree(generation));
+      co_return co_await sync_directory(data_directory);
+    }
+  }
   if (layout) {
+    CO_RETURN_IF_ERROR(co_await create_directories(get_copy_directory(generation)));
+    CO_RETURN_IF_ERROR(co_await write_sharding_layout(get_copy_directory(generation), *layout));
     CO_ASSIGN_OR_RETURN(const auto stores,
                         co_await measure_stores(data_directory, layout->core_count));
     for (const auto& [core, size_bytes] : stores) {
@@ -207,11 +231,10 @@ class GenerationImporter {
 Task<Result<std::optional<ShardingLayout>>> read_generation_layout(std::string generation) {
   const Result<ShardingLayout> layout = co_await read_sharding_layout(generation);
   if (layout) co_return std::optional(*layout);
-  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(generation));
-  const auto is_imported = [](const DirectoryEntry& entry) {
-    return entry.name.starts_with(kImportedStoreName);
-  };
-  if (std::ranges::all_of(entries, is_imported)) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const bool has_unimported_stores, co_await has_stores(generation));
+  if (!has_unimported_stores) co_return std::nullopt;
+  const Result<ShardingLayout> copy = co_await read_sharding_layout(get_copy_directory(generation));
+  if (copy) co_return std::optional(*copy);
   co_return std::unexpected(layout.error());
 }
 

@@ -20,7 +20,7 @@ Task<Result<uint32_t>> count_stores(std::string data_directory) {
 }  // namespace
 
 std::string get_store_directory(const std::string& data_directory, CoreId core) {
-  return fmt::format("{}/core{}", data_directory, core);
+  return fmt::format("{}/{}{}", data_directory, kStorePrefix, core);
 }
 
 std::string get_repair_state_path(const std::string& data_directory) {
@@ -46,6 +46,10 @@ std::string get_metadata_directory(const std::string& data_directory) {
 Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory) {
   co_return co_await load_record_file<ShardingLayout>(kLayoutFormat,
                                                       get_layout_path(data_directory));
+}
+
+Task<Result<>> write_sharding_layout(std::string data_directory, ShardingLayout layout) {
+  co_return co_await save_record_file(kLayoutFormat, get_layout_path(data_directory), layout);
 }
 
 Result<> check_same_stripes(const std::string& data_directory, ShardingLayout stored,
@@ -79,8 +83,7 @@ Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout la
     CO_ASSIGN_OR_RETURN(const uint32_t store_count, co_await count_stores(data_directory));
     const ShardingLayout found{store_count == 0 ? layout.core_count : store_count,
                                layout.ignore_msb};
-    CO_RETURN_IF_ERROR(
-        co_await save_record_file(kLayoutFormat, get_layout_path(data_directory), found));
+    CO_RETURN_IF_ERROR(co_await write_sharding_layout(data_directory, found));
   }
 }
 

@@ -9,6 +9,9 @@
 // The top level of a node's data directory. docs/operations.md lists its entries.
 namespace widecore::server {
 
+// The directory of a store is named by this and its core.
+inline constexpr std::string_view kStorePrefix = "core";
+
 // Determines which core's files hold a token.
 struct ShardingLayout {
   uint32_t core_count = 0;
@@ -36,5 +39,6 @@ Result<> check_same_stripes(const std::string& data_directory, ShardingLayout st
                             ShardingLayout layout);
 // Errors: not_found, corruption, io_error.
 Task<Result<ShardingLayout>> read_sharding_layout(std::string data_directory);
+Task<Result<>> write_sharding_layout(std::string data_directory, ShardingLayout layout);
 
 }  // namespace widecore::server

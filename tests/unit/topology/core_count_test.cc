@@ -108,6 +108,26 @@ TEST_F(CoreCountTest, LostLayoutFileIsInferredFromTheStores) {
   expect_stored_keys(kNode, 1);
 }
 
+TEST_F(CoreCountTest, CorruptLayoutFileAtAnyTimeOfTheMoveLosesNothing) {
+  simulation_.run_for(5s);
+  SimulatedDisk& disk = machines_[kNode]->get_disk();
+  Random& random = simulation_.get_random();
+  for (int round = 0; round < 40; ++round) {
+    const uint32_t core_count = round % 2 == 0 ? 3 : 2;
+    start_with_cores(core_count);
+    ASSERT_TRUE(simulation_.run_until([&] { return has_retired_files(); }, 1min));
+    simulation_.run_for(20us * random.draw_between(0, uint64_t{1} << random.draw_between(1, 9)));
+    machines_[kNode]->cut_power();
+    std::vector<std::string> paths = disk.list_files();
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with("/sharding"); });
+    if (!paths.empty()) disk.corrupt_byte(paths[random.draw_below(paths.size())], 20);
+    start_with_cores(core_count);
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery());
+    EXPECT_EQ(read_metric(kNode, kRebuiltSpans), 0);
+  }
+  expect_stored_keys(kNode, 1);
+}
+
 TEST_F(CoreCountTest, OldDiskIsStillDetected) {
   SimulatedDisk& disk = machines_[kNode]->get_disk();
   const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
