@@ -81,7 +81,8 @@ void CachePolicy::add_ghost(const Node& node) {
 
 double CachePolicy::compute_score(const Node& node) const {
   if (is_hot(node)) return std::numeric_limits<double>::infinity();
-  return get_read_count(node) * (1.0 / (node.state_.size_bytes + node.saved_bytes) + 1 / kMissCostBytes);
+  return get_read_count(node) *
+         (1.0 / (node.state_.size_bytes + node.saved_bytes) + 1 / kMissCostBytes);
 }
 
 void CachePolicy::advance_epoch_if_due() {

@@ -299,8 +299,8 @@ Bytes RowCache::decompress_contents(const Entry& entry) {
 
 void RowCache::decompress_entry(Entry*& entry) {
   if (!entry->is_compressed()) return;
-  replace_entry(
-      entry, PackedPartition::create<Entry>(entry->get_key(), decompress_contents(*entry), nullptr));
+  replace_entry(entry, PackedPartition::create<Entry>(entry->get_key(), decompress_contents(*entry),
+                                                      nullptr));
   update_size(*entry);
 }
 
