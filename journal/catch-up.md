@@ -49,3 +49,97 @@ nothing about what a *non-coordinating* replica holds, so tracked reads would ne
   in acknowledgements: a request that sees a fence simply starts again.
 - **A new stream id at every dropped backlog** stopped the watermarks of healthy peers for 3 s. With a
   small quota the test then dropped their backlogs too. Only the affected peer's watermark stops now.
+
+# Why a long outage did not drain
+
+## Problem
+
+With one node of three cut off for 60 s under 37,500 writes/s and 60,000 reads/s, the backlog had not
+drained 3 minutes later. In a 15-minute run the data grew from 26 to 61 GB during replay.
+
+All figures below are single runs with 3 nodes x 2 cores. Those with up to 500,000 users shared the machine
+with compilers, so their counters mean more than their latencies. The changes were measured in the groups
+shown, not one by one.
+
+## Wrong guesses
+
+- **"One batch of 32 KiB in flight is too slow."** On tmpfs the unchanged code replayed 200,000 writes/s,
+  and sent each write once. Its `catch_up` tasks took 1.1 us per write on the sender, repacking included,
+  and 0.5 us on the receiver. The batch size and the class's shares are unchanged.
+- **"Replayed writes are replayed onward."** That happens, but only after something else has failed.
+- **Heartbeats from a replaying coordinator**, to prevent takeovers, were dropped on paper: a takeover
+  behind a stalled receiver blocks after one batch, and ends with the next watermark.
+
+## Cause 1: read repair
+
+Per-second counters on the real disk (722b9dc, 500,000 users, 256 MiB per core, a cut of 40 s) showed, after
+the heal, full log queues on *all three* nodes at only 7,000 writes/s. So the writes were large. They were
+4,000 read repairs per second.
+
+Hedges, up to 10% of reads, went to the stale node. Each mismatch wrote the whole partition to all replicas
+(see `repair-isolation.md`). The queues overflowed, so live writes were missed, every node saw every other
+as behind, and reads chose the stale node even more often. Replay fell to 2,000 writes/s, and each log grew
+by 0.85 GB in 50 s for a backlog of 0.2 GB. On tmpfs the same repairs are too cheap to start this.
+
+| Change | Effect |
+|---|---|
+| No early hedge to a replica that is far behind; it keeps forwarding reads that get `Overloaded` | Read repairs in the first 2 s after the heal, on tmpfs: 2,700/s to 28/s |
+| A takeover sends only the stalled stream's records, which bitmaps identify | Before, one refused write resent all its neighbours in the log. The test sends exactly 3,000 of 9,000 records |
+| The write loop lets new requests in between replayed records; replay waits for memtable space | With the two above, on tmpfs: replay from 200,000 to 370,000 writes/s, and errors from 74,000 to 0 |
+| `max_replay_rate` of 22 MiB/s per core | 300,000 writes/s for two cores. The target needs 190,000 |
+| Repacking follows the flush, so that segments are recycled | Before, every segment was zero-filled, used once and deleted: 0.9 GB of writes per survivor in 30 s. The backlog is 156 bytes per write |
+| Small stalled streams are taken over after 0.5 s instead of 3 s | The lost coordinator's last writes held the survivors' cursors for each other. Classic reads in the first 2 s of a cut: 16,000-20,000/s to 1,000-2,000/s per survivor |
+| Writes stop waiting for a silent replica at 1 MiB | Closing its connection had failed thousands of calls in one task of 4.5 ms. Not measured again |
+
+With all of these, 300,000 users and 160 MiB per core on the real disk, a cut of 45 s drained in 7 s. No sampled
+interval of 2 s had over 0.8% late reads or an error.
+
+## Cause 2: a false repair mark
+
+At full scale the same code failed twice, with cuts of 120 and 150 s. The first run left no counters, so the
+scenario now prints them. In the second, the cut was uneventful after its first 3 s, replay began at 260,000 writes/s,
+and within 30 s the read repairs were back: 39% of reads were late during replay, and 190,000 writes failed.
+
+The log showed that a core had marked both peers for repair *during the bulk load*. A takeover was reading the
+log slowly when the watermark arrived. The segments were released, and the reader reported their records as lost.
+A mark stops the watermark of replays, so the returning node passed every replayed write on to the other
+survivor. It then saw that survivor as far behind, and coordinated reads itself.
+
+Four changes followed: a missing record counts only if it is still pending; replayed copies do not make a third
+replica far behind; only the stalest peers are far behind; and a repair waits for the replay. A unit test
+reproduces the false mark. The other three were not measured with a mark present.
+
+## Back-pressure for bulk loads
+
+The old throttle ignored a replica that had acknowledged nothing for 100 ms, so that a frozen node would delay
+nothing. But a flush that waits for compaction looks the same, and the load then overflowed that replica. An empty
+check, which needs no disk, tells the two apart without a new message. The throttle also delayed ordinary writes
+by up to 50 ms for a slow node, so it now applies only above 3 MiB/s per core.
+
+| Full-scale load, then 100,000 operations/s | Late reads | Errors |
+|---|---|---|
+| Before, first 60 s | 57% | 701,000 |
+| 9f1bed9, first 40 s | 1.7%: 6.6% in the first 10 s, then 0.1% | 0 |
+
+The second row includes changes to the read path. Its load of 134 s still had 1,377 missed replica writes, and
+7,165 replayed ones.
+
+## Restart with a backlog
+
+A restarted node waited until each witness's cursor had passed the end of its log, which is the whole backlog.
+
+| Option | Verdict |
+|---|---|
+| Count the node only in quorums with the witnesses that it still waits for | Changes every read path |
+| A final position at a clean stop, and no replay | Does not cover a crash, or a boot that no witness saw. Kept only as a last observation, which empties the replay of a planned restart |
+| Wait only for records that the node can have acknowledged since its last observation | Chosen |
+
+The last option alone would break monotonic reads: a read may have returned an old write from the node's replayed
+copy, which a rollback then removes. So an old record is skipped only if all other replicas have it.
+
+Working this out showed a hole in the earlier shortcut for long outages. It skipped everything after the outage's
+start, including writes acknowledged between the heal and the first observation.
+
+A cluster restarted under load with 2.6 million pending writes had no errors after about 4 s. Both holders then
+sent the whole backlog, and the replicas were identical. A node whose peer has *dropped* writes for it still
+compares all data with that peer before it serves.
