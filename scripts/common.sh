@@ -10,7 +10,7 @@ BUILD_PACKAGES=(
   nlohmann-json3-dev
 )
 TEST_PACKAGES=(
-  clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev
+  clang-format-19 clang-tidy-19 libbenchmark-dev libclang-rt-19-dev libgmock-dev libgtest-dev
   dpkg-dev e2fsprogs file iproute2 mount nftables openssl python3 python3-venv strace
 )
 PYTHON_ENVIRONMENT=build/python

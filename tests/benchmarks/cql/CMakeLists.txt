@@ -1,5 +1,3 @@
-find_package(benchmark QUIET)
-if(benchmark_FOUND)
-  add_executable(cql_benchmark EXCLUDE_FROM_ALL cql_benchmark.cc)
-  target_link_libraries(cql_benchmark PRIVATE widecore_cql benchmark::benchmark_main)
-endif()
+find_package(benchmark REQUIRED)
+add_executable(cql_benchmark EXCLUDE_FROM_ALL cql_benchmark.cc)
+target_link_libraries(cql_benchmark PRIVATE widecore_cql benchmark::benchmark_main)

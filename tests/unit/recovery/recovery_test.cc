@@ -471,7 +471,7 @@ TEST_F(RecoveryTest, FormerReplicaDoesNotReplayTheWritesOfItsOldRange) {
   ASSERT_OK(
       run_on_node(0, 0, [&](CoreServices& node) { return node.cluster->change_schema(change); }));
   simulation_.run_for(20s);
-  ASSERT_FALSE(get_metadata().get_topology().transition);
+  ASSERT_FALSE(get_metadata()->get_topology().transition);
   for (const size_t index : {0, 1, 2}) discard_all_rows(index);
   machines_[1]->cut_power();
   get_disk().remove_file("/data/core0/catch_up_cursors");

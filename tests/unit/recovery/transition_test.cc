@@ -96,7 +96,7 @@ TEST_F(TransitionTest, GainingReplicaIsNoSourceOfItsResidualRows) {
     std::ignore = co_await nodes_[0]->get_services().cluster->change_schema(change);
   });
   simulation_.run_for(100ms);
-  ASSERT_TRUE(get_metadata().get_topology().is_moving_data());
+  ASSERT_TRUE(get_metadata()->get_topology().is_moving_data());
   const NodeId gaining_node = get_node_id(2);
   run_on_node(0, 0, [&](CoreServices& node) -> Task<> {
     std::ignore = co_await node.repair->pull_from_peer(gaining_node);
@@ -109,11 +109,11 @@ TEST_F(TransitionTest, GainingReplicaIsNoSourceOfItsResidualRows) {
 TEST_F(TransitionTest, LeavingReplicaWithOldMetadataReadsWritesOfTheNewPlacement) {
   constexpr size_t kLeavingNode = 2;
   const auto is_in_stage = [&](size_t index, cluster::TransitionStage stage) {
-    const auto& transition = get_metadata(index).get_topology().transition;
+    const auto& transition = get_metadata(index)->get_topology().transition;
     return transition && transition->stage == stage;
   };
   std::string key = "new";
-  const auto replica_map = get_metadata().find_replica_map("ks");
+  const auto replica_map = get_metadata()->find_replica_map("ks");
   while (replica_map->get_replicas(compute_token(key))[0] != get_node_id(0) ||
          replica_map->get_replicas(compute_token(key))[2] != get_node_id(kLeavingNode)) {
     key += "+";
@@ -148,7 +148,7 @@ TEST_F(TransitionTest, OnlyTheRemainingReplicaKeepsTheData) {
   run_copy_stage(1);
   simulation_.heal_network();
   simulation_.run_for(10s);
-  EXPECT_FALSE(get_metadata().get_topology().transition);
+  EXPECT_FALSE(get_metadata()->get_topology().transition);
   for (size_t index = 0; index < nodes_.size(); ++index) {
     for (int number = 0; number < kKeyCount; ++number) {
       const std::string key = std::to_string(number);

@@ -21,7 +21,7 @@ void RepairFixture::start_cluster(std::vector<uint32_t> core_counts) {
     ASSERT_OK(
         run_on_node(0, 0, [&](CoreServices& node) { return node.cluster->change_schema(change); }));
   }
-  table_id_ = get_metadata().get_schema().find_table("ks", "rows")->table_id;
+  table_id_ = get_metadata()->get_schema().find_table("ks", "rows")->table_id;
 }
 
 void RepairFixture::start_node(size_t index) {
@@ -52,13 +52,12 @@ void RepairFixture::wait_until_serving() {
   simulation_.run_for(5s);
 }
 
-const cluster::ClusterMetadata& RepairFixture::get_metadata(size_t index) {
-  return *run_on_node(index, 0,
-                      [](CoreServices& node) { return node.cluster->get_metadata().get(); });
+std::shared_ptr<const cluster::ClusterMetadata> RepairFixture::get_metadata(size_t index) {
+  return run_on_node(index, 0, [](CoreServices& node) { return node.cluster->get_metadata(); });
 }
 
 bool RepairFixture::is_replica(size_t index, Bytes key) {
-  const auto replica_map = get_metadata(index).find_replica_map("ks");
+  const auto replica_map = get_metadata(index)->find_replica_map("ks");
   return std::ranges::count(replica_map->get_replicas(compute_token(key)), get_node_id(index)) != 0;
 }
 

@@ -27,8 +27,8 @@ class RepairFixture : public testing::Test {
       return run_on_core(core, [&] { return function(nodes_[index]->get_services()); });
     });
   }
-  const cluster::ClusterMetadata& get_metadata(size_t index = 0);
-  NodeId get_node_id(size_t index) { return get_metadata(index).get_local_node_id(); }
+  std::shared_ptr<const cluster::ClusterMetadata> get_metadata(size_t index = 0);
+  NodeId get_node_id(size_t index) { return get_metadata(index)->get_local_node_id(); }
   bool is_replica(size_t index, Bytes key);
 
   void write_to_store(size_t index, Bytes key, Bytes partition);

@@ -264,7 +264,7 @@ TEST_F(RepairTest, AutomaticRepairConvergesAndResumesAfterRestart) {
   };
   simulation_.run_for(12min);
   EXPECT_EQ(count_incomplete_copies(), 0);
-  EXPECT_GT(count_repairs({}), get_metadata().get_ring().get_tokens().size());
+  EXPECT_GT(count_repairs({}), get_metadata()->get_ring().get_tokens().size());
   // Restarts neither repeat nor postpone a repair.
   double repair_count = 0;
   for (int count = 0; count < 5; ++count) {
@@ -272,7 +272,7 @@ TEST_F(RepairTest, AutomaticRepairConvergesAndResumesAfterRestart) {
     simulation_.run_for(130s);
     repair_count += count_repairs(0);
   }
-  const size_t token_count = get_metadata().get_local_node().tokens.size();
+  const size_t token_count = get_metadata()->get_local_node().tokens.size();
   EXPECT_GE(repair_count, token_count * 0.8);
   EXPECT_LE(repair_count, token_count * 2 + 2);
 }
