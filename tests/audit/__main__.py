@@ -28,7 +28,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--old-binary", type=Path, default=BINARY, help="runs until the schedule 'upgrade'")
     add("--memory-per-core", default="128M")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a server setting")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if "topology" in arguments.schedules[:-1]:
+        parser.error("topology must be the last schedule, because it removes seeds")
+    return arguments
 
 
 def start_cluster(arguments: argparse.Namespace) -> Context:
