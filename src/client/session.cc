@@ -162,7 +162,12 @@ Task<Result<Response>> Session::send_request(const Request& request) {
                    next_route_index < request.route.size()) {
           start_attempt(index);
         } else {
-          co_return std::unexpected(prepared ? outcome->error() : prepared.error());
+          Error error = prepared ? outcome->error() : prepared.error();
+          // The other attempt is abandoned, so its outcome stays unknown.
+          may_be_applied |= !request.read_token && (attempts[1 - index].is_in_flight() ||
+                                                    attempts[1 - index].has_outcome());
+          if (may_be_applied) error.code = ErrorCode::timeout;
+          co_return std::unexpected(std::move(error));
         }
       } else if (can_retry && next_route_index < request.route.size()) {
         start_attempt(index);
