@@ -121,7 +121,7 @@ by up to 50 ms for a slow node, so it now applies only above 3 MiB/s per core.
 | Before, first 60 s | 57% | 701,000 |
 | 9f1bed9, first 40 s | 1.7%: 6.6% in the first 10 s, then 0.1% | 0 |
 
-The second row includes changes to the read path. Its load of 134 s still had 1,377 missed replica writes, and
+The second row includes changes to the read path, and the benchmark first waited 75 s for compaction. Its load of 134 s still had 1,377 missed replica writes, and
 7,165 replayed ones.
 
 ## Restart with a backlog
@@ -143,3 +143,20 @@ start, including writes acknowledged between the heal and the first observation.
 A cluster restarted under load with 2.6 million pending writes had no errors after about 4 s. Both holders then
 sent the whole backlog, and the replicas were identical. A node whose peer has *dropped* writes for it still
 compares all data with that peer before it serves.
+
+## The full-length run
+
+With 0cc6801, a cut of 900 s at full scale left 33.6 million writes pending and 59 GB on disk, with no false repair
+mark. It still did not drain. Ten seconds after the heal the returning node made 2,800 read repairs per second, all
+nodes missed live writes, and 32,000 requests per second were shed. Replay ran at 22,000 to 69,000 writes/s while
+the disk served 45,000 reads/s and 1.1 GB/s. The repairs doubled one core's retained log on each survivor to over 5 GB,
+which was its share of the free space, so those backlogs were dropped. The repair that followed grew the data to 71 GB.
+
+The probable trigger: the survivors lack the last few thousand writes that the isolated node accepted, so it sees them as far
+behind and coordinates reads itself. After a short cut that lasts a fraction of a second and is harmless. After 15 minutes the
+busy partitions are far larger, the repairs overflow the queues, and the state sustains itself. A node that was isolated now
+forwards reads regardless. In a simulated cluster that takes ten reads from ten repairs to none.
+
+That removes a trigger and not the feedback. Untried: a limit on the bytes of read repair in flight; writing a repair
+only to the replicas that lack it; and higher shares or larger batches for replay on a saturated disk, where one
+batch in flight *is* too slow.
