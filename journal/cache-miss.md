@@ -125,3 +125,7 @@ reference has aligned reads, syncs on common ticks of 2 ms, and 128 KiB of backg
 At 40,000 per core 2.5 to 11% were late. By `fio`'s figures the device was then 83% busy: 34% with 46,000 lookups/s, 34% with
 the rolling merge, which read and wrote 65 MB/s for each core, and 15% with syncs. The resident runs therefore
 got 28% of the store's memory instead of 20%. By calculation that saves 29% of the merge for 6% more lookups.
+
+With all of this, steps of 8 s passed at 43,000 per core, but runs of 120 s failed at 40,000 and 36,000, each with
+seconds in which over half of the reads were late. 32,000 passed. The short steps misled because they ran right after
+the load, when the resident runs were half empty and the rolling merge slow. The gain of the 28% was not measured by itself.
