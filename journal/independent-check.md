@@ -2,31 +2,114 @@
 
 ## Problem
 
-The fault tests and the simulation were written beside the server, and share its assumptions. This
-check was made by a model that wrote none of them, with a separate client, recorder and checker, and by
-reading the code of batched reads, the row cache, read repair, forwarding, log sectors and streaming.
+The fault tests and the simulation were written beside the server, and share its assumptions. Each check
+below was made by a model that wrote none of them, with its own client, recorder and checker, and by
+reading the changed code. The newest comes first, and its tools are in `tests/audit`.
 
 ## Promises
 
-| Promise | Checked by | Result |
-|---|---|---|
-| A `QUORUM` write survives crashes, power loss and the loss of one disk | Stopping all nodes and restarting all but one; destroying one of two copies | Held |
-| A later `QUORUM` read returns it or a newer one | Every read and scan, also with `LIMIT` or `GROUP BY`, reversed and paged | Held |
-| `QUORUM` reads are monotonic | Every returned row raises its cell's minimum timestamp | Held |
-| Any read returns only written values | Every byte and timestamp of every returned row | Held |
-| An unavailable, shed or rate-limited write is applied nowhere | Every returned row | Held; see finding 1 |
-| Deleted and expired rows do not return | Every read; one run purged after seconds | Held; see finding 2 |
-| A batch on one partition is visible as a whole | Two rows that only batches write | Held |
-| Replicas converge | `compare-replicas`, and equal scans at `ALL` and `ONE` after repair | Held |
-| Too few replicas give an explicit error | Indirectly: a lowered level would give stale reads in a minority partition | Held |
-| An empty, old or damaged disk catches up before it answers | The disk faults below | Held |
-| Topology and core-count changes keep the above | The changes below | Held |
+From the brief, the README and `docs/`. Speed targets are in `docs/performance.md` and `docs/failure-scenarios.md`.
 
-Not checked here: that syncs are issued (these machines keep `O_DIRECT` writes), full disks, I/O errors,
-clock skew, schema changes, logged batches over several partitions, backups, five replicas, several
-datacenters, partitions above about 50 KiB, and the C++ client's spreading of hot keys.
+| Promise | Checked by | Result at `8a44c9e` |
+|---|---|---|
+| A `QUORUM` write survives crashes, power loss and the loss of one disk | Restarting all nodes but one holder; destroying one of two copies; reading every key at the end | Held |
+| A later `QUORUM` read returns it or a newer one, as does `ONE` after `ALL` | Every read and scan, also with `LIMIT` or `GROUP BY`, reversed and paged | Held |
+| `QUORUM` reads are monotonic | Every returned or absent row raises its minimum timestamp | Held |
+| Any read returns only written values | Every byte of every returned row | Held |
+| An unavailable, shed or rate-limited write, or one that a draining node refused, is applied nowhere | Every returned row; no run reached shedding | Held; through the C++ client, after finding 5 |
+| Deleted and expired rows do not return | Every read; one run purged after about 30 s | Held; see finding 2 |
+| A batch on one partition is visible as a whole | Four rows that are only written and deleted together | Held after finding 1 |
+| Replicas converge, through catch-up and without a repair command | Every key from each isolated replica; `compare-replicas` on five machines | Held |
+| Too few replicas give an explicit error | No quorum request succeeds on an isolated node; every error has an availability code | Held |
+| An empty, old or damaged disk catches up before it answers | The node returns while the only other holder is cut off; rollbacks during a replay | Held |
+| A full disk refuses writes explicitly, and the node resumes by itself | Filling one machine's filesystem for 15 s | Held |
+| Joins, decommissions, removals, replacements and new core counts keep the above, and survive a crash | The changes below | Held |
+| Data of `722b9dc` opens, and a rolling upgrade works | Faults in both mixed states; one node upgraded after a crash with a backlog | Held |
+| Memory, disk use and descriptors are bounded | The [soak](soak.md) | See there |
+
+Not checked here: that syncs are issued (these machines keep `O_DIRECT` writes), I/O errors, clock skew,
+schema changes, logged batches, backups, security and several datacenters. A change from three to five
+replicas ran only on `722b9dc`. The simulation or the integration tests cover those.
 
 ## Method
+
+Three to five nodes with two cores of 128M, three replicas, and 500 to 700 MB of rows. The client speaks CQL
+without a driver, from 128 workers per node whose requests start together. It sends about 20,000
+operations per second, 38% of them writes; about 11% are for one hot key. Almost half of the reads choose a
+recently written key, with log-uniform age, so that they meet a backlog of any length.
+`docs/guarantees.md` lists the local faults.
+
+On five machines: power loss of one node, and of all while one was cut off; a join during a power loss; a
+pause; a 2:3 partition that ended with an emptied disk and a further power loss; a new core count; a full
+disk; and a decommission.
+
+| Commit | Where | Runs | Operations | Violations |
+|---|---|---:|---:|---|
+| `722b9dc` | One machine | 2 | 16,180,047 | 180, all finding 1 |
+| `722b9dc` | Five machines | 1 | 10,109,497 | 917, all finding 1 |
+| `083caf9` | One machine; one run is an upgrade | 2 | 9,832,306 | 161, all finding 1 |
+| `70de561` | Upgrade from `722b9dc` | 1 | 2,135,880 | 10, all finding 1 on coordinators not yet upgraded |
+| `70de561` to `d58d57e` | One machine | 4 | 28,926,036 | None |
+| `44ab2ef` | One machine | 3 | 28,607,280 | None |
+| `44ab2ef` | Five machines | 1 | 4,629,318 | None |
+| `44ab2ef` | Upgrade from `722b9dc` | 1 | 7,054,738 | 57, all finding 1 on coordinators not yet upgraded |
+| `8a44c9e` | One machine | 2 | 17,221,587 | None |
+| `8a44c9e` | Five machines | 1 | 4,581,555 | None |
+| `8a44c9e` | Upgrade from `722b9dc` | 1 | 7,301,603 | 13, all finding 1 before the last node was upgraded |
+
+At least one of those 13 was returned by an upgraded node. It was rebuilding an empty disk, and a node that is behind
+passes its reads to its peers, which both ran `722b9dc`. That cause is inferred, not traced; the 84 million operations
+on clusters that had only the fixed code showed no such read.
+
+The build was `release`. Settings were the defaults, except for memory, the shard-aware port, no idle polling
+in the two runs of `70de561`, and four runs with `repair_interval_s: 10`, `purge_margin_s: 8` and
+`gc_grace_seconds = 8`. Two runs, one of them on `44ab2ef`, ended early and without the final comparison: the
+schedule had removed every other seed, so a node with an empty disk correctly waited for one. The schedule now
+prevents that.
+
+**The checker can fail.** It reports the violation in each of 18 constructed histories, and it found finding 1.
+It caught only one of four planted bugs, each in one run of 2 to 3 million operations:
+
+| Planted bug | Violations |
+|---|---|
+| `stale_row_cache` | 10,058 |
+| `pending_set_forgets_flushed_writes_at_restart` | None of its own |
+| `batched_read_ignores_own_pending_writes` | None |
+| `recovery_copies_one_replica` | None |
+
+The probable reason is that real catch-up hides those three too soon. The simulation postpones
+catch-up, and is the only effective test of these rules.
+
+## Findings
+
+All five were present in `722b9dc`.
+
+1. **One response could hold a part of a batch**, at `QUORUM` and without any fault. If replicas differed, a
+   read with `LIMIT` or `GROUP BY` was cut where one replica's answer ended, and continued in a later round, so
+   it joined two states of the partition. `GROUP BY` then returned a batch's second version as the newest. The
+   simulation checks each cell alone, and the previous check, with batches of two rows, missed it. Fixed in `adc23ce`: the
+   read starts again with wider limits.
+2. **A delayed duplicate restarts a TTL.** A hedged write that waited at a paused node outlived its
+   acknowledged copy by the length of the pause. That follows from the protocol, which sends no expiry time. It is now documented.
+3. **The benchmark's timestamps blocked purging.** See [soak.md](soak.md).
+4. **A damaged layout file stopped a node for good** during a change of its core count (seed 27709 at
+   `d58d57e`, the only failure of 35,000). Fixed in `0c191e6`.
+5. **The C++ client could report `Unavailable` for an applied write** (seed 30409 at `44ab2ef`, the only failure
+   of 100,000). One attempt timed out, the last node of the route began to drain while the statement was prepared
+   again, and the new route had no record of the first attempt. Fixed in `7eb30a7`, without a unit test; seeds 1 to
+   100,000 pass at `8a44c9e`.
+
+The soak found a sixth, which is open: `compare-replicas` reports false differences during a purge round.
+See [soak.md](soak.md#the-failed-comparisons).
+
+## Changes to existing tests
+
+Every change from `722b9dc` to `8a44c9e` to `tests/faults` and `tests/simulation` was reviewed, and the changed
+assertions of the unit and integration tests. No fault or simulation test is less strict, and `tests/faults` is unchanged. The
+simulation also adds decommissions and changes of the replication factor to running transitions; the rest is renaming.
+One planted bug's pattern was updated to match the code. The simulation was not run on the planted bugs again.
+
+## The second check
 
 Three to six real processes with one to three cores, and three replicas. Four client processes speak
 CQL without a driver, so nothing is retried. They pipeline bursts of up to 64 requests, so that reads
@@ -61,7 +144,7 @@ or `max_queue_delay_ms`. The others used the defaults.
 reads ignore the checker's answer gave 157 stale, missing or resurrected rows in three partition
 scenarios. Two pause scenarios did not expose that bug, so pauses alone are a weak test of tracked reads.
 
-## Findings
+### Findings
 
 No wrong answer was found. `docs/guarantees.md` lacked two exceptions that other pages state, and now has them.
 
@@ -71,7 +154,7 @@ No wrong answer was found. `docs/guarantees.md` lacked two exceptions that other
 2. **A deleted row can return** if an older write waits at a paused node for longer than
    `gc_grace_seconds` plus `purge_margin_s`, by default over 10 days. The simulation found this.
 
-## Changes to existing tests
+### Changes to existing tests
 
 Every change from `6a54f21` to `c913b38` to an existing test, checker or injector in `tests/faults`,
 `tests/simulation` and `tests/integration` was reviewed. No history checker changed. Three changes narrow
@@ -88,7 +171,7 @@ vote to be replaced limits only those new cases. A rollback that is never verifi
 topology changes too, although that wait grew from 60 to 120 simulated seconds. Seeds must also end all
 rebuilds, complete a schema change and reach the coverage probes. No planted bug was removed.
 
-## An earlier check
+## The first check
 
 It recorded 2,608,861 operations in 125 fault scenarios, up to `62a4aeb`, and found:
 
