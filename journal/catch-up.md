@@ -160,3 +160,9 @@ forwards reads regardless. In a simulated cluster that takes ten reads from ten 
 That removes a trigger and not the feedback. Untried: a limit on the bytes of read repair in flight; writing a repair
 only to the replicas that lack it; and higher shares or larger batches for replay on a saturated disk, where one
 batch in flight *is* too slow.
+
+## Forwarding after an isolation was reverted
+
+8a44c9e made a node that had lost all its peers forward its reads as long as one peer seemed usable. Eleven fault
+tests then failed: reads at `ONE` on an isolated node timed out while they waited for a peer. The simulation and the
+independent check had passed. It was never measured at full scale. A second attempt must keep such reads local.

@@ -42,9 +42,6 @@ struct CoordinatorContext {
   bool is_behind() const { return get_cached_time() < behind_until; }
   // Call while there are signs that this core has missed writes.
   void mark_behind() { behind_until = get_cached_time() + 2s; }
-  // True from an isolation of this node until the end of the replay that follows it.
-  bool is_rejoining() const { return get_cached_time() < rejoin_deadline; }
-  void mark_rejoining() { behind_until = rejoin_deadline = get_cached_time() + 3s; }
 
   uint64_t get_purge_epoch(const PartitionKey& key) const {
     return local_replica.get_purge_hooks().get_purge_epoch(key.table_id, key.token);
@@ -68,7 +65,6 @@ struct CoordinatorContext {
   std::vector<CoordinatorContext*> contexts_by_core;
   // Until then this core lacks many writes, so other replicas coordinate its clients' reads.
   MonotonicTime behind_until;
-  MonotonicTime rejoin_deadline;
   LogLagDetector log_lag;
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
   uint64_t fence_count = 0;

@@ -201,16 +201,12 @@ bool can_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map
   ReplicaPlan plan;
   if (!context.directory.plan_request(replica_map, token, consistency, Operation::read, plan))
     return false;
-  // A replica that lacks the last writes of an isolated node is still far less stale than that.
-  const bool is_rejoining = context.is_rejoining();
-  const auto is_usable = [is_rejoining](const PlannedReplica& target) {
-    return target.is_live && (is_rejoining || !target.is_far_behind) &&
-           target.replica->peer->is_connected();
+  const auto is_usable = [](const PlannedReplica& target) {
+    return target.is_live && !target.is_far_behind && target.replica->peer->is_connected();
   };
   const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
   return plan.quorum.get_group_count() == 1 &&
-         std::ranges::count_if(targets.replicas, is_usable) >=
-             (is_rejoining ? 1 : plan.quorum.get_missing_count(0));
+         std::ranges::count_if(targets.replicas, is_usable) >= plan.quorum.get_missing_count(0);
 }
 
 Task<Result<ReadResult>> forward_read(CoordinatorContext& context, const ReplicaMap& replica_map,

@@ -274,9 +274,6 @@ void CatchUpService::start_peer_tasks() {
     context_.directory.set_node_lag(peer, {is_behind, is_far_behind});
     if (is_up) start_replay(peer);
   }
-  const std::vector<NodeId> peers = pending.list_peers();
-  const auto is_peer_up = [this](NodeId peer) { return context_.cluster.is_node_up(peer); };
-  if (peers.size() > 1 && std::ranges::none_of(peers, is_peer_up)) context_.mark_rejoining();
   previous_tick_sequence_ = deliveries_.get_default_cursor();
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
     // A repair would copy the backlog as whole partitions, to all replicas.

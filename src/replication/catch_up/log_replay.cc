@@ -67,7 +67,6 @@ class ReplayReceiver {
   Task<Result<uint32_t>> handle_request(ReplayRequest request) {
     if (request.has_large_backlog) {
       context_.mark_behind();
-      if (context_.is_rejoining()) context_.mark_rejoining();
       // A restarted replica serves no reads until it has these writes.
       ByteReader reader(request.writes);
       if (context_.local_replica.can_serve_reads(read_mutation(reader).key)) {

@@ -108,27 +108,6 @@ TEST_F(DegradedReplicaTest, ReturningReplicaRarelyNeedsReadRepairWhileItIsBehind
   EXPECT_EQ(cluster.read_rows(2, std::to_string(kKeyCount - 1)).value().size(), 1);
 }
 
-TEST_F(DegradedReplicaTest, IsolatedReplicaForwardsReadsAlthoughTheOthersLackItsWrites) {
-  constexpr size_t kKeyCount = 20'000;
-  cut_off_third_node();
-  const std::string row = make_row_write(1, 1, 1, std::string(2_KiB, 'x'));
-  for (int count = 0; count < 2000; ++count) {
-    ASSERT_OK(
-        cluster.write_partition(2, fmt::format("isolated {}", count), row, ConsistencyLevel::one));
-  }
-  EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
-  cluster.simulation.run_for(1s);
-  for (size_t node = 0; node < 3; ++node) set_disk_latency(node, 20ms);
-  cluster.simulation.heal_network();
-  while (cluster.read_metric(0, kReplayedWrites) < 200) cluster.simulation.run_for(10ms);
-  EXPECT_OK(cluster.write_partition(2, "connect", row, ConsistencyLevel::all));
-
-  for (size_t key = kKeyCount - 10; key < kKeyCount; ++key) {
-    EXPECT_EQ(cluster.read_rows(2, std::to_string(key)).value().size(), 1);
-  }
-  EXPECT_EQ(cluster.read_metric(2, "widecore_coordinator_read_repairs_total"), 0);
-}
-
 TEST_F(DegradedReplicaTest, SlowPeerCausesNoHedgeToAReplicaThatIsFarBehind) {
   constexpr size_t kKeyCount = 10'000;
   cut_off_third_node();
