@@ -56,6 +56,14 @@ passed, since they allow errors. Each gaining node fences each source twice, and
 write's four retries, and a connection that was closed before its handshake counted as a failed attempt, with a back-off. With 32
 retries during a transition and no back-off in that case, it passed 90 of 90 (and another 90 with 64 retries).
 
+**A copy that copied nothing.** The topology fault test once returned a stale QUORUM read, 125 ms after a suspended node
+had resumed. The first guesses were wrong: a lost repair mark, a tracked read, and a stale row cache. Reading each replica
+alone directly after the decommission showed whole spans missing on the new replicas in 7 of 9 runs. While a replica is
+suspended, rows are copied in the mode `pull_complete`, which `is_writing()` did not list, so the copy only compared and
+then succeeded. Spans that were streamed as files were intact. The repair between new partners filled the gap within
+seconds, so every test that checked the final state passed, as did 100,000 seeds. The new unit test isolates all nodes
+when the copy stage ends.
+
 **A broken link to the leader.** The failure detector probes indirectly, so such a node is up and cannot be suspended, and
 each barrier waited for it. Moving the leadership fails with a second broken link. The leader now repeats a failed request
 through a random node, and a node sends its own changes through a voter. Relaying data was left out. Letting replicas that

@@ -124,7 +124,7 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
         return !replica_map->are_reads_joint() &&
                std::ranges::count(replica_map->get_replicas(span.last), node) == 0;
       };
-      if (mode == RepairMode::pull && is_gaining(peers.front())) continue;
+      if (is_pull_mode(mode) && is_gaining(peers.front())) continue;
       if (mode == RepairMode::repair &&
           (is_gaining(local_node) || std::ranges::any_of(peers, is_gaining))) {
         co_return make_error(ErrorCode::not_ready, "a replica is copying tokens {} to {}",

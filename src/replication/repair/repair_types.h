@@ -44,6 +44,10 @@ enum class RepairMode : uint8_t {
   pull_complete,  // Like `pull`, but it fails unless the source has all of its data.
 };
 
+constexpr bool is_pull_mode(RepairMode mode) {
+  return mode == RepairMode::pull || mode == RepairMode::pull_complete;
+}
+
 // What repair compares and transfers as a unit.
 enum class FragmentKind : uint8_t { header, row, range_tombstone };
 

@@ -220,7 +220,7 @@ Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
   const auto is_cut = [](const PeerDifference& difference) { return difference.cut.has_value(); };
   // A replica that is recovering passes nothing on.
   const bool needs_whole_partitions =
-      job_.mode == RepairMode::pull
+      is_pull_mode(job_.mode)
           ? context_.coordinator.get_recovery_hooks().can_serve_reads(
                 job_.table_id, job_.span.first, job_.span.last)
           : !job_.has_all_replicas || std::ranges::any_of(step.differences, is_cut);

@@ -63,9 +63,7 @@ class SliceSynchronizer {
   void list_differences(const Step& step);
   Task<Result<bool>> is_included_in_peer(Step& step);
   MonotonicTime get_deadline() const;
-  bool is_writing() const {
-    return job_.mode == RepairMode::repair || job_.mode == RepairMode::pull;
-  }
+  bool is_writing() const { return job_.mode == RepairMode::repair || is_pull_mode(job_.mode); }
 
   RepairContext& context_;
   const SliceJob job_;

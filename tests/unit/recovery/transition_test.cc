@@ -85,6 +85,19 @@ TEST_F(TransitionTest, NewOwnerHasTheWritesThatWereHeldForARemovedNode) {
   }
 }
 
+TEST_F(TransitionTest, NewReplicasCopyRowsWhileAnotherReplicaIsSuspended) {
+  const cluster::DecommissionNode decommission{get_node_id(3)};
+  machines_[2]->cut_power();
+  simulation_.run_for(10s);
+  run_copy_stage([&](CoreServices& node) { return node.cluster->change_topology(decommission); });
+  ASSERT_EQ(get_metadata()->get_topology().suspensions.size(), 1);
+  for (const size_t index : {0, 1}) {
+    for (int number = 0; number < kKeyCount; ++number) {
+      ASSERT_EQ(read_from_store(index, std::to_string(number)), row_) << index << " " << number;
+    }
+  }
+}
+
 // Node 3 is paused, so no node has started its copy.
 TEST_F(TransitionTest, GainingReplicaIsNoSourceOfItsResidualRows) {
   std::string key = "deleted";
