@@ -40,7 +40,9 @@ enabled again, three comparisons of that same data, with no write on any node, r
 reports false differences. That the failed runs had only such differences is likely but unproven: they did not keep the
 list, and a concurrent repair could have removed real ones.
 
-Neither the command nor the check was changed. The fix is to compare each chunk at one horizon on all replicas.
+The fix: if a chunk differs, the initiator fetches the peers' purge states with an existing verb, and purges all copies
+of the chunk at the greatest horizon. Sending one horizon with the request would not do, since a peer may already have
+compacted beyond it. Nor would repeating the chunk: a round that fails in its last step leaves unequal horizons until the next.
 
 ## What the first run found
 

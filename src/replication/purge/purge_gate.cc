@@ -36,11 +36,10 @@ WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
   const PurgeHorizon& horizon = state_.get_range_state(token).horizon;
   const auto grace_seconds =
       std::ranges::lower_bound(grace_seconds_by_table_, std::pair(table_id, 0U));
-  if (table_id >= horizon.table_id_limit || grace_seconds == grace_seconds_by_table_.end() ||
-      grace_seconds->first != table_id) {
+  if (grace_seconds == grace_seconds_by_table_.end() || grace_seconds->first != table_id) {
     return 0;
   }
-  return horizon.time - std::min(horizon.time, grace_seconds->second);
+  return horizon.get_table_horizon(table_id, grace_seconds->second);
 }
 
 void PurgeGate::install_state(std::optional<PurgeState> state) {

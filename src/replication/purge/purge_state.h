@@ -18,6 +18,10 @@ struct PurgeHorizon {
   TableId table_id_limit = 0;
   WIDECORE_FIELDS(time, table_id_limit)
 
+  // The time before which a table's tombstones and expired cells may be purged.
+  WallSeconds get_table_horizon(TableId table_id, WallSeconds gc_grace_seconds) const {
+    return table_id < table_id_limit ? time - std::min(time, gc_grace_seconds) : 0;
+  }
   auto operator<=>(const PurgeHorizon&) const = default;
 };
 

@@ -130,13 +130,16 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
         co_return make_error(ErrorCode::not_ready, "a replica is copying tokens {} to {}",
                              span.first, span.last);
       }
-      for (const TableId table_id : table_ids) {
-        const SliceJob job{.mode = mode,
-                           .table_id = table_id,
-                           .span = span,
-                           .local_node = local_node,
-                           .has_all_replicas = peers.size() + 1 == replicas.size(),
-                           .max_bytes_per_second = scope.max_bytes_per_second};
+      for (const auto& [table_name, table] : keyspace->tables) {
+        if (std::ranges::count(table_ids, table->table_id) == 0) continue;
+        const SliceJob job{
+            .mode = mode,
+            .table_id = table->table_id,
+            .gc_grace_seconds = static_cast<WallSeconds>(table->options.gc_grace_seconds),
+            .span = span,
+            .local_node = local_node,
+            .has_all_replicas = peers.size() + 1 == replicas.size(),
+            .max_bytes_per_second = scope.max_bytes_per_second};
         CO_ASSIGN_OR_RETURN(const RepairSummary part,
                             co_await synchronize_table(*context_, *metadata, peers, job));
         summary.merge_from(part);

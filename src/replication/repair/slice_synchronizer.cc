@@ -1,6 +1,8 @@
 #include "replication/repair/slice_synchronizer.h"
 
 #include "model/merge.h"
+#include "replication/purge/purge_messages.h"
+#include "replication/reconciliation.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::replication {
@@ -134,6 +136,7 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
     bounds_.end = std::move(end);
     co_return 0;
   } else if (job_.mode == RepairMode::compare) {
+    CO_RETURN_IF_ERROR(co_await apply_greatest_horizon(step));
     list_differences(step);
   } else {
     CO_ASSIGN_OR_RETURN(const bool is_included, co_await is_included_in_peer(step));
@@ -299,6 +302,50 @@ Task<Result<bool>> SliceSynchronizer::is_included_in_peer(Step& step) {
   CO_ASSIGN_OR_RETURN(peer, co_await compare_with_peer(step, job_.peers.front()));
   if (peer.cut) co_return make_error(ErrorCode::conflict, "the chunk grew during a comparison");
   co_return co_await is_superseded(data, peer.received.get_partitions());
+}
+
+// Each replica has omitted what lay below its own horizon, and a purge round raises those at
+// different times, or only some of them if it fails. Horizons only grow, so the greatest one after
+// the reads covers all that any replica omitted.
+Task<Result<>> SliceSynchronizer::apply_greatest_horizon(Step& step) {
+  const auto is_equal = [&](const PeerDifference& peer) {
+    return peer.missing_hashes.empty() &&
+           peer.received.get_fragments().size() == step.local.get_fragments().size();
+  };
+  if (std::ranges::all_of(step.differences, is_equal)) co_return {};
+
+  std::vector<PurgeState> peer_states;
+  for (const RepairPeer& peer : job_.peers) {
+    CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state,
+                        co_await context_.rpc.call({peer.endpoint.address, 0}, PurgeStateRequest(),
+                                                   get_deadline()));
+    if (state) peer_states.push_back(std::move(*state));
+  }
+  // Each token's horizon is computed once, because the local one may rise while this yields.
+  std::map<Token, WallSeconds> horizons;
+  const auto get_horizon = [&](Token token) {
+    WallSeconds horizon =
+        context_.coordinator.get_purge_hooks().get_purge_horizon(job_.table_id, token);
+    for (const PurgeState& state : peer_states) {
+      horizon = std::max(horizon, state.get_range_state(token).horizon.get_table_horizon(
+                                      job_.table_id, job_.gc_grace_seconds));
+    }
+    return horizons.try_emplace(token, horizon).first->second;
+  };
+  const auto purge_fragments = [&](FragmentSet& fragments) -> Task<> {
+    ChunkData data;
+    for (const ChunkPartition& partition : fragments.get_partitions()) {
+      ByteBuffer purged = purge_partition(partition.data, get_horizon(partition.token));
+      if (!parse_partition(purged).is_empty()) {
+        data.push_back({partition.token, partition.key, std::move(purged)});
+      }
+      co_await yield_if_needed();
+    }
+    fragments = co_await FragmentSet::build(std::move(data), step.selection.seed);
+  };
+  co_await purge_fragments(step.local);
+  for (PeerDifference& peer : step.differences) co_await purge_fragments(peer.received);
+  co_return {};
 }
 
 void SliceSynchronizer::list_differences(const Step& step) {

@@ -13,6 +13,7 @@ struct RepairPeer {
 struct SliceJob {
   RepairMode mode = RepairMode::repair;
   TableId table_id = 0;
+  WallSeconds gc_grace_seconds = 0;
   TokenSpan span;
   StripeSlice slice;
   NodeId local_node = 0;
@@ -60,6 +61,7 @@ class SliceSynchronizer {
                                       uint64_t& fragment_count) const;
   Task<Result<>> deliver_data(ChunkData data, MutationStamp stamp,
                               std::optional<size_t> destination);
+  Task<Result<>> apply_greatest_horizon(Step& step);
   void list_differences(const Step& step);
   Task<Result<bool>> is_included_in_peer(Step& step);
   MonotonicTime get_deadline() const;

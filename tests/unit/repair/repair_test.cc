@@ -156,6 +156,32 @@ TEST_F(RepairTest, ComparisonListsEachDifferenceAndWritesNothing) {
   EXPECT_EQ(count_incomplete_copies(), 3);
 }
 
+// The last step of a purge round has reached only node 1.
+TEST_F(RepairTest, ComparisonAppliesGreatestPurgeHorizon) {
+  start_cluster();
+  constexpr WallSeconds kHorizon = 1000;
+  const auto encode_expiring_row = [](WallSeconds expiry) {
+    return encode_changes({{.position = make_row_position(0, 0), .liveness = {1, expiry, 1}}});
+  };
+  write_to_nodes({0, 1, 2}, "below the horizon", encode_expiring_row(kHorizon - 10));
+  write_to_nodes({2}, "above the horizon", encode_expiring_row(kHorizon + 10));
+  write_to_nodes({2}, "live", encode_rows(0, 1));
+  PurgeState state;
+  state.raise_range_state(kMinToken, kMaxToken,
+                          {.horizon = {kHorizon + TableOptions().gc_grace_seconds, table_id_ + 1}});
+  for (CoreId core = 0; core < get_metadata(1)->get_local_node().core_count; ++core) {
+    run_on_node(1, core, [&](CoreServices& node) { node.purge_gate->install_state(state); });
+  }
+  for (const size_t initiator : {0, 1}) {
+    const Result<RepairSummary> summary = synchronize_ring(initiator, RepairMode::compare);
+    ASSERT_OK(summary);
+    EXPECT_THAT(
+        summary->differences,
+        testing::UnorderedElementsAre(testing::Field(&ReplicaDifference::key, "above the horizon"),
+                                      testing::Field(&ReplicaDifference::key, "live")));
+  }
+}
+
 TEST_F(RepairTest, TransferFollowsDifference) {
   start_cluster();
   for (uint16_t index = 0; index < 20'000; index += 200) {
