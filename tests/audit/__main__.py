@@ -7,9 +7,15 @@ import argparse
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.schedules import SCHEDULES, Context
+from cassandra import ConsistencyLevel
+
+from audit.context import Context, retry_admin_command
+from audit.schedules import SCHEDULES
+from audit.statements import execute_statement
+from faults.history import Outcome
 from faults.injection import block_links, enter_private_namespaces, kill_nodes, list_links_between
 from harness.cluster import BINARY, ClusterOptions, LocalCluster, wait_until
 
@@ -26,21 +32,27 @@ def parse_arguments() -> argparse.Namespace:
     add("--recorder", type=Path, required=True, help="the binary built from recorder/")
     add("--recorder-flag", action="append", default=[], metavar="FLAG")
     add("--old-binary", type=Path, default=BINARY, help="runs until the schedule 'upgrade'")
+    add("--backup", action="store_true", help="take a backup under load, and check its restore")
     add("--memory-per-core", default="128M")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a server setting")
     arguments = parser.parse_args()
     if "topology" in arguments.schedules[:-1]:
         parser.error("topology must be the last schedule, because it removes seeds")
+    if {"datacenters", "topology"} <= set(arguments.schedules):
+        parser.error("the schedules datacenters and topology cannot be combined")
     return arguments
 
 
 def start_cluster(arguments: argparse.Namespace) -> Context:
     history_directory = arguments.directory / "history"
     history_directory.mkdir(parents=True)
-    cluster = LocalCluster(arguments.directory.resolve(), slot=1, options=ClusterOptions())
+    datacenter_count = 2 if "datacenters" in arguments.schedules else 1
+    options = ClusterOptions(node_count=3 * datacenter_count)
+    cluster = LocalCluster(arguments.directory.resolve(), slot=1, options=options)
     subprocess.run(
         [
-            *(arguments.old_binary, "cluster", "start", "--nodes=3", "--cores-per-node=2"),
+            *(arguments.old_binary, "cluster", "start", "--cores-per-node=2"),
+            *(f"--nodes={len(cluster.nodes)}", f"--datacenters={datacenter_count}"),
             f"--directory={cluster.directory}",
             f"--memory-per-core={arguments.memory_per_core}",
             f"--address-prefix={cluster.address_prefix}",
@@ -49,44 +61,67 @@ def start_cluster(arguments: argparse.Namespace) -> Context:
         check=True,
     )
     old_binaries = dict.fromkeys(cluster.nodes, arguments.old_binary)
-    return Context(cluster, history_directory, list(cluster.nodes), old_binaries)
+    members = cluster.nodes[::datacenter_count]
+    remote_nodes = [node for node in cluster.nodes if node not in members]
+    command = [str(arguments.recorder), f"-history={history_directory}", *arguments.recorder_flag]
+    if remote_nodes:
+        command.append("-local-levels")
+    return Context(cluster, history_directory, command, members, remote_nodes, old_binaries)
 
 
 def inject_faults(context: Context, schedules: list[str]) -> None:
     for inject_fault in (fault for name in schedules for fault in SCHEDULES[name]):
         time.sleep(3)
         print(time.strftime("%T"), inject_fault.__name__, flush=True)
+        keys = context.write_cold_keys(200, context.members[0], ConsistencyLevel.ALL)
         inject_fault(context)
         context.wait_until_healthy()
+        context.read_own_copies(keys, *context.members)
     time.sleep(3)
 
 
 def wait_for_catch_up(context: Context) -> None:
     names = ("widecore_catch_up_pending_records", "widecore_catch_up_peers_needing_repair")
+    nodes = context.members + context.remote_nodes
     wait_until(
-        lambda: not any(node.sum_metric(name) for node in context.members for name in names),
+        lambda: not any(node.sum_metric(name) for node in nodes for name in names),
         f"{names} are 0",
         timeout_s=300,
     )
 
 
+def run_on_members(context: Context, *arguments: str) -> None:
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda node: retry_admin_command(node, *arguments), context.members))
+
+
+def read_restored_backup(context: Context, backup_time_us: int) -> None:
+    wait_until(
+        lambda: execute_statement(context.members[0], "TRUNCATE audit.rows") == Outcome.OK,
+        "TRUNCATE succeeds",
+    )
+    run_on_members(context, "restore", "--name=audit")
+    context.run_recorder("read-backup", context.members[:1], f"-backup-time={backup_time_us}")
+
+
 def run_audit(arguments: argparse.Namespace) -> int:
     enter_private_namespaces()
     context = start_cluster(arguments)
-    command = [
-        arguments.recorder,
-        f"-history={context.history_directory}",
-        *arguments.recorder_flag,
-    ]
+    command = context.recorder_command
     hosts = [f"{context.cluster.address_prefix}{index + 1}" for index in range(MAX_NODE_COUNT)]
+    for node in context.remote_nodes:
+        hosts.remove(node.address)
     try:
-        subprocess.run([*command, "load", hosts[0]], check=True)
+        context.run_recorder("load", context.members[:1])
         with (
             (arguments.directory / "outcomes.log").open("w") as log,
             subprocess.Popen([*command, "run", *hosts], stdout=log) as traffic,
         ):
             try:
                 inject_faults(context, arguments.schedules)
+                backup_time_us = time.time_ns() // 1000
+                if arguments.backup:
+                    run_on_members(context, "snapshot", "--name=audit")
             finally:
                 traffic.terminate()
         assert traffic.returncode == 0, f"the recorder exited with status {traffic.returncode}"
@@ -94,9 +129,11 @@ def run_audit(arguments: argparse.Namespace) -> int:
         time.sleep(EXPIRY_DELAY_S)
         wait_for_catch_up(context)
         print(time.strftime("%T"), "catch-up has ended", flush=True)
-        with block_links(list_links_between(context.members, context.members)):
-            addresses = [node.address for node in context.members]
-            subprocess.run([*command, "read-replica", *addresses], check=True)
+        replicas = context.members + context.remote_nodes
+        with block_links(list_links_between(replicas, replicas)):
+            context.run_recorder("read-replica", replicas)
+        if arguments.backup:
+            read_restored_backup(context, backup_time_us)
     finally:
         kill_nodes([node for node in context.cluster.nodes if node.is_running()])
         exit_status = subprocess.run([*command, "check"], check=False).returncode

@@ -3,14 +3,13 @@
 import random
 import shutil
 import signal
-import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import dataclass, field
-from pathlib import Path
 
+from audit.backlogs import BACKLOG_FAULTS
+from audit.context import FAILURE_DETECTION_S, Context, retry_admin_command, sleep_between
+from audit.statements import change_schema_during, send_logged_batches_during
 from faults.injection import (
     block_links,
     copy_data_directory,
@@ -19,63 +18,7 @@ from faults.injection import (
     pause_node,
     replace_data_directory,
 )
-from harness.cluster import BINARY, LocalCluster, Node, run_widecore, wait_until
-
-RECOVERY_TIMEOUT_S = 300
-
-
-@dataclass
-class Context:
-    cluster: LocalCluster
-    history_directory: Path
-    members: list[Node]
-    # The nodes that run another binary than the one under test.
-    old_binaries: dict[Node, Path] = field(default_factory=dict)
-
-    def draw_members(self) -> list[Node]:
-        nodes = random.sample(self.members, len(self.members))
-        print("  node order", [node.number for node in nodes])
-        return nodes
-
-    def start_node(self, node: Node, *arguments: str) -> None:
-        command = [self.old_binaries.get(node, BINARY), "cluster", "start-node", *arguments]
-        command += [f"--directory={self.cluster.directory}", f"--node={node.number}"]
-        subprocess.run(
-            list(map(str, command)),
-            check=True,
-            stdout=subprocess.DEVNULL,
-            timeout=RECOVERY_TIMEOUT_S,
-        )
-
-    def start_nodes(self, *nodes: Node) -> None:
-        with ThreadPoolExecutor() as executor:
-            list(executor.map(self.start_node, nodes))
-
-    def wait_until_healthy(self) -> None:
-        for node in self.members:
-            retry_admin_command(node, "check-ready")
-
-    @contextmanager
-    def isolate_node(self, node: Node) -> Iterator[None]:
-        with block_links(list_links_between([node], self.cluster.nodes)):
-            start_us = time.time_ns() // 1000
-            yield
-            with (self.history_directory / "isolations").open("a") as file:
-                print(node.address, start_us, time.time_ns() // 1000, file=file)
-
-
-def retry_admin_command(node: Node, *arguments: str) -> None:
-    wait_until(
-        lambda: (
-            run_widecore("admin", "--host", node.address, *arguments, check=False).returncode == 0
-        ),
-        f"{arguments} succeeds on node {node.number}",
-        RECOVERY_TIMEOUT_S,
-    )
-
-
-def sleep_between(min_s: float, max_s: float) -> None:
-    time.sleep(random.uniform(min_s, max_s))
+from harness.cluster import Node, wait_until
 
 
 def crash_repeatedly(context: Context) -> None:
@@ -269,6 +212,20 @@ def join_and_decommission(context: Context) -> None:
     forget_member(context, leaving)
 
 
+def decommission_without_one_node(context: Context) -> None:
+    """The transition suspends the absent node, so the other two need every write when it ends."""
+    leaving, absent, other = draw_with_non_seed_first(context)
+    add_member(context)
+    context.wait_until_healthy()
+    with context.isolate_node(absent):
+        time.sleep(FAILURE_DETECTION_S)
+        keys = context.write_cold_keys(200, other)
+        retry_admin_command(leaving, "decommission")
+        forget_member(context, leaving)
+        context.read_own_copies(keys, other, context.members[-1])
+    context.access_cold_keys("read-cold", keys, absent)
+
+
 def join_and_remove(context: Context) -> None:
     dead, first, second = draw_with_non_seed_first(context)
     with context.isolate_node(first):
@@ -290,6 +247,37 @@ def replace_node(context: Context) -> None:
     add_member(context, f"--set=replace_address={dead.address}")
 
 
+def overload_nodes(context: Context) -> None:
+    for node in context.draw_members():
+        keys = context.allocate_cold_keys(60_000)
+        context.access_cold_keys("flood-cold", keys, node)
+
+
+def interrupt_nodes(context: Context) -> None:
+    for inject_fault in (crash_repeatedly, rotate_isolation, restart_cluster):
+        inject_fault(context)
+    context.wait_until_healthy()
+
+
+def change_schema(context: Context) -> None:
+    change_schema_during(context, interrupt_nodes)
+
+
+def send_logged_batches(context: Context) -> None:
+    send_logged_batches_during(context, interrupt_nodes)
+
+
+def partition_datacenters(context: Context) -> None:
+    """Local quorums must succeed meanwhile. A holder and a receiver crash during the replay."""
+    with block_links(list_links_between(context.members, context.remote_nodes)):
+        sleep_between(10, 20)
+        context.write_cold_keys(1000, context.members[0])
+    sleep_between(0.5, 3)
+    victims = [random.choice(context.members), random.choice(context.remote_nodes)]
+    kill_nodes(victims)
+    context.start_nodes(*victims)
+
+
 Fault = Callable[[Context], None]
 
 PROCESS_FAULTS: list[Fault] = [
@@ -306,7 +294,15 @@ MIXED_VERSION_FAULTS = [rotate_isolation, restart_cluster_with_backlog, empty_di
 SCHEDULES: dict[str, list[Fault]] = {
     "processes": PROCESS_FAULTS,
     "disks": [empty_disk, roll_back_disk, roll_back_disk_during_replay, corrupt_files],
-    "topology": [join_and_decommission, join_and_remove, replace_node],
+    "backlogs": BACKLOG_FAULTS,
+    "requests": [overload_nodes, change_schema, send_logged_batches],
+    "datacenters": [partition_datacenters],
+    "topology": [
+        decommission_without_one_node,
+        join_and_decommission,
+        join_and_remove,
+        replace_node,
+    ],
     "upgrade": [
         upgrade_one_node,
         *MIXED_VERSION_FAULTS,

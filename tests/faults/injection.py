@@ -50,18 +50,20 @@ def pause_node(node: Node) -> Iterator[None]:
 
 
 @contextmanager
-def block_links(links: Iterable[tuple[Node, Node]]) -> Iterator[None]:
+def block_links(
+    links: Iterable[tuple[Node, Node]], table_name: str = "widecore_faults"
+) -> Iterator[None]:
     """Drops the packets of each (source, destination). Clients have another source address."""
     rules = "".join(
         f"ip saddr {source.address} ip daddr {destination.address} drop\n"
         for source, destination in links
     )
     chain = f"chain input {{ type filter hook input priority 0;\n{rules}}}"
-    run_tool("nft", "-f", "-", input_text=f"table ip widecore_faults {{\n{chain}\n}}\n")
+    run_tool("nft", "-f", "-", input_text=f"table ip {table_name} {{\n{chain}\n}}\n")
     try:
         yield
     finally:
-        run_tool("nft", "delete", "table", "ip", "widecore_faults")
+        run_tool("nft", "delete", "table", "ip", table_name)
 
 
 def list_links_between(first: Sequence[Node], second: Sequence[Node]) -> list[tuple[Node, Node]]:

@@ -26,7 +26,7 @@ const (
 )
 
 // Servers round expiry times to seconds, and their clocks differ from the client's.
-const expiryToleranceUs = 1_500_000
+var expiryToleranceUs int64 = 1_500_000
 
 type Violation struct {
 	Promise   Promise

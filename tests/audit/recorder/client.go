@@ -19,11 +19,25 @@ const (
 	selectTokenSpan  = "SELECT key, feature, version, value, writetime(value) FROM audit.rows WHERE token(key) >= ? AND token(key) <= ?"
 	reversedClause   = " ORDER BY feature DESC, version DESC"
 	groupedClause    = " GROUP BY feature"
+	unpreparedCode   = 0x2500
 	plainColumnCount = 4
 	limitClause      = " LIMIT ?"
 )
 
 var conditions = []string{"key = ?", "key = ? AND feature = ?", "key = ? AND feature = ? AND version = ?", sliceCondition}
+
+var usesLocalLevels bool
+
+func encodeLevel(level uint16) uint16 {
+	const localQuorum, localOne = 6, 10
+	switch {
+	case usesLocalLevels && level == levelQuorum:
+		return localQuorum
+	case usesLocalLevels && level == levelOne:
+		return localOne
+	}
+	return level
+}
 
 func listStatements() []string {
 	statements := []string{insertRow, selectTokenSpan}
@@ -83,7 +97,7 @@ func classifyError(err error) Outcome {
 		return outcomeUnknown
 	}
 	switch serverError.code {
-	case 0x1000, 0x1002, 0x2300: // Unavailable, IsBootstrapping, and the rate limit.
+	case 0x1000, 0x1002, 0x2300, unpreparedCode: // 0x1000: Unavailable; 0x1002: IsBootstrapping; 0x2300: rate limit.
 		return outcomeRefused
 	case 0x1001: // Overloaded
 		if serverError.message == "the core is overloaded" {
@@ -133,6 +147,9 @@ func (client *NodeClient) recordRequest(operation *Operation, sendRequest func(*
 	if err != nil {
 		operation.Outcome, operation.Error, operation.Rows = classifyError(err), err.Error(), nil
 	}
+	if serverError := (ServerError{}); errors.As(err, &serverError) && serverError.code == unpreparedCode {
+		connection.socket.Close() // The next connection prepares all statements.
+	}
 	return true
 }
 
@@ -178,7 +195,7 @@ func sendWrite(connection *Connection, operation *Operation) error {
 		for index := operation.FirstRow; index <= operation.LastRow; index++ {
 			body = append(body, preparedEntry).addString(connection.statementIDs[insertRow]).addValues(bindRow(index)...)
 		}
-		_, err := connection.sendRequest(opcodeBatch, append(body.addShort(operation.Level), timestampFlag).addLong(operation.Timestamp))
+		_, err := connection.sendRequest(opcodeBatch, append(body.addShort(encodeLevel(operation.Level)), timestampFlag).addLong(operation.Timestamp))
 		return err
 	}
 	statement, values := insertRow, bindRow(operation.FirstRow)
@@ -186,7 +203,7 @@ func sendWrite(connection *Connection, operation *Operation) error {
 		statement, values = bindCondition(operation)
 		statement = deletePrefix + statement
 	}
-	body := append(Encoder{}.addString(connection.statementIDs[statement]).addShort(operation.Level), valuesFlag|timestampFlag)
+	body := append(Encoder{}.addString(connection.statementIDs[statement]).addShort(encodeLevel(operation.Level)), valuesFlag|timestampFlag)
 	_, err := connection.sendRequest(opcodeExecute, body.addValues(values...).addLong(operation.Timestamp))
 	return err
 }
@@ -194,7 +211,7 @@ func sendWrite(connection *Connection, operation *Operation) error {
 func readPages(connection *Connection, operation *Operation, statement string, values []any, addRow func(int64, Row)) error {
 	var pagingState []byte
 	for flags := byte(valuesFlag | skipMetadataFlag | pageSizeFlag); ; flags |= pagingStateFlag {
-		body := append(Encoder{}.addString(connection.statementIDs[statement]).addShort(operation.Level), flags)
+		body := append(Encoder{}.addString(connection.statementIDs[statement]).addShort(encodeLevel(operation.Level)), flags)
 		body = body.addValues(values...).addInt(operation.PageSize)
 		if pagingState != nil {
 			body = body.addBytes(pagingState)

@@ -25,6 +25,11 @@ const usage = `usage: recorder [FLAGS] STEP [HOST...]
   run           send traffic until SIGTERM or SIGINT
   read-all      read every key at QUORUM through each host
   read-replica  read every key at ONE from each host, which must be an isolated replica of all keys
+  read-backup   read every key from a restored backup, which must have all writes before -backup-time
+  write-cold    write the cold keys, which the traffic never uses, at -level through each host
+  flood-cold    send one write for each cold key, all at once and without retries
+  read-cold     read the cold keys at -level through each host
+  read-cold-replica  read the cold keys at ONE from each host, which must be an isolated replica of them
   check         check the history, and exit with status 1 after a violation
   print         print the operations of -key`
 
@@ -39,15 +44,15 @@ func exitOnError(err error) {
 	}
 }
 
-func runInParallel(keys []int64, workerCount int, processKey func(int64)) {
+func runInParallel[Item any](items []Item, workerCount int, processItem func(Item)) {
 	var workers sync.WaitGroup
 	var startedCount atomic.Int64
 	for range workerCount {
 		workers.Add(1)
 		go func() {
 			defer workers.Done()
-			for count := startedCount.Add(1); count <= int64(len(keys)); count = startedCount.Add(1) {
-				processKey(keys[count-1])
+			for count := startedCount.Add(1); count <= int64(len(items)); count = startedCount.Add(1) {
+				processItem(items[count-1])
 			}
 		}()
 	}
@@ -83,7 +88,7 @@ func formatOperation(operation *Operation) string {
 func checkHistory(directory string) {
 	const maxExampleCount = 3
 	history, isolations := loadHistory(directory), loadIsolations(directory)
-	numberPattern := regexp.MustCompile(`\b[0-9][0-9.:/]*\b`)
+	numberPattern := regexp.MustCompile(`\b([0-9][0-9.:/]*|[0-9a-f]{32})\b`)
 	var mutex sync.Mutex
 	var violations []Violation
 	counts := map[string]int{}
@@ -123,48 +128,75 @@ func checkHistory(directory string) {
 	fmt.Println("0 violations")
 }
 
+// Options holds the command-line flags.
+type Options struct {
+	directory, tableOptions                          string
+	keyCount, firstColdKey, coldKeyCount, backupTime int64
+	hostRate, level                                  int
+}
+
 func main() {
-	directory := flag.String("history", ".", "the directory of the history")
-	keyCount := flag.Int64("keys", 200_000, "the number of loaded keys, of 3.5 KB each")
-	hostRate := flag.Int("rate", 8000, "operations per second and host")
-	tableOptions := flag.String("table-options", "", "such as 'WITH gc_grace_seconds = 0'")
+	var options Options
+	flag.StringVar(&options.directory, "history", ".", "the directory of the history")
+	flag.Int64Var(&options.keyCount, "keys", 200_000, "the number of loaded keys, of 3.5 KB each")
+	flag.IntVar(&options.hostRate, "rate", 8000, "operations per second and host")
+	flag.StringVar(&options.tableOptions, "table-options", "", "such as 'WITH gc_grace_seconds = 0'")
+	flag.Int64Var(&options.firstColdKey, "first-cold-key", 1<<32, "must not be in use")
+	flag.Int64Var(&options.coldKeyCount, "cold-keys", 1000, "the number of cold keys")
+	flag.IntVar(&options.level, "level", levelQuorum, "the protocol code of a consistency level")
+	flag.Int64Var(&options.backupTime, "backup-time", 0, "the start of the first snapshot, in Unix microseconds")
+	flag.BoolVar(&usesLocalLevels, "local-levels", false, "send LOCAL_ONE and LOCAL_QUORUM; all traffic must go to one datacenter")
+	flag.Int64Var(&expiryToleranceUs, "expiry-tolerance-us", expiryToleranceUs, "must exceed 1 s plus the difference between any two clocks")
 	printedKey := flag.Int64("key", 0, "the key to print")
 	flag.Parse()
 	step, hosts := flag.Arg(0), flag.Args()[min(1, flag.NArg()):]
 	switch {
 	case step == "check":
-		checkHistory(*directory)
+		checkHistory(options.directory)
 	case step == "print":
-		for _, operation := range loadHistory(*directory)[*printedKey] {
+		for _, operation := range loadHistory(options.directory)[*printedKey] {
 			fmt.Println(formatOperation(operation))
 		}
 	case len(hosts) > 0:
-		recordStep(step, hosts, newWorkload(*keyCount, createHistoryWriter(*directory)), *directory, *tableOptions, *hostRate)
+		recordStep(step, hosts, options)
 	default:
 		exitWithMessage(usage)
 	}
 }
 
-func recordStep(step string, hosts []string, workload *Workload, directory, tableOptions string, hostRate int) {
+func recordStep(step string, hosts []string, options Options) {
+	workload := newWorkload(options.keyCount, createHistoryWriter(options.directory))
 	defer workload.history.flushOperations()
-	readAllKeys := func(kind Kind, level uint16) {
-		keys := listSortedKeys(loadHistory(directory))
-		for _, host := range hosts {
-			workload.coverKeys(host, keys, kind, level)
-		}
+	listUsedKeys := func() []int64 { return listSortedKeys(loadHistory(options.directory)) }
+	var coldKeys []int64
+	for index := range options.coldKeyCount {
+		coldKeys = append(coldKeys, options.firstColdKey+index)
+	}
+	coverKeys := func(keys []int64, template Operation) {
+		runInParallel(hosts, len(hosts), func(host string) { workload.coverKeys(host, keys, template) })
 	}
 	switch step {
 	case "load":
-		createTable(hosts[0], tableOptions)
-		workload.coverKeys(hosts[0], workload.keysByToken, kindPut, levelQuorum)
+		createTable(hosts[0], options.tableOptions)
+		coverKeys(workload.listKeysByToken(), Operation{Kind: kindPut, Level: levelQuorum})
 	case "run":
 		runContext, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 		defer cancel()
-		workload.runTraffic(runContext, hosts, hostRate)
+		workload.runTraffic(runContext, hosts, options.hostRate)
 	case "read-all":
-		readAllKeys(kindRead, levelQuorum)
+		coverKeys(listUsedKeys(), Operation{Kind: kindRead, Level: levelQuorum})
 	case "read-replica":
-		readAllKeys(kindReplicaRead, levelOne)
+		coverKeys(listUsedKeys(), Operation{Kind: kindReplicaRead, Level: levelOne})
+	case "read-backup":
+		coverKeys(listUsedKeys(), Operation{Kind: kindRead, Level: levelQuorum, Start: options.backupTime})
+	case "write-cold":
+		coverKeys(coldKeys, Operation{Kind: kindPut, Level: uint16(options.level)})
+	case "flood-cold":
+		workload.floodKeys(hosts[0], coldKeys)
+	case "read-cold":
+		coverKeys(coldKeys, Operation{Kind: kindRead, Level: uint16(options.level)})
+	case "read-cold-replica":
+		coverKeys(coldKeys, Operation{Kind: kindReplicaRead, Level: levelOne})
 	default:
 		exitWithMessage(usage)
 	}

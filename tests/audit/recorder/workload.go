@@ -25,11 +25,11 @@ const (
 )
 
 type Workload struct {
-	keyCount    int64
-	keysByToken []int64
-	history     *HistoryWriter
-	writeCount  atomic.Int64
-	recentKeys  [1 << 20]atomic.Int64 // Indexed by the write count.
+	keyCount        int64
+	listKeysByToken func() []int64
+	history         *HistoryWriter
+	writeCount      atomic.Int64
+	recentKeys      [1 << 20]atomic.Int64 // Indexed by the write count.
 	// Make the timestamps of a key unique.
 	timestampCounters [1 << 12]atomic.Int64
 }
@@ -51,11 +51,14 @@ func computeToken(key int64) int64 {
 
 func newWorkload(keyCount int64, history *HistoryWriter) *Workload {
 	workload := &Workload{keyCount: keyCount, history: history}
-	for key := range keyCount {
-		workload.keysByToken = append(workload.keysByToken, key)
-	}
-	slices.SortFunc(workload.keysByToken, func(first, second int64) int {
-		return cmp.Compare(computeToken(first), computeToken(second))
+	workload.listKeysByToken = sync.OnceValue(func() (keys []int64) {
+		for key := range keyCount {
+			keys = append(keys, key)
+		}
+		slices.SortFunc(keys, func(first, second int64) int {
+			return cmp.Compare(computeToken(first), computeToken(second))
+		})
+		return keys
 	})
 	return workload
 }
@@ -147,7 +150,7 @@ func (workload *Workload) drawOperation() *Operation {
 
 // scanTokenSpan records a scan as one read of each key that it returned or must have covered.
 func (workload *Workload) scanTokenSpan(client *NodeClient) {
-	keys := workload.keysByToken[rand.Int64N(workload.keyCount-keysPerScan):][:keysPerScan]
+	keys := workload.listKeysByToken()[rand.Int64N(workload.keyCount-keysPerScan):][:keysPerScan]
 	rowsByKey := map[int64][]Row{}
 	for _, key := range keys {
 		rowsByKey[key] = nil
@@ -218,15 +221,32 @@ func (workload *Workload) runTraffic(runContext context.Context, hosts []string,
 	workers.Wait()
 }
 
-// coverKeys repeats an operation on all rows of each of `keys` until it succeeds.
-func (workload *Workload) coverKeys(host string, keys []int64, kind Kind, level uint16) {
+// floodKeys queues enough writes on `host` to make it shed some.
+func (workload *Workload) floodKeys(host string, keys []int64) {
+	clients := make([]NodeClient, 32)
+	for index := range clients {
+		clients[index].host = host
+		clients[index].getConnection()
+	}
+	runInParallel(keys, len(keys), func(key int64) {
+		operation := &Operation{Kind: kindPut, Level: levelQuorum, Key: key, Timestamp: workload.drawTimestamp(key)}
+		if clients[key%int64(len(clients))].executeOperation(operation) {
+			workload.history.appendOperation(operation)
+		}
+	})
+}
+
+// coverKeys repeats an operation on all rows of each of `keys` until it succeeds. It takes the kind,
+// the level and, if that is set, the start time from `template`.
+func (workload *Workload) coverKeys(host string, keys []int64, template Operation) {
 	const maxAttemptCount = 100
 	client := &NodeClient{host: host}
 	runInParallel(keys, 128, func(key int64) {
 		for attempt := 1; ; attempt++ {
-			operation := &Operation{Kind: kind, Level: level, Key: key, LastRow: getRowCount(key) - 1,
+			operation := &Operation{Kind: template.Kind, Level: template.Level, Key: key, LastRow: getRowCount(key) - 1,
 				PageSize: defaultPageSize, Timestamp: workload.drawTimestamp(key)}
 			if client.executeOperation(operation) {
+				operation.Start = cmp.Or(template.Start, operation.Start)
 				workload.history.appendOperation(operation)
 			}
 			if operation.Outcome == outcomeOK {

@@ -1,6 +1,7 @@
 #include "simulation/framework/fault_injector.h"
 
 #include "base/logging.h"
+#include "simulation/framework/node_suspension.h"
 #include "simulation/framework/replica_divergence.h"
 #include "storage/store.h"
 
@@ -8,15 +9,19 @@ namespace widecore::simulation {
 namespace {
 
 constexpr double kFaultProbability = 0.6;
+// Each takes about as long as all other rounds of a seed.
+constexpr int kMaxSuspensionCount = 3;
 constexpr Duration kMaxRequestDelayWithPurging = 1s;
 // A partition is hot after a window of this length in which it was sampled.
 constexpr Duration kHotKeyWindow = 250ms;
 
 }  // namespace
 
-FaultInjector::FaultInjector(TestCluster& cluster, Workload& workload, const Settings& settings)
+FaultInjector::FaultInjector(TestCluster& cluster, Workload& workload, ColdKeyWorkload& cold_keys,
+                             const Settings& settings)
     : cluster_(cluster),
       workload_(workload),
+      cold_keys_(cold_keys),
       settings_(settings),
       simulation_(cluster.get_simulation()),
       random_(simulation_.get_random()) {}
@@ -31,11 +36,14 @@ Result<> FaultInjector::advance_round() {
   disk_losses_.refresh_old_disks();
   if (settings_.fault_kinds.empty() || !random_.draw_bool(kFaultProbability)) return {};
   const FaultKind kind = settings_.fault_kinds[random_.draw_below(settings_.fault_kinds.size())];
+  if (kind == FaultKind::suspension && ++suspension_count_ > kMaxSuspensionCount) return {};
   ++fault_count_;
-  if (is_disk_loss(kind) || kind == FaultKind::replica_divergence) {
+  if (is_disk_loss(kind) || kind == FaultKind::replica_divergence ||
+      kind == FaultKind::suspension) {
     log_info("round {}: {}", round_, get_fault_name(kind));
     if (is_disk_loss(kind)) return disk_losses_.inject_loss(kind);
     if (random_.draw_bool(0.7)) RETURN_IF_ERROR(end_all_faults());
+    if (kind == FaultKind::suspension) return suspend_node(*this, cluster_, settings_);
     diverge_replicas(*this, cluster_, settings_);
     return {};
   }

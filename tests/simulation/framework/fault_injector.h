@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "simulation/framework/cold_key_workload.h"
 #include "simulation/framework/disk_loss_injector.h"
 #include "simulation/framework/test_cluster.h"
 #include "simulation/framework/topology_operator.h"
@@ -15,7 +16,8 @@ namespace widecore::simulation {
 // later.
 class FaultInjector {
  public:
-  FaultInjector(TestCluster& cluster, Workload& workload, const Settings& settings);
+  FaultInjector(TestCluster& cluster, Workload& workload, ColdKeyWorkload& cold_keys,
+                const Settings& settings);
 
   // Ends the faults that are due, restarts nodes that ended, and usually injects a new fault.
   // Errors: internal: a node ended without a cause, or did not recover.
@@ -32,6 +34,8 @@ class FaultInjector {
   void run_burst(const Burst& burst);
 
   const DiskLossInjector& get_disk_losses() const { return disk_losses_; }
+  TopologyOperator& get_topology_operator() { return topology_operator_; }
+  ColdKeyWorkload& get_cold_keys() { return cold_keys_; }
   size_t get_fault_count() const { return fault_count_; }
 
  private:
@@ -45,11 +49,13 @@ class FaultInjector {
 
   TestCluster& cluster_;
   Workload& workload_;
+  ColdKeyWorkload& cold_keys_;
   const Settings& settings_;
   Simulation& simulation_;
   Random& random_;
   int round_ = 0;
   size_t fault_count_ = 0;
+  int suspension_count_ = 0;
   std::multimap<int, std::function<void()>> recoveries_;  // By round.
   std::set<size_t> nodes_with_disk_errors_;
   std::map<std::string, Duration> pause_times_;  // By machine name.

@@ -46,7 +46,7 @@ class DivergenceSchedule {
 
   void run_steps() {
     for (int64_t count = random_.draw_below(4); count > 0; --count) overtake_checks();
-    for (const size_t node : nodes_) set_postponement(node, true);
+    for (const size_t node : nodes_) set_catch_up_postponement(cluster_, node, true);
     for (int64_t count = random_.draw_between(1, 3); count > 0; --count) {
       const size_t stale_node = draw_node();
       // Writes that stay on one node reach a second one only by read repair.
@@ -59,20 +59,11 @@ class DivergenceSchedule {
       });
       run_delayed_reads();
     }
-    for (const size_t node : nodes_) set_postponement(node, false);
+    for (const size_t node : nodes_) set_catch_up_postponement(cluster_, node, false);
   }
 
  private:
   size_t draw_node() { return nodes_[random_.draw_below(nodes_.size())]; }
-
-  void set_postponement(size_t node, bool is_postponed) {
-    cluster_.spawn_on_cores(node, [is_postponed](server::CoreServices& services) -> Task<> {
-      const replication::PurgeHooks& gate = *services.purge_gate;
-      // Abandoned, like the other objects of a simulated process.
-      services.coordinator->set_purge_hooks(is_postponed ? *new ReplayPostponement(gate) : gate);
-      co_return;
-    });
-  }
 
   // A write that the stale node coordinates itself makes its reads classic, so there are few.
   void start_writes() {
@@ -141,7 +132,7 @@ class DivergenceSchedule {
     simulation_.run_for(kConfirmationDelay);
     log_info("restarting node{}", node);
     // Its verification needs the replay of the reachable witnesses.
-    for (const size_t peer : nodes_) set_postponement(peer, peer == stale_node);
+    for (const size_t peer : nodes_) set_catch_up_postponement(cluster_, peer, peer == stale_node);
     cluster_.get_machine(node).kill_process();
     cluster_.start_node(node);
     simulation_.run_until([&] { return cluster_.is_verified(node); }, kRestartTimeout);
@@ -178,6 +169,15 @@ class DivergenceSchedule {
 };
 
 }  // namespace
+
+void set_catch_up_postponement(TestCluster& cluster, size_t node, bool is_postponed) {
+  cluster.spawn_on_cores(node, [is_postponed](server::CoreServices& services) -> Task<> {
+    const replication::PurgeHooks& gate = *services.purge_gate;
+    // Abandoned, like the other objects of a simulated process.
+    services.coordinator->set_purge_hooks(is_postponed ? *new ReplayPostponement(gate) : gate);
+    co_return;
+  });
+}
 
 void diverge_replicas(FaultInjector& faults, TestCluster& cluster, const Settings& settings) {
   DivergenceSchedule(faults, cluster, settings).run_steps();

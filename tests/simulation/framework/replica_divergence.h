@@ -1,10 +1,15 @@
 #pragma once
 
+#include <cstddef>
+
 namespace widecore::simulation {
 
 class FaultInjector;
 class TestCluster;
 struct Settings;
+
+// While `is_postponed`, the node refuses replayed writes. A restart ends that.
+void set_catch_up_postponement(TestCluster& cluster, size_t node, bool is_postponed);
 
 // Makes the replicas of one partition differ, and keeps them so while clients read it. It postpones
 // catch-up, which otherwise hides a wrong tracked read within milliseconds, and alternates bursts

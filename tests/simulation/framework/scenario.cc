@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kRetryInterval = 500ms;
+constexpr int kColdKeysPerRound = 3;
 constexpr size_t kMaxSnapshotCount = 2;
 constexpr double kSnapshotProbability = 0.01;
 
@@ -26,7 +27,7 @@ class Scenario {
     log_info("{}", format_settings(settings_));
     Result<> verdict = run_until_violation();
     // A wrong answer is usually the cause of whatever else was noticed.
-    if (!workload_.get_verdict()) verdict = workload_.get_verdict();
+    if (!get_verdict()) verdict = get_verdict();
     return {std::move(verdict),
             format_settings(settings_),
             simulation_.get_trace_hash(),
@@ -37,6 +38,10 @@ class Scenario {
   }
 
  private:
+  const Result<>& get_verdict() const {
+    return workload_.get_verdict() ? cold_keys_.get_verdict() : workload_.get_verdict();
+  }
+
   Result<> run_until_violation() {
     RETURN_IF_ERROR(form_cluster());
     RETURN_IF_ERROR(run_fault_rounds());
@@ -45,6 +50,7 @@ class Scenario {
     RETURN_IF_ERROR(check_liveness());
     RETURN_IF_ERROR(
         retry_until_success("end of all rebuilds", [this] { return check_rebuilds(); }));
+    RETURN_IF_ERROR(check_cold_keys());
     if (settings_.batch_fraction > 0) RETURN_IF_ERROR(check_batches());
     read_coverage_probes();
     return check_snapshots();
@@ -54,7 +60,7 @@ class Scenario {
     const Duration deadline = simulation_.get_elapsed_time() + kRecoveryTimeout;
     for (Duration interval = 20ms;; interval = std::min(2 * interval, 8 * kRetryInterval)) {
       const Result<> result = attempt();
-      RETURN_IF_ERROR(workload_.get_verdict());
+      RETURN_IF_ERROR(get_verdict());
       if (result) return {};
       if (simulation_.get_elapsed_time() >= deadline) {
         return make_error(ErrorCode::internal, "no {} after {} s: {}", goal, kRecoveryTimeout / 1s,
@@ -77,6 +83,9 @@ class Scenario {
     RETURN_IF_ERROR(retry_until_success("cluster", [this] { return check_nodes_serve(); }));
     RETURN_IF_ERROR(simulation_.run_task(
         cluster_.get_client_machine(), [this] { return workload_.set_up(cluster_.list_hosts()); }));
+    RETURN_IF_ERROR(
+        retry_client_task("cold keys at ALL", [this] { return cold_keys_.write_initial_keys(); }));
+    cold_keys_.start_monitoring();
     inspector_.emplace(cluster_, settings_);
     // The inspector knows one placement.
     if (!settings_.has_topology_changes()) {
@@ -106,8 +115,9 @@ class Scenario {
       simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(burst); });
       simulation_.run_for(Duration(random.draw_below(burst.window.count())));
       RETURN_IF_ERROR(faults_.advance_round());
+      cold_keys_.start_writes(kColdKeysPerRound);
       simulation_.run_for(draw_duration(random, 2ms, settings_.max_round_gap));
-      RETURN_IF_ERROR(workload_.get_verdict());
+      RETURN_IF_ERROR(get_verdict());
     }
     return {};
   }
@@ -214,6 +224,14 @@ class Scenario {
     return {};
   }
 
+  Result<> check_cold_keys() {
+    return retry_until_success("cold keys on all replicas", [this]() -> Result<> {
+      RETURN_IF_ERROR(check_rebuilds());
+      RETURN_IF_ERROR(cold_keys_.check_all_replicas());
+      return check_rebuilds();  // The reads may have found corruption.
+    });
+  }
+
   Result<> check_batches() {
     return retry_until_success("atomic batches", [this] {
       return simulation_.run_task(cluster_.get_client_machine(),
@@ -253,7 +271,8 @@ class Scenario {
   TestCluster cluster_{simulation_, settings_};
   // Abandoned with the client process, because its sessions are never closed.
   Workload& workload_ = *new Workload(settings_, history_);
-  FaultInjector faults_{cluster_, workload_, settings_};
+  ColdKeyWorkload cold_keys_{cluster_, settings_};
+  FaultInjector faults_{cluster_, workload_, cold_keys_, settings_};
   std::optional<ReplicaInspector> inspector_;
   std::vector<ClusterSnapshot> snapshots_;
   decltype(ScenarioOutcome::coverage_counts) coverage_counts_{};

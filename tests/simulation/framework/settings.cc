@@ -45,6 +45,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "disk_full",
       "io_error",
       "topology_change",
+      "suspension",
       "disk_wipe",
       "disk_rollback",
       "disk_corruption",
@@ -108,6 +109,9 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   settings.round_count = random.draw_between(360, 1000) / std::max(20, settings.max_burst_size);
   settings.max_round_gap = draw_element<Duration>(random, {50ms, 1s, 4s});
   for (const FaultKind kind : list_fault_kinds()) {
+    // Topology changes exclude some checks, so `suspension` adds them to no further seed.
+    if (kind == FaultKind::suspension && !settings.has_topology_changes() && !faults.is_exact)
+      continue;
     const bool is_slow = is_disk_loss(kind) || kind == FaultKind::replica_divergence;
     if ((random.draw_bool(is_slow ? 0.2 : 0.4) || faults.is_exact) &&
         std::ranges::count(faults.kinds, kind) > 0) {

@@ -33,6 +33,7 @@ enum class FaultKind : uint8_t {
   disk_full,
   io_error,
   topology_change,
+  suspension,  // See suspend_node().
   // The remaining kinds lose data.
   disk_wipe,
   disk_rollback,
@@ -79,7 +80,9 @@ struct Settings {
 
   bool has_fault(FaultKind kind) const;
   bool has_disk_loss_faults() const;
-  bool has_topology_changes() const { return has_fault(FaultKind::topology_change); }
+  bool has_topology_changes() const {
+    return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension);
+  }
   // Of one message and one disk access.
   Duration get_operation_latency() const { return network.max_latency + max_disk_latency; }
 };

@@ -39,6 +39,7 @@ size_t TestCluster::add_node(std::optional<size_t> replaced_node) {
   log_info("adding node{}", index);
   add_machine(simulation_.get_random().draw_between(1, 2));
   members_[index].replaced_node = replaced_node;
+  if (isolated_node_) isolate_node(*isolated_node_);
   start_node(index);
   return index;
 }
@@ -116,6 +117,21 @@ void TestCluster::reset_internode_connections(size_t index) {
     // Each side may have a connection that the other has not accepted yet.
     simulation_.reset_connections(get_machine(index), get_machine(peer));
     simulation_.reset_connections(get_machine(peer), get_machine(index));
+  }
+}
+
+void TestCluster::isolate_node(size_t index) {
+  isolated_node_ = index;
+  for (size_t peer = 0; peer < members_.size(); ++peer) {
+    if (peer != index) simulation_.partition_machines(get_machine(index), get_machine(peer));
+  }
+}
+
+void TestCluster::end_isolation() {
+  const SimulatedMachine& machine = get_machine(std::exchange(isolated_node_, {}).value());
+  for (const Member& peer : members_) {
+    simulation_.unblock_link(machine, *peer.machine);
+    simulation_.unblock_link(*peer.machine, machine);
   }
 }
 

@@ -38,6 +38,10 @@ class TestCluster {
   // Sends SIGTERM.
   void terminate_node(size_t index);
   void reset_internode_connections(size_t index);
+  // Blocks the links between one node and all others, including those that are added later.
+  void isolate_node(size_t index);
+  void end_isolation();
+  bool is_isolated(size_t index) const { return isolated_node_ == index; }
 
   bool is_serving(size_t index) const;
   // It answers as a witness, which a joining node does too, and was not told to terminate.
@@ -86,6 +90,7 @@ class TestCluster {
   const Settings& settings_;
   std::deque<Member> members_;
   SimulatedMachine& client_machine_;
+  std::optional<size_t> isolated_node_;
 };
 
 }  // namespace widecore::simulation

@@ -94,7 +94,7 @@ void TopologyOperator::continue_operations() {
 
 Result<> TopologyOperator::finish_operations() {
   continue_operations();
-  if (view_ && is_settled()) {
+  if (is_settled()) {
     if (std::cmp_equal(get_replication_factor(), settings_.replication_factor)) return {};
     submit_replication_factor(settings_.replication_factor);
   }
@@ -116,7 +116,7 @@ void TopologyOperator::change_core_count(size_t index) {
 bool TopologyOperator::refresh_view() {
   bool has_serving_node = false;
   for (const size_t index : cluster_.list_active_nodes()) {
-    if (!cluster_.is_serving(index)) continue;
+    if (!cluster_.is_serving(index) || cluster_.is_isolated(index)) continue;
     const auto& metadata = cluster_.get_first_core(index).cluster->get_metadata();
     if (view_ && metadata->get_epoch() < view_->get_epoch()) continue;
     view_ = metadata;
@@ -136,6 +136,7 @@ const cluster::NodeInfo* TopologyOperator::find_member(size_t index) const {
 }
 
 bool TopologyOperator::is_settled() const {
+  if (!view_) return false;
   const cluster::Topology& topology = view_->get_topology();
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
   return !topology.transition && topology.count_participants() == nodes.size() &&
@@ -143,6 +144,15 @@ bool TopologyOperator::is_settled() const {
           cluster_.get_simulation().get_elapsed_time() > command_deadline_) &&
          std::ranges::all_of(nodes, [&](size_t index) {
            return find_member(index) && find_member(index)->is_participant();
+         });
+}
+
+bool TopologyOperator::is_fully_recovered() const {
+  return is_settled() && view_->get_topology().suspensions.empty() &&
+         std::ranges::all_of(cluster_.list_active_nodes(), [&](size_t index) {
+           return cluster_.is_witness(index) && cluster_.has_recovered(index) &&
+                  cluster_.get_first_core(index).cluster->get_metadata()->get_epoch() ==
+                      view_->get_epoch();
          });
 }
 

@@ -22,6 +22,10 @@ class TopologyOperator {
   void continue_operations();
   // Restores the replication factor. Errors: not_ready: an operation is unfinished.
   Result<> finish_operations();
+  // No operation was unfinished at the last continue_operations().
+  bool is_settled() const;
+  // Also, no node is suspended, and each has the newest metadata and all of its data.
+  bool is_fully_recovered() const;
 
  private:
   using Command = std::function<Task<Result<>>(cluster::ClusterService&)>;
@@ -33,7 +37,6 @@ class TopologyOperator {
   // Selects the serving node that has the newest metadata. Returns false if none serves.
   bool refresh_view();
   const cluster::NodeInfo* find_member(size_t index) const;
-  bool is_settled() const;
   uint32_t get_replication_factor() const;
   void submit_change(cluster::TopologyChange change);
   void submit_replication_factor(uint32_t replication_factor);

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "runtime/unix_time.h"
+#include "simulation/framework/cold_key_workload.h"
 
 namespace widecore::simulation {
 namespace {
@@ -33,6 +34,8 @@ Task<Result<>> Workload::set_up(std::vector<std::string> hosts) {
       CO_RETURN_IF_ERROR(co_await clients_.back().session->execute_query(text));
     }
   }
+  CO_RETURN_IF_ERROR(
+      co_await clients_.back().session->execute_query(ColdKeyWorkload::get_schema_statement()));
   if (settings_.batch_fraction > 0) {
     CO_RETURN_IF_ERROR(
         co_await clients_.back().session->execute_query(BatchWorkload::get_schema_statement()));

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "client/connection.h"
+#include "model/consistency_level.h"
+#include "simulation/framework/test_cluster.h"
+
+namespace widecore::simulation {
+
+// Writes each partition of a table of its own once. On the few partitions of Workload,
+// the next write or read repair hides a missing copy within milliseconds; here nothing does.
+// Ownership: core 0 of the client machine.
+class ColdKeyWorkload {
+ public:
+  ColdKeyWorkload(TestCluster& cluster, const Settings& settings)
+      : cluster_(cluster), settings_(settings) {}
+
+  static std::string get_schema_statement();
+
+  // Writes some keys at ALL, which therefore no replica may ever lack. Later ones use QUORUM.
+  Task<bool> write_initial_keys();
+  // From now on, whenever the NodeProgress of a node changes, keys are read and written through
+  // that node, and its own store is checked. The repair after a transition would hide a wrong copy.
+  void start_monitoring();
+  // Starts to write new keys through a random node.
+  void start_writes(int key_count);
+
+  // Reads the store of each replica. All nodes must have recovered, and no transition may run.
+  // Errors: internal: a replica lacks an acknowledged key.
+  Result<> check_all_replicas();
+  // The first violation that monitoring has found.
+  const Result<>& get_verdict() const { return verdict_; }
+
+ private:
+  // Changes at each step of a restart, a reconnection, a rebuild or a transition.
+  struct NodeProgress {
+    bool is_serving = false;
+    uint64_t topology_epoch = 0;
+    bool is_verified = false;
+    size_t lost_span_count = 0;
+    size_t live_node_count = 0;
+    bool operator==(const NodeProgress&) const = default;
+  };
+  struct AcknowledgedKey {
+    int32_t key = 0;
+    Duration time{};
+  };
+
+  NodeProgress get_progress(size_t node) const;
+  Task<> monitor_nodes();
+  Task<> send_requests(size_t node, int read_count, int write_count);
+  Task<> write_new_key(client::Connection& connection);
+  Task<> read_acknowledged_key(client::Connection& connection, size_t node);
+  // Returns the number of rows in the result.
+  Task<Result<size_t>> execute_query(client::Connection& connection, std::string text,
+                                     ConsistencyLevel consistency) const;
+  // These run on a core of `node`. The latter returns the indexes of those initial keys and last
+  // `recent_key_count` keys that the core would serve and lacks.
+  Task<> check_store(size_t node);
+  Task<std::vector<size_t>> list_missing_keys(size_t node, size_t recent_key_count);
+  Result<> report_missing_key(size_t index, const std::set<size_t>& nodes) const;
+
+  TestCluster& cluster_;
+  const Settings& settings_;
+  int32_t next_key_ = 0;
+  std::vector<AcknowledgedKey> acknowledged_keys_;
+  // By topology epoch and index of the key.
+  std::map<std::pair<uint64_t, size_t>, std::set<size_t>> lacking_nodes_;
+  Result<> verdict_;
+};
+
+}  // namespace widecore::simulation

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/result.h"
+
+namespace widecore::simulation {
+
+class FaultInjector;
+class TestCluster;
+struct Settings;
+
+// Keeps one node away for a whole topology change, which suspends it, and waits for its recovery.
+// Independent faults rarely last that long. Cold keys are written throughout.
+// Errors: internal: a node ended without a cause.
+Result<> suspend_node(FaultInjector& faults, TestCluster& cluster, const Settings& settings);
+
+}  // namespace widecore::simulation
