@@ -21,6 +21,11 @@ RunList copy_runs(const RunList& runs, TokenSpan span) {
   return parts;
 }
 
+// The receiver of a whole file stores its unused part too.
+bool is_mostly_used(const RunFile& file) {
+  return 4 * file.size_bytes >= 3 * file.sstable->get_index().data_size;
+}
+
 bool has_files_in_span(const Run& run, TokenSpan span) {
   const std::span<const RunFile> files = run.get_files_from(span.first);
   return !files.empty() && files[0].span.first <= span.last;
@@ -53,16 +58,20 @@ Task<Result<std::optional<FileBatch>>> SpanExport::prepare_batch() {
   co_return std::move(batch);
 }
 
+// The receiver's base run takes only the first run of a batch. So base files that are merged get a
+// batch of their own; beside whole files they would count as a compaction backlog there.
 Run SpanExport::take_whole_files(RunList& inputs, TokenSpan& span) const {
   Run whole_files;
   Run other_files;
   const std::vector<RunFile>& files = inputs.front()->files;
-  for (const RunFile& file : std::span(files).first(std::min(files.size(), kMaxWholeFileCount))) {
-    // The receiver would store the unused part too.
-    const bool is_mostly_used = 4 * file.size_bytes >= 3 * file.sstable->get_index().data_size;
-    (is_mostly_used ? whole_files : other_files).add_file(file);
+  const bool sends_whole_files = is_mostly_used(files.front());
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (index == kMaxWholeFileCount || is_mostly_used(files[index]) != sends_whole_files) {
+      span.last = files[index].span.first - 1;
+      break;
+    }
+    (sends_whole_files ? whole_files : other_files).add_file(files[index]);
   }
-  if (files.size() > kMaxWholeFileCount) span.last = files[kMaxWholeFileCount].span.first - 1;
   inputs.front() = std::make_shared<const Run>(std::move(other_files));
   return whole_files;
 }

@@ -1,3 +1,4 @@
+#include "storage/lsm/span_export.h"
 #include "unit/storage/lsm/lsm_test_support.h"
 
 // The disk reads, memory and disk space that the tree uses.
@@ -54,6 +55,25 @@ TEST_F(LsmCostTest, LookupIsOneReadOfThePartitionAfterALoadAndAfterARestart) {
     ASSERT_OK(restart_tree());
   }
   EXPECT_OK(check_model());
+}
+
+TEST_F(LsmCostTest, ImportedSpansThatCutBaseFilesLeaveNoCompactionBacklog) {
+  load_users();
+  ASSERT_OK(run_task([&] { return tree_->compact_all(); }));
+  run_task([&]() -> Task<> {
+    const TableSnapshot source = tree_->get_snapshot(kTable);
+    TableVersion receiver;
+    RunId last_run_id = 0;
+    constexpr Token kSpanWidth = kMaxToken / 4;
+    for (Token index = -4; index < 4; ++index) {
+      SpanExport span_export(*tree_, *source, {index * kSpanWidth, (index + 1) * kSpanWidth - 1});
+      while (std::optional<FileBatch> batch = (co_await span_export.prepare_batch()).value()) {
+        add_batch_to_version(std::move(*batch), receiver, [&] { return ++last_run_id; });
+      }
+    }
+    EXPECT_GT(receiver.get_size(), source->get_size() * 0.95);
+    EXPECT_EQ(receiver.get_upper_size(), 0);
+  });
 }
 
 TEST_F(LsmCostTest, ContinualAppendsKeepOneReadAndRecycleFiles) {
