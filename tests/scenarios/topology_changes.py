@@ -9,6 +9,7 @@ from scenarios.monitor import fetch_metrics
 from scenarios.node_failures import check_node_failure, list_options
 
 COPY_TIMEOUT_S = 3600
+LOST_DATA_NAME = "lost_data"
 
 
 def start_empty_node(context: Context, node: Node) -> None:
@@ -47,13 +48,18 @@ def decommission_joined_node(context: Context) -> None:
 def replace_node(context: Context) -> None:
     node = context.cluster.nodes[-1]
     node.kill_process()
-    shutil.rmtree(node.data_directory)
+    # All nodes share a filesystem here, which the deletion of gigabytes would stall for seconds.
+    node.data_directory.rename(node.directory / LOST_DATA_NAME)
     start_empty_node(context, node)
+
+
+def remove_lost_data(context: Context) -> None:
+    shutil.rmtree(context.cluster.nodes[-1].directory / LOST_DATA_NAME)
 
 
 SCENARIOS = {
     "join": Scenario(join_node, finish=decommission_joined_node),
     "replacement": Scenario(
-        replace_node, check_targets=check_node_failure, list_bench_options=list_options
+        replace_node, finish=remove_lost_data, check_targets=check_node_failure, list_bench_options=list_options
     ),
 }
