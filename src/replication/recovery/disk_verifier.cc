@@ -24,8 +24,13 @@ void DiskVerifier::start() {
 }
 
 Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
-  CO_ASSIGN_OR_RETURN(const FenceResponse response,
-                      co_await context_.call_node(peer, FenceRequest{}, kFenceTimeout));
+  Result<FenceResponse> outcome = co_await context_.call_node(peer, FenceRequest{}, kFenceTimeout);
+  context_.unreachable_peers.erase(peer);
+  if (!outcome && (outcome.error().code == ErrorCode::connection_failed ||
+                   outcome.error().code == ErrorCode::timeout)) {
+    context_.unreachable_peers.insert(peer);
+  }
+  CO_ASSIGN_OR_RETURN(const FenceResponse response, std::move(outcome));
   TableSpans& peer_losses = context_.peer_losses[peer] = {};
   for (const Loss& loss : response.losses) peer_losses.add_span(loss.table_id, loss.span);
   context_.witness_epoch = std::max(context_.witness_epoch, response.epoch);

@@ -195,6 +195,7 @@ std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_los
 }
 
 Task<Result<>> RangeRebuilder::fence_sources(const std::set<NodeId>& sources) {
+  std::erase_if(context_.unreachable_peers, [&](NodeId id) { return !sources.contains(id); });
   if (sources.empty()) co_return Result<>();
   const NodeId local_id = context_.get_metadata()->get_local_node_id();
   co_await context_.run_on_cores(

@@ -94,6 +94,8 @@ class RecoveryContext {
   TableSpans missed_purge_rounds;
   // What each peer had lost, or not verified, at its last fence.
   std::map<NodeId, TableSpans> peer_losses;
+  // The witnesses or sources that did not answer their last fence.
+  std::set<NodeId> unreachable_peers;
   // The greatest epoch of a witness. Until the local metadata has it, tables may be unknown here.
   cluster::Epoch witness_epoch = 0;
   // Set once a peer has reported its epoch, or the node has found that it has no peers.

@@ -11,6 +11,9 @@ using cluster::TransitionStage;
 
 constexpr Duration kResponseDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
+// Reads of moving ranges are classic during the handover, so its waits start with a short delay,
+// which doubles up to kRetryDelay.
+constexpr Duration kMinPollDelay = 1ms;
 // Reads that were planned with the old placement have expired after this time.
 constexpr Duration kReleasedRangeGuardTime = 10min;
 
@@ -37,6 +40,14 @@ void add_gained_span(RecoveryContext& context, TableId table_id, TokenSpan span)
   ++context.state.gain_count;
 }
 
+std::string describe_broken_links(const RecoveryContext& context) {
+  std::string description;
+  for (const NodeId peer : context.unreachable_peers) {
+    description += fmt::format(", and it cannot reach {}", context.format_node(peer));
+  }
+  return description;
+}
+
 // Losses in other spans do not delay the transition.
 Result<> check_moving_spans_are_complete(const RecoveryContext& context,
                                          std::span<const ReplicatedSpan> parts) {
@@ -44,13 +55,15 @@ Result<> check_moving_spans_are_complete(const RecoveryContext& context,
     return part.is_moving && context.unverified.overlaps_span(part.table_id, part.span);
   };
   if (std::ranges::any_of(parts, is_unverified)) {
-    return make_error(ErrorCode::not_ready, "no other replica has verified its disk");
+    return make_error(ErrorCode::not_ready, "no other replica has verified its disk{}",
+                      describe_broken_links(context));
   }
   const size_t loss_count = std::ranges::count_if(context.state.losses, [&](const Loss& loss) {
     return std::ranges::any_of(find_overlapping_spans(parts, loss), &ReplicatedSpan::is_moving);
   });
   if (loss_count == 0) return {};
-  return make_error(ErrorCode::not_ready, "{} spans are left to copy", loss_count);
+  return make_error(ErrorCode::not_ready, "{} spans are left to copy{}", loss_count,
+                    describe_broken_links(context));
 }
 
 Task<Result<>> pull_span(RepairService& repair, const ReplicatedSpan& part) {
@@ -96,7 +109,13 @@ void TransitionParticipant::start() {
 }
 
 Task<Result<std::monostate>> TransitionParticipant::complete_step(StageRequest request) {
-  CO_RETURN_IF_ERROR(co_await pass_barrier(request.stage_epoch));
+  // The request often arrives before the metadata of its stage.
+  Result<> barrier = co_await pass_barrier(request.stage_epoch);
+  for (Duration delay = kMinPollDelay; !barrier && delay < kRetryDelay; delay *= 2) {
+    co_await sleep_for(delay);
+    barrier = co_await pass_barrier(request.stage_epoch);
+  }
+  CO_RETURN_IF_ERROR(barrier);
   if (request.step == StageStep::barrier) co_return std::monostate();
   if (!find_stage_metadata(request.stage_epoch)) {
     co_return make_error(ErrorCode::conflict, "the stage has ended");
@@ -168,7 +187,8 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
     for (const Result<>& result : co_await context_.run_on_cores([&](const RecoveryCore& core) {
            return run_concurrently(
                std::span(std::as_const(shrinking_parts)),
-               [&core](const ReplicatedSpan& part) { return pull_span(*core.repair, part); });
+               [&core](const ReplicatedSpan& part) { return pull_span(*core.repair, part); },
+               ErrorPolicy::stop);
          })) {
       CO_RETURN_IF_ERROR(result);
     }
@@ -195,12 +215,14 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
     const auto is_delivered = [&](const RecoveryCore& core) -> uint8_t {
       return core.coordinator->get_catch_up().get_cursor(peer) > positions[get_core_id()];
     };
-    while (std::ranges::min(co_await context_.run_on_cores(is_delivered)) == 0) {
+    for (Duration delay = kMinPollDelay;
+         std::ranges::min(co_await context_.run_on_cores(is_delivered)) == 0;
+         delay = std::min(2 * delay, kRetryDelay)) {
       if (!find_stage_metadata(transition.stage_epoch)) {
         co_return make_error(ErrorCode::conflict, "the stage has ended");
       }
       work_->last_error = fmt::format("it holds writes that {} lacks", context_.format_node(peer));
-      co_await sleep_for(kRetryDelay);
+      co_await sleep_for(delay);
     }
   }
   co_return Result<>();
@@ -229,14 +251,17 @@ Task<Result<>> TransitionParticipant::discard_released_ranges() {
   const auto discard_spans = [&](const RecoveryCore& core) -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await core.store->flush_memtables());
     for (const auto& [table_id, spans] : foreign_spans) {
-      for (const TokenSpan span : spans) {
-        // A later transition may be giving the span back.
-        if (core.cluster->get_metadata()->get_topology().placement_epoch != placement_epoch) {
-          co_return Result<>();
-        }
-        if (core.store->get_stored_bytes(table_id, span) == 0) continue;
-        CO_RETURN_IF_ERROR(co_await core.store->discard_span(span, table_id));
+      // A later transition may be giving the spans back.
+      if (core.cluster->get_metadata()->get_topology().placement_epoch != placement_epoch) {
+        co_return Result<>();
       }
+      // Concurrent discards share a flush, and the wait for one compaction step.
+      std::vector<Task<Result<>>> discards;
+      for (const TokenSpan span : spans) {
+        if (core.store->get_stored_bytes(table_id, span) == 0) continue;
+        discards.push_back(core.store->discard_span(span, table_id));
+      }
+      CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(discards)));
     }
     co_return Result<>();
   };

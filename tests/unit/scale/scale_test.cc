@@ -44,11 +44,14 @@ class ScaleTest : public testing::Test {
  protected:
   ScaleTest() {
     simulation_.set_network_options({.min_latency = 500us, .max_latency = 2ms});
-    for (size_t index = 0; index < get_node_count(); ++index) {
-      members_.push_back({&simulation_.add_machine(
-          {.address = make_ipv4_address(10, 1, index / 250, index % 250 + 1)})});
-      if (index < kSeedCount) seeds_.push_back(members_.back().machine->get_name());
-    }
+    while (members_.size() < get_node_count()) add_member();
+  }
+
+  void add_member() {
+    const size_t index = members_.size();
+    members_.push_back({&simulation_.add_machine(
+        {.address = make_ipv4_address(10, 1, index / 250, index % 250 + 1)})});
+    if (index < kSeedCount) seeds_.push_back(members_.back().machine->get_name());
   }
 
   void start_node(size_t index) {
@@ -222,6 +225,11 @@ TEST_F(ScaleTest, FormsServesAndSurvivesTheRestartOfARack) {
   check_quorum_traffic();
   for (size_t index = 0; index < node_count; index += kRackCount) start_node(index);
   ASSERT_TRUE(wait_on_all_nodes("restart of the rack", 1min, sees_serving_count(node_count)));
+  check_quorum_traffic();
+
+  add_member();
+  start_node(node_count);
+  ASSERT_TRUE(wait_on_all_nodes("join", 1min, sees_serving_count(node_count + 1)));
   check_quorum_traffic();
 }
 

@@ -210,6 +210,71 @@ TEST_F(MembershipTest, HandoverNamesTheReplicaThatLacksWrites) {
   for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 2);
 }
 
+constexpr std::pair<size_t, size_t> kLinksOfFourNodes[] = {{0, 1}, {0, 2}, {0, 3},
+                                                           {1, 2}, {1, 3}, {2, 3}};
+
+enum class MovingOperation : uint8_t { decommission, higher_factor, lower_factor };
+
+// The parameters are the operation, and the indexes of two of four nodes that cannot communicate.
+class BrokenLinkTest
+    : public MembershipTest,
+      public testing::WithParamInterface<std::tuple<MovingOperation, std::pair<size_t, size_t>>> {
+ protected:
+  Result<> start_operation() {
+    const MovingOperation operation = std::get<0>(GetParam());
+    if (operation == MovingOperation::decommission) {
+      return start_change(0, cluster::DecommissionNode{get_node_id(3)});
+    }
+    return alter_replication(
+        {.replication_factor = operation == MovingOperation::higher_factor ? 4U : 2U});
+  }
+};
+
+TEST_P(BrokenLinkTest, TransitionNamesTheLinkCanBeCancelledAndResumesAfterHealing) {
+  const auto [first, second] = std::get<1>(GetParam());
+  start_with_data(4);
+  simulation_.partition_machines(*machines_[first], *machines_[second]);
+  write_all_keys(2, first);
+  const auto start_and_expect_stall = [&] {
+    ASSERT_OK(start_operation());
+    simulation_.run_for(40s);
+    EXPECT_THAT(describe_transition(),
+                testing::AllOf(HasSubstr(fmt::format("10.0.0.{}:7000", first + 1)),
+                               HasSubstr(fmt::format("10.0.0.{}:7000", second + 1))));
+  };
+  start_and_expect_stall();
+  ASSERT_OK(
+      execute_change(first, cluster::CancelTransition{get_topology().transition->start_epoch}));
+  read_until_transition_ends(ConsistencyLevel::quorum, 2);
+  EXPECT_EQ(get_topology().count_participants(), 4);
+
+  write_all_keys(3, first);
+  start_and_expect_stall();
+  simulation_.heal_network();
+  read_until_transition_ends(ConsistencyLevel::quorum, 3);
+  EXPECT_THAT(read_errors_, testing::IsEmpty());
+  simulation_.run_for(10s);
+  for (const size_t index : {0, 1, 2}) expect_stored_keys(index, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, BrokenLinkTest,
+                         testing::Combine(testing::Values(MovingOperation::decommission,
+                                                          MovingOperation::higher_factor,
+                                                          MovingOperation::lower_factor),
+                                          testing::ValuesIn(kLinksOfFourNodes)));
+
+TEST_F(MembershipTest, JoinNamesTheSourceThatItCannotReach) {
+  start_with_data(3);
+  const size_t joining = add_node();
+  simulation_.partition_machines(*machines_[joining], *machines_[2]);
+  simulation_.run_for(30s);
+  EXPECT_THAT(describe_transition(),
+              testing::ContainsRegex("10.0.0.4:7000: .* cannot reach 10.0.0.3:7000"));
+  simulation_.heal_network();
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(joining); }, 1min));
+  expect_stored_keys(joining, 1);
+}
+
 TEST_F(MembershipTest, DecommissionProceedsWhileAnotherRackIsDown) {
   for (size_t index = 0; index < 7; ++index)
     locations_.emplace_back("east", std::to_string(index % 3));
