@@ -248,9 +248,16 @@ def replace_node(context: Context) -> None:
 
 
 def overload_nodes(context: Context) -> None:
+    """The pauses let requests accumulate, because the recorder is slower than a node."""
     for node in context.draw_members():
         keys = context.allocate_cold_keys(60_000)
-        context.access_cold_keys("flood-cold", keys, node)
+        with ThreadPoolExecutor() as executor:
+            flood = executor.submit(context.access_cold_keys, "flood-cold", keys, node)
+            while not flood.done():
+                with pause_node(node):
+                    time.sleep(0.5)
+                time.sleep(0.1)
+            flood.result()
 
 
 def interrupt_nodes(context: Context) -> None:

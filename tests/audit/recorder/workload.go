@@ -228,7 +228,9 @@ func (workload *Workload) floodKeys(host string, keys []int64) {
 		clients[index].host = host
 		clients[index].getConnection()
 	}
+	startTime := time.Now().Add(time.Second)
 	runInParallel(keys, len(keys), func(key int64) {
+		time.Sleep(time.Until(startTime))
 		operation := &Operation{Kind: kindPut, Level: levelQuorum, Key: key, Timestamp: workload.drawTimestamp(key)}
 		if clients[key%int64(len(clients))].executeOperation(operation) {
 			workload.history.appendOperation(operation)
