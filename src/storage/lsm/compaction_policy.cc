@@ -12,6 +12,8 @@ namespace {
 constexpr double kStartFillRatio = 0.5;
 constexpr double kMaxRateFillRatio = 0.9;
 constexpr double kRateDoublingCount = 5;
+// At the maximum rate, compaction delays lookups and the commit log's syncs.
+constexpr double kLowPriorityRateFraction = 0.25;
 // Limits write amplification when the resident budget is tiny compared with the data.
 constexpr uint64_t kMaxDataToUpperRatio = 256;
 // While writes dominate, this fraction of the data may be outside the base runs.
@@ -52,12 +54,13 @@ bool has_garbage(const RunFile& file, GarbageRule rule) {
 
 }  // namespace
 
-CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_bytes,
-                                  bool do_writes_dominate, const LsmOptions& options) {
+CompactionBacklog measure_backlog(const TableMap& tables, const ReadShares& read_shares,
+                                  uint64_t resident_bytes, bool do_writes_dominate,
+                                  const LsmOptions& options) {
   CompactionBacklog backlog;
   for (const auto& [table_id, version] : tables) {
     backlog.total_bytes += version->get_size();
-    backlog.upper_bytes += version->get_upper_size();
+    if (!read_shares.is_rarely_read(table_id)) backlog.upper_bytes += version->get_upper_size();
     backlog.max_run_count = std::max(backlog.max_run_count, version->runs.size());
   }
   backlog.fill_ratio = backlog.resident_ratio =
@@ -100,6 +103,13 @@ double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& opti
   const double headroom = std::clamp(
       (kMaxRateFillRatio - backlog.fill_ratio) / (kMaxRateFillRatio - kStartFillRatio), 0.0, 1.0);
   return options.max_compaction_bytes_per_second / std::exp2(headroom * kRateDoublingCount);
+}
+
+double get_low_priority_rate(const CompactionBacklog& backlog, const LsmOptions& options) {
+  const double run_pressure = 2.0 * backlog.max_run_count / get_urgent_run_count(options) - 1;
+  return std::max(
+      std::max(kLowPriorityRateFraction, run_pressure) * options.max_compaction_bytes_per_second,
+      get_rolling_rate(backlog, options));
 }
 
 std::optional<TableId> select_rolling_table(const TableMap& tables,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "storage/lsm/lsm_options.h"
+#include "storage/lsm/read_shares.h"
 #include "storage/lsm/table_version.h"
 
 // The decisions of compaction, as functions without I/O. docs/sstable-format.md describes them.
@@ -11,7 +12,7 @@ namespace widecore::storage {
 
 struct CompactionBacklog {
   uint64_t total_bytes = 0;
-  uint64_t upper_bytes = 0;
+  uint64_t upper_bytes = 0;  // Without rarely read tables.
   size_t max_run_count = 0;  // Of any table.
   // upper_bytes as a fraction of what fits in memory. Above 1, lookups need extra disk reads.
   double resident_ratio = 0;
@@ -21,8 +22,9 @@ struct CompactionBacklog {
 
 // `resident_bytes` can exceed the size of the upper runs, since memory is released in chunks.
 // While writes dominate, the upper runs may be a large part of the data instead.
-CompactionBacklog measure_backlog(const TableMap& tables, uint64_t resident_bytes,
-                                  bool do_writes_dominate, const LsmOptions& options);
+CompactionBacklog measure_backlog(const TableMap& tables, const ReadShares& read_shares,
+                                  uint64_t resident_bytes, bool do_writes_dominate,
+                                  const LsmOptions& options);
 
 // Above 1, compaction does not keep up.
 double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options);
@@ -31,6 +33,8 @@ uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,
                                const LsmOptions& options);
 // Returns the output rate of the rolling compaction, in bytes per second.
 double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& options);
+// The same for work that no lookup waits for. It rises as the work that waits for it accumulates.
+double get_low_priority_rate(const CompactionBacklog& backlog, const LsmOptions& options);
 
 // Returns the table whose upper runs should be merged into its base run now.
 std::optional<TableId> select_rolling_table(const TableMap& tables,

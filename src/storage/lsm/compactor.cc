@@ -9,8 +9,6 @@
 namespace widecore::storage {
 namespace {
 
-// A requested compaction is not urgent, and at the maximum rate it delays the commit log's syncs.
-constexpr double kRequestedRateFraction = 0.25;
 constexpr Duration kRetryDelay = 1s;
 // The core counts as serving requests for this long after a read or a flush.
 constexpr Duration kActivityWindow = 2s;
@@ -50,15 +48,23 @@ Compactor::Compactor(const LsmOptions& options, SSTableContext& context, Version
                                          "Flushes that waited for compaction")) {}
 
 void Compactor::handle_version_change() {
-  resident_set_.select_runs(versions_.get_tables());
+  read_shares_.classify_tables(versions_.get_tables());
+  resident_set_.select_runs(list_rolling_tables());
   update_backlog();
   wake_loop();
   has_progressed_.notify_all();
 }
 
+TableMap Compactor::list_rolling_tables() const {
+  return read_shares_.remove_rarely_read_tables(versions_.get_tables());
+}
+
 void Compactor::update_backlog() {
-  backlog_ = measure_backlog(versions_.get_tables(), context_.resident_budget.used_bytes,
-                             do_writes_dominate(), options_);
+  if (read_shares_.classify_tables(versions_.get_tables())) {
+    resident_set_.select_runs(list_rolling_tables());
+  }
+  backlog_ = measure_backlog(versions_.get_tables(), read_shares_,
+                             context_.resident_budget.used_bytes, do_writes_dominate(), options_);
   set_scheduling_shares(SchedulingClass::compaction,
                         get_compaction_shares(backlog_, has_recent_reads(), options_));
 }
@@ -158,8 +164,8 @@ Task<> Compactor::run_loop() {
       error_count_.increment();
       log_error("compaction failed and will be retried: {}", has_worked.error().message);
       co_await sleep_for(kRetryDelay);
-    } else if (!*has_worked &&
-               (do_writes_dominate() || backlog_.fill_ratio < backlog_.resident_ratio)) {
+    } else if (!*has_worked && (do_writes_dominate() || read_shares_.has_rarely_read_table() ||
+                                backlog_.fill_ratio < backlog_.resident_ratio)) {
       co_await has_work_.wait_for(kWriteDominanceCheckPeriod);
     } else if (!*has_worked && !has_work_.is_set()) {
       is_idle_ = true;
@@ -177,7 +183,10 @@ Task<Result<bool>> Compactor::run_next_step() {
     const TableVersion& version = *versions_.get_snapshot(job->table_id);
     RunList inputs =
         filter_runs(version, [&](RunId run_id) { return job->run_ids.contains(run_id); });
-    if (!job->outcome && should_defer_tier(inputs, version, backlog_, options_)) continue;
+    if (!job->outcome && !read_shares_.is_rarely_read(job->table_id) &&
+        should_defer_tier(inputs, version, backlog_, options_)) {
+      continue;
+    }
     CO_RETURN_IF_ERROR(co_await advance_job(job, std::move(inputs)));
     co_return true;
   }
@@ -185,7 +194,7 @@ Task<Result<bool>> Compactor::run_next_step() {
     CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await resident_set_.load_missing_chunk());
     if (has_loaded) co_return true;
   }
-  auto table_id = select_rolling_table(versions_.get_tables(), backlog_, options_);
+  auto table_id = select_rolling_table(list_rolling_tables(), backlog_, options_);
   if (!table_id) table_id = select_garbage_table(versions_.get_tables());
   if (!table_id) co_return false;
   co_return co_await advance_rolling_merge(*table_id);
@@ -244,10 +253,11 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
   const bool is_base = target_id == versions_.get_snapshot(table_id)->runs.front()->id;
   const SSTableWriterOptions writer_options{
       .expected_size = get_target_file_size(backlog_, options_),
-      .is_resident = !is_base && backlog_.resident_ratio <= 1};
+      .is_resident =
+          !is_base && backlog_.resident_ratio <= 1 && !read_shares_.is_rarely_read(table_id)};
   const auto get_step_rate = [&] {
     if (backlog_.fill_ratio < backlog_.resident_ratio && !do_writes_dominate()) update_backlog();
-    return get_rate(kind);
+    return get_rate(table_id, kind);
   };
   Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, inputs, span);
   CO_ASSIGN_OR_RETURN(
@@ -284,14 +294,13 @@ bool Compactor::has_recent_reads() const {
   return context_.last_foreground_read_time > get_monotonic_time() - kActivityWindow;
 }
 
-double Compactor::get_rate(StepKind kind) const {
+double Compactor::get_rate(TableId table_id, StepKind kind) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
   if (is_run_count_urgent(backlog_.max_run_count, options_) || step_mutex_.has_waiters())
     return kUnlimited;
   const bool has_reads = has_recent_reads();
-  if (requested_job_count_ != 0 && has_reads) {
-    return std::max(kRequestedRateFraction * options_.max_compaction_bytes_per_second,
-                    get_rolling_rate(backlog_, options_));
+  if (has_reads && (requested_job_count_ != 0 || read_shares_.is_rarely_read(table_id))) {
+    return get_low_priority_rate(backlog_, options_);
   }
   if (kind == StepKind::tier || requested_job_count_ != 0) {
     return has_reads ? options_.max_compaction_bytes_per_second : kUnlimited;

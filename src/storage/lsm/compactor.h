@@ -4,6 +4,7 @@
 
 #include "storage/lsm/compaction_policy.h"
 #include "storage/lsm/purger.h"
+#include "storage/lsm/read_shares.h"
 #include "storage/lsm/resident_set.h"
 #include "storage/lsm/version_set.h"
 
@@ -54,12 +55,14 @@ class Compactor {
   // Merges the start of `span` of `inputs` into the first of them. Returns the token after the
   // merged ones, which wraps.
   Task<Result<Token>> merge_span(TableId table_id, RunList inputs, TokenSpan span, StepKind kind);
+  // Returns the tables that use the resident budget and the rolling merge.
+  TableMap list_rolling_tables() const;
   void update_backlog();
   // Tells whether flushes are so fast, and lookups so rare, that extra reads cost less than
   // merging.
   bool do_writes_dominate() const;
   bool has_recent_reads() const;
-  double get_rate(StepKind kind) const;
+  double get_rate(TableId table_id, StepKind kind) const;
   void wake_loop();
   Task<> run_garbage_loop();
   Task<> update_garbage_estimates(bool includes_residual);
@@ -68,6 +71,7 @@ class Compactor {
   SSTableContext& context_;
   VersionSet& versions_;
   ResidentSet& resident_set_;
+  ReadShares read_shares_{context_};
   CompactionBacklog backlog_;
   std::optional<PurgeEnvironment> purge_environment_;
   Semaphore step_mutex_{1};

@@ -16,14 +16,6 @@ constexpr int64_t kMaxFreedBytesPerSecond = 32_MiB;
 
 std::string format_file_name(uint64_t number) { return fmt::format("{:08}.sst", number); }
 
-Task<> truncate_gradually(File& file) {
-  while (file.get_size() != 0) {
-    const uint64_t step_bytes = std::min(file.get_size(), kTruncationStepBytes);
-    if (!co_await file.truncate_to(file.get_size() - step_bytes)) co_return;
-    co_await sleep_for(Duration(1s) * static_cast<int64_t>(step_bytes) / kMaxFreedBytesPerSecond);
-  }
-}
-
 }  // namespace
 
 FilePool::FilePool(std::string directory)
@@ -78,14 +70,21 @@ Task<Result<PooledFile>> FilePool::acquire_file(uint64_t expected_size) {
     has_unsynced_names_ = true;
     created_count_.increment();
   }
-  if (acquired.file.get_size() < expected_size) {
-    if (Result<> allocated = co_await acquired.file.allocate_space(expected_size); !allocated) {
-      release_file(std::move(acquired));
-      if (allocated.error().code == ErrorCode::disk_full) co_await remove_surplus_files(0);
-      co_return std::unexpected(std::move(allocated.error()));
-    }
+  if (Result<> extended = co_await extend_file(acquired.file, expected_size); !extended) {
+    release_file(std::move(acquired));
+    co_return std::unexpected(std::move(extended.error()));
   }
   co_return acquired;
+}
+
+Task<Result<>> FilePool::extend_file(File& file, uint64_t size) {
+  size = align_up(size, kDiskAlignment);
+  if (file.get_size() >= size) co_return {};
+  uncompensated_bytes_ += size - file.get_size();
+  Result<> allocated = co_await file.allocate_space(size);
+  if (!allocated && allocated.error().code == ErrorCode::disk_full)
+    co_await remove_surplus_files(0);
+  co_return allocated;
 }
 
 void FilePool::release_file(PooledFile file) {
@@ -100,7 +99,20 @@ Task<Result<>> FilePool::sync_file_names() {
   co_return result;
 }
 
+Task<> FilePool::truncate_gradually(File& file) {
+  while (file.get_size() != 0) {
+    const uint64_t step_bytes = std::min(file.get_size(), kTruncationStepBytes);
+    if (!co_await file.truncate_to(file.get_size() - step_bytes)) co_return;
+    if (uncompensated_bytes_ >= step_bytes) {
+      uncompensated_bytes_ -= step_bytes;
+    } else {
+      co_await sleep_for(Duration(1s) * static_cast<int64_t>(step_bytes) / kMaxFreedBytesPerSecond);
+    }
+  }
+}
+
 Task<> FilePool::remove_surplus_files(uint64_t max_free_bytes) {
+  uncompensated_bytes_ = 0;
   while (free_bytes_ > max_free_bytes || free_files_.size() > kMaxFreeFileCount) {
     auto [number, file] = take_free_file(free_files_.begin());
     if (max_free_bytes != 0) co_await truncate_gradually(file);

@@ -29,6 +29,8 @@ class FilePool {
 
   // Returns a file of roughly `expected_size` bytes, with arbitrary contents.
   Task<Result<PooledFile>> acquire_file(uint64_t expected_size);
+  // Allocates an acquired file up to `size`, unless it is larger.
+  Task<Result<>> extend_file(File& file, uint64_t size);
   // No manifest on disk may refer to `file`.
   void release_file(PooledFile file);
   // Makes the names of all acquired files durable. Calls must not overlap.
@@ -40,11 +42,14 @@ class FilePool {
   uint64_t get_free_bytes() const { return free_bytes_; }
 
  private:
+  Task<> truncate_gradually(File& file);
   PooledFile take_free_file(const std::deque<PooledFile>::iterator& file);
 
   const std::string directory_;
   std::deque<PooledFile> free_files_;
   uint64_t free_bytes_ = 0;
+  // Allocated during the current removal. As much is freed without pacing, so that it keeps up.
+  uint64_t uncompensated_bytes_ = 0;
   uint64_t next_number_ = 1;
   // Initially true, since a killed process may have left names that are not durable.
   bool has_unsynced_names_ = true;

@@ -276,6 +276,8 @@ Task<Result<>> SSTableWriter::write_buffered() {
                         co_await context_.file_pool.acquire_file(options_.expected_size));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_writes());
+  CO_RETURN_IF_ERROR(
+      co_await context_.file_pool.extend_file(output_->pooled.file, options_.expected_size));
   output_->chunks.swap(full_chunks_);
   uint64_t offset = written_chunk_count_ * kChunkSize;
   for (const AlignedBuffer& chunk : output_->chunks) {

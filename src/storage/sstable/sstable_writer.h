@@ -29,6 +29,10 @@ class SSTableWriter {
   // Adds a whole encoded partition, without yielding.
   void add_partition(const PartitionKey& key, Bytes partition);
 
+  // Announces about `size` further bytes, so that a large partition gets a file of its size.
+  void reserve_space(uint64_t size) {
+    options_.expected_size = std::max(options_.expected_size, size_ + size);
+  }
   // Add a partition as blocks of ascending, disjoint ranges. The arguments are copied.
   void begin_partition(const PartitionKey& key, const PartitionHeader& header);
   void add_block(Bytes entries, PositionRange range);

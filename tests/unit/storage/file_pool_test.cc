@@ -28,5 +28,21 @@ TEST(FilePoolTest, FreesSpaceGraduallyUnlessTheDiskIsFull) {
   });
 }
 
+TEST(FilePoolTest, RemovalKeepsUpWithAllocation) {
+  run_in_simulation([]() -> Task<> {
+    CO_ASSERT_OK(co_await create_directories("/data"));
+    FilePool pool("/data");
+    PooledFile growing = (co_await pool.acquire_file(4_MiB)).value();
+    pool.release_file((co_await pool.acquire_file(64_MiB)).value());
+    const uint64_t initial_bytes = co_await get_available_bytes();
+    WaitGroup removal;
+    removal.spawn(pool.remove_surplus_files(1_MiB));
+    CO_ASSERT_OK(co_await pool.extend_file(growing.file, 52_MiB));
+    co_await sleep_for(200ms);
+    EXPECT_GE(co_await get_available_bytes(), initial_bytes);
+    co_await removal.wait();
+  });
+}
+
 }  // namespace
 }  // namespace widecore::storage

@@ -114,6 +114,34 @@ TEST_F(LsmCostTest, BurstWithoutReadsIsRewrittenLessAndMergedAfterwards) {
   EXPECT_OK(check_model());
 }
 
+TEST_F(LsmCostTest, LoadOfARarelyReadTableIsRewrittenLessAndMergedOnceItIsRead) {
+  constexpr TableId kLoadedTable = kTable + 1;
+  load_users();
+  ASSERT_OK(run_task([&] { return tree_->compact_all(); }));
+  ASSERT_OK(flush(make_user_batch(kUserCount, 1, 20)));
+  const double written_bytes = get_metric("widecore_compaction_written_bytes_total");
+  PartitionMap batch;
+  for (int row = 0; row < 40; ++row) {
+    for (const auto& [key, partition] : make_user_batch(kUserCount * 3 / 4, 1, row)) {
+      batch[{kLoadedTable, key.token, key.bytes}] = partition;
+    }
+    ASSERT_OK(flush(batch));
+    EXPECT_EQ(measure_lookups(0, 100).read_count, 1);
+    simulation_.run_for(100ms);
+  }
+  EXPECT_LT(get_metric("widecore_compaction_written_bytes_total") - written_bytes,
+            1.5 * tree_->get_snapshot(kLoadedTable)->get_size());
+  EXPECT_GT(tree_->get_snapshot(kLoadedTable)->get_upper_size(), options_.resident_budget_bytes);
+
+  for (const auto& [key, partition] : batch) {
+    ASSERT_OK(run_task([&] { return read_whole_partition(*tree_, key); }));
+    measure_lookups(0, 1);
+    simulation_.run_for(1ms);
+  }
+  EXPECT_LT(tree_->get_snapshot(kLoadedTable)->get_upper_size(), options_.resident_budget_bytes);
+  EXPECT_OK(check_model());
+}
+
 TEST_F(LsmCostTest, FullCompactionNeedsLittleTemporarySpace) {
   options_.resident_budget_bytes = 64_MiB;
   ASSERT_OK(restart_tree());
