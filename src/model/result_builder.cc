@@ -155,13 +155,17 @@ void ResultBuilder::read_backward(Bytes block, Bytes start) {
   merge_entries({&block, 1}, {.range = {start, get_boundary()}}, selected);
   std::vector<EntryCursor> entries;
   for (EntryCursor entry(selected); entry.is_valid(); entry.advance()) entries.push_back(entry);
+  Tombstone gap_tombstone;
   for (const EntryCursor& entry : std::views::reverse(entries)) {
     const Bytes position = entry.get_position();
+    const Tombstone following_tombstone = std::exchange(gap_tombstone, entry.get_range_tombstone());
     // A marker at an end of the clipped block may only result from the clipping.
     if (position == start || position == get_boundary()) continue;
     reversed_size_ += entry.get_bytes().size();
     result_.live_row_count += entry.is_row() && entry.get_row().is_live(now_);
     if (result_.live_row_count < slice_.row_limit && reversed_size_ < byte_limit_) continue;
+    // The result would not include the upper end of a deleted range, and could be empty.
+    if (!entry.is_row() && !following_tombstone) continue;
     const Bytes stop = entry.is_row() ? get_row_prefix(position) : position;
     merge_entries({&block, 1}, {.range = {stop, get_boundary()}}, reversed_blocks_.emplace_back());
     set_boundary(stop);

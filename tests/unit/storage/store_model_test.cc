@@ -103,7 +103,9 @@ class StoreModelTest : public StoreFixture,
       EXPECT_TRUE(matches_reference(partition.reference, command.slice, command.now, result))
           << "key " << partition.key_bytes;
       EXPECT_TRUE(!result.has_more || result.live_row_count == command.slice.row_limit ||
-                  result.partition.size() * 2 >= command.byte_limit);
+                  result.partition.size() * 2 >= command.byte_limit)
+          << "size " << result.partition.size() << ", byte_limit " << command.byte_limit
+          << ", is_reversed " << command.slice.is_reversed;
       co_await sleep_for(random_.draw_below(1000) * 1us);
     }
   }
