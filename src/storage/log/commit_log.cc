@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "runtime/cross_core.h"
 #include "runtime/process.h"
 
 namespace widecore::storage {
@@ -15,6 +16,7 @@ constexpr Duration kSegmentRetryDelay = 500ms;
 constexpr Duration kRepackDelay = 5s;
 // During a backlog, segments are repacked in time to be recycled.
 constexpr Duration kRepackInterval = 100ms;
+constexpr int64_t kMaxFreedBytesPerSecond = 4_MiB;
 
 // The last write of a process may have failed and still be readable. After a failed sync, a later
 // successful one does not make it durable; writing the same bytes again does.
@@ -110,6 +112,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   set_flushed_sequence(std::max(flushed_sequence_, flushed_sequence));
   if (segments_.empty() && spare_segments_.empty()) co_await add_spare_segment();
   spawn(SchedulingClass::flush, maintain_spare_segments());
+  spawn(SchedulingClass::flush, remove_obsolete_segments());
   spawn(SchedulingClass::catch_up, repack_retained_segments());
   co_return {};
 }
@@ -327,16 +330,35 @@ Task<> CommitLog::add_spare_segment() {
 
 Task<> CommitLog::maintain_spare_segments() {
   while (true) {
-    if (!obsolete_segments_.empty()) {
-      const LogSegment segment = std::move(obsolete_segments_.back());
+    while (!spare_segments_.empty()) co_await spares_changed_.wait();
+    if (!obsolete_segments_.empty() &&
+        obsolete_segments_.back().file.get_size() == options_.segment_bytes) {
+      LogSegment segment = std::move(obsolete_segments_.back());
       obsolete_segments_.pop_back();
-      const Result<> removed = co_await remove_log_segment(options_.directory, segment);
-      if (!removed) log_warning("cannot remove a log segment: {}", removed.error().message);
-    } else if (spare_segments_.empty()) {
-      co_await add_spare_segment();
-      if (spare_error_) co_await sleep_for(kSegmentRetryDelay);
-    } else {
-      co_await spares_changed_.wait();
+      retire_segment(std::move(segment));
+      continue;
+    }
+    co_await add_spare_segment();
+    if (spare_error_) co_await sleep_for(kSegmentRetryDelay);
+  }
+}
+
+// A replay releases gigabytes. A filesystem may discard freed blocks at once, which delays the
+// other requests of the disk, so they are freed slowly unless space is short.
+Task<> CommitLog::remove_obsolete_segments() {
+  while (true) {
+    while (obsolete_segments_.empty()) co_await spares_changed_.wait();
+    LogSegment segment = std::move(obsolete_segments_.front());
+    obsolete_segments_.pop_front();
+    const uint64_t size_bytes = segment.file.get_size();
+    const Result<> removed = co_await remove_log_segment(options_.directory, segment);
+    if (!removed) log_warning("cannot remove a log segment: {}", removed.error().message);
+    segment.file = {};
+    if (obsolete_segments_.empty()) continue;
+    const Result<DiskSpace> space = co_await get_disk_space(options_.directory);
+    if (space && space->available_bytes / get_core_count() >
+                     obsolete_segments_.size() * options_.segment_bytes) {
+      co_await sleep_for(Duration(1s) * static_cast<int64_t>(size_bytes) / kMaxFreedBytesPerSecond);
     }
   }
 }

@@ -118,6 +118,7 @@ class CommitLog {
   Task<> switch_segment(LogSequence first_sequence);
   Task<> add_spare_segment();
   Task<> maintain_spare_segments();
+  Task<> remove_obsolete_segments();
   Task<> repack_retained_segments();
   Task<Result<>> repack_segment(size_t index);
 
@@ -140,7 +141,7 @@ class CommitLog {
   std::deque<LogSegment> segments_;
   uint64_t append_offset_ = 0;
   std::deque<LogSegment> spare_segments_;
-  std::vector<LogSegment> obsolete_segments_;
+  std::deque<LogSegment> obsolete_segments_;
   ConditionVariable spares_changed_;
   std::optional<Error> spare_error_;
 

@@ -371,6 +371,21 @@ TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
   EXPECT_EQ(cursor.get_missing_record_count(), 0);
 }
 
+TEST_F(CommitLogTest, RemovesAReleasedBacklogGradually) {
+  options_.retains_log_at_open = true;
+  ASSERT_OK(reopen_store());
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK(write_partition(make_key("key"), encode_row(0, 0, 60_KiB)));
+  }
+  ASSERT_OK(flush_memtables());
+  const size_t file_count = disk_.list_files("/data/log").size();
+  run_task([&] { store_->set_log_retention(kRetainNothing); });
+  simulation_.run_for(500ms);
+  EXPECT_GT(disk_.list_files("/data/log").size(), file_count / 2);
+  simulation_.run_for(5s);
+  EXPECT_LT(disk_.list_files("/data/log").size(), file_count / 2);
+}
+
 TEST_F(CommitLogTest, RecyclesSegmentsDuringALongBacklog) {
   options_.retains_log_at_open = true;
   ASSERT_OK(reopen_store());
