@@ -112,9 +112,12 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
   if (header.opcode == protocol::Opcode::error) {
     request->complete(std::unexpected(protocol::decode_error(parts.message)));
   } else {
-    const bool is_partition_hot =
-        !parts.custom_payload.empty() &&
-        protocol::find_custom_payload_value(parts.custom_payload, protocol::kHotKeyPayloadKey);
+    const auto has_hint = [&](std::string_view key) {
+      return !parts.custom_payload.empty() &&
+             protocol::find_custom_payload_value(parts.custom_payload, key);
+    };
+    if (has_hint(protocol::kBehindPayloadKey)) health_.record_behind_hint(get_cached_time());
+    const bool is_partition_hot = has_hint(protocol::kHotKeyPayloadKey);
     request->complete(Response{header.opcode, ByteBuffer(parts.message), is_partition_hot});
   }
   return {};

@@ -16,6 +16,8 @@ class ConnectionHealth {
   void record_refusal(MonotonicTime now) {
     avoidance_end_ = refusal_end_ = now + kAvoidanceDuration;
   }
+  // The node is catching up, and would only forward reads.
+  void record_behind_hint(MonotonicTime now) { avoidance_end_ = now + kAvoidanceDuration; }
   bool has_refused(MonotonicTime now) const { return now < refusal_end_; }
 
   // A single pause of the node or the client does not move its load to the other replicas. After

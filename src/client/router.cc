@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
+#include "model/replica_order.h"
+
 namespace widecore::client {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kRefreshInterval = 60s;
 constexpr size_t kMaxRouteSize = 3;
-// This bit of a token is independent of its core and of its preferred replica.
-constexpr Token kRouteDirectionMask = Token{1} << 32;
 
 constexpr Duration kSpreadDuration = 2s;
 constexpr size_t kMaxHotKeyCount = 16;
@@ -183,8 +183,7 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
       index = destination % replicas.size();
       core_offset = destination / replicas.size();
     }
-    // Half of the keys pass the replicas backwards, so that two share the load of one that fails.
-    const size_t step = (token & kRouteDirectionMask) == 0 ? 1 : replicas.size() - 1;
+    const size_t step = get_replica_index_step(token, replicas.size());
     for (size_t count = 0; count < replicas.size() && route.size() < kMaxRouteSize; ++count) {
       add_node(replicas[index]);
       index += step;

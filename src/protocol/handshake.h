@@ -15,6 +15,8 @@ constexpr std::string_view kPartitionerName = "org.apache.cassandra.dht.Murmur3P
 
 // The custom payload key of a result whose partition should be read from any core of any replica.
 constexpr std::string_view kHotKeyPayloadKey = "widecore.hot";
+// The key of another result from a core that is catching up. Requests should go to other replicas.
+constexpr std::string_view kBehindPayloadKey = "widecore.behind";
 
 struct ShardingInfo {
   uint32_t shard = 0;  // The core that serves this connection.
@@ -32,7 +34,7 @@ struct SupportedOptions {
 struct StartupOptions {
   bool uses_lz4 = false;
   bool accepts_rate_limit_error = false;
-  bool accepts_hot_key_hint = false;  // See kHotKeyPayloadKey.
+  bool accepts_hot_key_hint = false;  // See kHotKeyPayloadKey and kBehindPayloadKey.
   std::string driver_name;
 };
 

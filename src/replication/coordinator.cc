@@ -30,7 +30,8 @@ Task<Result<ReadResult>> relay_read(CoordinatorContext& context, const ReplicaMa
   const bool is_replica = context.directory.is_local_node_replica(replica_map, token);
   return run_on_core(core, [=, &owner = *context.contexts_by_core[core], &replica_map, &command] {
     if (!is_replica) return forward_read(owner, replica_map, command, options);
-    return owner.is_behind() && can_forward_read(owner, replica_map, token, options.consistency)
+    return owner.may_be_stale() &&
+                   should_forward_read(owner, replica_map, token, options.consistency)
                ? read_from_other_replicas(owner, replica_map, command, options)
                : coordinate_read(owner, replica_map, command, options);
   });
@@ -98,7 +99,7 @@ Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
   const bool is_replica = components_->count_route(replica_map, command.key.token);
   CoordinatorContext& context = components_->context;
-  if (is_replica && !context.is_behind() &&
+  if (is_replica && !context.may_be_stale() &&
       context.directory.get_local_owning_core(command.key.token) == components_->core_id)
       [[likely]] {
     return coordinate_read(context, replica_map, command, options);
@@ -123,6 +124,8 @@ std::vector<PartitionRate> Coordinator::list_top_partitions() const {
 bool Coordinator::is_hot_key(const PartitionKey& key) const {
   return components_->context.hot_keys.is_hot(key);
 }
+
+bool Coordinator::is_behind() const { return components_->context.is_behind(); }
 
 bool Coordinator::try_reject_request(const PartitionKey& key, bool is_write) {
   return components_->context.hot_keys.try_reject_request(key, is_write);

@@ -67,6 +67,8 @@ class Coordinator {
   // The partitions that this core has recently received most often, in descending order.
   std::vector<PartitionRate> list_top_partitions() const;
   bool is_hot_key(const PartitionKey& key) const;
+  // Whether this core is catching up, so that other replicas serve its reads better.
+  bool is_behind() const;
   // See HotKeyMonitor::try_reject_request().
   bool try_reject_request(const PartitionKey& key, bool is_write);
   void set_overload_probe(HotKeyMonitor::OverloadProbe is_overloaded);

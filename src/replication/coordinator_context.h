@@ -6,6 +6,7 @@
 #include "replication/local_replica.h"
 #include "replication/log_lag_detector.h"
 #include "replication/read_batcher.h"
+#include "replication/read_repair_budget.h"
 #include "replication/replica_directory.h"
 #include "replication/write_throttle.h"
 
@@ -42,6 +43,10 @@ struct CoordinatorContext {
   bool is_behind() const { return get_cached_time() < behind_until; }
   // Call while there are signs that this core has missed writes.
   void mark_behind() { behind_until = get_cached_time() + 2s; }
+  // From the loss of all peers until their first replayed writes have had time to arrive.
+  bool is_rejoining() const { return get_cached_time() < rejoining_until; }
+  void mark_isolated() { rejoining_until = get_cached_time() + 2s; }
+  bool may_be_stale() const { return is_behind() || is_rejoining(); }
 
   uint64_t get_purge_epoch(const PartitionKey& key) const {
     return local_replica.get_purge_hooks().get_purge_epoch(key.table_id, key.token);
@@ -61,10 +66,12 @@ struct CoordinatorContext {
   HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
   ReadCoalescer read_coalescer;
   Semaphore background_read_repair_slots{64};
+  ReadRepairBudget read_repair_budget;
   ReadBatcher read_batcher{*this};
   std::vector<CoordinatorContext*> contexts_by_core;
   // Until then this core lacks many writes, so other replicas coordinate its clients' reads.
   MonotonicTime behind_until;
+  MonotonicTime rejoining_until;
   LogLagDetector log_lag;
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
   uint64_t fence_count = 0;

@@ -1,5 +1,6 @@
 #include "replication/forwarding.h"
 
+#include "model/replica_order.h"
 #include "replication/partition_requests.h"
 #include "replication/read_round.h"
 
@@ -106,18 +107,22 @@ Task<> serve_request(CoordinatorContext& context, rpc::Responder responder, Byte
   responder.send_response([&](ByteBuffer& output) { output.append(*response); });
 }
 
-// Returns a plan in which one answer suffices, from any replica that counts in `plan`. The key's
-// preferred replica is asked first, as a token-aware client would.
+// Returns a plan in which one answer suffices, from any replica that counts in `plan`. They are
+// asked in the order that the widecore client uses.
 ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPlan& plan,
                                  Token token) {
   ReplicaPlan targets;
   targets.quorum.add_group(1);
-  const size_t first = get_preferred_replica_index(token, plan.replicas.size());
-  for (size_t offset = 0; offset < plan.replicas.size(); ++offset) {
-    PlannedReplica target = plan.replicas[(first + offset) % plan.replicas.size()];
+  // A node that is only gaining the range, as this one may be, does not coordinate yet.
+  const std::span<const NodeId> nodes = replica_map.get_replicas(token);
+  const size_t first = get_preferred_replica_index(token, nodes.size());
+  const size_t step = get_replica_index_step(token, nodes.size());
+  for (size_t rank = 0; rank < nodes.size(); ++rank) {
+    const NodeId node = nodes[(first + rank * step) % nodes.size()];
+    const auto planned = std::ranges::find(plan.replicas, node, &PlannedReplica::node);
+    if (planned == plan.replicas.end()) continue;
+    PlannedReplica target = *planned;
     if (target.group == Quorum::kNoGroup || target.replica->is_local()) continue;
-    // A node that is only gaining the range, as this one may be, does not coordinate yet.
-    if (std::ranges::count(replica_map.get_replicas(token), target.node) == 0) continue;
     target.group = 0;
     target.is_preferred = targets.quorum.add_member(0, target.is_live);
     targets.replicas.push_back(target);
@@ -196,17 +201,25 @@ Task<Result<>> forward_write(CoordinatorContext& context, const ReplicaMap& repl
   co_return {};
 }
 
-bool can_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map, Token token,
-                      ConsistencyLevel consistency) {
+bool should_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map, Token token,
+                         ConsistencyLevel consistency) {
   ReplicaPlan plan;
   if (!context.directory.plan_request(replica_map, token, consistency, Operation::read, plan))
     return false;
-  const auto is_usable = [](const PlannedReplica& target) {
-    return target.is_live && !target.is_far_behind && target.replica->peer->is_connected();
-  };
+  if (plan.quorum.get_group_count() != 1) return false;
   const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
-  return plan.quorum.get_group_count() == 1 &&
-         std::ranges::count_if(targets.replicas, is_usable) >= plan.quorum.get_missing_count(0);
+  int connected_count = 0;
+  bool has_current_replica = false;
+  for (const PlannedReplica& target : targets.replicas) {
+    if (!target.is_live || !target.replica->peer->is_connected()) continue;
+    ++connected_count;
+    has_current_replica |= !target.is_far_behind;
+  }
+  const int required_count = plan.quorum.get_missing_count(0);
+  // The peers lack the last writes that an isolated node accepted, so they seem far behind. A read
+  // that needs no peer must not wait for one, because the isolation may still last.
+  if (context.is_rejoining() && required_count > 1) return connected_count >= required_count - 1;
+  return context.is_behind() && has_current_replica && connected_count >= required_count;
 }
 
 Task<Result<ReadResult>> forward_read(CoordinatorContext& context, const ReplicaMap& replica_map,

@@ -11,6 +11,7 @@ namespace {
 
 // For the reads that precede a repair, whose latency says nothing about ordinary reads.
 constexpr RoundSettings kRepairReadSettings{.verb = kReadVerb, .fixed_hedge_delay = 2ms};
+constexpr Duration kSpareReplicaTimeout = 100ms;
 // Fits the smallest commit log segment.
 constexpr size_t kRepairPartBytes = 16_KiB;
 
@@ -130,25 +131,68 @@ Task<Result<>> MismatchResolver::repair_result(ReadResult& reconciled,
   const ByteBuffer required = get_required_data(reconciled.partition);
   const Differences differences = co_await compute_differences(required, results);
   if (std::ranges::all_of(differences, &ByteBuffer::empty)) co_return {};
-  if (reconciled.has_more || !has_whole_partition(command_.slice, list_versions(results))) {
+  const bool is_partial =
+      reconciled.has_more || !has_whole_partition(command_.slice, list_versions(results));
+  if (is_partial) {
     // Most mismatches are writes in flight, which need no repair once they are synced.
-    ReadRequest request{.command = command_, .mode = ReadMode::after_sync};
-    request.command.slice = slice;
-    CO_ASSIGN_OR_RETURN(const ReplicaResults later_results,
-                        co_await read_replicas(request, kRepairReadSettings));
-    bool is_stored = true;
-    for (size_t index = 0; index < results.size() && is_stored; ++index) {
-      is_stored =
-          !later_results[index] || (results[index] && differences[index].empty()) ||
-          compute_repair(results[index] ? differences[index] : required, *later_results[index])
-              .empty();
-      co_await yield_if_needed();
-    }
+    CO_ASSIGN_OR_RETURN(const bool is_stored,
+                        co_await check_result_is_stored(slice, required, results, differences));
     if (is_stored) co_return {};
+  }
+  if (context_.read_repair_budget.is_exhausted(get_cached_time())) {
+    if (co_await check_other_replicas(slice, required, results, differences)) co_return {};
+  }
+  context_.read_repair_budget.record_start(get_cached_time());
+  if (is_partial) {
     CO_ASSIGN_OR_RETURN(const bool is_repaired, co_await repair_whole_partition(reconciled));
     if (is_repaired) co_return {};
   }
   co_return co_await repair_replicas(required, results, differences);
+}
+
+Task<Result<bool>> MismatchResolver::check_result_is_stored(Slice slice, Bytes required,
+                                                            const ReplicaResults& results,
+                                                            const Differences& differences) {
+  ReadRequest request{.command = command_, .mode = ReadMode::after_sync};
+  request.command.slice = slice;
+  CO_ASSIGN_OR_RETURN(const ReplicaResults later_results,
+                      co_await read_replicas(request, kRepairReadSettings));
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!later_results[index] || (results[index] && differences[index].empty())) continue;
+    if (!compute_repair(results[index] ? differences[index] : required, *later_results[index])
+             .empty()) {
+      co_return false;
+    }
+    co_await yield_if_needed();
+  }
+  co_return true;
+}
+
+// Every later read at the same level meets one of these replicas, and catch-up or a scheduled
+// repair completes the stale one.
+Task<bool> MismatchResolver::check_other_replicas(Slice slice, Bytes required,
+                                                  const ReplicaResults& results,
+                                                  const Differences& differences) {
+  const size_t stalest_index =
+      std::ranges::max_element(differences, {}, &ByteBuffer::size) - differences.begin();
+  if (plan_.quorum.get_group_count() != 1) co_return false;
+  ReplicaPlan others{.replicas = plan_.replicas};
+  others.quorum.add_group(plan_.quorum.get_missing_count(0));
+  for (size_t index = 0; index < others.replicas.size(); ++index) {
+    PlannedReplica& target = others.replicas[index];
+    if (index == stalest_index || !target.is_live) target.group = Quorum::kNoGroup;
+    others.quorum.add_member(target.group, target.is_live);
+    target.is_preferred = results[index].has_value();
+  }
+  if (!others.quorum.is_available()) co_return false;
+  // The repair must still succeed if a replica that was not read is unresponsive.
+  const MonotonicTime now = get_cached_time();
+  RequestOptions options = options_;
+  options.deadline = now + std::min(kSpareReplicaTimeout, (options_.deadline - now) / 4);
+  MismatchResolver resolver(context_, others, command_, options, start_);
+  const Result<bool> is_stored =
+      co_await resolver.check_result_is_stored(slice, required, results, differences);
+  co_return is_stored.value_or(false);
 }
 
 Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconciled) {
@@ -210,6 +254,7 @@ Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaRe
     merge_partitions(missing_parts, difference);
     required = difference;
   }
+  context_.read_repair_budget.record_bytes(required.size(), get_cached_time());
   Result<> written;
   if (required.size() <= get_atomic_repair_limit(context_.store)) {
     written = co_await write_repair(repair_plan, {&required, 1});

@@ -52,6 +52,14 @@ class MismatchResolver {
                                      ReadStart start, Attempt attempt, Semaphore::Permit permit);
   // `results` answer `slice`. It may replace `reconciled` with a newer result.
   Task<Result<>> repair_result(ReadResult& reconciled, const ReplicaResults& results, Slice slice);
+  // Reads `slice` again, after a sync. Returns whether the level's number of replicas have
+  // `required`.
+  Task<Result<bool>> check_result_is_stored(Slice slice, Bytes required,
+                                            const ReplicaResults& results,
+                                            const Differences& differences);
+  // The same without the replica that lacks the most. Returns false if too few others answer.
+  Task<bool> check_other_replicas(Slice slice, Bytes required, const ReplicaResults& results,
+                                  const Differences& differences);
   // Returns false if the partition is too large.
   Task<Result<bool>> repair_whole_partition(ReadResult& reconciled);
   // Without what may be purged.

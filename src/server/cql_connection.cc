@@ -338,7 +338,8 @@ void CqlConnection::send_result(int16_t stream, const cql::Response& response) {
   const size_t size = response.body.size();
   average_response_size_ = (average_response_size_ * 7 + size) / 8;
   const bool has_warnings = !response.warnings.empty();
-  const bool has_hint = response.is_partition_hot && startup_options_.accepts_hot_key_hint;
+  const bool has_hint = (response.is_partition_hot || response.is_replica_behind) &&
+                        startup_options_.accepts_hot_key_hint;
   const bool is_compressed = startup_options_.uses_lz4 && !has_warnings && !has_hint &&
                              size >= kMinCompressedSize && size <= kMaxCompressedSize;
   ByteBuffer& output = socket_.get_output();
@@ -347,7 +348,11 @@ void CqlConnection::send_result(int16_t stream, const cql::Response& response) {
       (has_warnings ? protocol::kWarningFlag : 0) | (has_hint ? protocol::kCustomPayloadFlag : 0) |
           (is_compressed ? protocol::kCompressedFlag : 0));
   if (has_warnings) protocol::append_string_list(output, response.warnings);
-  if (has_hint) protocol::append_custom_payload(output, protocol::kHotKeyPayloadKey, "");
+  if (has_hint) {
+    protocol::append_custom_payload(
+        output,
+        response.is_partition_hot ? protocol::kHotKeyPayloadKey : protocol::kBehindPayloadKey, "");
+  }
   if (is_compressed) {
     protocol::compress_body(response.body, output);
   } else {

@@ -114,6 +114,11 @@ def check_rolling_restart(recording: Recording) -> list[Check]:
 
 def cut_off_node(context: Context) -> None:
     nodes = context.cluster.nodes
+
+    def is_serving_reads() -> bool:
+        time.sleep(1)
+        return not fetch_metrics(nodes[-1])["catch_up_is_behind"]
+
     start = fetch_metrics(nodes[0])
     with block_links(list_links_between(nodes[-1:], nodes)):
         time.sleep(context.options.outage_s)
@@ -130,6 +135,11 @@ def cut_off_node(context: Context) -> None:
         wait_for_catch_up(context, timeout_s=60 + context.options.outage_s / 4)
     except AssertionError:
         context.notes["catch_up_s"] = math.inf  # The report then shows why.
+        return
+    # The event includes the compaction after the replay, and the node's first reads.
+    with context.measure_duration("compaction_s"):
+        wait_until(is_serving_reads, "the node serves reads again", CATCH_UP_TIMEOUT_S)
+    time.sleep(context.options.control_s)
 
 
 def compare_replicas(context: Context) -> None:

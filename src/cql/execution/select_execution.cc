@@ -316,6 +316,7 @@ Task<Result<>> execute_select(ExecutionServices& services, StatementPointer stat
     const Result<ReadResult> result = co_await execution.read_single_partition();
     if (!result) co_return std::unexpected(result.error());
     response.is_partition_hot = execution.is_partition_hot();
+    response.is_replica_behind = services.coordinator.is_behind();
     CO_RETURN_IF_ERROR(execution.get_page().consume_result(*result));
     if (execution.get_page().needs_partition_rows()) {
       CO_RETURN_IF_ERROR(co_await execution.continue_partition());

@@ -13,6 +13,7 @@ constexpr Duration kTickInterval = 250ms;
 constexpr Duration kCheckpointInterval = 2s;
 // Longer than a write waits for its replicas.
 constexpr uint64_t kWriteExpiryTickCount = 15s / kTickInterval;
+constexpr uint64_t kMinIsolationTickCount = 1s / kTickInterval;
 constexpr Duration kMetadataPollInterval = 10ms;
 constexpr Duration kRecoveryRetryDelay = 1s;
 constexpr Duration kRepairRetryDelay = 5s;
@@ -39,6 +40,9 @@ CatchUpService::CatchUpService(CoordinatorContext& context)
   register_metric_function(
       "widecore_catch_up_peers_needing_repair", "Peers for which writes were dropped.",
       [this] { return static_cast<double>(deliveries_.get_repair_marks().size()); });
+  register_metric_function("widecore_catch_up_is_behind",
+                           "1 while this core leaves its reads to other replicas.",
+                           [this] { return context_.is_behind() ? 1.0 : 0.0; });
   spawn(SchedulingClass::catch_up, run_service());
 }
 
@@ -265,15 +269,20 @@ void CatchUpService::start_peer_tasks() {
   for (const NodeId peer : pending.list_peers()) {
     if (context_.cluster.is_node_up(peer)) max_lag = std::max(max_lag, get_lag(peer));
   }
-  for (const NodeId peer : pending.list_peers()) {
+  const std::vector<NodeId> peers = pending.list_peers();
+  bool is_isolated = peers.size() > 1;
+  for (const NodeId peer : peers) {
     const bool is_up = context_.cluster.is_node_up(peer);
-    track_outage(peer, pending.count_tick(peer, is_up));
+    const uint64_t absent_tick_count = pending.count_tick(peer, is_up);
+    track_outage(peer, absent_tick_count);
+    is_isolated &= absent_tick_count >= kMinIsolationTickCount;
     const bool is_behind = get_cursor(peer) < previous_tick_sequence_;
     const bool is_far_behind =
         is_behind && 2 * get_lag(peer) >= max_lag && pending.has_large_backlog(peer);
     context_.directory.set_node_lag(peer, {is_behind, is_far_behind});
     if (is_up) start_replay(peer);
   }
+  if (is_isolated) context_.mark_isolated();
   previous_tick_sequence_ = deliveries_.get_default_cursor();
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
     // A repair would copy the backlog as whole partitions, to all replicas.

@@ -2,15 +2,20 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
+
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "storage/log/log_cursor.h"
+#include "storage/lsm/lsm_tree.h"
 
 namespace widecore::replication {
 namespace {
 
 // The receiver applies a batch in its foreground write loop, ahead of later live writes.
 constexpr size_t kBatchBytes = 32_KiB;
+// A batch takes a sync and several background slices, which is 5 to 15 ms on a busy receiver.
+constexpr size_t kMaxInFlightBatchCount = 4;
 // Progress is reported at least this often, also if few records are for the peer.
 constexpr LogSequence kMaxBatchSpan = 4096;
 // A cursor is reopened for a longer jump, which skips whole segments.
@@ -18,7 +23,10 @@ constexpr LogSequence kMaxCursorSkip = 65536;
 // The receiver of a backlog with more log records lets other replicas coordinate its reads.
 constexpr LogSequence kLargeBacklogSpan = 2048;
 constexpr Duration kBatchTimeout = 10s;
-constexpr Duration kMaxBurstDuration = 200ms;
+constexpr Duration kMaxBurstDuration = 50ms;
+constexpr Duration kCompactionPollInterval = 500ms;
+// In multiples of the replay's duration. A longer compaction backlog has another cause.
+constexpr int kMaxCompactionWaitFactor = 4;
 constexpr size_t kMaxSentCopyCount = 14'000;  // 144 KiB of memory.
 
 struct ReplayRequest {
@@ -67,6 +75,8 @@ class ReplayReceiver {
   Task<Result<uint32_t>> handle_request(ReplayRequest request) {
     if (request.has_large_backlog) {
       context_.mark_behind();
+      last_large_batch_time_ = get_cached_time();
+      if (!is_awaiting_compaction_) spawn(extend_forwarding_until_compacted());
       // A restarted replica serves no reads until it has these writes.
       ByteReader reader(request.writes);
       if (context_.local_replica.can_serve_reads(read_mutation(reader).key)) {
@@ -77,19 +87,34 @@ class ReplayReceiver {
   }
 
  private:
+  // A replay outruns compaction. Lookups that read each of its runs would saturate the disk.
+  Task<> extend_forwarding_until_compacted() {
+    is_awaiting_compaction_ = true;
+    const MonotonicTime start_time = get_cached_time();
+    while (context_.store.get_tree().has_compaction_backlog() &&
+           get_cached_time() - last_large_batch_time_ <=
+               kMaxCompactionWaitFactor * (last_large_batch_time_ - start_time)) {
+      context_.mark_behind();
+      co_await sleep_for(kCompactionPollInterval);
+    }
+    is_awaiting_compaction_ = false;
+  }
+
   Task<> wait_for_rate_limit(size_t size_bytes) {
     const uint64_t rate = context_.options.max_replay_bytes_per_second;
     if (rate == 0) co_return;
     const MonotonicTime now = get_monotonic_time();
     // A batch that has timed out is sent again, so a longer delay would prevent all progress.
     const MonotonicTime start_time =
-        std::clamp(next_batch_time_, now - kMaxBurstDuration, now + kBatchTimeout / 10);
+        std::clamp(next_batch_time_, now - kMaxBurstDuration, now + kBatchTimeout / 2);
     next_batch_time_ = start_time + std::chrono::microseconds(size_bytes * 1'000'000 / rate);
     if (start_time > now) co_await sleep_until(start_time);
   }
 
   CoordinatorContext& context_;
   MonotonicTime next_batch_time_;
+  MonotonicTime last_large_batch_time_;
+  bool is_awaiting_compaction_ = false;
 };
 
 // Iterates log records in a range that only moves forward cheaply.
@@ -139,43 +164,95 @@ struct CoreBatch {
   NodeList other_peers;
 };
 
+// The writes of a range of the log that are sent together.
+struct Batch {
+  std::shared_ptr<const cluster::ClusterMetadata> metadata;
+  StreamId stream_id = kNoStream;
+  bool has_large_backlog = false;
+  LogSequence end_sequence = 0;
+  std::map<CoreId, CoreBatch> parts;
+  ByteBuffer moved_writes;
+  Result<> outcome;
+  Event has_outcome;
+};
+
 class BacklogSender {
  public:
   BacklogSender(CoordinatorContext& context, NodeId peer)
       : context_(context), peer_(peer), reader_(context.store) {}
 
   Task<Result<>> send_backlog() {
-    PendingWrites& pending = context_.deliveries.get_pending_writes();
-    while (const std::optional<ReplayRange> range = pending.find_replay_range(peer_)) {
-      const LogSequence last = std::min(
-          {range->last, range->first + kMaxBatchSpan, context_.store.get_durable_sequence()});
-      if (last < range->first) break;
-      metadata_ = context_.cluster.get_metadata();
-      if (peer_ >= metadata_->get_nodes().size()) {
+    while (std::optional<ReplayRange> range = pending_.find_replay_range(peer_)) {
+      range->last = std::min(range->last, context_.store.get_durable_sequence());
+      if (range->last < range->first) break;
+      if (peer_ >= context_.cluster.get_metadata()->get_nodes().size()) {
         co_return make_error(ErrorCode::not_ready, "node {} is not in the local metadata yet",
                              peer_);
       }
-      stream_id_ = context_.deliveries.get_replay_stream_id();
-      has_large_backlog_ = range->last - range->first > kLargeBacklogSpan;
       // The cursor moves back when the peer may have lost what it was sent.
       if (range->first < reader_.get_next_sequence()) sent_copy_hashes_.clear();
       reader_.seek_to(range->first);
-      CO_RETURN_IF_ERROR(co_await fill_batches(last, *range));
-      std::vector<Task<Result<>>> calls;
-      calls.reserve(batches_.size());
-      for (const auto& [core, batch] : batches_) calls.push_back(send_batch(core, batch));
-      CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(calls)));
-      CO_RETURN_IF_ERROR(co_await readdress_moved_writes());
-      pending.complete_replay(peer_, *range, reader_.get_next_sequence());
-      context_.deliveries.schedule_reports();
+      const Result<> sent = co_await send_range(*range);
+      // These follow a batch that failed, so their records stay pending.
+      for (; !batches_.empty(); batches_.pop_front()) co_await batches_.front().has_outcome.wait();
+      CO_RETURN_IF_ERROR(sent);
     }
     co_return {};
   }
 
  private:
-  Task<Result<>> fill_batches(LogSequence last, ReplayRange range) {
-    batches_.clear();
-    moved_writes_.clear();
+  // Ends early if another range takes priority. The cursor passes the batches in the log's order.
+  Task<Result<>> send_range(const ReplayRange& range) {
+    for (bool is_current = true;;) {
+      const bool can_send = is_current && reader_.get_next_sequence() <= range.last &&
+                            batches_.size() < kMaxInFlightBatchCount;
+      if (can_send && (batches_.empty() || !batches_.front().has_outcome.is_set())) {
+        CO_RETURN_IF_ERROR(co_await start_batch(range));
+        continue;
+      }
+      if (batches_.empty()) co_return {};
+      co_await batches_.front().has_outcome.wait();
+      CO_RETURN_IF_ERROR(batches_.front().outcome);
+      pending_.complete_replay(peer_, range, batches_.front().end_sequence);
+      batches_.pop_front();
+      context_.deliveries.schedule_reports();
+      is_current = is_current && is_range_current(range);
+    }
+  }
+
+  bool is_range_current(const ReplayRange& range) const {
+    const std::optional<ReplayRange> next = pending_.find_replay_range(peer_);
+    return next && next->cause == range.cause && next->rewind_count == range.rewind_count &&
+           next->stream_ids == range.stream_ids && next->first <= reader_.get_next_sequence();
+  }
+
+  Task<Result<>> start_batch(const ReplayRange& range) {
+    const LogSequence first = reader_.get_next_sequence();
+    Batch& batch = batches_.emplace_back();
+    batch.metadata = context_.cluster.get_metadata();
+    batch.stream_id = context_.deliveries.get_replay_stream_id();
+    batch.has_large_backlog = range.last - first > kLargeBacklogSpan;
+    const Result<> filled =
+        co_await fill_batch(batch, std::min(range.last, first + kMaxBatchSpan), range);
+    batch.end_sequence = reader_.get_next_sequence();
+    if (filled) {
+      spawn(deliver_batch(batch));
+    } else {
+      batches_.pop_back();
+    }
+    co_return filled;
+  }
+
+  Task<> deliver_batch(Batch& batch) {
+    std::vector<Task<Result<>>> calls;
+    calls.reserve(batch.parts.size());
+    for (const auto& [core, part] : batch.parts) calls.push_back(send_part(batch, core, part));
+    batch.outcome = co_await when_all_succeed(std::move(calls));
+    if (batch.outcome) batch.outcome = co_await readdress_moved_writes(batch.moved_writes);
+    batch.has_outcome.set();
+  }
+
+  Task<Result<>> fill_batch(Batch& batch, LogSequence last, const ReplayRange& range) {
     for (size_t bytes = 0; bytes < kBatchBytes && reader_.get_next_sequence() <= last;) {
       CO_ASSIGN_OR_RETURN(const storage::LogRecord* record, co_await reader_.read_next_record());
       if (record == nullptr) {
@@ -184,7 +261,7 @@ class BacklogSender {
           drop_writes(1, "they are missing from the commit log");
         }
       } else {
-        CO_ASSIGN_OR_RETURN(const size_t added_bytes, add_record(*record, range));
+        CO_ASSIGN_OR_RETURN(const size_t added_bytes, add_record(batch, *record, range));
         bytes += added_bytes;
       }
       co_await yield_if_needed();
@@ -194,13 +271,13 @@ class BacklogSender {
   }
 
   // Returns the bytes added.
-  Result<size_t> add_record(const storage::LogRecord& record, const ReplayRange& range) {
+  Result<size_t> add_record(Batch& batch, const storage::LogRecord& record,
+                            const ReplayRange& range) {
     ByteReader origin(record.origin);
-    ReplicatedWrite write{record.mutation, read_write_metadata(origin), stream_id_,
+    ReplicatedWrite write{record.mutation, read_write_metadata(origin), batch.stream_id,
                           record.sequence};
     NodeList& peers = write.metadata.peers;
-    if (!context_.deliveries.get_pending_writes().should_replay(peer_, range, record.sequence,
-                                                                write.metadata.is_own)) {
+    if (!pending_.should_replay(peer_, range, record.sequence, write.metadata.is_own)) {
       return 0;
     }
     if (const auto receiver = std::ranges::find(peers, peer_); receiver != peers.end()) {
@@ -223,7 +300,7 @@ class BacklogSender {
       std::ranges::copy(map->list_joint_replicas(write.mutation.key.token),
                         std::back_inserter(owners));
     }
-    if (!owners.empty() && std::ranges::count(owners, metadata_->get_local_node_id()) == 0) {
+    if (!owners.empty() && std::ranges::count(owners, batch.metadata->get_local_node_id()) == 0) {
       drop_writes(1, "this node no longer replicates them");
       return 0;
     }
@@ -237,15 +314,16 @@ class BacklogSender {
     }
 
     // The peer still gets the write, because it may be an owner in metadata that is not here yet.
-    if (std::ranges::count(owners, peer_) == 0) add_moved_write(write, owners);
-    CoreBatch& batch = batches_[metadata_->get_owning_core(peer_, record.mutation.key.token)];
+    if (std::ranges::count(owners, peer_) == 0) add_moved_write(batch, write, owners);
+    CoreBatch& part =
+        batch.parts[batch.metadata->get_owning_core(peer_, record.mutation.key.token)];
     for (const NodeId other : peers) {
-      if (std::ranges::count(batch.other_peers, other) == 0) batch.other_peers.push_back(other);
+      if (std::ranges::count(part.other_peers, other) == 0) part.other_peers.push_back(other);
     }
-    const size_t previous_size = batch.writes.size();
-    append_replicated_write(batch.writes, write);
-    ++batch.write_count;
-    return batch.writes.size() - previous_size;
+    const size_t previous_size = part.writes.size();
+    append_replicated_write(part.writes, write);
+    ++part.write_count;
+    return part.writes.size() - previous_size;
   }
 
   // Each restart leaves further copies of a write in the logs, and sending all of them would make
@@ -260,33 +338,33 @@ class BacklogSender {
   }
 
   // The range has left the peer since the write, which does not name the new owners.
-  void add_moved_write(const ReplicatedWrite& write, const NodeList& owners) {
+  static void add_moved_write(Batch& batch, const ReplicatedWrite& write, const NodeList& owners) {
     ReplicatedWrite moved{write.mutation, {.stamp = write.metadata.stamp}};
     std::ranges::copy_if(owners, std::back_inserter(moved.metadata.peers), [&](NodeId owner) {
-      return owner != metadata_->get_local_node_id() &&
+      return owner != batch.metadata->get_local_node_id() &&
              std::ranges::count(write.metadata.peers, owner) == 0;
     });
-    if (!moved.metadata.peers.empty()) append_replicated_write(moved_writes_, moved);
+    if (!moved.metadata.peers.empty()) append_replicated_write(batch.moved_writes, moved);
   }
 
   // Logs them again, which makes them pending for their new owners, even if those are down.
-  Task<Result<>> readdress_moved_writes() {
-    if (moved_writes_.empty()) co_return {};
-    CO_RETURN_IF_ERROR(co_await store_replayed_writes(context_, moved_writes_));
+  Task<Result<>> readdress_moved_writes(Bytes moved_writes) {
+    if (moved_writes.empty()) co_return {};
+    CO_RETURN_IF_ERROR(co_await store_replayed_writes(context_, moved_writes));
     co_return {};
   }
 
-  Task<Result<>> send_batch(CoreId core, const CoreBatch& batch) {
-    const cluster::NodeInfo& node = metadata_->get_node(peer_);
+  Task<Result<>> send_part(const Batch& batch, CoreId core, const CoreBatch& part) {
+    const cluster::NodeInfo& node = batch.metadata->get_node(peer_);
     const Result<uint32_t> refused_count = co_await context_.rpc.call(
-        {node.address, core}, ReplayRequest{batch.writes, has_large_backlog_},
+        {node.address, core}, ReplayRequest{part.writes, batch.has_large_backlog},
         get_monotonic_time() + kBatchTimeout);
     // A call that failed may have been applied in part.
     context_.deliveries.add_report_recipient(context_.directory.get_remote_replica(peer_, core),
-                                             stream_id_, batch.other_peers,
-                                             reader_.get_next_sequence() - 1);
+                                             batch.stream_id, part.other_peers,
+                                             batch.end_sequence - 1);
     if (!refused_count) co_return std::unexpected(refused_count.error());
-    context_.metrics.replayed_writes.increment(batch.write_count - *refused_count);
+    context_.metrics.replayed_writes.increment(part.write_count - *refused_count);
     if (*refused_count != 0) drop_writes(*refused_count, "the node refused them");
     co_return {};
   }
@@ -300,16 +378,12 @@ class BacklogSender {
   }
 
   CoordinatorContext& context_;
+  PendingWrites& pending_ = context_.deliveries.get_pending_writes();
   const NodeId peer_;
   RecordReader reader_;
   const uint64_t hash_seed_ = get_random()();
   absl::flat_hash_set<uint64_t> sent_copy_hashes_;
-  // The state of the current batch.
-  std::shared_ptr<const cluster::ClusterMetadata> metadata_;
-  StreamId stream_id_ = kNoStream;
-  bool has_large_backlog_ = false;
-  std::map<CoreId, CoreBatch> batches_;
-  ByteBuffer moved_writes_;
+  std::deque<Batch> batches_;  // In flight, oldest first.
 };
 
 }  // namespace

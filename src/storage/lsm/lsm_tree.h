@@ -36,6 +36,11 @@ class LsmTree {
   const TableMap& get_tables() const { return versions_.get_tables(); }
   // The memory of indexes and filters. Resident runs use up to resident_budget_bytes in addition.
   size_t get_index_bytes() const { return context_.index_bytes.get_value(); }
+  // True while a lookup needs several disk reads, until the rolling merge has caught up.
+  bool has_compaction_backlog() const {
+    return options_.compaction_strategy == CompactionStrategy::rolling &&
+           compactor_.get_backlog().resident_ratio > 1;
+  }
   size_t get_resident_bytes() const { return context_.resident_budget.used_bytes; }
 
   // Waits while compaction is too far behind. Call it before each flush.

@@ -36,6 +36,12 @@ TEST_F(ConnectionHealthTest, AvoidsSlowConnectionWithFewProbesUntilItRecovers) {
   EXPECT_EQ(offer_reads(5000, 50), 5000);
 }
 
+TEST_F(ConnectionHealthTest, BehindHintAvoidsConnectionWithoutARefusal) {
+  health.record_behind_hint(now);
+  EXPECT_FALSE(health.has_refused(now));
+  EXPECT_EQ(offer_reads(1500, 0), 500);
+}
+
 TEST_F(ConnectionHealthTest, RefusalAvoidsConnectionForOneSecond) {
   health.record_refusal(now);
   EXPECT_TRUE(health.has_refused(now));

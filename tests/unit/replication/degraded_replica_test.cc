@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "storage/lsm/lsm_tree.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {
@@ -106,6 +107,68 @@ TEST_F(DegradedReplicaTest, ReturningReplicaRarelyNeedsReadRepairWhileItIsBehind
   // Without enough other replicas it coordinates reads itself.
   cluster.get_machine(1).kill_process();
   EXPECT_EQ(cluster.read_rows(2, std::to_string(kKeyCount - 1)).value().size(), 1);
+}
+
+TEST_F(DegradedReplicaTest, IsolatedReplicaForwardsReadsAlthoughTheOthersLackItsWrites) {
+  constexpr size_t kKeyCount = 20'000;
+  cut_off_third_node();
+  const std::string row = make_row_write(1, 1, 1, std::string(2_KiB, 'x'));
+  for (int count = 0; count < 2000; ++count) {
+    ASSERT_OK(
+        cluster.write_partition(2, fmt::format("isolated {}", count), row, ConsistencyLevel::one));
+  }
+  EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
+  cluster.simulation.run_for(1s);
+  for (size_t node = 0; node < 3; ++node) set_disk_latency(node, 20ms);
+  cluster.simulation.heal_network();
+  while (cluster.read_metric(0, kReplayedWrites) < 200) cluster.simulation.run_for(10ms);
+  EXPECT_OK(cluster.write_partition(2, "connect", row, ConsistencyLevel::all));
+
+  for (size_t key = kKeyCount - 10; key < kKeyCount; ++key) {
+    EXPECT_EQ(cluster.read_rows(2, std::to_string(key)).value().size(), 1);
+  }
+  EXPECT_EQ(cluster.read_metric(2, "widecore_coordinator_read_repairs_total"), 0);
+}
+
+TEST_F(DegradedReplicaTest, IsolatedReplicaServesReadsAtOneWithoutWaitingForAPeer) {
+  EXPECT_THAT(write_keys(10), testing::IsEmpty());
+  ASSERT_OK(cluster.read_rows(2, "0", ConsistencyLevel::all));
+  cluster.simulation.isolate_machine(cluster.get_machine(2));
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_OK(cluster.read_rows(2, "0", ConsistencyLevel::one));
+    cluster.simulation.run_for(50ms);
+  }
+}
+
+TEST_F(DegradedReplicaTest, ReplayIsNotLimitedToOneBatchPerRoundTrip) {
+  cut_off_third_node();
+  EXPECT_THAT(write_keys(10'000), testing::IsEmpty());
+  cluster.simulation.heal_network();
+  cluster.simulation.set_link_delay(cluster.get_machine(2), cluster.get_machine(0), 50ms);
+  while (cluster.read_metric(0, kReplayedWrites) == 0) cluster.simulation.run_for(10ms);
+  cluster.simulation.run_for(1s);
+  // That is 20 round trips, and a batch has about 60 of these writes.
+  EXPECT_GT(cluster.read_metric(0, kReplayedWrites), 3000);
+}
+
+TEST_F(DegradedReplicaTest, ReturningReplicaStaysBehindUntilItHasCompactedTheReplay) {
+  constexpr Bytes kIsBehind = "widecore_catch_up_is_behind";
+  cut_off_third_node();
+  EXPECT_THAT(write_keys(60'000), testing::IsEmpty());
+  storage::LsmTree& tree = cluster.get_node(2).stores[0]->get_tree();
+  DiskOptions& disk = cluster.get_machine(2).get_disk().get_options();
+  const DiskOptions fast_disk = disk;
+  cluster.simulation.heal_network();
+  while (cluster.read_metric(0, kReplayedWrites) < 60'000) cluster.simulation.run_for(10ms);
+  set_disk_latency(2, 1s);
+  cluster.simulation.run_for(3s);
+  ASSERT_TRUE(tree.has_compaction_backlog());
+  EXPECT_EQ(cluster.read_metric(2, kIsBehind), 1);
+
+  disk = fast_disk;
+  cluster.simulation.run_for(10s);
+  EXPECT_FALSE(tree.has_compaction_backlog());
+  EXPECT_EQ(cluster.read_metric(2, kIsBehind), 0);
 }
 
 TEST_F(DegradedReplicaTest, SlowPeerCausesNoHedgeToAReplicaThatIsFarBehind) {

@@ -167,6 +167,28 @@ TEST_F(ReadTest, RepairGivesAnUnreadReplicaAllRowsOfABatch) {
   EXPECT_THAT(cluster.read_from_store(2, kKey), ElementsAre("batch", "later"));
 }
 
+TEST_F(ReadTest, ExhaustedBudgetSkipsOnlyTheRepairsOfResultsThatAQuorumStores) {
+  constexpr int kKeyCount = 200;
+  const std::string row = make_row_write(1, 1, 10, std::string(8_KiB, 'x'));
+  for (int index = 0; index < kKeyCount; ++index) {
+    for (const size_t node : {0, 1}) cluster.write_to_store(node, std::to_string(index), row);
+  }
+  cluster.write_to_store(2, "only local", row);
+  cluster.write_to_store(0, "one peer", row);
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(cluster.read_rows(2, std::to_string(index)).value().size(), 1);
+  }
+  ASSERT_EQ(cluster.read_rows(2, "only local").value().size(), 1);
+  EXPECT_NE(cluster.read_from_store(0, "only local").size() +
+                cluster.read_from_store(1, "only local").size(),
+            0);
+  EXPECT_LT(cluster.read_metric(2, "widecore_coordinator_read_repairs_total"), kKeyCount / 4);
+
+  cluster.get_machine(1).pause_process();
+  ASSERT_EQ(cluster.read_rows(2, "one peer").value().size(), 1);
+  EXPECT_EQ(cluster.read_from_store(2, "one peer").size(), 1);
+}
+
 TEST_F(ReadTest, WriteInFlightNeedsNoRepair) {
   cluster.get_machine(2).kill_process();
   cluster.get_machine(1).get_disk().get_options().min_latency = 20ms;
