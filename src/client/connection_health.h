@@ -17,7 +17,10 @@ class ConnectionHealth {
     avoidance_end_ = refusal_end_ = now + kAvoidanceDuration;
   }
   // The node is catching up, and would only forward reads.
-  void record_behind_hint(MonotonicTime now) { avoidance_end_ = now + kAvoidanceDuration; }
+  void record_behind_hint(MonotonicTime now) {
+    avoidance_end_ = behind_end_ = now + kAvoidanceDuration;
+  }
+  bool is_behind(MonotonicTime now) const { return now < behind_end_; }
   bool has_refused(MonotonicTime now) const { return now < refusal_end_; }
 
   // A single pause of the node or the client does not move its load to the other replicas. After
@@ -42,6 +45,7 @@ class ConnectionHealth {
   std::optional<MonotonicTime> slow_since_;
   MonotonicTime avoidance_end_;
   MonotonicTime refusal_end_;
+  MonotonicTime behind_end_;
 };
 
 }  // namespace widecore::client

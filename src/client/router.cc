@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kRefreshInterval = 60s;
 constexpr size_t kMaxRouteSize = 3;
+constexpr Duration kUnavailableSilence = 50ms;
 
 constexpr Duration kSpreadDuration = 2s;
 constexpr size_t kMaxHotKeyCount = 16;
@@ -168,6 +169,7 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
                            Duration max_silence) {
   Route route;
   uint32_t core_offset = 0;
+  size_t expected_size = 0;
   const auto add_node = [&](size_t node) {
     const auto* connection =
         pools_[node] ? pools_[node]->find_connection(token, core_offset) : nullptr;
@@ -175,6 +177,7 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
   };
   if (const auto map = topology_.replica_maps.find(keyspace); map != topology_.replica_maps.end()) {
     const std::span<const NodeId> replicas = map->second.get_replicas(token);
+    expected_size = std::min(replicas.size(), kMaxRouteSize);
     size_t index = options_.prefers_one_replica
                        ? get_preferred_replica_index(token, replicas.size())
                        : get_random().draw_below(replicas.size());
@@ -197,9 +200,19 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
     }
   }
   const MonotonicTime now = get_cached_time();
+  const auto is_unavailable = [&](const std::shared_ptr<Connection>& connection) {
+    const ConnectionHealth& health = connection->get_health();
+    return health.has_refused(now) || health.is_behind(now) ||
+           connection->get_silence_duration(now) >= std::max(max_silence, kUnavailableSilence);
+  };
+  // Replicas that are slow because they share the load of another must not pass it to the last one.
+  const bool is_degraded =
+      route.size() < expected_size || std::ranges::any_of(route, is_unavailable);
   const auto is_healthy = [&](const std::shared_ptr<Connection>& connection) {
+    const bool is_avoided =
+        is_degraded ? is_unavailable(connection) : connection->get_health().is_avoided(now);
     return connection->get_silence_duration(now) < max_silence &&
-           !(options_.min_hedge_delay && connection->get_health().is_avoided(now));
+           !(options_.min_hedge_delay && is_avoided);
   };
   auto first = std::ranges::find_if(route, is_healthy);
   if (first == route.end()) {

@@ -40,9 +40,9 @@ struct CoordinatorContext {
     return report_failure(plan.quorum.describe_failure(operation == Operation::write));
   }
 
-  bool is_behind() const { return get_cached_time() < behind_until; }
+  bool is_behind() const { return local_replica.is_behind(); }
   // Call while there are signs that this core has missed writes.
-  void mark_behind() { behind_until = get_cached_time() + 2s; }
+  void mark_behind() { local_replica.mark_behind(); }
   // From the loss of all peers until their first replayed writes have had time to arrive.
   bool is_rejoining() const { return get_cached_time() < rejoining_until; }
   void mark_isolated() { rejoining_until = get_cached_time() + 2s; }
@@ -69,8 +69,6 @@ struct CoordinatorContext {
   ReadRepairBudget read_repair_budget;
   ReadBatcher read_batcher{*this};
   std::vector<CoordinatorContext*> contexts_by_core;
-  // Until then this core lacks many writes, so other replicas coordinate its clients' reads.
-  MonotonicTime behind_until;
   MonotonicTime rejoining_until;
   LogLagDetector log_lag;
   // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.

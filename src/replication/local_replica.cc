@@ -78,6 +78,10 @@ void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
     return responder.send_response(
         [](ByteBuffer& output) { output.append(kNothingPendingResponse); });
   }
+  // The coordinator then reads its own storage, and avoids this replica.
+  if (request->mode == ReadMode::tracked_data && is_behind()) {
+    return responder.send_error({ErrorCode::not_ready, "the replica is catching up"});
+  }
   metrics_.replica_reads.increment();
   if (request->mode != ReadMode::after_sync && try_read_cached(request->command, cached_result_)) {
     responder.send_response(

@@ -58,6 +58,10 @@ class LocalReplica final : private storage::WriteListener {
   // Executes the payload of a read or scan request, and returns that of the response.
   Task<Result<ByteBuffer>> execute_request(rpc::Verb verb, ByteBuffer request);
 
+  // While this core lacks many writes, or has not compacted them, other replicas serve its reads.
+  bool is_behind() const { return get_cached_time() < behind_until_; }
+  void mark_behind() { behind_until_ = get_cached_time() + 2s; }
+
  private:
   static constexpr size_t kMaxUncachedRequestCount = 4096;
   static constexpr size_t kMaxConcurrentScanCount = 4;
@@ -89,6 +93,7 @@ class LocalReplica final : private storage::WriteListener {
   std::vector<LocalReplica*> replicas_by_core_;
   // The callers of the writes that await their sync, in log order. The store's queue bounds it.
   std::deque<rpc::Responder> write_responders_;
+  MonotonicTime behind_until_;
   ReadResult cached_result_;  // Reused, so that a cache hit allocates nothing.
   Semaphore uncached_request_slots_{kMaxUncachedRequestCount};
   Semaphore scan_slots_{kMaxConcurrentScanCount};

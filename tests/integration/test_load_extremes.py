@@ -5,6 +5,7 @@ from collections.abc import Callable
 import pytest
 from cassandra.cluster import Session
 
+from faults.injection import pause_node
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
@@ -126,6 +127,28 @@ def test_client_spreads_a_hot_key_over_all_cores(
     total = add_counts(select_groups(timeline.seconds, ["viral"]))
     assert total.successes > 0
     assert total.wrong_answers == 0
+
+
+def test_client_avoids_a_node_that_is_catching_up(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(cores_per_node=1, settings={"max_replay_rate": "16K"}))
+    node = cluster.nodes[-1]
+    missed_writes = "widecore_coordinator_unacknowledged_replica_writes_total"
+    requests = "widecore_coordinator_requests_total"
+    write_options = ["--rate=5000", "--write-fraction=1", "--idempotent-writes"]
+    with run_timeline(list_bench_arguments(cluster, *write_options)), pause_node(node):
+        wait_until(
+            lambda: cluster.nodes[0].sum_metric(missed_writes) > 8000, "the backlog is large"
+        )
+    wait_until(lambda: node.sum_metric("widecore_catch_up_is_behind"), "the replay has started")
+    with run_timeline(
+        list_bench_arguments(cluster, "--rate=500", "--write-fraction=0")
+    ) as timeline:
+        initial_count = node.sum_metric(requests)
+        timeline.sleep_until(3)
+    # It is the preferred replica of 500 of these reads.
+    assert node.sum_metric(requests) - initial_count < 200
 
 
 @pytest.mark.parametrize("consistency", ["ONE", "QUORUM"])

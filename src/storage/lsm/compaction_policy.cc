@@ -1,7 +1,6 @@
 #include "storage/lsm/compaction_policy.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 namespace widecore::storage {
@@ -20,7 +19,7 @@ constexpr uint64_t kMaxDataToUpperRatio = 256;
 constexpr double kMaxDeferredUpperFraction = 0.9;
 
 // With few files, their indexes and inodes stay in the CPU cache, and a commit is small.
-constexpr uint64_t kMinFileCount = 64;
+constexpr uint64_t kFileCount = 96;
 constexpr uint64_t kMaxFileSize = 256_MiB;
 
 constexpr size_t kMinTierRunCount = 8;
@@ -82,9 +81,11 @@ double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options
              : run_ratio;
 }
 
+// The size grows steadily. If it doubled, the next pass would delete half of the files and allocate
+// their space again.
 uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options) {
   return std::max(options.min_file_size,
-                  std::min(std::bit_floor(backlog.total_bytes / kMinFileCount), kMaxFileSize));
+                  std::min(align_down(backlog.total_bytes / kFileCount, 64_KiB), kMaxFileSize));
 }
 
 uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,

@@ -9,6 +9,8 @@
 namespace widecore::storage {
 namespace {
 
+// The backlog of a replay is not urgent, and the maximum rate delays the commit log's syncs.
+constexpr double kCatchUpRateFraction = 0.3;
 constexpr Duration kRetryDelay = 1s;
 // The core counts as serving requests for this long after a read or a flush.
 constexpr Duration kActivityWindow = 2s;
@@ -298,6 +300,7 @@ double Compactor::get_rate(TableId table_id, StepKind kind) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
   if (is_run_count_urgent(backlog_.max_run_count, options_) || step_mutex_.has_waiters())
     return kUnlimited;
+  if (is_catching_up_) return kCatchUpRateFraction * options_.max_compaction_bytes_per_second;
   const bool has_reads = has_recent_reads();
   if (has_reads && (requested_job_count_ != 0 || read_shares_.is_rarely_read(table_id))) {
     return get_low_priority_rate(backlog_, options_);

@@ -25,6 +25,7 @@ class Compactor {
   void record_flush(uint64_t size_bytes);
 
   const CompactionBacklog& get_backlog() const { return backlog_; }
+  void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
   Task<> wait_for_capacity();
   Task<> wait_until_idle();
   // Call once. Until then nothing is purged.
@@ -73,6 +74,7 @@ class Compactor {
   ResidentSet& resident_set_;
   ReadShares read_shares_{context_};
   CompactionBacklog backlog_;
+  bool is_catching_up_ = false;
   std::optional<PurgeEnvironment> purge_environment_;
   Semaphore step_mutex_{1};
   // The newest job runs first, so that a long merge does not let small runs accumulate.

@@ -41,6 +41,8 @@ class LsmTree {
     return options_.compaction_strategy == CompactionStrategy::rolling &&
            compactor_.get_backlog().resident_ratio > 1;
   }
+  // While set, no lookup pays for that backlog, so compaction runs at a moderate, constant rate.
+  void set_catching_up(bool is_catching_up) { compactor_.set_catching_up(is_catching_up); }
   size_t get_resident_bytes() const { return context_.resident_budget.used_bytes; }
 
   // Waits while compaction is too far behind. Call it before each flush.

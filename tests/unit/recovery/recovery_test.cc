@@ -185,7 +185,7 @@ TEST_F(RecoveryTest, WriteBeforeTheFirstObservationAfterAnOutageIsReplayedBefore
 }
 
 TEST_F(RecoveryTest, RestartedClusterServesBeforeABacklogIsReplayed) {
-  constexpr int kKeyCount = 20'000;
+  constexpr int kKeyCount = 80'000;
   machines_[1]->cut_power();
   write_backlog(kKeyCount);
   ASSERT_OK(write_at_quorum(0, "recent"));
@@ -201,7 +201,7 @@ TEST_F(RecoveryTest, RestartedClusterServesBeforeABacklogIsReplayed) {
 }
 
 TEST_F(RecoveryTest, RollbackDuringCatchUpLosesNoWrite) {
-  constexpr int kKeyCount = 20'000;
+  constexpr int kKeyCount = 80'000;
   simulation_.isolate_machine(*machines_[1]);
   write_backlog(kKeyCount);
   simulation_.heal_network();
