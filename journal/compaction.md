@@ -97,3 +97,20 @@ break-even point.
 At that density and 8,000 operations/s per core, the rolling merge settled at 59 MB/s and 3% of the core,
 with a backlog ratio of 0.65. 15,000 would need 110 MB/s. That test machine's shared disk did not sustain
 it together with 45,000 reads/s, so the rate is not confirmed.
+
+## A bulk load beside lookups
+
+Writing a 1 GB partition into a second table made 10.9% of the main table's reads late. "Writes dominate" was decided
+for the whole core, and the core had lookups, so the new table competed for the resident budget. The rolling merge
+cannot cut a partition, and rewrote all of it for every few flushes, at up to 256 MiB/s on three cores of one disk.
+
+A second defect appeared in the disk use: 32 GB for 10 GB of data. Each rewrite left a file of hundreds of megabytes,
+which no writer recycled, because each asked for the usual size, and removal was paced at 32 MiB/s. A writer now asks
+for the partition's size, and removal frees without pacing as much as is being allocated.
+
+The rule that replaced it compares a table's share of the disk reads with its share of the upper runs. A fixed share of
+the reads was rejected on paper: of 50 equal tables each has 2%, and all would stop merging.
+
+Quarter scale, 80,000 operations/s, one run with both changes, while the machine was compiling: 0.71% late reads (0.64%
+before the event), 2.2% in the worst second, 1.55% late writes and 16 GB. Compaction still wrote 198 MB/s. The first rule
+needed upper runs of an eighth of the budget, which the table did not have just after each rewrite; it now needs a size.

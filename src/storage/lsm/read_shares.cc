@@ -10,7 +10,8 @@ constexpr Duration kReadCountHalfLife = 2s;
 constexpr double kMinTotalReadCount = 100;
 // All rarely read tables together thus make at most 6% of the disk reads.
 constexpr double kMinUpperToReadShareRatio = 16;
-constexpr double kMinBudgetFraction = 0.125;
+// A smaller table is cheap to keep resident and to rewrite.
+constexpr double kMinBudgetFraction = 0.25;
 
 }  // namespace
 
@@ -33,7 +34,7 @@ bool ReadShares::classify_tables(const TableMap& tables) {
   for (const auto& [table_id, version] : tables) {
     const double upper_bytes = version->get_upper_size();
     if (total_read_count < kMinTotalReadCount ||
-        upper_bytes <= kMinBudgetFraction * context_.resident_budget.max_bytes) {
+        version->get_size() <= kMinBudgetFraction * context_.resident_budget.max_bytes) {
       continue;
     }
     const double read_share = context_.recent_read_counts[table_id] / total_read_count;
