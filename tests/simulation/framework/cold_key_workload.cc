@@ -24,6 +24,7 @@ constexpr int kReadsPerStep = 4;
 constexpr int kWritesPerStep = 1;
 constexpr size_t kInitialKeyCount = 16;
 constexpr size_t kRecentKeyCount = 48;
+constexpr size_t kOldKeyStride = 8;
 constexpr int32_t kLargeRowInterval = 15;
 constexpr size_t kLargeRowBytes = 6_KiB;
 
@@ -192,7 +193,9 @@ Task<std::vector<size_t>> ColdKeyWorkload::list_missing_keys(size_t node, size_t
   const size_t key_count = acknowledged_keys_.size();
   std::vector<size_t> indexes;
   for (size_t index = 0; index < key_count; ++index) {
-    if (index >= kInitialKeyCount && index + recent_key_count < key_count) continue;
+    if (index >= kInitialKeyCount && index + recent_key_count < key_count &&
+        index % kOldKeyStride != 0)
+      continue;
     const std::string key = encode_integer(acknowledged_keys_[index].key);
     const Token token = compute_token(key);
     const auto is_served = [&] {

@@ -57,8 +57,8 @@ class ColdKeyWorkload {
   // Returns the number of rows in the result.
   Task<Result<size_t>> execute_query(client::Connection& connection, std::string text,
                                      ConsistencyLevel consistency) const;
-  // These run on a core of `node`. The latter returns the indexes of those initial keys and last
-  // `recent_key_count` keys that the core would serve and lacks.
+  // These run on a core of `node`. The latter returns the indexes of keys that the core would serve
+  // and lacks. It reads the initial keys, the last `recent_key_count`, and a sample of the others.
   Task<> check_store(size_t node);
   Task<std::vector<size_t>> list_missing_keys(size_t node, size_t recent_key_count);
   Result<> report_missing_key(size_t index, const std::set<size_t>& nodes) const;

@@ -22,36 +22,54 @@ class SuspensionSchedule {
     RETURN_IF_ERROR(write_until(kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
     // A replacement during a rebuild would lose two copies of a range.
     if (!topology_.is_fully_recovered()) return {};
-    const std::vector<size_t> nodes = cluster_.list_active_nodes();
-    const size_t absent_node = nodes[random_.draw_below(nodes.size())];
-    log_info("isolating node{} for a transition", absent_node);
-    cluster_.isolate_node(absent_node);
+    nodes_ = cluster_.list_active_nodes();
+    std::ranges::shuffle(nodes_, random_);
+    log_info("isolating node{}", nodes_[0]);
+    cluster_.isolate_node(nodes_[0]);
+    RETURN_IF_ERROR(random_.draw_bool(0.6) ? run_transition_without_node()
+                                           : run_transition_with_stale_nodes());
+    RETURN_IF_ERROR(write_until(kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
+    set_postponement(false);
+    return {};
+  }
+
+ private:
+  Result<> run_transition_without_node() {
     RETURN_IF_ERROR(write_for(draw_duration(random_, 500ms, 6s)));
+    RETURN_IF_ERROR(run_transition());
+    RETURN_IF_ERROR(write_for(draw_duration(random_, 10ms, 3s)));
+    log_info("reconnecting node{}", nodes_[0]);
+    if (random_.draw_bool(0.25)) {
+      cluster_.get_machine(nodes_[0]).cut_power();
+      cluster_.start_node(nodes_[0]);
+    }
+    set_postponement(random_.draw_bool(0.5));
+    if (random_.draw_bool(0.5)) cluster_.reset_internode_connections(nodes_[0]);
+    cluster_.end_isolations();
+    return {};
+  }
+
+  Result<> run_transition_with_stale_nodes() {
+    const std::span stale_nodes = std::span(nodes_).first(settings_.replication_factor / 2);
+    for (const size_t node : stale_nodes) cluster_.isolate_node(node);
+    RETURN_IF_ERROR(write_for(1s));
+    set_postponement(true);
+    for (const size_t node : stale_nodes) cluster_.reset_internode_connections(node);
+    cluster_.end_isolations();
+    simulation_.run_for(500ms);
+    return run_transition();
+  }
+
+  Result<> run_transition() {
     for (int attempt = 0; attempt < 8 && topology_.is_settled(); ++attempt) {
       topology_.start_operation();
     }
     faults_.run_burst({4 * settings_.get_operation_latency()});
-    RETURN_IF_ERROR(write_until(kStepTimeout, [this] { return topology_.is_settled(); }));
-    RETURN_IF_ERROR(write_for(draw_duration(random_, 10ms, 3s)));
-    return reconnect_node(absent_node);
+    return write_until(kStepTimeout, [this] { return topology_.is_settled(); });
   }
 
- private:
-  Result<> reconnect_node(size_t node) {
-    log_info("reconnecting node{}", node);
-    if (random_.draw_bool(0.25)) {
-      cluster_.get_machine(node).cut_power();
-      cluster_.start_node(node);
-    }
-    const std::vector<size_t> nodes = cluster_.list_active_nodes();
-    if (random_.draw_bool(0.5)) {
-      for (const size_t index : nodes) set_catch_up_postponement(cluster_, index, true);
-    }
-    if (random_.draw_bool(0.5)) cluster_.reset_internode_connections(node);
-    cluster_.end_isolation();
-    RETURN_IF_ERROR(write_until(kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
-    for (const size_t index : nodes) set_catch_up_postponement(cluster_, index, false);
-    return {};
+  void set_postponement(bool is_postponed) {
+    for (const size_t node : nodes_) set_catch_up_postponement(cluster_, node, is_postponed);
   }
 
   // The expiry of `timeout` is no error, because a transition may need the absent node.
@@ -75,6 +93,7 @@ class SuspensionSchedule {
   TopologyOperator& topology_ = faults_.get_topology_operator();
   Simulation& simulation_ = cluster_.get_simulation();
   Random& random_ = simulation_.get_random();
+  std::vector<size_t> nodes_;  // In random order. The first ones miss writes.
 };
 
 }  // namespace

@@ -8,8 +8,8 @@ class FaultInjector;
 class TestCluster;
 struct Settings;
 
-// Keeps one node away for a whole topology change, which suspends it, and waits for its recovery.
-// Independent faults rarely last that long. Cold keys are written throughout.
+// Keeps one node away for a whole topology change, which suspends it, or keeps a minority stale
+// during one. Independent faults rarely last that long. Cold keys are written throughout.
 // Errors: internal: a node ended without a cause.
 Result<> suspend_node(FaultInjector& faults, TestCluster& cluster, const Settings& settings);
 

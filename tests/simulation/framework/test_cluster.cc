@@ -39,7 +39,7 @@ size_t TestCluster::add_node(std::optional<size_t> replaced_node) {
   log_info("adding node{}", index);
   add_machine(simulation_.get_random().draw_between(1, 2));
   members_[index].replaced_node = replaced_node;
-  if (isolated_node_) isolate_node(*isolated_node_);
+  for (const size_t isolated_node : isolated_nodes_) isolate_node(isolated_node);
   start_node(index);
   return index;
 }
@@ -121,17 +121,18 @@ void TestCluster::reset_internode_connections(size_t index) {
 }
 
 void TestCluster::isolate_node(size_t index) {
-  isolated_node_ = index;
+  isolated_nodes_.insert(index);
   for (size_t peer = 0; peer < members_.size(); ++peer) {
     if (peer != index) simulation_.partition_machines(get_machine(index), get_machine(peer));
   }
 }
 
-void TestCluster::end_isolation() {
-  const SimulatedMachine& machine = get_machine(std::exchange(isolated_node_, {}).value());
-  for (const Member& peer : members_) {
-    simulation_.unblock_link(machine, *peer.machine);
-    simulation_.unblock_link(*peer.machine, machine);
+void TestCluster::end_isolations() {
+  for (const size_t index : std::exchange(isolated_nodes_, {})) {
+    for (const Member& peer : members_) {
+      simulation_.unblock_link(get_machine(index), *peer.machine);
+      simulation_.unblock_link(*peer.machine, get_machine(index));
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_metadata.h"
@@ -40,8 +41,8 @@ class TestCluster {
   void reset_internode_connections(size_t index);
   // Blocks the links between one node and all others, including those that are added later.
   void isolate_node(size_t index);
-  void end_isolation();
-  bool is_isolated(size_t index) const { return isolated_node_ == index; }
+  void end_isolations();
+  bool is_isolated(size_t index) const { return isolated_nodes_.contains(index); }
 
   bool is_serving(size_t index) const;
   // It answers as a witness, which a joining node does too, and was not told to terminate.
@@ -90,7 +91,7 @@ class TestCluster {
   const Settings& settings_;
   std::deque<Member> members_;
   SimulatedMachine& client_machine_;
-  std::optional<size_t> isolated_node_;
+  std::set<size_t> isolated_nodes_;
 };
 
 }  // namespace widecore::simulation
