@@ -52,6 +52,8 @@ Task<> Connection::run_outbound() {
     close_connection(std::move(socket.error()));
   } else if (!close_reason_) {
     adopt_socket(std::move(*socket));
+    // The kernel of a frozen process still accepts connections.
+    if (!peer_.has_silence_timed_out_) release_held_output();
     co_await receive_frames();
   }
   fail_pending_calls();
@@ -59,6 +61,7 @@ Task<> Connection::run_outbound() {
 
 Task<> Connection::run_inbound(Socket socket, Preamble preamble) {
   adopt_socket(std::move(socket));
+  release_held_output();
   remote_instance_id_ = preamble.instance_id;
   const Acceptance acceptance{std::min(preamble.max_version, kProtocolVersion),
                               context_.instance_id};
@@ -98,7 +101,13 @@ void Connection::adopt_socket(Socket socket) {
   if (peer_.get_lane() == Lane::foreground) {
     socket_.set_batching_intervals({.send = context_.options.max_send_interval});
   }
-  socket_.get_output().append(std::exchange(held_output_, {}));
+}
+
+void Connection::release_held_output() {
+  is_output_held_ = false;
+  ByteBuffer& output = socket_.get_output();
+  if (output.empty()) output.swap(held_output_);
+  output.append(std::exchange(held_output_, {}));
 }
 
 Task<> Connection::receive_frames() {
@@ -106,7 +115,8 @@ Task<> Connection::receive_frames() {
   size_t partial_size = 0;
   while (!close_reason_ && co_await socket_.wait_for_input(partial_size + 1)) {
     has_received_input_ = true;
-    is_reply_due_ = false;
+    is_reply_due_ = !held_output_.empty();
+    if (is_output_held_) [[unlikely]] release_held_output();
     Bytes input = socket_.get_input();
     const size_t available_size = input.size();
     for (size_t frame_count = 1; !close_reason_; ++frame_count) {
@@ -240,11 +250,13 @@ void Connection::check_liveness() {
   } else if (is_reply_due_ || has_pending_calls) {
     if (++silent_tick_count_ * kLivenessInterval > options.silence_timeout) {
       context_.silence_timeouts.increment();
+      peer_.has_silence_timed_out_ = true;
       return close_connection(
           {ErrorCode::connection_failed,
            fmt::format("no input for {} s", to_seconds(options.silence_timeout))});
     }
     if (silent_tick_count_ == 1) send_empty_frame(FrameKind::ping);
+    if (silent_tick_count_ == 2) is_output_held_ = true;
   }
   // A ping follows every one-way message, so sending counts as activity too.
   if (has_pending_calls || is_reply_due_ || has_partial_frame_) idle_tick_count_ = 0;

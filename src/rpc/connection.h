@@ -104,7 +104,8 @@ class Connection {
     uint32_t generation = 0;  // Distinguishes a late response from one to the slot's next call.
   };
 
-  ByteBuffer& get_output() { return is_connected_ ? socket_.get_output() : held_output_; }
+  ByteBuffer& get_output() { return is_output_held_ ? held_output_ : socket_.get_output(); }
+  void release_held_output();
   void release_deferred_frames();
   void adopt_socket(Socket socket);
   Task<> receive_frames();
@@ -123,7 +124,10 @@ class Connection {
   const uint64_t id_;
   Socket socket_;
   bool is_connected_ = false;
-  ByteBuffer held_output_;  // Frames that wait for the socket to connect.
+  // Frames are held until the socket connects, and while the peer is silent. A thread's sockets
+  // share kernel pages of 32 KiB, so each small frame that stays in a socket's queue would pin one.
+  bool is_output_held_ = true;
+  ByteBuffer held_output_;
   ByteBuffer deferred_output_;
   Timer deferral_timer_{[this] { release_deferred_frames(); }};
   std::optional<uint64_t> remote_instance_id_;

@@ -54,7 +54,7 @@ void Peer::attach_inbound(Connection& connection, const Preamble& preamble) {
 void Peer::handle_established_connection() {
   reconnect_delay_ = {};
   reconnect_time_ = {};
-  has_connect_timed_out_ = false;
+  has_connect_timed_out_ = has_silence_timed_out_ = false;
   select_active_connection();
 }
 

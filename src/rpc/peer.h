@@ -109,6 +109,7 @@ class Peer {
   MonotonicTime reconnect_time_;
   Error connect_error_;
   bool has_connect_timed_out_ = false;
+  bool has_silence_timed_out_ = false;  // Until the next connection is established.
 };
 
 // Answers one received call, at once or later; copy it to keep it. Sending does nothing if the

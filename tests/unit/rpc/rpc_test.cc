@@ -293,6 +293,23 @@ TEST_F(RpcTest, BoundsQueueTowardsPausedPeerAndKeepsOrder) {
   EXPECT_EQ(server.notices, queued_numbers);
 }
 
+TEST_F(RpcTest, SendsNoFramesToSilentPeerUntilItAnswers) {
+  ASSERT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
+  server.machine.pause_process();
+  constexpr uint32_t kNoticeCount = 500;
+  simulation.run_task(client.machine, [&]() -> Task<> {
+    for (uint32_t number = 0; number < kNoticeCount; ++number) {
+      std::ignore = client.services[0]->send_message(server.get_endpoint(), Notice{number});
+      co_await sleep_for(10ms);
+    }
+  });
+  server.machine.resume_process();
+  simulation.run_for(1s);
+  // The first connection timed out with its held frames, and the second one delivered them.
+  EXPECT_THAT(server.notices, testing::Not(testing::Contains(100)));
+  EXPECT_THAT(server.notices, testing::Contains(kNoticeCount - 1));
+}
+
 TEST_F(RpcTest, RejectsOtherCluster) {
   TestNode other(simulation, 1, "other");
   const auto response = other.call_peer(server.get_endpoint(), ControlEcho{});
