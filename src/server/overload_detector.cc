@@ -5,8 +5,9 @@ namespace {
 
 // Congestion has ended if no request was delayed for this long, or if most were not delayed.
 constexpr Duration kMaxCongestionGap = 10ms;
-// Longer than a core needs to recover from a usual interruption.
-constexpr Duration kHotKeyCongestionDuration = 20ms;
+// The delay rises or stays in an overload. It falls while the queue of a pause drains.
+constexpr Duration kDelayWindow = 5ms;
+constexpr int kHotKeyRisingWindowCount = 4;
 
 // A shorter queue is back-pressure: its clients probably wait for responses before they send more.
 constexpr size_t kMinShedQueueLength = 2048;
@@ -28,12 +29,18 @@ MonotonicTime ArrivalLog::consume_frame(size_t frame_size) {
 
 void OverloadDetector::record_congestion(Duration delay, MonotonicTime now) {
   if (now - last_congestion_time_ > kMaxCongestionGap || congestion_balance_ < 0) {
-    congestion_start_ = now;
-    congestion_balance_ = 0;
+    congestion_balance_ = rising_window_count_ = 0;
+    start_window(now, {});
+  } else if (now - window_start_ >= kDelayWindow) {
+    const Duration mean_delay = window_delay_sum_ / window_request_count_;
+    rising_window_count_ = mean_delay >= previous_mean_delay_ ? rising_window_count_ + 1 : 0;
+    start_window(now, mean_delay);
   }
+  window_delay_sum_ += delay;
+  ++window_request_count_;
   ++congestion_balance_;
   last_congestion_time_ = now;
-  if (!hot_key_shedding_.is_active() && now - congestion_start_ >= kHotKeyCongestionDuration) {
+  if (!hot_key_shedding_.is_active() && rising_window_count_ >= kHotKeyRisingWindowCount) {
     hot_key_shedding_.activate(now);
   }
   if (general_shedding_.is_active() || max_queue_delay_ == Duration::zero() ||
@@ -42,6 +49,13 @@ void OverloadDetector::record_congestion(Duration delay, MonotonicTime now) {
   }
   next_count_time_ = now + kQueueCountInterval;
   if (count_queued_requests_() >= kMinShedQueueLength) general_shedding_.activate(now);
+}
+
+void OverloadDetector::start_window(MonotonicTime now, Duration previous_mean_delay) {
+  window_start_ = now;
+  window_delay_sum_ = {};
+  window_request_count_ = 0;
+  previous_mean_delay_ = previous_mean_delay;
 }
 
 void OverloadDetector::Shedding::activate(MonotonicTime now) {

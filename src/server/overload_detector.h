@@ -67,9 +67,8 @@ class OverloadDetector {
   // general shedding and at a shorter delay, so that the other partitions are not affected.
   bool should_shed_hot_key(MonotonicTime now) const { return now < hot_key_rejection_end_; }
   // Whether a request is so likely to be rate-limited that it should be examined before dispatch.
-  bool expects_hot_key_rejection(MonotonicTime now) const {
-    return should_shed_hot_key(now) || now < rejection_expiry_time_;
-  }
+  // That takes a recent rejection: in an overload without a hot key it would waste 8% of the core.
+  bool expects_hot_key_rejection(MonotonicTime now) const { return now < rejection_expiry_time_; }
   void record_hot_key_rejection(MonotonicTime now) {
     rejection_expiry_time_ = now + kMaxRejectionGap;
   }
@@ -103,18 +102,25 @@ class OverloadDetector {
   };
 
   void record_congestion(Duration delay, MonotonicTime now);
+  void start_window(MonotonicTime now, Duration previous_mean_delay);
 
   const Duration max_queue_delay_;
   const std::function<size_t()> count_queued_requests_;
   // A busy core exceeds this target now and then without being overloaded.
   Shedding hot_key_shedding_{400us, 1.0 / 4};
   Shedding general_shedding_{kCongestionDelay, 1.0 / 32};
-  MonotonicTime congestion_start_;
+  // The sum and count of the delays above kCongestionDelay since `window_start_`.
+  MonotonicTime window_start_;
+  Duration window_delay_sum_{};
+  int64_t window_request_count_ = 0;
+  Duration previous_mean_delay_{};
+  // The consecutive windows whose mean delay was not below that of the previous one.
+  int rising_window_count_ = 0;
   MonotonicTime last_congestion_time_;
   MonotonicTime next_count_time_;
   MonotonicTime hot_key_rejection_end_;
   MonotonicTime rejection_expiry_time_;
-  // The delayed requests since `congestion_start_`, minus the others.
+  // The delayed requests since the congestion started, minus the others.
   int64_t congestion_balance_ = 0;
 };
 

@@ -56,7 +56,10 @@ class CoreModel {
     }
     return counts;
   }
-  void pause_for(Duration duration) { now_ += duration; }
+  void pause_for(Duration duration, int requests_per_ms = 0) {
+    for (const MonotonicTime end = now_ + duration; now_ < end; now_ += 100us)
+      queue_.insert(queue_.end(), requests_per_ms / 10, now_);
+  }
 
  private:
   MonotonicTime now_ = kStartTime;
@@ -104,6 +107,21 @@ TEST(OverloadDetectorTest, HotKeyIsNotShedForASeriesOfShortPauses) {
     core.pause_for(3ms);
     EXPECT_EQ(core.run_traffic(4ms, 50, true).hot_key_shed, 0);
   }
+}
+
+TEST(OverloadDetectorTest, HotKeyIsNotShedWhileTheQueueOfALongPauseDrains) {
+  CoreModel core;
+  core.pause_for(40ms, 50);
+  EXPECT_EQ(core.run_traffic(1s, 50, true).hot_key_shed, 0);
+}
+
+TEST(OverloadDetectorTest, ExaminesKeysOnlyAfterAHotKeyRejection) {
+  OverloadDetector detector(50ms, [] { return 0; });
+  MonotonicTime now = kStartTime;
+  while (!detector.should_shed_hot_key(now)) detector.admit_request(10ms, now += 1ms);
+  EXPECT_FALSE(detector.expects_hot_key_rejection(now));
+  detector.record_hot_key_rejection(now);
+  EXPECT_TRUE(detector.expects_hot_key_rejection(now));
 }
 
 }  // namespace
