@@ -115,8 +115,12 @@ Task<> ReadBatcher::check_reads(const Batch& batch) {
     append_varint(output, batch.plan.replicas[0].node);
     for (const Read* read : batch.reads) append_checked_key(output, read->command.key);
   };
-  ReadRound round(context_, batch.plan, {kCheckVerb, &context_.hedge_policy}, append_request,
-                  batch.deadline);
+  RoundSettings settings{kCheckVerb, &context_.hedge_policy};
+  // The check of a hot key already serves many reads, all of which would wait for the next send.
+  settings.is_expedited = std::ranges::any_of(batch.reads, [this](const Read* read) {
+    return context_.hot_keys.is_hot(read->command.key);
+  });
+  ReadRound round(context_, batch.plan, settings, append_request, batch.deadline);
   round.add_known_answer(0);
   CheckMask mask = co_await round ? ~CheckMask{0} : 0;
 

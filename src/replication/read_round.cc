@@ -123,7 +123,8 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
     append_request_(output, attempt.target->node);
   });
   if (status != rpc::SendStatus::queued)
-    record_failure(attempt, peer.describe_send_failure(status));
+    return record_failure(attempt, peer.describe_send_failure(status));
+  if (settings_.is_expedited) peer.expedite_output();
 }
 
 Task<> ReadRound::run_local_attempt(Attempt* attempt, Task<Result<ByteBuffer>> request) {

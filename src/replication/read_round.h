@@ -16,6 +16,8 @@ struct RoundSettings {
   // If set, the plan's first replica must be among those that answer. If it takes longer than
   // this, and is silent or has a slow disk, the round fails as the hedge budget allows.
   std::optional<Duration> data_replica_timeout;
+  // If set, the requests do not wait to share a send with others.
+  bool is_expedited = false;
 };
 
 // Collects the answers of enough replicas to one idempotent request. It asks the fastest ones,

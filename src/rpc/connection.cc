@@ -56,7 +56,7 @@ Task<> Connection::run_outbound() {
     if (!peer_.has_silence_timed_out_) release_held_output();
     co_await receive_frames();
   }
-  fail_pending_calls();
+  co_await fail_pending_calls();
 }
 
 Task<> Connection::run_inbound(Socket socket, Preamble preamble) {
@@ -68,7 +68,7 @@ Task<> Connection::run_inbound(Socket socket, Preamble preamble) {
   send_frame({FrameKind::accept}, [&](ByteBuffer& output) { serialize_into(output, acceptance); });
   peer_.attach_inbound(*this, preamble);
   co_await receive_frames();
-  fail_pending_calls();
+  co_await fail_pending_calls();
 }
 
 void Connection::close_connection(Error reason) {
@@ -116,7 +116,8 @@ Task<> Connection::receive_frames() {
   while (!close_reason_ && co_await socket_.wait_for_input(partial_size + 1)) {
     has_received_input_ = true;
     is_reply_due_ = !held_output_.empty();
-    if (is_output_held_) [[unlikely]] release_held_output();
+    if (is_output_held_) [[unlikely]]
+      release_held_output();
     Bytes input = socket_.get_input();
     const size_t available_size = input.size();
     for (size_t frame_count = 1; !close_reason_; ++frame_count) {
@@ -218,12 +219,13 @@ void Connection::close_for_protocol_error(std::string_view description) {
   close_connection({ErrorCode::connection_failed, fmt::format("received {}", description)});
 }
 
-void Connection::fail_pending_calls() {
+Task<> Connection::fail_pending_calls() {
   // A callback may cancel other calls, but cannot add any: the peer no longer uses this connection.
   for (const CallSlot& slot : slots_) {
     if (Call* call = slot.call) {
       unregister_call(*call);
       call->handle_failure(*close_reason_);
+      co_await yield_if_needed();
     }
   }
 }

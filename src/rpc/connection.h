@@ -79,6 +79,10 @@ class Connection {
     return append_frame(deferred_output_, header, append_payload);
   }
 
+  void expedite_output() {
+    if (!is_output_held_) socket_.expedite_output();
+  }
+
   // Makes `call` pending and returns its id.
   uint64_t register_call(Call& call) {
     if (free_slot_indexes_.empty()) [[unlikely]] {
@@ -114,7 +118,7 @@ class Connection {
   void complete_call(const Frame& frame);
   void handle_acceptance(Bytes payload);
   void close_for_protocol_error(std::string_view description);
-  void fail_pending_calls();
+  Task<> fail_pending_calls();
   void send_empty_frame(FrameKind kind);
   void schedule_liveness_check();
   void check_liveness();

@@ -67,6 +67,8 @@ class Peer {
                ? SendStatus::queued
                : SendStatus::too_large;
   }
+  // Sends the frame that was just queued without waiting for the batching interval.
+  void expedite_output() { active_->expedite_output(); }
   void close_established_connections();
   // Describes a status other than `queued`.
   Error describe_send_failure(SendStatus status) const;

@@ -28,13 +28,14 @@ HotKeyMonitor::HotKeyMonitor(double hot_key_rate)
 bool HotKeyMonitor::should_reject(const HotKey& hot_key, bool is_write) const {
   return hot_key.is_dominant &&
          ((is_write && unfinished_write_count_ >= kMaxUnfinishedWriteCount) || is_overloaded_() ||
-          limiter_.is_exhausted(get_cached_time()));
+          (is_write ? write_limiter_ : read_limiter_).is_exhausted(get_cached_time()));
 }
 
 HotKeyMonitor::Verdict HotKeyMonitor::admit_request(HotKey& hot_key, bool is_write) {
   const bool is_rejected = should_reject(hot_key, is_write);
   if (hot_key.is_dominant) {
-    limiter_.record_request(is_write, is_rejected, get_foreground_load(), get_cached_time());
+    (is_write ? write_limiter_ : read_limiter_)
+        .record_request(is_rejected, get_foreground_load(), get_cached_time());
   }
   if (!is_rejected) return Verdict::hot;
   ++hot_key.rejection_count;

@@ -109,7 +109,9 @@ class HotKeyMonitor {
   std::vector<PartitionRate> top_partitions_;
   std::vector<HotKey> hot_keys_;
   size_t unfinished_write_count_ = 0;
-  HotKeyLimiter limiter_;
+  HotKeyLimiter read_limiter_{/*min_capacity_share=*/0.45};
+  // The rate of a short burst of writes does not include their flushes and compaction.
+  HotKeyLimiter write_limiter_{/*min_capacity_share=*/0};
 
   Counter& rejected_requests_ =
       register_counter("widecore_coordinator_rate_limited_requests_total",

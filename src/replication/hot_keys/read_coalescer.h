@@ -30,17 +30,16 @@ class ReadCoalescer {
   struct Batch {
     ReadFunction execute_read = nullptr;
     ByteBuffer identity;
-    bool has_started = false;
     Event is_finished;
     // Set if others have joined, and the read succeeded or was rejected.
     std::optional<Result<ReadResult>> result;
   };
 
-  // Returns the newest batch of `execute_read` and `identity_`, or null.
+  // Returns the open batch of `execute_read` and `identity_`, or null.
   std::shared_ptr<Batch> find_batch(ReadFunction execute_read) const;
 
-  std::vector<std::shared_ptr<Batch>> batches_;  // The unfinished ones, oldest first.
-  ByteBuffer identity_;                          // Reused for each read.
+  std::vector<std::shared_ptr<Batch>> open_batches_;  // They have not started.
+  ByteBuffer identity_;                               // Reused for each read.
   Counter& coalesced_reads_ =
       register_counter("widecore_coordinator_coalesced_reads_total",
                        "Reads answered with the result of an identical read.");

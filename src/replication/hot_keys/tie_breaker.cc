@@ -27,7 +27,7 @@ Task<const ByteBuffer*> break_tie(CoordinatorContext& context, const ReplicaPlan
   const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
     append_read_request(output, request);
   };
-  ReadRound third_round(context, third, {kReadVerb}, append_request,
+  ReadRound third_round(context, third, {.verb = kReadVerb, .is_expedited = true}, append_request,
                         std::min(deadline, get_cached_time() + kTimeout));
   if (!co_await third_round) co_return nullptr;
   for (size_t index = 0; index < plan.replicas.size(); ++index) {

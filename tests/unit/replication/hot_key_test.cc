@@ -104,40 +104,47 @@ TEST(HotKeyMonitorTest, RejectsNothingWithoutOtherTrafficOrDominantKey) {
   }
 }
 
-// A core on which other partitions take 40% of the time, and an admitted request takes 4 us.
+// A core on which other partitions cause `other_load`, and an admitted request takes 2 us.
 class HotKeyLimiterTest : public testing::Test {
  protected:
   // Offers requests for one second, and returns how many were admitted.
-  int count_admissions(int requests_per_ms, bool is_write = false) {
+  int count_admissions(int requests_per_ms) {
     int total_count = 0;
     for (int window = 0; window < 100; ++window) {
       int admitted_count = 0;
       for (int millisecond = 0; millisecond < 10; ++millisecond, now += 1ms) {
         for (int index = 0; index < requests_per_ms; ++index) {
           const bool is_rejected = limiter.is_exhausted(now);
-          limiter.record_request(is_write, is_rejected, load, now);
+          limiter.record_request(is_rejected, load, now);
           admitted_count += !is_rejected;
         }
       }
-      load = std::min(0.4 + to_seconds(admitted_count * 4us) / to_seconds(10ms), 1.0);
+      load = std::min(other_load + to_seconds(admitted_count * 2us) / to_seconds(10ms), 1.0);
       total_count += admitted_count;
     }
     return total_count;
   }
 
-  HotKeyLimiter limiter;
+  HotKeyLimiter limiter{/*min_capacity_share=*/0.4};
+  double other_load = 0.4;
   MonotonicTime now = MonotonicTime() + 1h;
   double load = 1;
 };
 
 TEST_F(HotKeyLimiterTest, KeepsIdleTimeFromARejectionUntilTheExcessEnds) {
-  EXPECT_EQ(count_admissions(140), 140'000);
-  limiter.record_request(/*is_write=*/false, /*is_rejected=*/true, load, now);
-  count_admissions(400);
-  EXPECT_NEAR(count_admissions(400), 95'000, 7000);
-  EXPECT_NEAR(count_admissions(400, /*is_write=*/true), 60'000, 5000);
+  EXPECT_EQ(count_admissions(280), 280'000);
+  limiter.record_request(/*is_rejected=*/true, load, now);
+  count_admissions(800);
+  EXPECT_NEAR(count_admissions(800), 120'000, 10'000);
   count_admissions(60);
-  EXPECT_EQ(count_admissions(140), 140'000);
+  EXPECT_EQ(count_admissions(280), 280'000);
+}
+
+TEST_F(HotKeyLimiterTest, OneRejectionDoesNotLimitAKeyWithinCapacityOnABusyCore) {
+  other_load = 0.75;
+  count_admissions(200);
+  limiter.record_request(/*is_rejected=*/true, load, now);
+  EXPECT_EQ(count_admissions(60), 60'000);
 }
 
 // The parameter is the core count of the node that reads, on all of its cores.
@@ -179,7 +186,8 @@ TEST_P(ReadCoalescerTest, SharedReadsAreFreshAndMatchTheirOwnCommand) {
     WaitGroup reads;
     for (uint32_t index = 0; index < kReadCount / get_core_count(); ++index) {
       reads.spawn(check_read(1 + index % 2));
-      if (index % 2 == 0) co_await sleep_for(30us);
+      // Only reads that arrive together are coalesced.
+      if (index % 8 == 0) co_await sleep_for(120us);
     }
     co_await reads.wait();
   };
