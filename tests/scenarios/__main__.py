@@ -14,7 +14,7 @@ from pathlib import Path
 
 from faults.injection import enter_private_namespaces
 from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
-from scenarios import soak
+from scenarios import differing_replicas, soak
 from scenarios.context import Context, Options
 from scenarios.monitor import fetch_metrics
 from scenarios.plot import draw_recording
@@ -56,6 +56,10 @@ def parse_arguments() -> argparse.Namespace:
         if len(arguments.scenarios) > 1:
             parser.error("soak has its own table and settings, and must be the only scenario")
         arguments.set = [*soak.SERVER_SETTINGS, *arguments.set]
+    if differing_replicas.SCENARIOS.keys() & arguments.scenarios:
+        if set(arguments.scenarios) - differing_replicas.SCENARIOS.keys():
+            parser.error("the missed-* scenarios have their own settings, and must run alone")
+        arguments.set = [*differing_replicas.SERVER_SETTINGS, *arguments.set]
     return arguments
 
 

@@ -2,7 +2,7 @@
 
 import math
 
-from scenarios import background_work, node_failures, overload, topology_changes
+from scenarios import background_work, differing_replicas, node_failures, overload, topology_changes
 from scenarios.context import Context, Scenario
 from scenarios.monitor import Monitor
 from scenarios.report import Recording, is_on_time
@@ -13,6 +13,7 @@ SCENARIOS = {
     **overload.SCENARIOS,
     **background_work.SCENARIOS,
     **node_failures.SCENARIOS,
+    **differing_replicas.SCENARIOS,
     **topology_changes.SCENARIOS,
 }
 
