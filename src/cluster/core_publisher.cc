@@ -1,17 +1,9 @@
 #include "cluster/core_publisher.h"
 
-#include "base/assert.h"
 #include "runtime/cross_core.h"
 
 namespace widecore::cluster {
 namespace {
-
-// Each core decodes its own copy, so that no reference count is shared between cores.
-std::shared_ptr<const Topology> decode_topology(Bytes serialized) {
-  Result<Topology> value = deserialize<Topology>(serialized);
-  WIDECORE_ASSERT(value.has_value());
-  return std::make_shared<const Topology>(std::move(*value));
-}
 
 // Returns this core's own copy of `source`. It shares the unchanged tables with `previous`, the
 // core's current schema, so a change of one table does not copy all others.
@@ -43,16 +35,17 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
       !published || published->get_schema().change_count != state.schema->change_count;
   const bool is_topology_new =
       !published || published->get_topology().epoch != state.topology->epoch;
-  const ByteBuffer topology = is_topology_new ? serialize(*state.topology) : ByteBuffer();
+  const std::shared_ptr<const Topology> topology = state.topology;
   co_await run_on_all_cores([&, epoch = state.epoch]() -> Task<> {
     co_await yield_if_needed();
     ClusterService& service = *services_by_core_[get_core_id()];
     std::shared_ptr<const ClusterMetadata> previous = service.get_metadata();
     auto schema = previous != nullptr ? previous->share_schema() : nullptr;
     if (is_schema_new) schema = co_await copy_schema(*state.schema, schema.get());
+    // Each core has its own copy, so that no reference count is shared between cores.
     auto metadata = std::make_shared<ClusterMetadata>(
         epoch, std::move(schema),
-        is_topology_new ? decode_topology(topology) : previous->share_topology(), local_node_id_);
+        is_topology_new ? std::make_shared<const Topology>(*topology) : previous->share_topology(), local_node_id_);
     co_await metadata->compute_placement(previous.get());
     co_await yield_if_needed();
     service.install_metadata(std::move(metadata));

@@ -153,7 +153,10 @@ Task<> FailureDetector::run_gossip_loop() {
     for (const NodeId id : std::exchange(unsent_nodes_, {})) {
       gossip.entries.push_back(members_[id].entry);
     }
-    for (const NodeId id : list_neighbors(true)) transport_.send_message(get_address(id), gossip);
+    for (const NodeId id : list_neighbors(true)) {
+      transport_.send_message(get_address(id), gossip);
+      co_await yield_if_needed();
+    }
     const auto node_count = std::ssize(replica_.get_topology().nodes);
     co_await sleep_for(std::min(node_count * kGossipPeriodPerNode, kMaxGossipPeriod));
   }

@@ -6,6 +6,10 @@
 namespace widecore {
 namespace serialization_detail {
 
+// Such as a Uuid or a node's tokens, for which a coroutine for each element would be slow.
+template <typename T>
+concept NumberRange = std::ranges::range<T> && std::is_arithmetic_v<std::ranges::range_value_t<T>>;
+
 template <typename Unit, typename T>
 Task<> append_preemptibly(ByteBuffer& output, const T& value);
 
@@ -28,12 +32,15 @@ Task<> append_preemptibly(ByteBuffer& output, const T& value) {
   } else if constexpr (Nullable<T>) {
     serialize_into(output, static_cast<bool>(value));
     if (value) co_await append_preemptibly<Unit>(output, *value);
-  } else if constexpr (TupleLike<T>) {
+  } else if constexpr (TupleLike<T> && !NumberRange<T>) {
     co_await append_elements_preemptibly<Unit>(output, value,
                                                std::make_index_sequence<std::tuple_size_v<T>>());
-  } else if constexpr (std::ranges::range<T> && !ByteString<T>) {
+  } else if constexpr (std::ranges::range<T> && !ByteString<T> && !NumberRange<T>) {
     append_varint(output, std::ranges::size(value));
-    for (const auto& element : value) co_await append_preemptibly<Unit>(output, element);
+    for (const auto& element : value) {
+      co_await append_preemptibly<Unit>(output, element);
+      co_await yield_if_needed();
+    }
   } else {
     serialize_into(output, value);
   }
@@ -43,7 +50,7 @@ Task<> append_preemptibly(ByteBuffer& output, const T& value) {
 }  // namespace serialization_detail
 
 // Returns the same bytes as serialize(value), and may yield after each nested object of type
-// `Unit`. Objects that `value` shares with its original must be immutable.
+// `Unit`, and after each container element outside of those. Objects that `value` shares with its original must be immutable.
 template <typename Unit, typename T>
 Task<ByteBuffer> serialize_preemptibly(T value) {
   ByteBuffer output;
