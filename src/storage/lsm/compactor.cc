@@ -298,7 +298,7 @@ bool Compactor::has_recent_reads() const {
 
 double Compactor::get_rate(TableId table_id, StepKind kind) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-  if (is_run_count_urgent(backlog_.max_run_count, options_) || step_mutex_.has_waiters())
+  if (is_run_count_urgent(backlog_.max_run_count, options_))
     return kUnlimited;
   if (is_catching_up_) return kCatchUpRateFraction * options_.max_compaction_bytes_per_second;
   const bool has_reads = has_recent_reads();
@@ -311,6 +311,8 @@ double Compactor::get_rate(TableId table_id, StepKind kind) const {
   if (!has_reads && last_flush_time_ <= get_monotonic_time() - kActivityWindow &&
       backlog_.fill_ratio > 1)
     return kUnlimited;
+  // An import or a discard waits for the end of this step.
+  if (step_mutex_.has_waiters()) return get_low_priority_rate(backlog_, options_);
   return get_rolling_rate(backlog_, options_);
 }
 
