@@ -20,6 +20,9 @@ constexpr Duration kDataReplicaTimeout = 1500us;
 // One in this many cache misses of a key that another replica prefers loads it here, so that the
 // hottest keys are cached on all replicas.
 constexpr uint64_t kLocalLoadInterval = 32;
+// See read_during_handover(), which leaves most of a read's timeout to its second attempt.
+constexpr Duration kMaxStayingReplicaSilence = 10ms;
+constexpr int kStayingReadTimeoutDivisor = 8;
 constexpr Duration kFullQueueRetryDelay = 2ms;
 constexpr Duration kRepairedMutationTimeout = 1min;
 
@@ -49,14 +52,26 @@ struct AnswerSummary {
   bool has_mismatch = false;
 };
 
+bool is_being_handed_over(const ReplicaMap& replica_map, Token token) {
+  return replica_map.are_reads_joint() &&
+         replica_map.is_range_moving(replica_map.get_ring().find_range_index(token));
+}
+
+// Whether `node` is a replica of a moving `token` in both placements.
+bool is_staying(const ReplicaMap& replica_map, Token token, NodeId node) {
+  return std::ranges::count(replica_map.get_replicas(token), node) != 0 &&
+         std::ranges::count(replica_map.get_next_placement()->get_replicas(token), node) != 0;
+}
+
 bool can_track_read(const CoordinatorContext& context, const ReplicaMap& replica_map,
                     const ReplicaPlan& plan, const ReadCommand& command,
                     ConsistencyLevel consistency) {
   // A checker that has finished the handover has nothing pending for a replica that is leaving.
-  if (replica_map.are_reads_joint() &&
-      replica_map.is_range_moving(replica_map.get_ring().find_range_index(command.key.token)))
-      [[unlikely]] {
-    return false;
+  if (is_being_handed_over(replica_map, command.key.token)) [[unlikely]] {
+    for (const PlannedReplica& target : plan.replicas) {
+      if (target.group == Quorum::kNoGroup && !target.replica->is_local()) continue;
+      if (!is_staying(replica_map, command.key.token, target.node)) return false;
+    }
   }
   // ALL and BYPASS CACHE compare the stored rows, so that they can serve to verify them.
   return context.options.uses_tracked_reads && !command.bypass_cache &&
@@ -92,7 +107,7 @@ size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& pla
   if (preferred == plan.replicas[0].node && !is_local_disk_slow) return 0;
   const auto is_suitable = [&](const PlannedReplica& target) {
     return (target.node == preferred || is_local_disk_slow) && target.is_live &&
-           !target.is_behind && target.is_in_local_datacenter &&
+           !target.is_behind && target.is_in_local_datacenter && target.group != Quorum::kNoGroup &&
            !target.replica->disk.is_slow(now) &&
            target.replica->read_latency.estimate_latency(now) <= get_data_replica_timeout();
   };
@@ -195,12 +210,12 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
   co_return {};
 }
 
-Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                      const ReadCommand& command, RequestOptions options) {
+Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                      const ReadCommand& command, RequestOptions options, Operation operation) {
   const PartitionKey& key = command.key;
   context.deliveries.prefetch_last_write(key);
   ReplicaPlan plan;
-  CO_RETURN_IF_ERROR(context.plan_request(replica_map, key.token, options, Operation::read, plan));
+  CO_RETURN_IF_ERROR(context.plan_request(replica_map, key.token, options, operation, plan));
   const NodeId local_node = plan.replicas[0].node;
   ReadResult local_result;
   local_result.partition.reserve(kInitialResultCapacity);
@@ -219,6 +234,9 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   const ReadStart start(context, key);
   bool is_cached = outcome != ReadBatcher::Outcome::uncached &&
                    context.local_replica.try_read_cached(command, local_result);
+
+  // Without its own copy, this core needs the storage of two other replicas instead of one.
+  if (!is_cached && !context.local_replica.can_serve_reads(key)) [[unlikely]] context.mark_behind();
 
   if (is_tracked && !is_cached) {
     if (const size_t index = choose_data_replica(replica_map, plan, key)) {
@@ -280,6 +298,48 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
     if (data->empty()) co_return local_result;
     co_return deserialize<ReadResult>(*data);
   }
+}
+
+// Whether the responsive replicas that stay satisfy `consistency` in both placements. If this node
+// leaves, no other may, or the two could forward a read to each other.
+bool do_staying_replicas_suffice(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                 Token token, ConsistencyLevel consistency) {
+  ReplicaPlan plan;
+  if (!context.directory.plan_request(replica_map, token, consistency, Operation::staying_read, plan)) {
+    return false;
+  }
+  const auto is_silent = [](const PlannedReplica& target) {
+    return target.group != Quorum::kNoGroup && !target.replica->is_local() && target.replica->read_latency.get_silence(get_cached_time()) > kMaxStayingReplicaSilence;
+  };
+  const auto is_leaving = [&](NodeId node) { return !is_staying(replica_map, token, node); };
+  return std::ranges::none_of(plan.replicas, is_silent) &&
+         (!is_leaving(plan.replicas[0].node) ||
+          std::ranges::count_if(replica_map.get_replicas(token), is_leaving) == 1);
+}
+
+// A joint quorum reads the storage of three of four replicas, of which two have not cached the key.
+// The two that stay need only a tracked read, but have no spare replica.
+Task<Result<ReadResult>> read_during_handover(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                              const ReadCommand& command, RequestOptions options) {
+  const Token token = command.key.token;
+  if (do_staying_replicas_suffice(context, replica_map, token, options.consistency)) {
+    RequestOptions attempt = options;
+    attempt.deadline = get_cached_time() + (options.deadline - get_cached_time()) / kStayingReadTimeoutDivisor;
+    const NodeId local_node = context.cluster.get_metadata()->get_local_node_id();
+    Result<ReadResult> result = co_await (is_staying(replica_map, token, local_node)
+            ? read_from_replicas(context, replica_map, command, attempt, Operation::staying_read)
+            : forward_read(context, replica_map, command, attempt));
+    if (result || result.error().code == ErrorCode::rate_limited) co_return result;
+  }
+  co_return co_await read_from_replicas(context, replica_map, command, options, Operation::read);
+}
+
+Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                                      const ReadCommand& command, RequestOptions options) {
+  if (is_being_handed_over(replica_map, command.key.token)) [[unlikely]] {
+    return read_during_handover(context, replica_map, command, options);
+  }
+  return read_from_replicas(context, replica_map, command, options, Operation::read);
 }
 
 Task<Result<>> execute_hot_write(CoordinatorContext& context, const ReplicaMap& replica_map,

@@ -87,16 +87,10 @@ class JointQuorumPlanner {
       }
     }
     const int spare_count = raise_required_counts(consistency, operation, plan);
-    if (raise_required_counts(consistency, operation, staying_plan) >= spare_count) {
+    if (raise_required_counts(consistency, operation, staying_plan) >= spare_count || operation == Operation::staying_read) {
       plan = std::move(staying_plan);
     }
-    if (operation != Operation::write) {
-      const auto uncounted =
-          std::ranges::remove_if(plan.replicas, [](const PlannedReplica& replica) {
-            return replica.group == Quorum::kNoGroup && !replica.replica->is_local();
-          });
-      plan.replicas.erase(uncounted.begin(), uncounted.end());
-    }
+    // Replicas that do not count remain in the plan, because a read repair must reach them too.
     for (PlannedReplica& replica : plan.replicas) {
       replica.is_preferred = plan.quorum.add_member(replica.group, replica.is_live);
     }

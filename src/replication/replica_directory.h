@@ -67,7 +67,12 @@ struct ReplicaPlan {
   Quorum quorum;
 };
 
-enum class Operation : uint8_t { read, write, scan };
+enum class Operation : uint8_t {
+  read,
+  write,
+  scan,
+  staying_read,  // During a handover, a remote replica counts only if both placements have it.
+};
 
 // Resolves tokens to replica cores from the cluster metadata. One instance per core.
 class ReplicaDirectory {

@@ -263,6 +263,60 @@ INSTANTIATE_TEST_SUITE_P(Links, BrokenLinkTest,
                                                           MovingOperation::lower_factor),
                                           testing::ValuesIn(kLinksOfFourNodes)));
 
+// The broken link between nodes 1 and 2 keeps the join of node 3 in its handover.
+class HandoverTest : public MembershipTest {
+ protected:
+  void SetUp() override {
+  start_with_data(3);
+  simulation_.partition_machines(*machines_[1], *machines_[2]);
+  write_all_keys(2, 1);
+  add_node();
+  simulation_.run_for(30s);
+  ASSERT_THAT(describe_transition(), HasSubstr("handing ranges over"));
+  }
+};
+
+TEST_F(HandoverTest, ReadRepairReachesTheReplicasThatWereNotRead) {
+  std::vector<int> keys;
+  for (int key = 0; key < 50; ++key) {
+    const auto replicas = get_metadata()->find_replica_map("ks")->list_joint_replicas(compute_token(std::to_string(key)));
+    if (replicas.size() == 4) keys.push_back(key);
+  }
+  ASSERT_FALSE(keys.empty());
+  simulation_.isolate_machine(*machines_[3]);
+  simulation_.run_for(20s);
+  for (const int key : keys) {
+    write_to_store(0, std::to_string(key), make_partition(key, 3));
+    ASSERT_OK(read_partition(0, key, ConsistencyLevel::quorum, /*bypasses_cache=*/true));
+  }
+  simulation_.heal_network();
+  simulation_.partition_machines(*machines_[1], *machines_[2]);
+  simulation_.run_for(20s);
+  for (const int key : keys) {
+    EXPECT_TRUE(read_from_store(3, std::to_string(key)) == make_partition(key, 3)) << "key " << key;
+  }
+}
+
+TEST_F(HandoverTest, ReadsAreTrackedAndSurviveAnIsolatedReplica) {
+  const auto read_all_keys = [this] {
+    for (int key = 0; key < kKeyCount; ++key) {
+      const Result<std::string> partition = read_partition(0, key, ConsistencyLevel::quorum);
+      ASSERT_OK(partition);
+      ASSERT_TRUE(*partition == make_partition(key, 2)) << "key " << key;
+    }
+  };
+  const auto count_tracked_reads = [this] {
+    return read_metric(0, "widecore_coordinator_reads_total", {{"protocol", "tracked_local"}}) +
+           read_metric(0, "widecore_coordinator_reads_total", {{"protocol", "tracked_remote"}});
+  };
+  read_all_keys();
+  // Node 0 keeps three quarters of its ranges, and one quarter does not move.
+  EXPECT_GT(count_tracked_reads(), kKeyCount * 0.6);
+  simulation_.isolate_machine(*machines_[2]);
+  read_all_keys();
+  EXPECT_FALSE(is_serving(3));
+}
+
 TEST_F(MembershipTest, JoinNamesTheSourceThatItCannotReach) {
   start_with_data(3);
   const size_t joining = add_node();
