@@ -25,7 +25,7 @@ CatchUpService::CatchUpService(CoordinatorContext& context)
       deliveries_(context.deliveries),
       path_(get_cursor_path(context.store.get_directory())),
       start_sequence_(context.store.get_durable_sequence() + 1) {
-  register_replay_handler(context_);
+  register_replay_handler(context_, *this);
   register_metric_function(
       "widecore_catch_up_pending_records",
       "Commit log records from the oldest one that some replica may lack.", [this] {

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "replication/catch_up/catch_up_service.h"
 #include "storage/log/log_cursor.h"
 #include "storage/lsm/lsm_tree.h"
 
@@ -36,7 +37,10 @@ struct ReplayRequest {
 
   Bytes writes;  // Concatenated ReplicatedWrite encodings.
   bool has_large_backlog = false;
-  WIDECORE_FIELDS(writes, has_large_backlog)
+  // Replicas that some of the writes do not name, and with which the sender awaits a repair. The
+  // receiver needs one too, even if it has just had one.
+  std::set<NodeId> unnamed_replicas;
+  WIDECORE_FIELDS(writes, has_large_backlog, unnamed_replicas)
 };
 
 // Tells whether sending a write again could succeed.
@@ -70,7 +74,7 @@ Task<Result<uint32_t>> store_replayed_writes(CoordinatorContext& context, Bytes 
 // with reads.
 class ReplayReceiver {
  public:
-  explicit ReplayReceiver(CoordinatorContext& context) : context_(context) {}
+  ReplayReceiver(CoordinatorContext& context, CatchUpService& catch_up) : context_(context), catch_up_(catch_up) {}
 
   Task<Result<uint32_t>> handle_request(ReplayRequest request) {
     if (request.has_large_backlog) {
@@ -83,10 +87,27 @@ class ReplayReceiver {
         co_await wait_for_rate_limit(request.writes.size());
       }
     }
-    co_return co_await store_replayed_writes(context_, request.writes);
+    CO_RETURN_IF_ERROR(co_await mark_for_repair(request.unnamed_replicas));
+    Result<uint32_t> refused_count = co_await store_replayed_writes(context_, request.writes);
+    // A repair that has started meanwhile may miss the writes.
+    CO_RETURN_IF_ERROR(co_await mark_for_repair(request.unnamed_replicas));
+    co_return refused_count;
   }
 
  private:
+  Task<Result<>> mark_for_repair(const std::set<NodeId>& peers) {
+    bool has_new_mark = false;
+    for (const NodeId peer : peers) {
+      if (const auto& metadata = context_.cluster.get_metadata(); !metadata || peer >= metadata->get_nodes().size()) {
+        co_return make_error(ErrorCode::not_ready, "node {} is not in the local metadata yet", peer);
+      }
+      has_new_mark |= !context_.deliveries.needs_repair(peer);
+      context_.deliveries.mark_for_repair(peer, RepairCause::copied_range);
+    }
+    if (has_new_mark) CO_RETURN_IF_ERROR(co_await catch_up_.save_checkpoint());
+    co_return {};
+  }
+
   // A replay outruns compaction. Lookups that read each of its runs would saturate the disk.
   Task<> extend_forwarding_until_compacted() {
     is_awaiting_compaction_ = true;
@@ -114,6 +135,7 @@ class ReplayReceiver {
   }
 
   CoordinatorContext& context_;
+  CatchUpService& catch_up_;
   MonotonicTime next_batch_time_;
   MonotonicTime last_large_batch_time_;
   bool is_awaiting_compaction_ = false;
@@ -164,6 +186,7 @@ struct CoreBatch {
   ByteBuffer writes;
   uint32_t write_count = 0;
   NodeList other_peers;
+  std::set<NodeId> unnamed_replicas;
 };
 
 // The writes of a range of the log that are sent together.
@@ -322,6 +345,11 @@ class BacklogSender {
     for (const NodeId other : peers) {
       if (std::ranges::count(part.other_peers, other) == 0) part.other_peers.push_back(other);
     }
+    for (const NodeId owner : owners) {
+      if (owner != peer_ && context_.deliveries.needs_repair(owner) && std::ranges::count(peers, owner) == 0) {
+        part.unnamed_replicas.insert(owner);
+      }
+    }
     const size_t previous_size = part.writes.size();
     append_replicated_write(part.writes, write);
     ++part.write_count;
@@ -342,11 +370,10 @@ class BacklogSender {
   // The range has left the peer since the write, which does not name the new owners.
   static void add_moved_write(Batch& batch, const ReplicatedWrite& write, const NodeList& owners) {
     ReplicatedWrite moved{write.mutation, {.stamp = write.metadata.stamp}};
-    std::ranges::copy_if(owners, std::back_inserter(moved.metadata.peers), [&](NodeId owner) {
-      return owner != batch.metadata->get_local_node_id() &&
-             std::ranges::count(write.metadata.peers, owner) == 0;
-    });
-    if (!moved.metadata.peers.empty()) append_replicated_write(batch.moved_writes, moved);
+    // A new owner must also hold it for the old ones that may lack it.
+    std::ranges::remove_copy(owners, std::back_inserter(moved.metadata.peers), batch.metadata->get_local_node_id());
+    const auto is_unnamed = [&](NodeId owner) { return std::ranges::count(write.metadata.peers, owner) == 0; };
+    if (std::ranges::any_of(moved.metadata.peers, is_unnamed)) append_replicated_write(batch.moved_writes, moved);
   }
 
   // Logs them again, which makes them pending for their new owners, even if those are down.
@@ -359,7 +386,7 @@ class BacklogSender {
   Task<Result<>> send_part(const Batch& batch, CoreId core, const CoreBatch& part) {
     const cluster::NodeInfo& node = batch.metadata->get_node(peer_);
     const Result<uint32_t> refused_count = co_await context_.rpc.call(
-        {node.address, core}, ReplayRequest{part.writes, batch.has_large_backlog},
+        {node.address, core}, ReplayRequest{part.writes, batch.has_large_backlog, part.unnamed_replicas},
         get_monotonic_time() + kBatchTimeout);
     // A call that failed may have been applied in part.
     context_.deliveries.add_report_recipient(context_.directory.get_remote_replica(peer_, core),
@@ -390,9 +417,9 @@ class BacklogSender {
 
 }  // namespace
 
-void register_replay_handler(CoordinatorContext& context) {
+void register_replay_handler(CoordinatorContext& context, CatchUpService& catch_up) {
   context.rpc.register_call_handler<ReplayRequest>(
-      [receiver = std::make_shared<ReplayReceiver>(context)](const rpc::Endpoint& /*source*/,
+      [receiver = std::make_shared<ReplayReceiver>(context, catch_up)](const rpc::Endpoint& /*source*/,
                                                              ReplayRequest request) {
         return receiver->handle_request(request);
       });

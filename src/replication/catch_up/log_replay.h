@@ -5,7 +5,9 @@
 // Both sides of the delivery of missed writes. They run in the catch_up class.
 namespace widecore::replication {
 
-void register_replay_handler(CoordinatorContext& context);
+class CatchUpService;
+
+void register_replay_handler(CoordinatorContext& context, CatchUpService& catch_up);
 
 // Sends `peer` the log records that this core is responsible for, until none remain. One small
 // batch is in flight at a time, so the receiver's syncs set the pace. Records that are damaged, or

@@ -89,9 +89,8 @@ Result<> check_repair_can_complete(const cluster::ClusterMetadata& metadata,
                                    const RecoveryHooks& local_state, NodeId peer) {
   for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
     if (std::ranges::count(part.other_replicas, peer) == 0) continue;
-    const bool is_peer_copying = std::ranges::count(part.gaining_replicas, peer) != 0 &&
-                                 metadata.get_topology().transition->stage == TransitionStage::copy;
-    if (is_peer_copying ||
+    // Until the handover ends, an old replica receives writes that do not name the new one.
+    if (part.is_gained || std::ranges::count(part.gaining_replicas, peer) != 0 ||
         !local_state.can_serve_reads(part.table_id, part.span.first, part.span.last)) {
       return make_error(ErrorCode::not_ready, "tokens {} to {} are being copied", part.span.first,
                         part.span.last);

@@ -111,6 +111,32 @@ TEST_F(MembershipTest, IsolatedNodeCannotUseItsOutdatedPlacement) {
   expect_stored_keys(3, 2);
 }
 
+// The writes name only the old replicas, and arrive after those have compared with the new ones.
+TEST_F(MembershipTest, WritesThatASuspendedNodeReplaysReachTheNewReplicas) {
+  start_with_data(5);
+  const NodeId suspended_id = get_node_id(3);
+  simulation_.isolate_machine(*machines_[3]);
+  for (int key = 0; key < kKeyCount; ++key) {
+    if (!is_replica(3, std::to_string(key))) continue;
+    ASSERT_OK(write_partition(3, key, make_partition(key, 2), ConsistencyLevel::one));
+  }
+  simulation_.run_for(10s);
+  ASSERT_OK(execute_change(4, cluster::DecommissionNode{get_node_id(4)}));
+  simulation_.run_for(20s);
+  simulation_.heal_network();
+  simulation_.partition_machines(*machines_[2], *machines_[3]);
+  ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_active(suspended_id); }, 1min));
+  simulation_.run_for(30s);
+  int shared_key_count = 0;
+  for (int key = 0; key < kKeyCount; ++key) {
+    const std::string key_bytes = std::to_string(key);
+    if (!is_replica(2, key_bytes) || read_from_store(0, key_bytes) != make_partition(key, 2)) continue;
+    ++shared_key_count;
+    ASSERT_TRUE(read_from_store(2, key_bytes) == make_partition(key, 2)) << "key " << key;
+  }
+  EXPECT_GT(shared_key_count, 0);
+}
+
 TEST_F(MembershipTest, DeadNodeIsReplacedWhileAnotherReplicaIsDown) {
   start_with_data(6);
   change_replication_factor(5);
@@ -295,6 +321,16 @@ TEST_F(HandoverTest, ReadRepairReachesTheReplicasThatWereNotRead) {
   for (const int key : keys) {
     EXPECT_TRUE(read_from_store(3, std::to_string(key)) == make_partition(key, 3)) << "key " << key;
   }
+}
+
+// An old replica may still receive writes that do not name the new one.
+TEST_F(HandoverTest, NewReplicaIsComparedOnlyAfterIt) {
+  constexpr std::string_view kMarkCount = "widecore_catch_up_peers_needing_repair";
+  EXPECT_EQ(read_metric(2, kMarkCount), 1);
+  EXPECT_EQ(read_metric(3, kMarkCount), 3);
+  simulation_.heal_network();
+  simulation_.run_for(30s);
+  EXPECT_EQ(read_metric({}, kMarkCount), 0);
 }
 
 TEST_F(HandoverTest, ReadsAreTrackedAndSurviveAnIsolatedReplica) {

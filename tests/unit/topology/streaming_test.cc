@@ -83,6 +83,18 @@ TEST_P(StreamingTest, SourcesLimitTheirRateWhileTheyServeLookups) {
   expect_stored_keys(2, 2);
 }
 
+TEST_P(StreamingTest, ReadsThroughTheCopyingNodeUseTheStorageOfOneReplica) {
+  machines_[2]->get_disk().get_options().max_latency = 20ms;
+  start_with_empty_stores(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(2); }, 1min));
+  constexpr int kReadCount = 100;
+  for (int key = 0; key < kReadCount; ++key) {
+    ASSERT_TRUE(read_partition(2, key, ConsistencyLevel::quorum).value() == make_partition(key, 2));
+  }
+  ASSERT_FALSE(has_recovered(2));
+  EXPECT_LT(read_metric({}, "widecore_coordinator_reads_total", {{"protocol", "classic"}}), kReadCount / 4);
+}
+
 TEST_P(StreamingTest, CorruptBlockOfASourceIsNotCopied) {
   for (const std::string& path : machines_[1]->get_disk().list_files()) {
     if (path.ends_with(".sst")) machines_[1]->get_disk().corrupt_byte(path, 10);
