@@ -207,10 +207,22 @@ TEST_F(RecoveryTest, RollbackDuringCatchUpLosesNoWrite) {
   simulation_.heal_network();
   simulation_.set_link_delay(*machines_[0], *machines_[1], 100ms);
   simulation_.run_for(4s);
-  const auto snapshot = get_disk().take_snapshot();
-  ASSERT_OK(write_at_level(0, "recent", ConsistencyLevel::all));
-  restore_disk(snapshot);
-  restart_and_watch_key("recent");
+  // An observation after the snapshot would reveal the rollback, and cause a rebuild instead.
+  const auto get_witnessed_positions = [this] {
+    return std::pair(first_cores_[0]->recovery->get_context().state.witnessed_positions,
+                     first_cores_[2]->recovery->get_context().state.witnessed_positions);
+  };
+  for (int attempt = 0;; ++attempt) {
+    ASSERT_LT(attempt, 10);
+    const std::string key = fmt::format("recent {}", attempt);
+    const auto positions = get_witnessed_positions();
+    const auto snapshot = get_disk().take_snapshot();
+    ASSERT_OK(write_at_level(0, key, ConsistencyLevel::all));
+    if (get_witnessed_positions() != positions) continue;
+    restore_disk(snapshot);
+    restart_and_watch_key(key);
+    break;
+  }
   ASSERT_EQ(count_disk_losses(), 0);
   EXPECT_NE(read_from_store(1, fmt::format("backlog {}", kKeyCount - 1)), row_);
   simulation_.run_for(30s);

@@ -45,6 +45,7 @@ class DegradedReplicaTest : public testing::Test {
     disk.min_latency = disk.max_latency = latency;
   }
   void compact_stores() {
+    cluster.simulation.run_for(100ms);  // The third replica of the last writes syncs them.
     for (size_t node = 0; node < 3; ++node) {
       EXPECT_OK(cluster.simulation.run_task(cluster.get_machine(node), [&] {
         return cluster.get_node(node).stores[0]->compact_sstables();
