@@ -136,7 +136,7 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
 }
 
 // Dropped writes are repaired at full speed. The comparisons after a copy rarely find a difference,
-// so those with all peers together take as long as an automatic repair.
+// so the two sides of each pair share the pace of an automatic repair.
 Task<Result<>> repair_with_marked_peer(CoreServices& services, uint64_t bytes_per_second,
                                        NodeId peer) {
   const cluster::ClusterMetadata& metadata = *services.cluster->get_metadata();
@@ -145,7 +145,7 @@ Task<Result<>> repair_with_marked_peer(CoreServices& services, uint64_t bytes_pe
   replication::RepairScope scope;
   if (!services.coordinator->get_catch_up().has_dropped_writes(peer)) {
     scope.max_bytes_per_second = static_cast<uint64_t>(
-        std::ceil(bytes_per_second * replication::compute_shared_fraction(metadata, peer)));
+        std::ceil(bytes_per_second * replication::compute_shared_fraction(metadata, peer) / 2));
   }
   CO_RETURN_IF_ERROR(co_await services.repair->repair_with_peer(peer, scope));
   co_return Result<>();
