@@ -359,6 +359,10 @@ Task<> CatchUpService::enforce_quota() {
   const uint64_t unreleasable_bytes =
       context_.store.get_log_bytes_from(context_.store.get_durable_sequence());
   for (const auto& [peer, cursor] : capture_state().lagging_cursors) {
+    // A healthy peer's cursor is confirmed seconds later, so a small quota would never stop
+    // dropping.
+    const bool is_recent = !recent_log_ends_.empty() && cursor >= recent_log_ends_.front();
+    if (is_recent && context_.cluster.is_node_up(peer)) continue;
     const uint64_t backlog_bytes = context_.store.get_log_bytes_from(cursor);
     if (backlog_bytes <= quota_bytes + unreleasable_bytes) continue;
     log_warning("node {} needs a repair: its backlog of {} bytes exceeds the quota of {} bytes",

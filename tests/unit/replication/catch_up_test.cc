@@ -277,6 +277,19 @@ TEST_F(CatchUpQuotaTest, DroppedBacklogRequestsRepairAlsoAfterRestart) {
   EXPECT_EQ(cluster.read_metric(1, "widecore_catch_up_peers_needing_repair"), 0);
 }
 
+TEST_F(CatchUpQuotaTest, RecentBacklogOfALivePeerIsKept) {
+  auto& disk_options = cluster.get_machine(2).get_disk().get_options();
+  const auto initial_options = disk_options;
+  disk_options.min_latency = disk_options.max_latency = 3s;
+  write_keys(1000, 4_KiB);
+  cluster.simulation.run_for(3s);
+  ASSERT_GT(cluster.read_metric(1, "widecore_catch_up_retained_log_bytes"), 768_KiB);
+  disk_options = initial_options;
+  heal_and_wait();
+  EXPECT_EQ(sum_metric("widecore_catch_up_dropped_records_total"), 0);
+  EXPECT_EQ(count_missing_keys(2), 0);
+}
+
 class CatchUpRateTest : public CatchUpTest {
  protected:
   CatchUpRateTest() : CatchUpTest({.max_replay_bytes_per_second = 100_KiB}) {}
