@@ -311,7 +311,9 @@ uint64_t CommitLog::get_bytes_from(LogSequence sequence) const {
 }
 
 uint64_t CommitLog::get_disk_bytes() const {
-  return get_bytes_from(0) + spare_segments_.size() * options_.segment_bytes;
+  uint64_t bytes = get_bytes_from(0) + spare_segments_.size() * options_.segment_bytes;
+  for (const LogSegment& segment : obsolete_segments_) bytes += segment.file.get_size();
+  return bytes;
 }
 
 Task<> CommitLog::add_spare_segment() {
