@@ -45,7 +45,8 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
     // Each core has its own copy, so that no reference count is shared between cores.
     auto metadata = std::make_shared<ClusterMetadata>(
         epoch, std::move(schema),
-        is_topology_new ? std::make_shared<const Topology>(*topology) : previous->share_topology(), local_node_id_);
+        is_topology_new ? std::make_shared<const Topology>(*topology) : previous->share_topology(),
+        local_node_id_);
     co_await metadata->compute_placement(previous.get());
     co_await yield_if_needed();
     service.install_metadata(std::move(metadata));

@@ -210,8 +210,10 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
   co_return {};
 }
 
-Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                      const ReadCommand& command, RequestOptions options, Operation operation) {
+Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context,
+                                            const ReplicaMap& replica_map,
+                                            const ReadCommand& command, RequestOptions options,
+                                            Operation operation) {
   const PartitionKey& key = command.key;
   context.deliveries.prefetch_last_write(key);
   ReplicaPlan plan;
@@ -236,7 +238,8 @@ Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context, const R
                    context.local_replica.try_read_cached(command, local_result);
 
   // Without its own copy, this core needs the storage of two other replicas instead of one.
-  if (!is_cached && !context.local_replica.can_serve_reads(key)) [[unlikely]] context.mark_behind();
+  if (!is_cached && !context.local_replica.can_serve_reads(key)) [[unlikely]]
+    context.mark_behind();
 
   if (is_tracked && !is_cached) {
     if (const size_t index = choose_data_replica(replica_map, plan, key)) {
@@ -305,11 +308,13 @@ Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context, const R
 bool do_staying_replicas_suffice(CoordinatorContext& context, const ReplicaMap& replica_map,
                                  Token token, ConsistencyLevel consistency) {
   ReplicaPlan plan;
-  if (!context.directory.plan_request(replica_map, token, consistency, Operation::staying_read, plan)) {
+  if (!context.directory.plan_request(replica_map, token, consistency, Operation::staying_read,
+                                      plan)) {
     return false;
   }
   const auto is_silent = [](const PlannedReplica& target) {
-    return target.group != Quorum::kNoGroup && !target.replica->is_local() && target.replica->read_latency.get_silence(get_cached_time()) > kMaxStayingReplicaSilence;
+    return target.group != Quorum::kNoGroup && !target.replica->is_local() &&
+           target.replica->read_latency.get_silence(get_cached_time()) > kMaxStayingReplicaSilence;
   };
   const auto is_leaving = [&](NodeId node) { return !is_staying(replica_map, token, node); };
   return std::ranges::none_of(plan.replicas, is_silent) &&
@@ -319,14 +324,17 @@ bool do_staying_replicas_suffice(CoordinatorContext& context, const ReplicaMap& 
 
 // A joint quorum reads the storage of three of four replicas, of which two have not cached the key.
 // The two that stay need only a tracked read, but have no spare replica.
-Task<Result<ReadResult>> read_during_handover(CoordinatorContext& context, const ReplicaMap& replica_map,
+Task<Result<ReadResult>> read_during_handover(CoordinatorContext& context,
+                                              const ReplicaMap& replica_map,
                                               const ReadCommand& command, RequestOptions options) {
   const Token token = command.key.token;
   if (do_staying_replicas_suffice(context, replica_map, token, options.consistency)) {
     RequestOptions attempt = options;
-    attempt.deadline = get_cached_time() + (options.deadline - get_cached_time()) / kStayingReadTimeoutDivisor;
+    attempt.deadline =
+        get_cached_time() + (options.deadline - get_cached_time()) / kStayingReadTimeoutDivisor;
     const NodeId local_node = context.cluster.get_metadata()->get_local_node_id();
-    Result<ReadResult> result = co_await (is_staying(replica_map, token, local_node)
+    Result<ReadResult> result = co_await (
+        is_staying(replica_map, token, local_node)
             ? read_from_replicas(context, replica_map, command, attempt, Operation::staying_read)
             : forward_read(context, replica_map, command, attempt));
     if (result || result.error().code == ErrorCode::rate_limited) co_return result;

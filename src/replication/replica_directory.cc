@@ -87,7 +87,8 @@ class JointQuorumPlanner {
       }
     }
     const int spare_count = raise_required_counts(consistency, operation, plan);
-    if (raise_required_counts(consistency, operation, staying_plan) >= spare_count || operation == Operation::staying_read) {
+    if (raise_required_counts(consistency, operation, staying_plan) >= spare_count ||
+        operation == Operation::staying_read) {
       plan = std::move(staying_plan);
     }
     // Replicas that do not count remain in the plan, because a read repair must reach them too.

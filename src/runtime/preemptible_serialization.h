@@ -50,7 +50,8 @@ Task<> append_preemptibly(ByteBuffer& output, const T& value) {
 }  // namespace serialization_detail
 
 // Returns the same bytes as serialize(value), and may yield after each nested object of type
-// `Unit`, and after each container element outside of those. Objects that `value` shares with its original must be immutable.
+// `Unit`, and after each container element outside of those. Objects that `value` shares with its
+// original must be immutable.
 template <typename Unit, typename T>
 Task<ByteBuffer> serialize_preemptibly(T value) {
   ByteBuffer output;

@@ -74,7 +74,8 @@ Task<Result<uint32_t>> store_replayed_writes(CoordinatorContext& context, Bytes 
 // with reads.
 class ReplayReceiver {
  public:
-  ReplayReceiver(CoordinatorContext& context, CatchUpService& catch_up) : context_(context), catch_up_(catch_up) {}
+  ReplayReceiver(CoordinatorContext& context, CatchUpService& catch_up)
+      : context_(context), catch_up_(catch_up) {}
 
   Task<Result<uint32_t>> handle_request(ReplayRequest request) {
     if (request.has_large_backlog) {
@@ -98,8 +99,10 @@ class ReplayReceiver {
   Task<Result<>> mark_for_repair(const std::set<NodeId>& peers) {
     bool has_new_mark = false;
     for (const NodeId peer : peers) {
-      if (const auto& metadata = context_.cluster.get_metadata(); !metadata || peer >= metadata->get_nodes().size()) {
-        co_return make_error(ErrorCode::not_ready, "node {} is not in the local metadata yet", peer);
+      if (const auto& metadata = context_.cluster.get_metadata();
+          !metadata || peer >= metadata->get_nodes().size()) {
+        co_return make_error(ErrorCode::not_ready, "node {} is not in the local metadata yet",
+                             peer);
       }
       has_new_mark |= !context_.deliveries.needs_repair(peer);
       context_.deliveries.mark_for_repair(peer, RepairCause::copied_range);
@@ -346,7 +349,8 @@ class BacklogSender {
       if (std::ranges::count(part.other_peers, other) == 0) part.other_peers.push_back(other);
     }
     for (const NodeId owner : owners) {
-      if (owner != peer_ && context_.deliveries.needs_repair(owner) && std::ranges::count(peers, owner) == 0) {
+      if (owner != peer_ && context_.deliveries.needs_repair(owner) &&
+          std::ranges::count(peers, owner) == 0) {
         part.unnamed_replicas.insert(owner);
       }
     }
@@ -371,9 +375,13 @@ class BacklogSender {
   static void add_moved_write(Batch& batch, const ReplicatedWrite& write, const NodeList& owners) {
     ReplicatedWrite moved{write.mutation, {.stamp = write.metadata.stamp}};
     // A new owner must also hold it for the old ones that may lack it.
-    std::ranges::remove_copy(owners, std::back_inserter(moved.metadata.peers), batch.metadata->get_local_node_id());
-    const auto is_unnamed = [&](NodeId owner) { return std::ranges::count(write.metadata.peers, owner) == 0; };
-    if (std::ranges::any_of(moved.metadata.peers, is_unnamed)) append_replicated_write(batch.moved_writes, moved);
+    std::ranges::remove_copy(owners, std::back_inserter(moved.metadata.peers),
+                             batch.metadata->get_local_node_id());
+    const auto is_unnamed = [&](NodeId owner) {
+      return std::ranges::count(write.metadata.peers, owner) == 0;
+    };
+    if (std::ranges::any_of(moved.metadata.peers, is_unnamed))
+      append_replicated_write(batch.moved_writes, moved);
   }
 
   // Logs them again, which makes them pending for their new owners, even if those are down.
@@ -386,7 +394,8 @@ class BacklogSender {
   Task<Result<>> send_part(const Batch& batch, CoreId core, const CoreBatch& part) {
     const cluster::NodeInfo& node = batch.metadata->get_node(peer_);
     const Result<uint32_t> refused_count = co_await context_.rpc.call(
-        {node.address, core}, ReplayRequest{part.writes, batch.has_large_backlog, part.unnamed_replicas},
+        {node.address, core},
+        ReplayRequest{part.writes, batch.has_large_backlog, part.unnamed_replicas},
         get_monotonic_time() + kBatchTimeout);
     // A call that failed may have been applied in part.
     context_.deliveries.add_report_recipient(context_.directory.get_remote_replica(peer_, core),
@@ -419,8 +428,8 @@ class BacklogSender {
 
 void register_replay_handler(CoordinatorContext& context, CatchUpService& catch_up) {
   context.rpc.register_call_handler<ReplayRequest>(
-      [receiver = std::make_shared<ReplayReceiver>(context, catch_up)](const rpc::Endpoint& /*source*/,
-                                                             ReplayRequest request) {
+      [receiver = std::make_shared<ReplayReceiver>(context, catch_up)](
+          const rpc::Endpoint& /*source*/, ReplayRequest request) {
         return receiver->handle_request(request);
       });
 }

@@ -298,8 +298,7 @@ bool Compactor::has_recent_reads() const {
 
 double Compactor::get_rate(TableId table_id, StepKind kind) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-  if (is_run_count_urgent(backlog_.max_run_count, options_))
-    return kUnlimited;
+  if (is_run_count_urgent(backlog_.max_run_count, options_)) return kUnlimited;
   if (is_catching_up_) return kCatchUpRateFraction * options_.max_compaction_bytes_per_second;
   const bool has_reads = has_recent_reads();
   if (has_reads && (requested_job_count_ != 0 || read_shares_.is_rarely_read(table_id))) {

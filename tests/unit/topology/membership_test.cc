@@ -130,7 +130,8 @@ TEST_F(MembershipTest, WritesThatASuspendedNodeReplaysReachTheNewReplicas) {
   int shared_key_count = 0;
   for (int key = 0; key < kKeyCount; ++key) {
     const std::string key_bytes = std::to_string(key);
-    if (!is_replica(2, key_bytes) || read_from_store(0, key_bytes) != make_partition(key, 2)) continue;
+    if (!is_replica(2, key_bytes) || read_from_store(0, key_bytes) != make_partition(key, 2))
+      continue;
     ++shared_key_count;
     ASSERT_TRUE(read_from_store(2, key_bytes) == make_partition(key, 2)) << "key " << key;
   }
@@ -293,19 +294,20 @@ INSTANTIATE_TEST_SUITE_P(Links, BrokenLinkTest,
 class HandoverTest : public MembershipTest {
  protected:
   void SetUp() override {
-  start_with_data(3);
-  simulation_.partition_machines(*machines_[1], *machines_[2]);
-  write_all_keys(2, 1);
-  add_node();
-  simulation_.run_for(30s);
-  ASSERT_THAT(describe_transition(), HasSubstr("handing ranges over"));
+    start_with_data(3);
+    simulation_.partition_machines(*machines_[1], *machines_[2]);
+    write_all_keys(2, 1);
+    add_node();
+    simulation_.run_for(30s);
+    ASSERT_THAT(describe_transition(), HasSubstr("handing ranges over"));
   }
 };
 
 TEST_F(HandoverTest, ReadRepairReachesTheReplicasThatWereNotRead) {
   std::vector<int> keys;
   for (int key = 0; key < 50; ++key) {
-    const auto replicas = get_metadata()->find_replica_map("ks")->list_joint_replicas(compute_token(std::to_string(key)));
+    const auto replicas = get_metadata()->find_replica_map("ks")->list_joint_replicas(
+        compute_token(std::to_string(key)));
     if (replicas.size() == 4) keys.push_back(key);
   }
   ASSERT_FALSE(keys.empty());

@@ -92,7 +92,8 @@ TEST_P(StreamingTest, ReadsThroughTheCopyingNodeUseTheStorageOfOneReplica) {
     ASSERT_TRUE(read_partition(2, key, ConsistencyLevel::quorum).value() == make_partition(key, 2));
   }
   ASSERT_FALSE(has_recovered(2));
-  EXPECT_LT(read_metric({}, "widecore_coordinator_reads_total", {{"protocol", "classic"}}), kReadCount / 4);
+  EXPECT_LT(read_metric({}, "widecore_coordinator_reads_total", {{"protocol", "classic"}}),
+            kReadCount / 4);
 }
 
 TEST_P(StreamingTest, CorruptBlockOfASourceIsNotCopied) {

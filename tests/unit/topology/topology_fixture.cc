@@ -93,9 +93,11 @@ Result<> TopologyFixture::write_partition(size_t index, int key, Bytes partition
 }
 
 Result<std::string> TopologyFixture::read_partition(size_t index, int key,
-                                                    ConsistencyLevel consistency, bool bypasses_cache) {
+                                                    ConsistencyLevel consistency,
+                                                    bool bypasses_cache) {
   const std::string key_bytes = std::to_string(key);
-  const ReadCommand command{.key = {table_id_, compute_token(key_bytes), key_bytes}, .bypass_cache = bypasses_cache};
+  const ReadCommand command{.key = {table_id_, compute_token(key_bytes), key_bytes},
+                            .bypass_cache = bypasses_cache};
   return run_on_node(index, 0, [&](CoreServices& node) -> Task<Result<std::string>> {
     const auto map = node.cluster->get_metadata()->find_replica_map("ks");
     CO_ASSIGN_OR_RETURN(

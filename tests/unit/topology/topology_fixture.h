@@ -28,7 +28,8 @@ class TopologyFixture : public RepairFixture {
   static std::string make_partition(int key, int version);
   Result<> write_partition(size_t index, int key, Bytes partition,
                            ConsistencyLevel consistency = ConsistencyLevel::quorum);
-  Result<std::string> read_partition(size_t index, int key, ConsistencyLevel consistency, bool bypasses_cache = false);
+  Result<std::string> read_partition(size_t index, int key, ConsistencyLevel consistency,
+                                     bool bypasses_cache = false);
   void write_all_keys(int version, size_t index = 0);
   // Flushes, and merges each core's files into its base run.
   void compact_node(size_t index);
