@@ -41,8 +41,9 @@ Task<Result<>> BatchWorkload::run_batch(client::Session& session, client::Reques
 }
 
 Task<Result<>> BatchWorkload::check_table(client::Session& session) const {
-  const std::string text =
-      fmt::format("SELECT partition_key, batch_number FROM {}.batch_parts", kKeyspace);
+  // With the default timeout, one page of a large cluster can exceed the session's max_silence.
+  const std::string text = fmt::format(
+      "SELECT partition_key, batch_number FROM {}.batch_parts USING TIMEOUT 2s", kKeyspace);
   std::vector<std::set<int32_t>> partitions_by_batch(batches_.size());
   std::string paging_state;
   do {

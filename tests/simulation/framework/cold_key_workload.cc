@@ -28,6 +28,10 @@ constexpr size_t kOldKeyStride = 8;
 constexpr int32_t kLargeRowInterval = 15;
 constexpr size_t kLargeRowBytes = 6_KiB;
 
+std::string format_read(int32_t key) {
+  return fmt::format("SELECT id FROM {}.{} WHERE id = {}", kKeyspace, kColdTable, key);
+}
+
 std::optional<TableId> find_cold_table(const cluster::ClusterMetadata& metadata) {
   const auto keyspace = metadata.get_schema().find_keyspace(kKeyspace);
   if (keyspace == nullptr || !keyspace->tables.contains(kColdTable)) return std::nullopt;
@@ -58,10 +62,11 @@ void ColdKeyWorkload::start_monitoring() {
   cluster_.get_client_machine().spawn_task([this] { return monitor_nodes(); });
 }
 
-void ColdKeyWorkload::start_writes(int key_count) {
+void ColdKeyWorkload::start_writes(int key_count, std::optional<size_t> node) {
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
-  const size_t node = nodes[cluster_.get_simulation().get_random().draw_below(nodes.size())];
-  cluster_.get_client_machine().spawn_task([=, this] { return send_requests(node, 0, key_count); });
+  if (!node) node = nodes[cluster_.get_simulation().get_random().draw_below(nodes.size())];
+  cluster_.get_client_machine().spawn_task(
+      [=, this] { return send_requests(*node, 0, key_count); });
 }
 
 ColdKeyWorkload::NodeProgress ColdKeyWorkload::get_progress(size_t node) const {
@@ -85,12 +90,16 @@ Task<> ColdKeyWorkload::monitor_nodes() {
       if (std::exchange(progress_by_node[node], progress) == progress || !cluster_.is_witness(node))
         continue;
       if (progress.is_serving) spawn(send_requests(node, kReadsPerStep, kWritesPerStep));
-      SimulatedMachine& machine = cluster_.get_machine(node);
-      for (CoreId core = 0; core < machine.get_options().core_count; ++core) {
-        machine.spawn_task([this, node] { return check_store(node); }, core);
-      }
+      start_store_check(node);
     }
     co_await sleep_for(kPollInterval);
+  }
+}
+
+void ColdKeyWorkload::start_store_check(size_t node) {
+  SimulatedMachine& machine = cluster_.get_machine(node);
+  for (CoreId core = 0; core < machine.get_options().core_count; ++core) {
+    machine.spawn_task([this, node] { return check_store(node); }, core);
   }
 }
 
@@ -105,6 +114,7 @@ Task<> ColdKeyWorkload::send_requests(size_t node, int read_count, int write_cou
   for (; read_count > 0 && !acknowledged_keys_.empty(); --read_count) {
     requests.spawn(read_acknowledged_key(**connection, node));
   }
+  if (!unacknowledged_keys_.empty()) requests.spawn(read_unacknowledged_key(**connection));
   for (; write_count > 0; --write_count) requests.spawn(write_new_key(**connection));
   co_await requests.wait();
   (*connection)->close();
@@ -118,9 +128,13 @@ Task<> ColdKeyWorkload::write_new_key(client::Connection& connection) {
   const std::string text = fmt::format("INSERT INTO {}.{} (id, padding) VALUES ({}, '{}')",
                                        kKeyspace, kColdTable, key, padding);
   const bool is_initial = acknowledged_keys_.size() < kInitialKeyCount;
-  if (!co_await execute_query(connection, text,
-                              is_initial ? ConsistencyLevel::all : ConsistencyLevel::quorum))
+  const Result<size_t> result = co_await execute_query(
+      connection, text, is_initial ? ConsistencyLevel::all : ConsistencyLevel::quorum);
+  if (!result) {
+    if (!is_initial && result.error().code != ErrorCode::unavailable)
+      unacknowledged_keys_.push_back(key);
     co_return;
+  }
   log_debug("{} acknowledges cold key {} with token {}",
             format_socket_address(connection.get_address()), key,
             compute_token(encode_integer(key)));
@@ -133,15 +147,26 @@ Task<> ColdKeyWorkload::read_acknowledged_key(client::Connection& connection, si
       std::min(key_count, draw_element<size_t>(get_random(), {16, 128, key_count})));
   const AcknowledgedKey expected = acknowledged_keys_[key_count - 1 - age];
   const Duration start_time = cluster_.get_simulation().get_elapsed_time();
-  const Result<size_t> row_count = co_await execute_query(
-      connection,
-      fmt::format("SELECT id FROM {}.{} WHERE id = {}", kKeyspace, kColdTable, expected.key),
-      ConsistencyLevel::quorum);
+  const Result<size_t> row_count =
+      co_await execute_query(connection, format_read(expected.key), ConsistencyLevel::quorum);
   if (!row_count || *row_count == 1 || !verdict_) co_return;
   verdict_ = make_error(
       ErrorCode::internal,
       "a quorum read through node{} at {:.6f} misses cold key {}, acknowledged at {:.6f}", node,
       to_seconds(start_time), expected.key, to_seconds(expected.time));
+}
+
+Task<> ColdKeyWorkload::read_unacknowledged_key(client::Connection& connection) {
+  const int32_t key = unacknowledged_keys_[get_random().draw_below(unacknowledged_keys_.size())];
+  const Result<size_t> row_count =
+      co_await execute_query(connection, format_read(key), ConsistencyLevel::quorum);
+  if (row_count.value_or(0) == 0 || std::erase(unacknowledged_keys_, key) == 0) co_return;
+  log_debug("{} returns the unacknowledged cold key {}",
+            format_socket_address(connection.get_address()), key);
+  acknowledged_keys_.push_back({key, cluster_.get_simulation().get_elapsed_time()});
+  for (const size_t node : cluster_.list_active_nodes()) {
+    if (cluster_.is_witness(node)) start_store_check(node);
+  }
 }
 
 Task<Result<size_t>> ColdKeyWorkload::execute_query(client::Connection& connection,

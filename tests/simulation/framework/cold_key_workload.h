@@ -25,8 +25,9 @@ class ColdKeyWorkload {
   // From now on, whenever the NodeProgress of a node changes, keys are read and written through
   // that node, and its own store is checked. The repair after a transition would hide a wrong copy.
   void start_monitoring();
-  // Starts to write new keys through a random node.
-  void start_writes(int key_count);
+  // Starts to write new keys through `node` or a random one, and to read some whose writes have
+  // failed.
+  void start_writes(int key_count, std::optional<size_t> node = {});
 
   // Reads the store of each replica. All nodes must have recovered, and no transition may run.
   // Errors: internal: a replica lacks an acknowledged key.
@@ -54,6 +55,9 @@ class ColdKeyWorkload {
   Task<> send_requests(size_t node, int read_count, int write_count);
   Task<> write_new_key(client::Connection& connection);
   Task<> read_acknowledged_key(client::Connection& connection, size_t node);
+  // A key that a quorum read has returned counts as acknowledged.
+  Task<> read_unacknowledged_key(client::Connection& connection);
+  void start_store_check(size_t node);
   // Returns the number of rows in the result.
   Task<Result<size_t>> execute_query(client::Connection& connection, std::string text,
                                      ConsistencyLevel consistency) const;
@@ -67,6 +71,7 @@ class ColdKeyWorkload {
   const Settings& settings_;
   int32_t next_key_ = 0;
   std::vector<AcknowledgedKey> acknowledged_keys_;
+  std::vector<int32_t> unacknowledged_keys_;
   // By topology epoch and index of the key.
   std::map<std::pair<uint64_t, size_t>, std::set<size_t>> lacking_nodes_;
   Result<> verdict_;

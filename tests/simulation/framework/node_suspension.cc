@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kStepTimeout = 10s;
 constexpr Duration kMaxWriteInterval = 400ms;
+constexpr int kIsolatedKeyCount = 12;
 constexpr int kKeysPerInterval = 2;
 
 class SuspensionSchedule {
@@ -26,6 +27,7 @@ class SuspensionSchedule {
     std::ranges::shuffle(nodes_, random_);
     log_info("isolating node{}", nodes_[0]);
     cluster_.isolate_node(nodes_[0]);
+    faults_.get_cold_keys().start_writes(kIsolatedKeyCount, nodes_[0]);
     RETURN_IF_ERROR(random_.draw_bool(0.6) ? run_transition_without_node()
                                            : run_transition_with_stale_nodes());
     RETURN_IF_ERROR(write_until(kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
