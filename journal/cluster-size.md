@@ -36,6 +36,24 @@ A first run of 100 processes on one busy machine failed nearly every measure: al
 scheduler gave them one share between them, and some did not answer for 5 s. With a session for each node, and
 2,000 operations/s instead of 5,000, only one stall remained.
 
+## Long slices at 1,000 nodes
+
+A temporary probe in the simulation took the CPU time between yield checks, with a backtrace from a 200 us timer. It overstates: 1,000 nodes
+share one CPU's caches, and the machine was compiling. One run each, from the formation through the join of a further node:
+
+| Version | Slices over 0.5 ms | Over 1 ms | Over 2 ms |
+|---|---|---|---|
+| Before | 47,963 | 22,691 | 3,365 |
+| After | 20,737 | 3,058 | 337 |
+
+| Cause | Median of its long slices | Change |
+|---|---|---|
+| Saving the metadata: a coroutine for each byte of an id, and yields only after tables | 1.7 ms | Yields after each node |
+| Publishing the topology to a core by encoding and decoding it | 0.6 and 0.9 ms | Copies it: 17 us against 372 with warm caches |
+| Encoding one gossip message for all neighbors | 0.7 ms | Yields after each |
+| Building the ring, and the two placements of a transition | 0.6 and 0.9 ms | None; the ring takes 93 us with warm caches |
+| The whole metadata for a joining node | 0.6 ms to encode | None; the topology takes 146 us with warm caches |
+
 ## Forty nodes against five
 
 The target was 80% of the rate per core. It was missed, and the first two attempts measured the machines.

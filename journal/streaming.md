@@ -58,3 +58,31 @@ A fourth node joins three; the machine was compiling. Reads over 2 ms:
 So no gain from pacing is shown on four nodes: the guess that it caused the join's late reads was not confirmed. It is kept
 for the bound on large clusters. The change of checkers was not timed alone. A replacement on the memory disk had 1.39% late
 reads, against 0.18% before, and 8% in its worst second; the cause was not found.
+
+## A join and a replacement at half of the maximum load
+
+Quarter scale, 80,000 operations/s, all nodes on one disk, on a machine that was compiling. Each cell is one run: late reads
+during the event, and in its worst second. The disk was shared with other work, so changes were measured in groups, and
+the metrics below separate them.
+
+| Version | Replacement | Join | Handover, cleanup |
+|---|---|---|---|
+| Start | 3.96%, 63%; 22,397 failed reads | Stopped before its report; it shed 2,300 requests | 393 ms, 3.1 s |
+| Changes 1 to 5 | 0.70%, 4.5% | 2.10%, 43% | 265 ms, 1.3 s |
+| Also 6; 25 s after the join counted instead of 8 s | | 1.02%, 11% | 49 ms, 0.8 s |
+| Also 7 | 0.57%, 3.7% | 1.35%, 5.8% | 39 ms, 0.6 s |
+
+1. **The scenario caused the failed reads.** It deleted the dead node's 3 GB on the survivors' filesystem, which is mounted with
+   `discard`. Their log syncs fell from 2,000/s to 160/s, and they shed reads in those two seconds and in no other. The same binary on a
+   memory disk failed none. The scenario now deletes the data after the traffic. The 1 GB partition of the preceding scenario was a wrong guess.
+2. **The base files at a span's two ends went into an upper run** of the receiver. With 36 spans that is several times the resident budget.
+3. **A waiting import lifted the compaction rate limit.** With 2, the receiver's compaction read and wrote up to 440 MB/s (900 in memory),
+   and its backlog ratio reached 1.1 per core. Afterwards it had at most 160 MB/s and 0.7.
+4. **The rebuilding node coordinated classic reads** of both survivors: 17,000 disk reads/s on each. Marked as behind, it is avoided, and
+   they have 10,000. The price is their CPU. One run on the memory disk, at a load average of 51, had 7.5% late reads and 5,001 failed ones (2.6% and
+   none before): the client moved a slow survivor's keys to the last one. It no longer does that; the run was not repeated.
+5. **The cleanup** flushed and waited for a compaction step once for each span, and the handover polled every 50 ms.
+6. **The handover read three of four replicas,** two of them cold: 43,000 disk reads/s, the disk's limit, which slowed the metadata log
+   and so prolonged the handover. The two replicas that stay are a quorum of both placements, and can track each other.
+7. **The comparisons read 120 MB/s on each core of the new node**, for a setting of 16 MiB/s: two peers for each token, both sides of each pair, and
+   1.85 bytes read for each one compared. The rate is halved. No gain in latency is shown, and the new node's reads stay classic twice as long.

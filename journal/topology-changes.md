@@ -74,3 +74,19 @@ on two old replicas needs the third.
 the background. They are read through the same export as streaming, with a token filter. Copying the whole retained log
 would keep every backlog, but a flushed record may lie under a tombstone that was purged since, so only unflushed
 records are copied. Two cores to one, 1.6 GB, three nodes at once on one disk: 15 s.
+
+**Late writes of the old placement (seed 228).** The comparison between an old and a new replica was meant to cover every write that does not
+name the new one. But it runs once, and such a write can arrive later: an isolated node accepted one, was suspended, and replayed it 12 s after the
+transition. Its receiver had nothing pending for the new replica, so one tracked read returned the write and the next did not. The tests of the
+following fixes fail without them, except that the last has none:
+
+- A replay carries the sender's repair marks for the owners that its writes do not name. Naming them in the write instead was rejected on paper: a
+  replayed record omits the replicas that it came through, so it would circle among them while the marks last.
+- The comparison starts after the handover, when the active replicas have delivered their old writes.
+- A read repair during the handover left out replicas that did not count for the read.
+- A write that is logged again for new owners names the old ones too.
+
+**A broken link between two replicas** still stalls a transition. Two ways to complete it were rejected on paper. Suspending one end takes a healthy
+node out of service, and it resumes at once. Letting the handover end when each receiver has heard from enough holders needs a count across nodes, and
+does not help the copy, which must fence the replica that may hold the only copy of a write at `ONE`. A test of three operations and six links showed
+that only the handover named the link, and that cancelling and healing work.

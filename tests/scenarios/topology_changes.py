@@ -60,6 +60,9 @@ def remove_lost_data(context: Context) -> None:
 SCENARIOS = {
     "join": Scenario(join_node, finish=decommission_joined_node),
     "replacement": Scenario(
-        replace_node, finish=remove_lost_data, check_targets=check_node_failure, list_bench_options=list_options
+        replace_node,
+        finish=remove_lost_data,
+        check_targets=check_node_failure,
+        list_bench_options=list_options,
     ),
 }
