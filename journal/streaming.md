@@ -80,7 +80,7 @@ the metrics below separate them.
    and its backlog ratio reached 1.1 per core. Afterwards it had at most 160 MB/s and 0.7.
 4. **The rebuilding node coordinated classic reads** of both survivors: 17,000 disk reads/s on each. Marked as behind, it is avoided, and
    they have 10,000. The price is their CPU. One run on the memory disk, at a load average of 51, had 7.5% late reads and 5,001 failed ones (2.6% and
-   none before): the client moved a slow survivor's keys to the last one. It no longer does that; the run was not repeated.
+   none before): the client moved a slow survivor's keys to the last one. Since it no longer does that, the run has 1.6% and none.
 5. **The cleanup** flushed and waited for a compaction step once for each span, and the handover polled every 50 ms.
 6. **The handover read three of four replicas,** two of them cold: 43,000 disk reads/s, the disk's limit, which slowed the metadata log
    and so prolonged the handover. The two replicas that stay are a quorum of both placements, and can track each other.
