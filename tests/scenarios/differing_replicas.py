@@ -15,7 +15,6 @@ from scenarios.background_work import (
     TABLE,
     create_wide_table,
     drop_keyspace,
-    open_session,
     write_large_rows,
 )
 from scenarios.context import Context, Scenario
