@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/idle_polling.h"
+
 namespace widecore::replication {
 namespace {
 
@@ -32,6 +34,7 @@ bool HotKeyMonitor::should_reject(const HotKey& hot_key, bool is_write) const {
 }
 
 HotKeyMonitor::Verdict HotKeyMonitor::admit_request(HotKey& hot_key, bool is_write) {
+  extend_idle_polling(get_cached_time() + kWindow);
   const bool is_rejected = should_reject(hot_key, is_write);
   if (hot_key.is_dominant) {
     (is_write ? write_limiter_ : read_limiter_)

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "runtime/idle_polling.h"
 #include "runtime/process.h"
 
 namespace widecore {
@@ -187,9 +188,10 @@ void UringBackend::wait_for_events() {
   if (has_events()) return;
   const MonotonicTime timer_deadline = core_.get_next_timer_deadline();
   const bool is_quiet = mean_wait_ >= kMaxPolledMeanWait;
-  const Duration poll_duration = is_quiet || ring_.has_stale_work_flag()
-                                     ? Duration::zero()
-                                     : context_.options.idle_poll_duration;
+  const Duration poll_duration =
+      is_quiet || ring_.has_stale_work_flag()
+          ? Duration::zero()
+          : scale_idle_poll_duration(context_.options.idle_poll_duration, last_activity_time_);
   const MonotonicTime poll_deadline = std::min(timer_deadline, last_activity_time_ + poll_duration);
   const MonotonicTime start = read_clock();
   MonotonicTime now = start;

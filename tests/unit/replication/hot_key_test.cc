@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replication/hot_keys/hot_key_monitor.h"
+#include "runtime/idle_polling.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {
@@ -54,6 +55,17 @@ TEST(HotKeyMonitorTest, NamesHeavyHitterAndRejectsOnlyItDuringOverload) {
     EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
     co_await sleep_for(1s);
     EXPECT_THAT(monitor.list_top_partitions(), testing::IsEmpty());
+  });
+}
+
+TEST(HotKeyMonitorTest, ExtendsIdlePollingOnlyWhileAKeyIsHot) {
+  run_in_simulation([]() -> Task<> {
+    extend_idle_polling({});
+    HotKeyMonitor monitor(4000);
+    co_await offer_requests(monitor, 0);
+    EXPECT_EQ(scale_idle_poll_duration(200us, get_monotonic_time()), 2ms);
+    co_await sleep_for(1s);
+    EXPECT_EQ(scale_idle_poll_duration(200us, get_monotonic_time()), 200us);
   });
 }
 
