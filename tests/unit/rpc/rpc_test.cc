@@ -296,18 +296,23 @@ TEST_F(RpcTest, BoundsQueueTowardsPausedPeerAndKeepsOrder) {
 TEST_F(RpcTest, SendsNoFramesToSilentPeerUntilItAnswers) {
   ASSERT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
   server.machine.pause_process();
-  constexpr uint32_t kNoticeCount = 500;
-  simulation.run_task(client.machine, [&]() -> Task<> {
-    for (uint32_t number = 0; number < kNoticeCount; ++number) {
-      std::ignore = client.services[0]->send_message(server.get_endpoint(), Notice{number});
-      co_await sleep_for(10ms);
+  // The socket's buffers would take messages beyond max_unsent_bytes.
+  const auto count_accepted_messages = [&]() -> Task<int> {
+    EXPECT_OK(client.services[0]->send_message(server.get_endpoint(), Notice{}));
+    co_await sleep_for(1s);
+    int count = 0;
+    const Notice notice{1, std::string(64_KiB, 'x')};
+    for (; client.services[0]->send_message(server.get_endpoint(), notice); ++count) {
+      co_await sleep_for(1ms);
     }
-  });
+    co_return count;
+  };
+  EXPECT_EQ(simulation.run_task(client.machine, count_accepted_messages), 64);
+  simulation.run_for(3s);  // The connection times out.
+  EXPECT_EQ(simulation.run_task(client.machine, count_accepted_messages), 64);
   server.machine.resume_process();
   simulation.run_for(1s);
-  // The first connection timed out with its held frames, and the second one delivered them.
-  EXPECT_THAT(server.notices, testing::Not(testing::Contains(100)));
-  EXPECT_THAT(server.notices, testing::Contains(kNoticeCount - 1));
+  EXPECT_EQ(std::ranges::count(server.notices, 1), 64);
 }
 
 TEST_F(RpcTest, RejectsOtherCluster) {
