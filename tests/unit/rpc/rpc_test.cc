@@ -298,7 +298,7 @@ TEST_F(RpcTest, SendsNoFramesToSilentPeerUntilItAnswers) {
   server.machine.pause_process();
   // The socket's buffers would take messages beyond max_unsent_bytes.
   const auto count_accepted_messages = [&]() -> Task<int> {
-    EXPECT_OK(client.services[0]->send_message(server.get_endpoint(), Notice{}));
+    EXPECT_TRUE(client.services[0]->send_message(server.get_endpoint(), Notice{}));
     co_await sleep_for(1s);
     int count = 0;
     const Notice notice{1, std::string(64_KiB, 'x')};
