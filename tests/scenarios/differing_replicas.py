@@ -1,12 +1,11 @@
 """Scenarios in which a node returns after its backlog was dropped, so that replicas differ."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-from cassandra import ConsistencyLevel, ReadFailure, ReadTimeout, Unavailable
-from cassandra.cluster import NoHostAvailable
+from cassandra import ConsistencyLevel, ReadTimeout, Unavailable
 from cassandra.query import SimpleStatement
 
+from faults.injection import pause_node
 from harness import wide_partitions
 from harness.cluster import wait_until
 from harness.wide_partitions import execute_in_batches
@@ -15,7 +14,6 @@ from scenarios.background_work import (
     TABLE,
     create_wide_table,
     drop_keyspace,
-    write_large_rows,
 )
 from scenarios.context import Context, Scenario
 from scenarios.monitor import fetch_metrics
@@ -25,16 +23,26 @@ from scenarios.report import Check, Recording, check_holds
 # With the default, a replay would remove the differences within seconds.
 SERVER_SETTINGS = ["max_backlog_size=32M"]
 DELETED_ROW_COUNT = 1_000_000
-# No key of write_large_rows() is negative.
-KEY = -1
+QUALIFIED_TABLE = f"{KEYSPACE}.{TABLE}"
 
 
-def are_backlogs_dropped(context: Context) -> bool:
-    core_count = context.cluster.options.cores_per_node
-    return all(
-        fetch_metrics(node)["catch_up_peers_needing_repair"] >= core_count
-        for node in context.cluster.nodes[:-1]
-    )
+def wait_for_dropped_backlogs(context: Context) -> None:
+    """Waits until the other nodes have dropped as many records as the last node lacks now."""
+    nodes = context.cluster.nodes[:-1]
+    expected_counts = [
+        metrics["catch_up_dropped_records_total"] + metrics["catch_up_pending_records"]
+        for metrics in map(fetch_metrics, nodes)
+    ]
+
+    def are_backlogs_dropped() -> bool:
+        time.sleep(1)
+        return all(
+            metrics["catch_up_dropped_records_total"] >= count
+            and metrics["catch_up_peers_needing_repair"] >= context.cluster.options.cores_per_node
+            for metrics, count in zip(map(fetch_metrics, nodes), expected_counts, strict=True)
+        )
+
+    wait_until(are_backlogs_dropped, "the backlogs are dropped", CATCH_UP_TIMEOUT_S)
 
 
 def wait_for_repair(context: Context) -> None:
@@ -50,8 +58,7 @@ def wait_for_repair(context: Context) -> None:
 def repair_missed_writes(context: Context) -> None:
     node = context.cluster.nodes[-1]
     node.kill_process()
-    while not are_backlogs_dropped(context):
-        context.sleep_through_event()
+    wait_for_dropped_backlogs(context)
     start_node(context, node)
     wait_for_repair(context)
 
@@ -68,25 +75,24 @@ def check_repair(recording: Recording) -> list[Check]:
     ]
 
 
-def delete_rows_without_last_node(context: Context) -> tuple[()]:
+def write_partition(context: Context) -> tuple[()]:
     create_wide_table(context)
-    session = context.cluster.open_session(context.cluster.nodes[0])
-    session.set_keyspace(KEYSPACE)
-    positions = range(context.scale_size(DELETED_ROW_COUNT) + 1)
-    insert, delete = wide_partitions.INSERT, wide_partitions.DELETE_ROW
-    execute_in_batches(session, insert.format(table=TABLE), ((KEY, row, b"") for row in positions))
-    context.cluster.nodes[-1].kill_process()
-    execute_in_batches(session, delete.format(table=TABLE), ((KEY, row) for row in positions[1:]))
-    while not are_backlogs_dropped(context):
-        write_large_rows(context, 10**8, rows_per_partition=8)
+    rows = ((0, row, b"") for row in range(context.scale_size(DELETED_ROW_COUNT) + 1))
+    insert = wide_partitions.INSERT.format(table=QUALIFIED_TABLE)
+    execute_in_batches(context.cluster.open_session(), insert, rows)
     return ()
 
 
-def read_with_stale_replica(context: Context) -> None:
-    """The read does not wait for the node's ready signal, which follows its automatic repair."""
+def read_missed_deletions(context: Context) -> None:
+    """The node is frozen, because a restarted one refuses reads until its repair has ended."""
     session = context.cluster.open_session(context.cluster.nodes[0])
+    delete = wide_partitions.DELETE_ROW.format(table=QUALIFIED_TABLE)
+    rows = ((0, row + 1) for row in range(context.scale_size(DELETED_ROW_COUNT)))
+    with pause_node(context.cluster.nodes[-1]):
+        execute_in_batches(session, delete, rows)
+        wait_for_dropped_backlogs(context)
     select = SimpleStatement(
-        f"SELECT position FROM {KEYSPACE}.{TABLE} WHERE key = {KEY}",
+        f"SELECT position FROM {QUALIFIED_TABLE} WHERE key = 0",
         consistency_level=ConsistencyLevel.ALL,
     )
     context.notes["read_timeouts"] = 0
@@ -95,16 +101,13 @@ def read_with_stale_replica(context: Context) -> None:
         try:
             with context.measure_duration("read_s"):
                 positions = [row.position for row in session.execute(select)]
-        except (NoHostAvailable, Unavailable, ReadFailure, ReadTimeout) as error:
+        except (Unavailable, ReadTimeout) as error:
             context.notes["read_timeouts"] += isinstance(error, ReadTimeout)
             return False
         assert positions == [0], f"{len(positions)} rows are live, expected 1"
         return True
 
-    with ThreadPoolExecutor() as executor:
-        start = executor.submit(start_node, context, context.cluster.nodes[-1])
-        wait_until(try_read_partition, "a read at ALL succeeds", CATCH_UP_TIMEOUT_S)
-        start.result()
+    wait_until(try_read_partition, "a read at ALL succeeds", CATCH_UP_TIMEOUT_S)
 
 
 def check_reconciliation(recording: Recording) -> list[Check]:
@@ -119,6 +122,6 @@ SCENARIOS = {
         list_bench_options=list_options,
     ),
     "missed-deletions": Scenario(
-        read_with_stale_replica, delete_rows_without_last_node, drop_keyspace, check_reconciliation
+        read_missed_deletions, write_partition, drop_keyspace, check_reconciliation
     ),
 }
