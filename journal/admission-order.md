@@ -45,3 +45,14 @@ Thousands of writes to a cut-off replica failed in one task of 2 to 5 ms. Leavin
 of silence also applied to a replica that merely stalls under a bulk load, and removes its back-pressure. After
 a full-size load with that rule, half of all reads were late and a restart refused reads for over 20 s. That the
 rule caused this is an inference: the load was not repeated. It now applies only to a replica that is down.
+
+## Shed requests were decoded
+
+Throughput under overload had fallen to 77% of the peak. A profile gave 8% of the CPU to decoding, statement lookup and hashing of
+requests that were then shed: any standing queue made the core look for a hot key in each frame. It now does so only within
+10 ms of a rate-limit error. On 3 x 1 cores and tmpfs, 276,000 operations/s succeeded in one run, against 224,000 and 239,000. The
+peaks measured before those runs were 259,000, 293,000 and 271,000, so the first run was also offered less.
+
+The heap grows by about 100 MiB on a node of 512 MiB, with 1,750 requests waiting for the disk and full socket buffers, and then stays
+level. A request is charged about 10 KiB. A higher charge was rejected without a trial: a small core would then stop admitting
+cached reads during a disk stall of a few milliseconds.

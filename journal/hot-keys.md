@@ -111,3 +111,58 @@ three times. The key now gets the rate that holds a target load.
 - Most of the remaining late reads fall in the first second, before the limit has settled.
 - A series of short pauses counted as 20 ms of congestion, which can shed a key within capacity. Most requests
   must now be delayed. Only a unit test shows this gain.
+
+## Fourth design: fewer waits, and a limit from the measured capacity
+
+A run on the disk at 80,000 other operations/s left 6.5% of the viral key's reads late and shed 4,647 of them. The
+variants below were switches in one binary, changed between runs of 4 to 8 s, while other CPUs were compiling. Late shares
+varied tenfold between equal runs, so the median decided.
+
+### The waits added up
+
+A hot read waited for the client's send interval, the receive interval, the previous batch and the internode interval.
+
+| On tmpfs, 60,000 reads/s | The key's p50; p99, ms | p50 of its neighbours |
+|---|---|---|
+| Before | 0.72; 1.69 | 0.64 |
+| No wait for the previous batch | 0.56; 1.52 | 0.54 |
+| Second and third rounds are sent at once | 0.72; 1.38 | 0.66 |
+| All rounds are sent at once | 0.52; 1.08 | 0.52 |
+| **No wait, and all rounds at once** | 0.43; 1.04 | 0.43 |
+| All batching intervals capped at 60% (not kept) | 0.71; 1.38 | 0.59 |
+
+On the disk the chosen variant left 3.2, 0.26, 0.23 and 1.5% late, and the old one 10.4 and 2.3%. The run with 1.5% still
+shed 4,346 requests, in a second in which two nodes queued requests at once.
+
+### The load is no measure of capacity
+
+In the run with 10.4%, one false start of shedding rejected 38,788 reads. A core with 13,000 ordinary operations/s is
+already 70% busy, because its batches are small, and the key adds only 10 points. The controller saw a load above its target of
+0.8 and kept lowering the rate. The limit is now a share of the rate that the core admitted while it was saturated.
+
+| 400,000 reads/s, on the disk | Served/s | Neighbours late | Other cores late |
+|---|---|---|---|
+| Target load 0.8 | 40,000 | 2.6%, and 662 rejected | 0.5% |
+| 40% of the capacity | 84,000 | **31%** | 0.4% |
+| The same, and intervals capped at 60% | 93,000 | 5.8% | 0.5% |
+| 20% of the capacity | 50,000 | 1.1% | 0.3% |
+| **45%, of which a rejection takes a fifth of a read** | 48,000 | 2.3% | 1.3% (a slow disk) |
+
+40% failed because the rejections themselves take much of the core. 20% would limit a key of 60,000 reads/s after a false start. On
+tmpfs the chosen rule left 0.49, 0.65, 0.70 and 2.0% of the neighbours late. Their first second has about 3%, the time to detect the flood.
+Shedding now also needs a delay that is not falling; only a unit test shows that gain. It does not help if the pause was the client's,
+because a burst is dated by its arrival.
+
+### Spreading put cores to sleep
+
+At 300,000 reads/s on 3 x 2 cores, the shorter waits alone took late reads from 4.4% to 1.4%. For the rest, two guesses were wrong:
+BBR's pacing (Reno: 0.9 and 2.9%, BBR: 1.1%), and the client's runs of 32 reads per core (runs of 8: 0.5, 1.3, 1.8%, against 0.5, 1.6,
+1.2%). A profile showed the cores that do not own the key halted for 21% of the time, with gaps of up to 2.8 ms in their samples.
+
+| Idle polling | Late reads on the busy machine, % | On the quiet machine |
+|---|---|---|
+| 200 us | 0.52, 1.64, 1.24 | 0.20, 0.17, 0.15 |
+| 3 ms (busy), or 2 ms with a hot key (quiet) | 0.15, 0.52, 0.50 | 0.16, 0.06, 0.19 |
+
+Only a core with a hot key polls longer. For ordinary traffic 2 ms gained nothing (0.11 and 0.10% against 0.04 and 0.14%), and a
+lightly loaded node would use all of its CPUs.
