@@ -138,7 +138,15 @@ Task<> ColdKeyWorkload::write_new_key(client::Connection& connection) {
   log_debug("{} acknowledges cold key {} with token {}",
             format_socket_address(connection.get_address()), key,
             compute_token(encode_integer(key)));
-  acknowledged_keys_.push_back({key, cluster_.get_simulation().get_elapsed_time()});
+  acknowledge_key(key);
+}
+
+void ColdKeyWorkload::acknowledge_key(int32_t key) {
+  uint64_t epoch = 0;
+  for (const size_t node : cluster_.list_active_nodes()) {
+    epoch = std::max(epoch, get_progress(node).topology_epoch);
+  }
+  acknowledged_keys_.push_back({key, cluster_.get_simulation().get_elapsed_time(), epoch});
 }
 
 Task<> ColdKeyWorkload::read_acknowledged_key(client::Connection& connection, size_t node) {
@@ -163,7 +171,7 @@ Task<> ColdKeyWorkload::read_unacknowledged_key(client::Connection& connection) 
   if (row_count.value_or(0) == 0 || std::erase(unacknowledged_keys_, key) == 0) co_return;
   log_debug("{} returns the unacknowledged cold key {}",
             format_socket_address(connection.get_address()), key);
-  acknowledged_keys_.push_back({key, cluster_.get_simulation().get_elapsed_time()});
+  acknowledge_key(key);
   for (const size_t node : cluster_.list_active_nodes()) {
     if (cluster_.is_witness(node)) start_store_check(node);
   }
@@ -202,6 +210,10 @@ Task<> ColdKeyWorkload::check_store(size_t node) {
   if (!find_cold_table(*metadata)) co_return;
   const size_t quorum = get_read_placement(*metadata).get_replicas(0).size() / 2 + 1;
   for (const size_t index : co_await list_missing_keys(node, kRecentKeyCount)) {
+    // A node may not know yet that the transition was cancelled before the write.
+    if (metadata->get_topology().is_moving_data() &&
+        acknowledged_keys_[index].topology_epoch > metadata->get_topology().epoch)
+      continue;
     std::set<size_t>& nodes = lacking_nodes_[{metadata->get_topology().epoch, index}];
     nodes.insert(node);
     if (verdict_ && (index < kInitialKeyCount || nodes.size() >= quorum)) {

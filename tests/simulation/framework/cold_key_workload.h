@@ -48,12 +48,14 @@ class ColdKeyWorkload {
   struct AcknowledgedKey {
     int32_t key = 0;
     Duration time{};
+    uint64_t topology_epoch = 0;  // The newest of any node at that time.
   };
 
   NodeProgress get_progress(size_t node) const;
   Task<> monitor_nodes();
   Task<> send_requests(size_t node, int read_count, int write_count);
   Task<> write_new_key(client::Connection& connection);
+  void acknowledge_key(int32_t key);
   Task<> read_acknowledged_key(client::Connection& connection, size_t node);
   // A key that a quorum read has returned counts as acknowledged.
   Task<> read_unacknowledged_key(client::Connection& connection);
