@@ -64,6 +64,12 @@ then succeeded. Spans that were streamed as files were intact. The repair betwee
 seconds, so every test that checked the final state passed, as did 100,000 seeds. The new unit test isolates all nodes
 when the copy stage ends.
 
+**Old writes during the copy.** With cold keys, one of 2,500 seeds lost a row that a read had returned. A timed-out write from
+before a join was on one replica. The new node copied from its predecessor, and a read repair then put the write on that
+predecessor, in a record that did not name the new node, so the handover did not deliver it. A replay or a delayed write
+has the same effect. Repairing to the joint replicas closes only the first case, so the receiver of any write now adds the
+gaining replicas that it does not name.
+
 **A broken link to the leader.** The failure detector probes indirectly, so such a node is up and cannot be suspended, and
 each barrier waited for it. Moving the leadership fails with a second broken link. The leader now repeats a failed request
 through a random node, and a node sends its own changes through a voter. Relaying data was left out. Letting replicas that

@@ -59,7 +59,7 @@ struct CoordinatorContext {
   ReplicationMetrics metrics;
   ReplicaDirectory directory{rpc, cluster};
   DeliveryTracker deliveries{rpc, store};
-  LocalReplica local_replica{rpc, store, deliveries, metrics};
+  LocalReplica local_replica{rpc, store, directory, deliveries, metrics};
   WriteThrottle write_throttle{rpc};
   HedgePolicy hedge_policy{options};
   HedgePolicy forwarding_hedge_policy{options};

@@ -21,9 +21,9 @@ Task<Result<ByteBuffer>> refuse_request() {
 
 }  // namespace
 
-LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, DeliveryTracker& deliveries,
-                           ReplicationMetrics& metrics)
-    : store_(store), deliveries_(deliveries), metrics_(metrics) {
+LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
+                           DeliveryTracker& deliveries, ReplicationMetrics& metrics)
+    : store_(store), directory_(directory), deliveries_(deliveries), metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
   rpc.register_raw_handler(kReadVerb, std::bind_front(&LocalReplica::handle_read, this));
   rpc.register_raw_handler(kCheckVerb, std::bind_front(&LocalReplica::handle_checks, this));
@@ -211,6 +211,13 @@ Result<ReplicatedWrite> LocalReplica::parse_write(ByteReader& reader) const {
   ReplicatedWrite write = read_replicated_write(reader);
   write.metadata.is_own = false;
   RETURN_IF_ERROR(validate_mutation(reader, write.mutation));
+  // A gaining replica may have copied the range before a write of the old placement arrives. The
+  // sender's watermarks say nothing about that replica, so this core delivers the write itself.
+  for (const NodeId node : directory_.list_gaining_replicas(write.mutation.key)) {
+    if (std::ranges::count(write.metadata.peers, node) != 0) continue;
+    write.metadata.peers.push_back(node);
+    ++write.added_peer_count;
+  }
   return write;
 }
 

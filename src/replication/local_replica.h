@@ -15,8 +15,8 @@ namespace widecore::replication {
 class LocalReplica final : private storage::WriteListener {
  public:
   // Registers the handlers of replica reads, writes and scans.
-  LocalReplica(rpc::RpcService& rpc, storage::Store& store, DeliveryTracker& deliveries,
-               ReplicationMetrics& metrics);
+  LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
+               DeliveryTracker& deliveries, ReplicationMetrics& metrics);
 
   // A scan reads from the instances of all cores.
   void connect_cores(std::vector<LocalReplica*> replicas_by_core) {
@@ -82,6 +82,7 @@ class LocalReplica final : private storage::WriteListener {
   Result<> validate_ownership(Token token) const;
 
   storage::Store& store_;
+  ReplicaDirectory& directory_;
   DeliveryTracker& deliveries_;
   ReplicationMetrics& metrics_;
   const RecoveryHooks default_recovery_hooks_;

@@ -248,9 +248,18 @@ Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaRe
   if (missing_parts.empty()) co_return {};
   context_.metrics.read_repairs.increment();
 
+  for (const NodeId node : context_.directory.list_gaining_replicas(command_.key)) {
+    if (std::ranges::count(plan_.replicas, node, &PlannedReplica::node) != 0) continue;
+    const CoreId core = context_.cluster.get_metadata()->get_owning_core(node, command_.key.token);
+    repair_plan.replicas.push_back({.replica = &context_.directory.get_remote_replica(node, core),
+                                    .node = node,
+                                    .group = Quorum::kNoGroup,
+                                    .is_live = context_.cluster.is_node_up(node)});
+  }
   // Every replica gets the repair, and one that was not read may lack more than the others.
   ByteBuffer difference;
-  if (std::ranges::all_of(results, &std::optional<ReadResult>::has_value)) {
+  if (repair_plan.replicas.size() == results.size() &&
+      std::ranges::all_of(results, &std::optional<ReadResult>::has_value)) {
     merge_partitions(missing_parts, difference);
     required = difference;
   }

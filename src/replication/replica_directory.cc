@@ -218,6 +218,20 @@ std::vector<NodeId> ReplicaDirectory::list_remote_replicas(const PartitionKey& k
   return nodes;
 }
 
+NodeList ReplicaDirectory::list_gaining_replicas(const PartitionKey& key) {
+  const auto& metadata = cluster_.get_metadata();
+  if (metadata == nullptr || !metadata->get_topology().is_moving_data()) [[likely]]
+    return {};
+  const auto map = find_replica_map(key.table_id);
+  if (!map || !map->get_next_placement() || !is_local_node_replica(*map, key.token)) return {};
+  const std::span<const NodeId> current = map->get_replicas(key.token);
+  NodeList nodes;
+  std::ranges::copy_if(map->get_next_placement()->get_replicas(key.token),
+                       std::back_inserter(nodes),
+                       [&](NodeId node) { return std::ranges::count(current, node) == 0; });
+  return nodes;
+}
+
 std::shared_ptr<const ReplicaMap> ReplicaDirectory::find_replica_map(TableId table_id) {
   const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
   if (std::exchange(replica_maps_epoch_, metadata.get_epoch()) != metadata.get_epoch()) {

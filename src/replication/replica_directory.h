@@ -89,6 +89,9 @@ class ReplicaDirectory {
   std::shared_ptr<const ReplicaMap> find_replica_map(TableId table_id);
   // Empty if the node has no metadata yet, or the table does not exist.
   std::vector<NodeId> list_remote_replicas(const PartitionKey& key);
+  // The replicas that gain `key` in the running transition, if this node is one of its current
+  // ones.
+  NodeList list_gaining_replicas(const PartitionKey& key);
   // `node_id` must be in the current metadata.
   Replica& get_remote_replica(NodeId node_id, CoreId core);
 

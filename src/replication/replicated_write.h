@@ -32,6 +32,8 @@ struct ReplicatedWrite {
   WriteMetadata metadata;
   StreamId stream_id = kNoStream;
   LogSequence stream_sequence = 0;
+  // The stream's watermarks do not cover this many of the last peers. It is not encoded.
+  size_t added_peer_count = 0;
 };
 
 void append_write_metadata(ByteBuffer& output, const WriteMetadata& metadata);

@@ -110,8 +110,10 @@ void PendingWrites::complete_own_write(NodeId peer_id, Ticket ticket, bool is_ac
 }
 
 void PendingWrites::add_received_write(const ReplicatedWrite& write, LogSequence sequence) {
-  for (const NodeId peer : write.metadata.peers) {
-    Stream& stream = get_stream(peer, write.stream_id);
+  const NodeList& peers = write.metadata.peers;
+  for (size_t index = 0; index < peers.size(); ++index) {
+    const bool is_added = index >= peers.size() - write.added_peer_count;
+    Stream& stream = get_stream(peers[index], is_added ? kNoStream : write.stream_id);
     if (write.stream_sequence < stream.watermark) continue;
     if (stream.backlog.is_empty()) stream.stalled_tick_count = 0;
     stream.backlog.append_record(sequence, write.stream_sequence);

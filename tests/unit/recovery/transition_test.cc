@@ -1,5 +1,8 @@
 #include "replication/coordinator.h"
+#include "replication/messages.h"
 #include "replication/repair/repair_service.h"
+#include "replication/replicated_write.h"
+#include "rpc/rpc_service.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace widecore::replication {
@@ -44,6 +47,17 @@ class TransitionTest : public RepairFixture {
       for (SimulatedMachine* machine : machines_) simulation_.isolate_machine(*machine);
     };
     run_on_node(0, 0, alter_and_wait);
+  }
+
+  // Raises the replication factor. Node 3 is paused, so no node starts its copy.
+  void start_blocked_transition() {
+    machines_[3]->pause_process();
+    machines_[0]->spawn_task([this]() -> Task<> {
+      const SchemaChange change = AlterKeyspace{"ks", ReplicationSettings{.replication_factor = 4}};
+      std::ignore = co_await nodes_[0]->get_services().cluster->change_schema(change);
+    });
+    simulation_.run_for(100ms);
+    ASSERT_TRUE(get_metadata()->get_topology().is_moving_data());
   }
 
   const std::string row_{
@@ -98,24 +112,46 @@ TEST_F(TransitionTest, NewReplicasCopyRowsWhileAnotherReplicaIsSuspended) {
   }
 }
 
-// Node 3 is paused, so no node has started its copy.
 TEST_F(TransitionTest, GainingReplicaIsNoSourceOfItsResidualRows) {
   std::string key = "deleted";
   while (is_replica(2, key)) key += "+";
   write_to_store(2, key, row_);
-  machines_[3]->pause_process();
-  const SchemaChange change = AlterKeyspace{"ks", ReplicationSettings{.replication_factor = 4}};
-  machines_[0]->spawn_task([&]() -> Task<> {
-    std::ignore = co_await nodes_[0]->get_services().cluster->change_schema(change);
-  });
-  simulation_.run_for(100ms);
-  ASSERT_TRUE(get_metadata()->get_topology().is_moving_data());
+  start_blocked_transition();
   const NodeId gaining_node = get_node_id(2);
   run_on_node(0, 0, [&](CoreServices& node) -> Task<> {
     std::ignore = co_await node.repair->pull_from_peer(gaining_node);
     std::ignore = co_await node.repair->repair_with_peer(gaining_node);
   });
   EXPECT_NE(read_from_store(0, key), row_);
+}
+
+// The gaining replica may have copied the range already, and a read may then return the write.
+TEST_F(TransitionTest, ReadRepairReachesAGainingReplica) {
+  std::string key = "repaired";
+  while (is_replica(2, key)) key += "+";
+  write_to_store(1, key, row_);
+  start_blocked_transition();
+  ASSERT_OK(run_on_node(0, 0, [&](CoreServices& node) -> Task<Result<ReadResult>> {
+    const auto map = node.cluster->get_metadata()->find_replica_map("ks");
+    const ReadCommand command{.key = {table_id_, compute_token(key), key}, .bypass_cache = true};
+    co_return co_await node.coordinator->read(*map, command, {});
+  }));
+  simulation_.run_for(100ms);
+  EXPECT_EQ(read_from_store(2, key), row_);
+}
+
+TEST_F(TransitionTest, LateWriteOfTheOldPlacementReachesAGainingReplica) {
+  std::string key = "late";
+  while (is_replica(2, key)) key += "+";
+  ByteBuffer request;
+  append_replicated_write(request, {{{table_id_, compute_token(key), key}, row_}});
+  const rpc::Endpoint receiver{get_metadata()->get_local_node().address, 0};
+  start_blocked_transition();
+  ASSERT_OK(run_on_node(1, 0, [&](CoreServices& node) {
+    return node.rpc->call_raw(receiver, kWriteVerb, std::move(request), get_monotonic_time() + 1s);
+  }));
+  simulation_.run_for(1s);
+  EXPECT_EQ(read_from_store(2, key), row_);
 }
 
 // A slow disk keeps node 2 in the handover while the other replicas already write without it.
