@@ -86,3 +86,8 @@ the metrics below separate them.
    and so prolonged the handover. The two replicas that stay are a quorum of both placements, and can track each other.
 7. **The comparisons read 120 MB/s on each core of the new node**, for a setting of 16 MiB/s: two peers for each token, both sides of each pair, and
    1.85 bytes read for each one compared. The rate is halved. No gain in latency is shown, and the new node's reads stay classic twice as long.
+
+**The join still misses.** In the last run the copy had about 0.8% late reads, and the ten seconds from the handover on about 3.5%. In all three
+runs that period ended when the three old nodes had truncated their released files, at 32 MiB/s on each core. The new node's cache
+fills in the same seconds, and the disk serves 27,000 to 33,000 reads/s instead of 17,000, so **which of the two is the cause is not established**.
+Freeing at the free bytes divided by 60 s, between 4 and 32 MiB/s, was written but could not be measured, and is not included.
