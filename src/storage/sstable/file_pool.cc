@@ -12,7 +12,10 @@ constexpr size_t kMaxFreeFileCount = 64;
 constexpr Duration kRemovalInterval = 10ms;
 // A filesystem may discard freed blocks at once, which delays the other requests of the disk.
 constexpr uint64_t kTruncationStepBytes = 4_MiB;
+// Within these limits, the rate is the one that would free all free files in kFreeingSeconds.
+constexpr int64_t kMinFreedBytesPerSecond = 4_MiB;
 constexpr int64_t kMaxFreedBytesPerSecond = 32_MiB;
+constexpr uint64_t kFreeingSeconds = 60;
 
 std::string format_file_name(uint64_t number) { return fmt::format("{:08}.sst", number); }
 
@@ -106,7 +109,10 @@ Task<> FilePool::truncate_gradually(File& file) {
     if (uncompensated_bytes_ >= step_bytes) {
       uncompensated_bytes_ -= step_bytes;
     } else {
-      co_await sleep_for(Duration(1s) * static_cast<int64_t>(step_bytes) / kMaxFreedBytesPerSecond);
+      const int64_t rate =
+          std::clamp(static_cast<int64_t>((free_bytes_ + file.get_size()) / kFreeingSeconds),
+                     kMinFreedBytesPerSecond, kMaxFreedBytesPerSecond);
+      co_await sleep_for(Duration(1s) * static_cast<int64_t>(step_bytes) / rate);
     }
   }
 }

@@ -19,7 +19,7 @@ TEST(FilePoolTest, FreesSpaceGraduallyUnlessTheDiskIsFull) {
       const uint64_t initial_bytes = co_await get_available_bytes();
       WaitGroup removal;
       removal.spawn(pool.remove_surplus_files(max_free_bytes));
-      co_await sleep_for(450ms);
+      co_await sleep_for(3500ms);
       EXPECT_EQ(co_await get_available_bytes() - initial_bytes,
                 max_free_bytes == 0 ? 32_MiB : 16_MiB);
       co_await removal.wait();
@@ -38,7 +38,7 @@ TEST(FilePoolTest, RemovalKeepsUpWithAllocation) {
     WaitGroup removal;
     removal.spawn(pool.remove_surplus_files(1_MiB));
     CO_ASSERT_OK(co_await pool.extend_file(growing.file, 52_MiB));
-    co_await sleep_for(200ms);
+    co_await sleep_for(1500ms);
     EXPECT_GE(co_await get_available_bytes(), initial_bytes);
     co_await removal.wait();
   });
