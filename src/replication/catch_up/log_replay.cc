@@ -23,6 +23,8 @@ constexpr LogSequence kMaxBatchSpan = 4096;
 constexpr LogSequence kMaxCursorSkip = 65536;
 // The receiver of a backlog with more log records lets other replicas coordinate its reads.
 constexpr LogSequence kLargeBacklogSpan = 2048;
+// A restarted node sends the writes of its last seconds again, which a healthy peer already has.
+constexpr LogSequence kMaxUnconfirmedSpan = 262'144;
 constexpr Duration kBatchTimeout = 10s;
 constexpr Duration kMaxBurstDuration = 50ms;
 constexpr Duration kCompactionPollInterval = 500ms;
@@ -42,6 +44,12 @@ struct ReplayRequest {
   std::set<NodeId> unnamed_replicas;
   WIDECORE_FIELDS(writes, has_large_backlog, unnamed_replicas)
 };
+
+// Such a range is sent one batch at a time, and does not make its receiver pass on its reads.
+bool is_probably_delivered(const ReplayRange& range) {
+  return range.cause == ReplayCause::unknown_state &&
+         range.last - range.first <= kMaxUnconfirmedSpan;
+}
 
 // Tells whether sending a write again could succeed.
 bool is_transient(ErrorCode code) {
@@ -231,9 +239,10 @@ class BacklogSender {
  private:
   // Ends early if another range takes priority. The cursor passes the batches in the log's order.
   Task<Result<>> send_range(const ReplayRange& range) {
+    const size_t max_batch_count = is_probably_delivered(range) ? 1 : kMaxInFlightBatchCount;
     for (bool is_current = true;;) {
       const bool can_send = is_current && reader_.get_next_sequence() <= range.last &&
-                            batches_.size() < kMaxInFlightBatchCount;
+                            batches_.size() < max_batch_count;
       if (can_send && (batches_.empty() || !batches_.front().has_outcome.is_set())) {
         CO_RETURN_IF_ERROR(co_await start_batch(range));
         continue;
@@ -259,7 +268,8 @@ class BacklogSender {
     Batch& batch = batches_.emplace_back();
     batch.metadata = context_.cluster.get_metadata();
     batch.stream_id = context_.deliveries.get_replay_stream_id();
-    batch.has_large_backlog = range.last - first > kLargeBacklogSpan;
+    batch.has_large_backlog =
+        range.last - first > kLargeBacklogSpan && !is_probably_delivered(range);
     const Result<> filled =
         co_await fill_batch(batch, std::min(range.last, first + kMaxBatchSpan), range);
     batch.end_sequence = reader_.get_next_sequence();

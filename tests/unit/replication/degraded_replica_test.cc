@@ -152,6 +152,18 @@ TEST_F(DegradedReplicaTest, ReplayIsNotLimitedToOneBatchPerRoundTrip) {
   EXPECT_GT(cluster.read_metric(0, kReplayedWrites), 3000);
 }
 
+TEST_F(DegradedReplicaTest, DuplicatesFromARestartedNodeDoNotMarkItsPeersAsBehind) {
+  EXPECT_THAT(write_keys(10'000), testing::IsEmpty());
+  cluster.get_machine(2).kill_process();
+  cluster.simulation.run_for(3s);
+  cluster.start_node(2);
+  for (int step = 0; step < 100; ++step) {
+    cluster.simulation.run_for(100ms);
+    ASSERT_EQ(cluster.read_metric(0, "widecore_catch_up_is_behind"), 0);
+  }
+  EXPECT_GT(cluster.read_metric(2, kReplayedWrites), 5000);
+}
+
 TEST_F(DegradedReplicaTest, ReturningReplicaStaysBehindUntilItHasCompactedTheReplay) {
   constexpr Bytes kIsBehind = "widecore_catch_up_is_behind";
   cut_off_third_node();
