@@ -217,6 +217,8 @@ class Scenario {
   }
 
   Result<> check_rebuilds() {
+    // A decommission that waited for a cancelled transition may start after wait_for_recovery().
+    if (settings_.has_topology_changes()) RETURN_IF_ERROR(faults_.finish_topology_changes());
     for (const size_t node : cluster_.list_active_nodes()) {
       if (!cluster_.has_recovered(node))
         return make_error(ErrorCode::internal, "node{} is recovering", node);
