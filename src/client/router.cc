@@ -205,12 +205,14 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
     return health.has_refused(now) || health.is_behind(now) ||
            connection->get_silence_duration(now) >= std::max(max_silence, kUnavailableSilence);
   };
-  // Replicas that are slow because they share the load of another must not pass it to the last one.
-  const bool is_degraded =
-      route.size() < expected_size || std::ranges::any_of(route, is_unavailable);
+  const size_t unavailable_count = std::max(expected_size, route.size()) - route.size() +
+                                   std::ranges::count_if(route, is_unavailable);
   const auto is_healthy = [&](const std::shared_ptr<Connection>& connection) {
-    const bool is_avoided =
-        is_degraded ? is_unavailable(connection) : connection->get_health().is_avoided(now);
+    // While another replica is unavailable, one that is slow or behind must keep its load.
+    const ConnectionHealth& health = connection->get_health();
+    const bool is_avoided = health.has_refused(now) ||
+                            (unavailable_count == 0 && health.is_avoided(now)) ||
+                            (unavailable_count == 1 && health.is_behind(now));
     return connection->get_silence_duration(now) < max_silence &&
            !(options_.min_hedge_delay && is_avoided);
   };
