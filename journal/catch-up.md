@@ -166,3 +166,68 @@ batch in flight *is* too slow.
 8a44c9e made a node that had lost all its peers forward its reads as long as one peer seemed usable. Eleven fault
 tests then failed: reads at `ONE` on an isolated node timed out while they waited for a peer. The simulation and the
 independent check had passed. It was never measured at full scale. A second attempt must keep such reads local.
+
+# Draining the full outage
+
+The 900 s outage now drains in 139 s, with 108 read repairs instead of 245,000. Latency still misses its target;
+`docs/failure-scenarios.md` has the figures. Every figure here is from a single run on a shared machine, where a survivor's
+task time for the same load varied from 0.6 to 0.9 s per second. No pair was alternated, so counters compare and latencies hardly do.
+
+| Run | Scale, cut | Added | Replay, writes/s | Late reads: cut, replay | Refused writes |
+|---|---|---|---|---|---|
+| 0 | 1/4, 100 s | Nothing | 75,000 | 10-30%, 46% | 3,367 |
+| 1 | 1/4, 40 s | Repair budget, rejoining, forwarding order, four batches in flight | 240,000 | 1-14%, 23% | 1,032 |
+| 2 | 1/4 with the data of runs 0 and 1, 70 s | Client hint, forwarding until compacted, gradual deletion | 300,000 | 1-80%, 12-82% | 152,000 |
+| 3 | Full, 60 s | No avoidance of slow survivors, declined data reads, paced compaction, steady file size, 18 MiB/s | 245,000 | 0.2%, 0.4% | 0 |
+| 4 | Full, 900 s | Frames are held while a peer is silent | 243,000 | 0.69%, 6.5% | 156 |
+| 5 | Full, 90 s | Nothing for catch-up (651ec0c) | 223,000 | 6.6%, 9.2% | 0 |
+
+Run 0 used a binary from about 0cc6801. Run 2 overlapped a release build and the deletion of 32 GB, and run 5 a sanitizer
+build. Runs 3 to 5 share their data, which grew by a third; the healthy control of run 5 had 2.15% late reads.
+
+## The feedback loop
+
+| Option | Verdict |
+|---|---|
+| Limit the repair bytes in flight | Not built: the disk is safe, but reads queue behind the limit |
+| Write a repair only to the replicas that lack it | Not built: it saves two thirds at most, and tracked reads need the coordinator's log record |
+| Always ask the third replica after a mismatch | Not built: a cold disk read for each write in flight, and a replica that lost data would no longer be repaired by reads |
+| Repair as before up to 1 MiB/s per core; beyond it, skip a repair if a quorum without the stalest replica stores the result | Chosen |
+
+Reads stay monotonic because every later quorum meets one of those replicas, and no batch is split because nothing is written.
+Repairs that a quorum needs are still unbounded: if a survivor dies during the replay, each read of a stale partition writes it.
+
+Run 0 did not reproduce the collapse, and later runs made too few repairs to show the budget, so its only evidence is
+its test: under 50 repairs for 200 stale partitions.
+
+The second attempt at forwarding after an isolation applies only to reads that need a peer anyway, so `ONE` stays local.
+
+## What else was wrong
+
+| Finding | Evidence | Change | Effect |
+|---|---|---|---|
+| One batch per sync and round trip | 38,000 writes/s per survivor at syncs of 4 ms | Four batches in flight | 120,000, at syncs of 2 ms |
+| A replica forwarded by an index into a list that starts with itself, so about half of the reads went to the cold survivor | Reading the code | The client's order | Survivors' disk reads rose by 2,000/s at the heal before, and by 500/s after |
+| Forwarded reads were hedged up to the budget | 2,200 hedges/s | The client avoids a core that is behind | Under 10/s |
+| The node took reads back with 6 times its resident budget to compact | 63% late after the replay of run 0 | It stays behind until it has compacted | 7% late after run 2 |
+| Survivors still sent it their cache misses | 9,000 disk reads/s for 3,000 misses | It declines data reads | Under 500/s |
+| The client avoided a slow survivor, and the other one shed | 15,000 against 36,000 reads/s in a second with errors | No such avoidance while a replica is unavailable | 30,000 each |
+| The target file size doubled at a power of two, and the next pass deleted half of the files | Discards of 100 MB/s for 40 s, from when the file rate halved | The size grows steadily | 8 MB/s in run 4 |
+| Replayed segments were deleted at once | Discards of 200 MB/s | 4 MiB/s per core | 46 MB/s in all; the effect on latency is not established |
+
+Repacking was a wrong guess: at 18,750 writes/s per core the backlog is 1.44 times its payload, and repacking starts above 2.
+Pipelining at first defeated a low `max_replay_rate`, because a batch's delay was limited to 1 s; that is now 5 s.
+
+## What remains
+
+Late reads follow the mean latency of the shared disk: under 1% at 0.25 ms, and 3 to 10% at 0.5 to 0.7 ms. By the end of
+the cut it serves 24,000 lookups/s and the survivors' rolling merges, 230 MB/s in each direction. The returning node adds 300 MB/s.
+In a profile of a survivor during the replay, 22% was polling, 39% the kernel, 5.5% cache compression and 0.6% `fill_batch`. That
+profile and the per-second metrics were taken during run 4.
+
+Not tried: a replay at 15 MiB/s, which would take 167 s; pausing the survivors' rolling merge, whose resident budget would last
+about 30 s; a slower compaction on the returning node, which needs 60 MB/s per core just to keep up; separate disks. The first
+second of the cut had 1.2%, 16% and 34% late reads in runs 3 to 5. Cold caches are the probable cause; it was not profiled.
+
+Run 5 reported a negative backlog size, because the scenario measured the whole log, which was still deleting the segments
+of run 4. It now measures the retained segments.

@@ -124,12 +124,11 @@ def cut_off_node(context: Context) -> None:
         time.sleep(context.options.outage_s)
         end = fetch_metrics(nodes[0])
     payload_bytes = end["log_record_bytes_total"] - start["log_record_bytes_total"]
+    backlog_bytes = end["catch_up_retained_log_bytes"] - start["catch_up_retained_log_bytes"]
     context.notes |= {
         "outage_s": context.options.outage_s,
         "missed_writes": end["storage_writes_total"] - start["storage_writes_total"],
-        "backlog_to_payload": round(
-            (end["log_bytes"] - start["log_bytes"]) / max(payload_bytes, 1), 2
-        ),
+        "backlog_to_payload": round(backlog_bytes / max(payload_bytes, 1), 2),
     }
     try:
         wait_for_catch_up(context, timeout_s=60 + context.options.outage_s / 4)
