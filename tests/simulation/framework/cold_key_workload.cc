@@ -48,6 +48,15 @@ const ReplicaMap& get_read_placement(const cluster::ClusterMetadata& metadata) {
 
 }  // namespace
 
+bool ColdKeyWorkload::AcknowledgedKey::is_required_in(const cluster::Topology& topology) const {
+  if (!topology.is_moving_data()) return true;
+  // A node may not know yet that the transition was cancelled before the write.
+  if (topology_epoch > topology.epoch) return false;
+  // Reads use both placements while the handover delivers what a read of the old one has returned.
+  return !is_from_read || topology_epoch < topology.transition->start_epoch ||
+         topology.transition->stage != cluster::TransitionStage::handover;
+}
+
 std::string ColdKeyWorkload::get_schema_statement() {
   return fmt::format("CREATE TABLE IF NOT EXISTS {}.{} (id int PRIMARY KEY, padding text)",
                      kKeyspace, kColdTable);
@@ -138,15 +147,16 @@ Task<> ColdKeyWorkload::write_new_key(client::Connection& connection) {
   log_debug("{} acknowledges cold key {} with token {}",
             format_socket_address(connection.get_address()), key,
             compute_token(encode_integer(key)));
-  acknowledge_key(key);
+  acknowledge_key(key, /*is_from_read=*/false);
 }
 
-void ColdKeyWorkload::acknowledge_key(int32_t key) {
+void ColdKeyWorkload::acknowledge_key(int32_t key, bool is_from_read) {
   uint64_t epoch = 0;
   for (const size_t node : cluster_.list_active_nodes()) {
     epoch = std::max(epoch, get_progress(node).topology_epoch);
   }
-  acknowledged_keys_.push_back({key, cluster_.get_simulation().get_elapsed_time(), epoch});
+  acknowledged_keys_.push_back(
+      {key, cluster_.get_simulation().get_elapsed_time(), epoch, is_from_read});
 }
 
 Task<> ColdKeyWorkload::read_acknowledged_key(client::Connection& connection, size_t node) {
@@ -171,7 +181,7 @@ Task<> ColdKeyWorkload::read_unacknowledged_key(client::Connection& connection) 
   if (row_count.value_or(0) == 0 || std::erase(unacknowledged_keys_, key) == 0) co_return;
   log_debug("{} returns the unacknowledged cold key {}",
             format_socket_address(connection.get_address()), key);
-  acknowledge_key(key);
+  acknowledge_key(key, /*is_from_read=*/true);
   for (const size_t node : cluster_.list_active_nodes()) {
     if (cluster_.is_witness(node)) start_store_check(node);
   }
@@ -210,10 +220,7 @@ Task<> ColdKeyWorkload::check_store(size_t node) {
   if (!find_cold_table(*metadata)) co_return;
   const size_t quorum = get_read_placement(*metadata).get_replicas(0).size() / 2 + 1;
   for (const size_t index : co_await list_missing_keys(node, kRecentKeyCount)) {
-    // A node may not know yet that the transition was cancelled before the write.
-    if (metadata->get_topology().is_moving_data() &&
-        acknowledged_keys_[index].topology_epoch > metadata->get_topology().epoch)
-      continue;
+    if (!acknowledged_keys_[index].is_required_in(metadata->get_topology())) continue;
     std::set<size_t>& nodes = lacking_nodes_[{metadata->get_topology().epoch, index}];
     nodes.insert(node);
     if (verdict_ && (index < kInitialKeyCount || nodes.size() >= quorum)) {

@@ -49,13 +49,17 @@ class ColdKeyWorkload {
     int32_t key = 0;
     Duration time{};
     uint64_t topology_epoch = 0;  // The newest of any node at that time.
+    bool is_from_read = false;
+
+    // Whether a quorum of the newest placement that reads use must have the key.
+    bool is_required_in(const cluster::Topology& topology) const;
   };
 
   NodeProgress get_progress(size_t node) const;
   Task<> monitor_nodes();
   Task<> send_requests(size_t node, int read_count, int write_count);
   Task<> write_new_key(client::Connection& connection);
-  void acknowledge_key(int32_t key);
+  void acknowledge_key(int32_t key, bool is_from_read);
   Task<> read_acknowledged_key(client::Connection& connection, size_t node);
   // A key that a quorum read has returned counts as acknowledged.
   Task<> read_unacknowledged_key(client::Connection& connection);
