@@ -68,7 +68,9 @@ when the copy stage ends.
 before a join was on one replica. The new node copied from its predecessor, and a read repair then put the write on that
 predecessor, in a record that did not name the new node, so the handover did not deliver it. A replay or a delayed write
 has the same effect. Repairing to the joint replicas closes only the first case, so the receiver of any write now adds the
-gaining replicas that it does not name.
+gaining replicas that it does not name. That first made the new node pass such a write on, and each receiver added it
+again: topology seeds replayed 1.9 times as many writes, and two with five replicas ran into their time limit. A
+replayed copy now ends at the new node, which cut the replays of 200 such seeds from 1,327,000 to 668,000.
 
 **A broken link to the leader.** The failure detector probes indirectly, so such a node is up and cannot be suspended, and
 each barrier waited for it. Moving the leadership fails with a second broken link. The leader now repeats a failed request

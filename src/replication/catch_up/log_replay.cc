@@ -331,7 +331,7 @@ class BacklogSender {
     }
     if (write.metadata.stamp.is_replayed && !record_sent_copy(record)) return 0;
     write.metadata.is_own = false;
-    write.metadata.stamp.is_replayed = true;
+    const bool is_copy = std::exchange(write.metadata.stamp.is_replayed, true);
     // A former replica does not learn the range's purge fences, so it cannot tell what is too old.
     NodeList owners;
     if (const auto map = context_.directory.find_replica_map(write.mutation.key.table_id)) {
@@ -355,6 +355,13 @@ class BacklogSender {
     if (std::ranges::count(owners, peer_) == 0) add_moved_write(batch, write, owners);
     CoreBatch& part =
         batch.parts[batch.metadata->get_owning_core(peer_, record.mutation.key.token)];
+    // Each current replica adds the gaining ones to a write that it receives. If those passed it
+    // on, its copies would multiply, so they get repair marks instead.
+    if (is_copy && std::ranges::count(context_.directory.list_gaining_replicas(write.mutation.key),
+                                      peer_) != 0) {
+      part.unnamed_replicas.insert(peers.begin(), peers.end());
+      peers.clear();
+    }
     for (const NodeId other : peers) {
       if (std::ranges::count(part.other_peers, other) == 0) part.other_peers.push_back(other);
     }
