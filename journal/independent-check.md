@@ -6,7 +6,106 @@ The fault tests and the simulation were written beside the server, and share its
 below was made by a model that wrote none of them, with its own client, recorder and checker, and by
 reading the changed code. The newest comes first, and its tools are in `tests/audit`.
 
-## Promises
+## The fourth check
+
+CI found a stale `QUORUM` read that the third check and 100,000 seeds had missed: while a replica was suspended, a copy
+by rows copied nothing. So this check first made the tools more sensitive. The promises are those of
+[the third](#promises), with the ones that it had left out.
+
+### Why the bug was missed
+
+- Both workloads rewrite and reread the same keys, so a missing copy is replaced within milliseconds.
+- Replicas were compared only at the end, after the repair that follows each transition.
+- No schedule kept a node away for a whole transition, and independent faults rarely last that long.
+- `tests/audit` had only large ranges, which are streamed as files. Even with the new schedule, the unfixed code passed
+  with 30,000 keys. With 40 keys it had 298 violations.
+
+Both tools now write *cold keys* once, and read them from each replica alone. For the simulation, see
+[simulation.md](simulation.md#cold-keys). In `tests/audit`, the schedule `backlogs` also slows catch-up with `max_replay_rate`.
+
+| Planted bug | Violations in the third check | Now, in about a million operations |
+|---|---:|---:|
+| `stale_row_cache` | 10,058 | 1,485 |
+| `pending_set_forgets_flushed_writes_at_restart` | 0 | 56,827 |
+| `batched_read_ignores_own_pending_writes` | 0 | 26,192 |
+| `recovery_copies_one_replica` | 0 | 17,009 |
+| `files_are_not_copied_to_a_new_replica` | Not run | 6,770 |
+| A stream skips the sources that cannot confirm its data | Not run | 24,054 |
+
+The `backlogs` faults were written for the three missed bugs, so those rows show that they work, not that they generalize.
+
+### Further promises
+
+| Promise | Checked by | Result |
+|---|---|---|
+| A shed write is applied nowhere | Floods of 60,000 writes at a node that is paused repeatedly; without pauses nothing was shed | Held, with 157,791 shed requests |
+| An acknowledged schema change is on every node, and a refused one on none | 112 changes during crashes and partitions, a quarter on the table under load | Held |
+| A logged batch is applied completely or not at all | 22,953 batches of four partitions during the same faults, 53 with an unknown outcome | Held |
+| Snapshots hold every earlier acknowledged write | Snapshots under load, `TRUNCATE`, a restore, and every key against the history | Held |
+| `LOCAL_QUORUM` is fresh and available without the other datacenter, which converges | Two datacenters of three nodes | Held |
+| Clock skew affects only expiry | Five machines with clocks 40 s apart, at `8a21a76`; expiry checked within 43 s | Held |
+
+Not checked on real processes: that syncs are issued, I/O errors, security, clients in two datacenters at once,
+`EACH_QUORUM`, and a restore into another cluster.
+
+By reading: a scan, a second page and a read of over 256 KiB take several rounds, and `docs/cql.md` still called a batch
+isolated. The documents were narrowed, and the server is unchanged.
+
+### Runs
+
+| Commit | Where | Operations | Violations |
+|---|---|---:|---|
+| `4f6ed69` to `651ec0c` | One machine, 11 runs | 43 million | None, besides the run with 40 keys above |
+| `8a21a76` | Five machines with clock skew; its decommission did not run, because a tool was missing | 5,535,982 | None |
+| `043e7ff`, `b4ee701` | Upgrades from `722b9dc` | 2,205,778 | 2 partial batches |
+| `5c9dce0` | One machine; five machines | 17,133,053; 4,694,433 | None |
+| `5c9dce0` | Upgrade | 6,505,143 | 23 partial batches |
+| `5fa3334` | One machine, 5 runs; five machines | 23,099,086; 4,544,539 | None |
+| `5fa3334` | Upgrade | 6,273,437 | 7 partial batches |
+
+Each partial batch came before the last node's upgrade; see finding 1 of the third check. Settings were the defaults, except
+for memory, the shard-aware port, the replay rate in `backlogs`, no idle polling with two datacenters, and fast
+purging in two runs of 3.1 million operations.
+
+### Findings
+
+The simulation found all of them, and real processes none.
+
+| Frequency | Defect | State |
+|---|---|---|
+| 4 of 7,000 seeds | After a suspension, a late replay was not tracked for the new replica, so a `QUORUM` read of an unacknowledged write went backwards. | Fixed in `e2d2e96` |
+| 1 of 2,500 `suspension` seeds | A read repair in the copy stage did not reach the gaining replica. A row that a `QUORUM` read had returned was left on one replica, and lost with it. | Fixed in `651ec0c` |
+| 3 of about 65,000 | That fix multiplied replayed copies during a transition, until a seed exceeded its real-time limit. The review had shown that redelivery ends, and wrongly took that as enough. | Fixed in `5fa3334` |
+| Seed 81698 | A node whose disk is rolled back across a transition coordinates a forwarded read with its old placement. The former replica refuses its released ranges only until the next transition starts, so it returned no rows. The code is the same in `722b9dc`. | **Open** |
+| Seeds 93461, 96504 | A removed node was stopped while it was still a voter, and one disk loss then ended the metadata quorum. This cause is from the logs. | **Open** |
+
+### Rare failures of the CI suites
+
+None was found. Before `5fa3334`, the fault suite ran over 40 times and the integration suite, without its packaging tests,
+over 35 times, on 8-core machines with up to three workers. The test that CI had failed ran 24 more times beside six
+other clusters. The only failures were in the first six runs, from a document that had not been copied to the machines.
+Eight of the fault runs had the unfixed code and did not show its bug, so repetition is a weak search for this class.
+At `5fa3334`, each suite passed in all of its runs.
+
+### Changed tests
+
+Each was run against a server without its fix. The author had not named the test with warm-up writes, so both candidates were.
+
+| Test | Change after a failure | Fails without | Verdict |
+|---|---|---|---|
+| `WriteSurvivesManyFencesDuringATransition` | 10 closures became 5 | The higher retry limit, or the immediate reconnection | Accepted, but **less strict**: it also passes with a limit of 8 instead of 32 |
+| `ReceiverLimitsTheRateOfAllSenders` | A larger backlog | The limit; also with twice the rate | As strict |
+| `BulkLoadWaitsForAReplicaWhoseWritesStall` | Stall timing | The probe of a stalled replica | Accepted; it covers only stalls below the write timeout |
+| `FrozenReplicaDelaysEachBulkWriterAtMostOnce`, `SurvivorsSettleTheLastWrites...` | Warm-up writes | The silence limit; the short stall time | Accepted |
+
+Only the second one's earlier version was ever committed. Three later changes of set-up were accepted by reading: larger
+backlogs in two `RecoveryTest`s, a repeated precondition in one of them, and a wait in `DegradedReplicaTest`.
+
+## The third check
+
+Its last commit, `8a44c9e`, was later reverted because it failed fault tests.
+
+### Promises
 
 From the brief, the README and `docs/`. Speed targets are in `docs/performance.md` and `docs/failure-scenarios.md`.
 
@@ -31,7 +130,7 @@ Not checked here: that syncs are issued (these machines keep `O_DIRECT` writes),
 schema changes, logged batches, backups, security and several datacenters. A change from three to five
 replicas ran only on `722b9dc`. The simulation or the integration tests cover those.
 
-## Method
+### Method
 
 Three to five nodes with two cores of 128M, three replicas, and 500 to 700 MB of rows. The client speaks CQL
 without a driver, from 128 workers per node whose requests start together. It sends about 20,000
@@ -80,7 +179,7 @@ It caught only one of four planted bugs, each in one run of 2 to 3 million opera
 The probable reason is that real catch-up hides those three too soon. The simulation postpones
 catch-up, and is the only effective test of these rules.
 
-## Findings
+### Findings
 
 All five were present in `722b9dc`.
 
@@ -96,13 +195,12 @@ All five were present in `722b9dc`.
    `d58d57e`, the only failure of 35,000). Fixed in `0c191e6`.
 5. **The C++ client could report `Unavailable` for an applied write** (seed 30409 at `44ab2ef`, the only failure
    of 100,000). One attempt timed out, the last node of the route began to drain while the statement was prepared
-   again, and the new route had no record of the first attempt. Fixed in `7eb30a7`, without a unit test; seeds 1 to
-   100,000 pass at `8a44c9e`.
+   again, and the new route had no record of the first attempt. Fixed in `7eb30a7`; `ClientOutcomeTest` fails without it.
 
-The soak found a sixth, which is open: `compare-replicas` reports false differences during a purge round.
+The soak found a sixth, fixed in `837b946`: `compare-replicas` reported false differences during a purge round.
 See [soak.md](soak.md#the-failed-comparisons).
 
-## Changes to existing tests
+### Changes to existing tests
 
 Every change from `722b9dc` to `8a44c9e` to `tests/faults` and `tests/simulation` was reviewed, and the changed
 assertions of the unit and integration tests. No fault or simulation test is less strict, and `tests/faults` is unchanged. The

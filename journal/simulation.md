@@ -126,3 +126,29 @@ The last three rows use the same seeds. The last two failures were late client w
 not dropped the requests of connections that the client had already closed. Both seeds pass at
 `1159c6a`. A late write can also leave replicas different for as long as one of them keeps the
 purgeable tombstone, because repair ignores it.
+
+## Cold keys
+
+100,000 seeds passed while a copy of a range copied nothing; see [independent-check.md](independent-check.md#why-the-bug-was-missed).
+
+| Addition | What it caught |
+|---|---|
+| The fault `suspension`; keys written once, read through each node at each step, and from the stores after recovery | That bug, in 4 of 100 seeds with only this fault |
+| Stores read at every step, and 16 keys written at `ALL`, which no serving replica may lack | That bug, in 3 of 60 default seeds |
+| One cold key in 15 has 6 KiB, so that its span is streamed | A file copy that does nothing, at seed 18; not tried without this |
+| Transitions while a minority is stale | A lower replication factor that copies nothing: 1 of 600 seeds, after none of 1,500 |
+| A failed write counts once a quorum read has returned it | Two defects of the product, in 4 of 7,000 and 1 of 2,500 seeds, after 18,000 had passed |
+
+A seed now takes about 0.35 s instead of 0.25 s. `skipped_fence` passed 1,500 default seeds, and fails at seed 71 with only
+`disk_wipe`, which it now names. A stream that skips unconfirmed sources passed 2,100 seeds; `tests/audit` catches it.
+The planted bugs were linked by a temporary script instead of `run_planted_bugs.py`, and ran before the last three fixes.
+
+The new checks had false alarms, each corrected after its seeds failed. A second model accepted all but the first.
+
+- The final scan of the batch table took 3.5 s on 11 nodes, and the test's session closes a connection after 3 s. It now has a shorter timeout.
+- New replicas with handover metadata lacked a write that followed the transition's cancellation. Their reads were still joint.
+- A key that a read had returned in the copy stage was required at the start of the handover, which is what delivers it. It is now required at the cleanup.
+- A decommission started after the test had declared the topology settled.
+
+The `suspension` schedule also once replaced a node while another was rebuilding, which loses two copies. It now
+waits for the rebuild; that change was not reviewed.
