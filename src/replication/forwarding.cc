@@ -53,8 +53,13 @@ Task<Result<std::shared_ptr<const ReplicaMap>>> find_replica_map(CoordinatorCont
   }
   std::shared_ptr<const ReplicaMap> map = context.directory.find_replica_map(key.table_id);
   const auto is_usable = [&] {
-    return map != nullptr && (context.directory.is_local_node_replica(*map, key.token) ||
-                              map->get_version() > sender_version);
+    if (map == nullptr) return false;
+    // A node that cannot serve the key may have started from an old disk, with a placement that is
+    // whole transitions behind.
+    if (map->get_version() < sender_version && !context.local_replica.can_serve_reads(key))
+      return false;
+    return context.directory.is_local_node_replica(*map, key.token) ||
+           map->get_version() > sender_version;
   };
   if (!is_usable() && map != nullptr && map->get_version() < sender_version) {
     CO_RETURN_IF_ERROR(co_await context.cluster.catch_up_with_log());
