@@ -166,3 +166,5 @@ BBR's pacing (Reno: 0.9 and 2.9%, BBR: 1.1%), and the client's runs of 32 reads 
 
 Only a core with a hot key polls longer. For ordinary traffic 2 ms gained nothing (0.11 and 0.10% against 0.04 and 0.14%), and a
 lightly loaded node would use all of its CPUs.
+
+The final runs showed that the new limit can still stay far too low after a false start: see [scenario-runs.md](scenario-runs.md).
