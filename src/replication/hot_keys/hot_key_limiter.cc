@@ -23,6 +23,9 @@ constexpr Duration kMaxBurstDuration = 1ms;
 
 constexpr Duration kPeriod = 100ms;
 constexpr double kMinRejectedShare = 0.25;
+// An interruption of the core causes rejections in a step or two. A limit that started then would
+// take the key's rate for the capacity, and its own rejections would keep it active.
+constexpr uint32_t kMinOverloadedStepCount = 8;
 
 }  // namespace
 
@@ -36,7 +39,7 @@ void HotKeyLimiter::record_request(bool is_rejected, double load, MonotonicTime 
   if (now - step_start_ >= kStep) finish_step(load, now);
   ++(is_rejected ? step_rejection_count_ : step_admission_count_);
   if (!is_active_) {
-    if (!is_rejected) return;
+    if (!is_rejected || step_rejection_count_ > 1 || !record_overloaded_step(now)) return;
     is_active_ = true;
     period_start_ = now;
     rate_ = compute_min_rate();
@@ -48,6 +51,14 @@ void HotKeyLimiter::record_request(bool is_rejected, double load, MonotonicTime 
   }
   next_admission_time_ = std::max(next_admission_time_, now - kMaxBurstDuration) +
                          std::chrono::duration_cast<Duration>(1s / rate_);
+}
+
+bool HotKeyLimiter::record_overloaded_step(MonotonicTime now) {
+  if (now - overload_start_ >= kPeriod) {
+    overload_start_ = now;
+    overloaded_step_count_ = 0;
+  }
+  return ++overloaded_step_count_ >= kMinOverloadedStepCount;
 }
 
 double HotKeyLimiter::compute_min_rate() const {

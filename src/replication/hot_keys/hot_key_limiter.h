@@ -8,7 +8,7 @@ namespace widecore::replication {
 
 // Limits the reads or the writes of a core's dominant partitions so that the core has idle time.
 // Shedding by queueing delay alone keeps it saturated, and a request of another partition then
-// waits at each of its steps. A rejection for any reason starts the limit, which ends when
+// waits at each of its steps. Sustained rejections for any reason start the limit, which ends when
 // rejections become rare.
 class HotKeyLimiter {
  public:
@@ -22,6 +22,8 @@ class HotKeyLimiter {
   void record_request(bool is_rejected, double load, MonotonicTime now);
 
  private:
+  // Returns whether the overload has lasted long enough to start the limit.
+  bool record_overloaded_step(MonotonicTime now);
   double compute_min_rate() const;
   void finish_step(double load, MonotonicTime now);
 
@@ -35,6 +37,8 @@ class HotKeyLimiter {
   MonotonicTime step_start_;
   uint32_t step_admission_count_ = 0;
   uint32_t step_rejection_count_ = 0;
+  MonotonicTime overload_start_;
+  uint32_t overloaded_step_count_ = 0;
   MonotonicTime period_start_;
   uint32_t period_request_count_ = 0;
   uint32_t period_rejection_count_ = 0;

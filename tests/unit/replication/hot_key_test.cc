@@ -119,10 +119,10 @@ TEST(HotKeyMonitorTest, RejectsNothingWithoutOtherTrafficOrDominantKey) {
 // A core on which other partitions cause `other_load`, and an admitted request takes 2 us.
 class HotKeyLimiterTest : public testing::Test {
  protected:
-  // Offers requests for one second, and returns how many were admitted.
-  int count_admissions(int requests_per_ms) {
+  // Offers requests for `duration`, and returns how many were admitted.
+  int count_admissions(int requests_per_ms, Duration duration = 1s) {
     int total_count = 0;
-    for (int window = 0; window < 100; ++window) {
+    for (int window = 0; window < duration / 10ms; ++window) {
       int admitted_count = 0;
       for (int millisecond = 0; millisecond < 10; ++millisecond, now += 1ms) {
         for (int index = 0; index < requests_per_ms; ++index) {
@@ -143,19 +143,22 @@ class HotKeyLimiterTest : public testing::Test {
   double load = 1;
 };
 
-TEST_F(HotKeyLimiterTest, KeepsIdleTimeFromARejectionUntilTheExcessEnds) {
+TEST_F(HotKeyLimiterTest, KeepsIdleTimeFromSustainedRejectionsUntilTheExcessEnds) {
   EXPECT_EQ(count_admissions(280), 280'000);
-  limiter.record_request(/*is_rejected=*/true, load, now);
+  for (int step = 0; step < 8; ++step) {
+    limiter.record_request(/*is_rejected=*/true, load, now);
+    count_admissions(280, 10ms);
+  }
   count_admissions(800);
   EXPECT_NEAR(count_admissions(800), 120'000, 10'000);
   count_admissions(60);
   EXPECT_EQ(count_admissions(280), 280'000);
 }
 
-TEST_F(HotKeyLimiterTest, OneRejectionDoesNotLimitAKeyWithinCapacityOnABusyCore) {
+TEST_F(HotKeyLimiterTest, OneBurstOfRejectionsDoesNotLimitAKeyWithinCapacityOnABusyCore) {
   other_load = 0.75;
-  count_admissions(200);
-  limiter.record_request(/*is_rejected=*/true, load, now);
+  count_admissions(60);
+  for (int count = 0; count < 300; ++count) limiter.record_request(/*is_rejected=*/true, load, now);
   EXPECT_EQ(count_admissions(60), 60'000);
 }
 
