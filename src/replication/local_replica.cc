@@ -15,6 +15,16 @@ uint32_t get_core_limit(uint32_t limit, uint32_t min_limit) {
   return static_cast<uint32_t>(std::min<uint64_t>(limit, share));
 }
 
+// A coordinator that has started from an old disk may ask a replica of a former placement.
+Result<> check_token_is_replicated(ReplicaDirectory& directory, TableId table_id, Token token) {
+  const auto map = directory.find_replica_map(table_id);
+  if (map == nullptr || directory.is_local_node_replica(*map, token)) return {};
+  const ReplicaMap* next = map->get_next_placement();
+  if (next != nullptr && directory.is_local_node_replica(*next, token)) return {};
+  return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
+                    token, table_id);
+}
+
 Task<Result<ByteBuffer>> refuse_request() {
   co_return make_error(ErrorCode::overloaded, "too many reads are waiting for the replica's disk");
 }
@@ -72,6 +82,11 @@ void LocalReplica::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& 
 void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
   const Result<ReadRequest> request = parse_read_request(payload);
   if (!request) return responder.send_error(request.error());
+  const PartitionKey& key = request->command.key;
+  if (const Result<> status = check_token_is_replicated(directory_, key.table_id, key.token);
+      !status) {
+    return responder.send_error(status.error());
+  }
   if (request->mode == ReadMode::check &&
       is_nothing_pending(request->command.key, request->coordinator)) {
     metrics_.replica_checks.increment();
@@ -167,6 +182,7 @@ Task<Result<ByteBuffer>> LocalReplica::execute_scan(ByteBuffer payload,
     co_return make_error(ErrorCode::protocol_error, "a scan request has row_limit=0");
   }
   if (replicas_by_core_.empty()) co_return make_error(ErrorCode::not_ready, "the node is starting");
+  CO_RETURN_IF_ERROR(check_token_is_replicated(directory_, command.table_id, command.last_token));
   const Semaphore::Permit scan_slot = co_await scan_slots_.acquire();
 
   ScanCommand core_command = command;

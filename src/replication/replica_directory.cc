@@ -233,6 +233,7 @@ NodeList ReplicaDirectory::list_gaining_replicas(const PartitionKey& key) {
 }
 
 std::shared_ptr<const ReplicaMap> ReplicaDirectory::find_replica_map(TableId table_id) {
+  if (cluster_.get_metadata() == nullptr) return nullptr;
   const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
   if (std::exchange(replica_maps_epoch_, metadata.get_epoch()) != metadata.get_epoch()) {
     replica_maps_by_table_.clear();
