@@ -168,3 +168,11 @@ Only a core with a hot key polls longer. For ordinary traffic 2 ms gained nothin
 lightly loaded node would use all of its CPUs.
 
 The final runs showed that the new limit can still stay far too low after a false start: see [scenario-runs.md](scenario-runs.md).
+
+## False starts of the limit
+
+One rejection started the limit. It took the key's own rate for the capacity, and its rejections then kept it active: two
+of four `viral-key` runs rejected 48,000 and 124,000 reads. The limit now needs rejections in eight steps of 2 ms. That is
+not enough: of three runs on a busy machine one passed (0.35% late), one rejected 118 reads (3.9%), and one rejected
+228,000 (49%). A read flood's neighbours were 2.8% late. The limit needs an exit that tests the capacity again. Ending a
+first limit after one period passed its unit test, but was not measured and is not adopted.
