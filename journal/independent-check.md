@@ -62,10 +62,12 @@ isolated. The documents were narrowed, and the server is unchanged.
 | `5c9dce0` | Upgrade | 6,505,143 | 23 partial batches |
 | `5fa3334` | One machine, 5 runs; five machines | 23,099,086; 4,544,539 | None |
 | `5fa3334` | Upgrade | 6,273,437 | 7 partial batches |
+| `1e8b1ba` | One machine, 5 runs; five machines | 20,626,738; 4,680,729 | None |
+| `1e8b1ba` | Upgrade | 6,625,387 | 6 partial batches |
 
 Each partial batch came before the last node's upgrade; see finding 1 of the third check. Settings were the defaults, except
 for memory, the shard-aware port, the replay rate in `backlogs`, no idle polling with two datacenters, and fast
-purging in two runs of 3.1 million operations.
+purging in three runs of about 3 million operations.
 
 ### Findings
 
@@ -76,8 +78,12 @@ The simulation found all of them, and real processes none.
 | 4 of 7,000 seeds | After a suspension, a late replay was not tracked for the new replica, so a `QUORUM` read of an unacknowledged write went backwards. | Fixed in `e2d2e96` |
 | 1 of 2,500 `suspension` seeds | A read repair in the copy stage did not reach the gaining replica. A row that a `QUORUM` read had returned was left on one replica, and lost with it. | Fixed in `651ec0c` |
 | 3 of about 65,000 | That fix multiplied replayed copies during a transition, until a seed exceeded its real-time limit. The review had shown that redelivery ends, and wrongly took that as enough. | Fixed in `5fa3334` |
-| Seed 81698 | A node whose disk is rolled back across a transition coordinates a forwarded read with its old placement. The former replica refuses its released ranges only until the next transition starts, so it returned no rows. The code is the same in `722b9dc`. | Fixed: it first fetches the newer metadata |
+| Seed 81698 | A node whose disk is rolled back across a transition coordinates a forwarded read with its old placement. The former replica refuses its released ranges only until the next transition starts, so it returned no rows. The code is the same in `722b9dc`. | See below |
 | Seeds 93461, 96504 | A removed node was stopped while it was still a voter, and one disk loss then ended the metadata quorum. This cause is from the logs. | **Open** |
+
+`1e8b1ba` fixed seed 81698, and 100,000 seeds then gave no wrong answer, but it covered only forwarded requests. A review
+suggested that the node's own clients had the same path, and `OldDiskTest` showed it in 2 of 10 seeds. Since `b2db457`,
+a replica refuses the read of a token that it does not replicate.
 
 ### Rare failures of the CI suites
 
@@ -85,7 +91,7 @@ None was found. Before `5fa3334`, the fault suite ran over 40 times and the inte
 over 35 times, on 8-core machines with up to three workers. The test that CI had failed ran 24 more times beside six
 other clusters. The only failures were in the first six runs, from a document that had not been copied to the machines.
 Eight of the fault runs had the unfixed code and did not show its bug, so repetition is a weak search for this class.
-At `5fa3334`, each suite passed in all of its runs.
+Each suite then passed all 12 runs at `5fa3334`, and all 6 at `1e8b1ba`.
 
 ### Changed tests
 

@@ -141,7 +141,8 @@ purgeable tombstone, because repair ignores it.
 
 A seed now takes about 0.35 s instead of 0.25 s. `skipped_fence` passed 1,500 default seeds, and fails at seed 71 with only
 `disk_wipe`, which it now names. A stream that skips unconfirmed sources passed 2,100 seeds; `tests/audit` catches it.
-The planted bugs were linked by a temporary script instead of `run_planted_bugs.py`, and ran before the last three fixes.
+The planted bugs were linked by a temporary script instead of `run_planted_bugs.py`, and ran before `e2d2e96` and the later fixes.
+Only `read_joins_started_batch`, whose pattern had to change, ran again at `1e8b1ba`.
 
 The new checks had false alarms, each corrected after its seeds failed. A second model accepted all but the first.
 

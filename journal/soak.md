@@ -28,8 +28,16 @@ Figures are the medians of the three cycles; sizes are those of node 1.
 | `d9042eb` | 60 | 350, 351, 351 | 3284, 3225, 3175 | 288, 285, 281 | 1.70, 2.28, 2.69 | 2.27% | Passed |
 | `44ab2ef` | 60 | 351, 351, 353 | 3285, 3218, 3185 | 288, 287, 284 | 1.58, 1.66, 1.83 | 2.35% | Level; failed the comparison with 90 differences |
 | `8a44c9e` | 20 | 350, 353, 351 | 3322, 3334, 3278 | 291, 291, 287 | 1.48, 2.51, 1.77 | 2.88% | Level; failed the comparison with 28 differences |
+| `043e7ff` | 30 | 354, 353, 352 | 3320, 3291, 3248 | 291, 292, 288 | 10.42, 3.69, 3.36 | 9.05% | Passed; the high p99 was not profiled |
+| `5c9dce0` | 60 | 349, 349, 350 | 3297, 3304, 3289 | 298, 299, 300 | 1.42, 0.97, 1.17 | 1.62% | Passed |
+| `5c9dce0` | 60 | 348, 349, 350 | 3303, 3299, 3274 | 300, 298, 297 | 1.05, 0.97, 1.20 | 1.31% | Passed |
+| `5fa3334` | 45 | 349, 349, 349 | 3303, 3306, 3292 | 305, 300, 300 | 1.33, 1.21, 0.75 | 0.89% | Passed |
 
-Read p99 rose within its limit in two of the three hours. At `d9042eb` it followed the host's interruptions
+The two hours at `5c9dce0` ran at the same time, on data that an earlier commit had loaded. A rehearsal of 6 minutes
+failed four growth limits; its faults were only 20 s apart. No soak ran after `5fa3334`. All five runs with the
+corrected `compare-replicas` found no difference.
+
+Read p99 rose within its limit in the last cycle of four of the five hours. At `d9042eb` it followed the host's interruptions
 (898, 1,537 and 1,704 per cycle), while disk reads rose by 4%. A slow real growth is not excluded.
 
 ## The failed comparisons
