@@ -64,6 +64,8 @@ isolated. The documents were narrowed, and the server is unchanged.
 | `5fa3334` | Upgrade | 6,273,437 | 7 partial batches |
 | `1e8b1ba` | One machine, 5 runs; five machines | 20,626,738; 4,680,729 | None |
 | `1e8b1ba` | Upgrade | 6,625,387 | 6 partial batches |
+| `b2db457` | One machine, 3 short runs | 2,664,322 | None |
+| `b2db457` | Upgrade | 1,912,831 | 2 partial batches |
 
 Each partial batch came before the last node's upgrade; see finding 1 of the third check. Settings were the defaults, except
 for memory, the shard-aware port, the replay rate in `backlogs`, no idle polling with two datacenters, and fast
@@ -83,11 +85,16 @@ The simulation found all of them, and real processes none.
 
 `1e8b1ba` fixed seed 81698, and 100,000 seeds then gave no wrong answer, but it covered only forwarded requests. A review
 suggested that the node's own clients had the same path, and `OldDiskTest` showed it in 2 of 10 seeds. Since `b2db457`,
-a replica refuses the read of a token that it does not replicate.
+a replica refuses the read of a token that it does not replicate. **Scans are still open**, because only their last token is
+checked: the same test with a table scan misses rows in 4 of 40 seeds. At `b2db457`, the 31,000 seeds that had finished passed,
+as did 81698; 93461 and 96504 still fail.
 
 ### Rare failures of the CI suites
 
-None was found. Before `5fa3334`, the fault suite ran over 40 times and the integration suite, without its packaging tests,
+One was found, in the last of 59 runs of the integration suite. `test_driver_sends_prepared_requests_to_the_owning_node_and_core`
+expects over 10 of 100 unrouted requests on a wrong core, where the mean is 17, and got 10.
+
+Before `5fa3334`, the fault suite ran over 40 times and the integration suite, without its packaging tests,
 over 35 times, on 8-core machines with up to three workers. The test that CI had failed ran 24 more times beside six
 other clusters. The only failures were in the first six runs, from a document that had not been copied to the machines.
 Eight of the fault runs had the unfixed code and did not show its bug, so repetition is a weak search for this class.
