@@ -302,3 +302,5 @@ It recorded 2,608,861 operations in 125 fault scenarios, up to `62a4aeb`, and fo
    [repair-isolation.md](repair-isolation.md).
 5. **A rebuild never finished after ring ranges were joined**, because the purge fence refused its
    rows. The build lacked `a365e02`; the same faults pass with it.
+
+A replica now checks every ring range of a scan, and those 40 seeds pass. The check was not repeated after that fix.

@@ -16,13 +16,20 @@ uint32_t get_core_limit(uint32_t limit, uint32_t min_limit) {
 }
 
 // A coordinator that has started from an old disk may ask a replica of a former placement.
-Result<> check_token_is_replicated(ReplicaDirectory& directory, TableId table_id, Token token) {
+Result<> check_tokens_are_replicated(ReplicaDirectory& directory, TableId table_id, Token first,
+                                     Token last) {
   const auto map = directory.find_replica_map(table_id);
-  if (map == nullptr || directory.is_local_node_replica(*map, token)) return {};
+  if (map == nullptr) return {};
   const ReplicaMap* next = map->get_next_placement();
-  if (next != nullptr && directory.is_local_node_replica(*next, token)) return {};
-  return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
-                    token, table_id);
+  for (Token token = first;; ++token) {
+    if (!directory.is_local_node_replica(*map, token) &&
+        (next == nullptr || !directory.is_local_node_replica(*next, token))) {
+      return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
+                        token, table_id);
+    }
+    if (token < last) token = map->get_ring().find_range_end(token);
+    if (token >= last) return {};
+  }
 }
 
 Task<Result<ByteBuffer>> refuse_request() {
@@ -83,7 +90,8 @@ void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
   const Result<ReadRequest> request = parse_read_request(payload);
   if (!request) return responder.send_error(request.error());
   const PartitionKey& key = request->command.key;
-  if (const Result<> status = check_token_is_replicated(directory_, key.table_id, key.token);
+  if (const Result<> status =
+          check_tokens_are_replicated(directory_, key.table_id, key.token, key.token);
       !status) {
     return responder.send_error(status.error());
   }
@@ -182,7 +190,8 @@ Task<Result<ByteBuffer>> LocalReplica::execute_scan(ByteBuffer payload,
     co_return make_error(ErrorCode::protocol_error, "a scan request has row_limit=0");
   }
   if (replicas_by_core_.empty()) co_return make_error(ErrorCode::not_ready, "the node is starting");
-  CO_RETURN_IF_ERROR(check_token_is_replicated(directory_, command.table_id, command.last_token));
+  CO_RETURN_IF_ERROR(check_tokens_are_replicated(directory_, command.table_id, command.first_token,
+                                                 command.last_token));
   const Semaphore::Permit scan_slot = co_await scan_slots_.acquire();
 
   ScanCommand core_command = command;

@@ -38,9 +38,9 @@ def test_driver_sends_prepared_requests_to_the_owning_node_and_core(cluster: Loc
             assert node.sum_metric(metric, operation="write", core=core) > 100
 
     # A statement that is not prepared has no routing key. It is served all the same.
-    for key in range(100):
+    for key in range(1000):
         assert session.execute(f"SELECT key FROM records WHERE key = {key}").one().key == key
-    assert min(count_misrouted_requests(cluster)) > 10
+    assert min(count_misrouted_requests(cluster)) > 100
 
 
 def test_files_of_each_core_hold_exactly_its_tokens(cluster: LocalCluster) -> None:
