@@ -106,7 +106,7 @@ Each was run against a server without its fix. The author had not named the test
 
 | Test | Change after a failure | Fails without | Verdict |
 |---|---|---|---|
-| `WriteSurvivesManyFencesDuringATransition` | 10 closures became 5 | The higher retry limit, or the immediate reconnection | Accepted, but **less strict**: it also passes with a limit of 8 instead of 32 |
+| `WriteSurvivesManyFencesDuringATransition` | 10 closures became 5 | The higher retry limit, or the immediate reconnection | Less strict: it passed with a limit of 8 instead of 32. It has 10 closures again, the fifth after a handshake, and fails with 8 |
 | `ReceiverLimitsTheRateOfAllSenders` | A larger backlog | The limit; also with twice the rate | As strict |
 | `BulkLoadWaitsForAReplicaWhoseWritesStall` | Stall timing | The probe of a stalled replica | Accepted; it covers only stalls below the write timeout |
 | `FrozenReplicaDelaysEachBulkWriterAtMostOnce`, `SurvivorsSettleTheLastWrites...` | Warm-up writes | The silence limit; the short stall time | Accepted |

@@ -466,6 +466,11 @@ TEST_F(MembershipTest, ReplicationChangeWaitsForTheCleanup) {
   for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 1);
 }
 
+Task<> close_after_handshake(rpc::RpcService& rpc, SocketAddress address) {
+  co_await sleep_for(2ms);
+  rpc.close_connections(address, rpc::Lane::foreground);
+}
+
 TEST_F(MembershipTest, WriteSurvivesManyFencesDuringATransition) {
   start_with_data(3);
   const size_t joining = add_node();
@@ -477,8 +482,11 @@ TEST_F(MembershipTest, WriteSurvivesManyFencesDuringATransition) {
       const auto close_or_write = [&node, close_count = 0,
                                    handler = node.rpc->replace_raw_handler(kWriteVerb, {})](
                                       const rpc::Responder& responder, Bytes payload) mutable {
-        if (++close_count > 5) return handler(responder, payload);
-        node.rpc->close_connections(responder.get_source().address, rpc::Lane::foreground);
+        if (++close_count > 10) return handler(responder, payload);
+        // The sender backs off after five connections in a row that close before their handshake.
+        const SocketAddress sender = responder.get_source().address;
+        if (close_count != 5) return node.rpc->close_connections(sender, rpc::Lane::foreground);
+        spawn(close_after_handshake(*node.rpc, sender));
       };
       node.rpc->replace_raw_handler(kWriteVerb, close_or_write);
     });
