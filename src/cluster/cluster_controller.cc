@@ -13,8 +13,8 @@ constexpr Duration kVoterWaitTimeout = 3s;
 
 ClusterController::Member::Member(ClusterController& controller, StoredNodeState stored,
                                   NodeId local_node_id)
-    : replica(std::move(*stored.metadata), controller.transport_, controller.storage_,
-              *controller.publisher_),
+    : replica(std::move(*stored.metadata), std::move(stored.removals), controller.transport_,
+              controller.storage_, *controller.publisher_),
       failure_detector(controller.options_.failure_detector, local_node_id, controller.transport_,
                        replica, *controller.publisher_),
       raft(std::move(stored.raft), local_node_id, controller.options_.raft_tick_period,
@@ -50,11 +50,14 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
 
   publisher_.emplace(std::move(services_by_core), local_node_id);
   co_await publisher_->publish_metadata(*stored.metadata);
+  if (is_new_member) stored.removals.reset();  // They do not belong to the fetched metadata.
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
-  member_->replica.start([this](const MetadataState& state) {
-    member_->failure_detector.announce_metadata(*state.schema);
+  member_->replica.start([this](const Schema& schema, uint64_t saved_change_count) {
+    member_->failure_detector.announce_metadata(schema, saved_change_count);
+    member_->replica.get_removals().erase_confirmed(
+        member_->failure_detector.get_min_change_count());
   });
   member_->raft.start(is_incarnation_new);
   member_->failure_detector.start();
@@ -72,6 +75,13 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   }
   if (is_new_member) co_await wait_for_voters();
   co_return Result<>();
+}
+
+Task<Result<>> ClusterController::fetch_metadata(SocketAddress source, Epoch epoch,
+                                                 MonotonicTime deadline) {
+  if (!member_)
+    co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
+  co_return co_await member_->replica.fetch_and_publish(source, epoch, deadline);
 }
 
 ConsensusStatus ClusterController::get_consensus_status() const {

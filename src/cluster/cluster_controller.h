@@ -17,6 +17,9 @@ class ClusterController {
   // See ClusterService::start(). The other functions need it to have succeeded.
   Task<Result<>> start(std::vector<ClusterService*> services_by_core);
 
+  // Errors: not_ready, timeout.
+  Task<Result<>> fetch_metadata(SocketAddress source, Epoch epoch, MonotonicTime deadline);
+  Epoch get_saved_epoch() const { return member_->replica.get_saved_epoch(); }
   LogClient& get_log_client() { return member_->log_client; }
   FailureDetector& get_failure_detector() { return member_->failure_detector; }
   ConsensusStatus get_consensus_status() const;

@@ -71,6 +71,15 @@ Task<Result<>> ClusterService::catch_up_with_log() {
       [this] { return controller_->get_log_client().catch_up_with_log(); });
 }
 
+Task<Result<>> ClusterService::fetch_metadata(SocketAddress source, Epoch epoch,
+                                              MonotonicTime deadline) {
+  return run_on_controller_core([this, source, epoch, deadline] {
+    return controller_->fetch_metadata(source, epoch, deadline);
+  });
+}
+
+Epoch ClusterService::get_saved_epoch() const { return owned_controller_->get_saved_epoch(); }
+
 Task<> ClusterService::announce_liveness(Liveness liveness) {
   return run_on_controller_core(
       [this, liveness] { return controller_->get_failure_detector().announce_liveness(liveness); });

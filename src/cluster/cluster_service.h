@@ -65,12 +65,12 @@ class ClusterService {
 
   // Applies `change` exactly once, linearizably. Also if the change is rejected, this completes
   // only when all local cores have applied the log up to it, and the live peers have too or
-  // schema_agreement_timeout has expired.
+  // schema_agreement_timeout has expired. It also waits until no quorum can serve data that this
+  // change, or an earlier one of the same table or keyspace, has removed: see RemovalBarrier.
   // Errors: those of apply_schema_change(), unchanged.
   //         invalid_configuration: see apply_schema_change() in cluster/topology_change.h.
-  //         unavailable: nothing was applied. There is no metadata quorum, or a replica of the
-  //         table to truncate is down. timeout: the change may or may not be applied, or a replica
-  //         did not confirm a truncation.
+  //         unavailable: nothing was applied, because there is no metadata quorum.
+  //         timeout: the change may or may not be applied, or too few replicas confirmed a removal.
   Task<Result<>> change_schema(SchemaChange change);
 
   // Applies `change` exactly once, and completes when all local cores have it.
@@ -80,6 +80,14 @@ class ClusterService {
   // Completes when all local cores have every change that was committed before the call.
   // Errors: unavailable: there is no metadata quorum.
   Task<Result<>> catch_up_with_log();
+
+  // Completes when all local cores have `epoch`, which the node at `source` has. It needs neither
+  // the metadata quorum nor a writable disk. Concurrent calls share fetches.
+  // Errors: timeout. not_ready: the node is starting.
+  Task<Result<>> fetch_metadata(SocketAddress source, Epoch epoch, MonotonicTime deadline);
+  // A restart does not revert this epoch. On a full or slow disk it is behind get_metadata(). Core
+  // 0.
+  Epoch get_saved_epoch() const;
 
   // Tells the peers that this node is now `serving`, or `down` because it is about to stop. It
   // waits for the reachable neighbours, for at most probe_timeout.

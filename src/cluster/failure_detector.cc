@@ -89,27 +89,52 @@ Task<> FailureDetector::announce_liveness(Liveness liveness) {
   co_await publisher_.flush_statuses();
 }
 
-void FailureDetector::announce_metadata(const Schema& schema) {
-  if (GossipEntry entry = get_local_entry(); entry.schema_change_count != schema.change_count) {
+void FailureDetector::announce_metadata(const Schema& schema, uint64_t saved_change_count) {
+  GossipEntry entry = get_local_entry();
+  if (entry.schema_version != schema.version)
     log_info("applied schema change {}", schema.change_count);
-    entry.schema_version = schema.version;
-    entry.schema_change_count = schema.change_count;
-    update_local_entry(entry, entry.version);
-  }
+  entry.schema_version = schema.version;
+  entry.schema_change_count = saved_change_count;
+  if (entry != get_local_entry()) update_local_entry(entry, entry.version);
   has_news_.set();
 }
 
+uint64_t FailureDetector::get_change_count(NodeId id) const {
+  return id < members_.size() ? members_[id].entry.schema_change_count : 0;
+}
+
 bool FailureDetector::has_schema(NodeId id, uint64_t change_count) const {
-  return id < members_.size() && members_[id].entry.schema_change_count >= change_count;
+  return get_change_count(id) >= change_count;
+}
+
+uint64_t FailureDetector::get_min_change_count() const {
+  uint64_t change_count = get_change_count(local_node_id_);
+  for (const NodeInfo& node : replica_.get_topology().nodes) {
+    if (node.is_participant()) change_count = std::min(change_count, get_change_count(node.id));
+  }
+  return change_count;
 }
 
 Task<> FailureDetector::wait_for_schema_agreement(uint64_t change_count, MonotonicTime deadline) {
+  const auto is_awaited = [&](NodeId id) {
+    return replica_.get_topology().nodes[id].is_participant() && is_node_up(id) &&
+           !members_[id].entry.is_suspected && !has_schema(id, change_count) &&
+           members_[id].entry.schema_version != replica_.get_state().schema->version;
+  };
   for (size_t id = 0; id < replica_.get_topology().nodes.size(); ++id) {
-    while (replica_.get_topology().nodes[id].is_participant() && is_node_up(id) &&
-           !has_schema(id, change_count)) {
+    while (is_awaited(id)) {
       if (!co_await status_changed_.wait_until(deadline)) co_return;
     }
   }
+}
+
+Task<bool> FailureDetector::wait_for_saved_schema(uint64_t change_count, MonotonicTime deadline) {
+  while (std::ranges::none_of(members_, [&](const Member& member) {
+    return member.entry.schema_change_count >= change_count;
+  })) {
+    if (!co_await status_changed_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
 }
 
 void FailureDetector::merge_entry(const GossipEntry& entry) {

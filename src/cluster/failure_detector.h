@@ -22,13 +22,19 @@ class FailureDetector {
 
   // Exchanges entries with the neighbors, and completes when the result is on all local cores.
   Task<> announce_liveness(Liveness liveness);
-  // Gossips the local schema version and epoch.
-  void announce_metadata(const Schema& schema);
+  // Gossips the local schema version and epoch. See MetadataReplica::Listener.
+  void announce_metadata(const Schema& schema, uint64_t saved_change_count);
 
-  // Whether all cores of the node are known to have a schema with at least `change_count`.
+  // Whether the node is known to have a schema with at least `change_count` on all cores and on
+  // disk.
   bool has_schema(NodeId id, uint64_t change_count) const;
-  // Waits until has_schema() holds for every participant that is up, or until `deadline`.
+  // The greatest count for which has_schema() holds for every participant.
+  uint64_t get_min_change_count() const;
+  // Waits until every participant that is up and not suspected uses a schema with at least
+  // `change_count`, saved or not, or until `deadline`.
   Task<> wait_for_schema_agreement(uint64_t change_count, MonotonicTime deadline);
+  // Waits until has_schema() holds for some node. Returns false if `deadline` expires first.
+  Task<bool> wait_for_saved_schema(uint64_t change_count, MonotonicTime deadline);
 
   bool is_node_up(NodeId id) const;
   // Zero for a node that is up.
@@ -55,6 +61,7 @@ class FailureDetector {
   void merge_gossip(const SocketAddress& source, const GossipMessage& gossip);
 
   const GossipEntry& get_local_entry() const { return members_[local_node_id_].entry; }
+  uint64_t get_change_count(NodeId id) const;
   void merge_entry(const GossipEntry& entry);
   void store_entry(const GossipEntry& entry);
   void update_local_entry(GossipEntry entry, uint64_t superseded_version);

@@ -25,6 +25,7 @@ void LogClient::register_relay_handler() {
 }
 
 void LogClient::start() {
+  removal_barrier_.start();
   register_relay_handler<BarrierRequest>();
   register_relay_handler<ProposalRequest>();
   transport_.register_call_handler<TopologySupportRequest>(
@@ -45,15 +46,14 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
       change_count, get_monotonic_time() + options_.schema_agreement_timeout);
   const Result<> publication = co_await replica_.wait_until_published(outcome.epoch, deadline);
   if (!publication) co_return make_unknown_outcome_error(publication.error().message);
-  co_await publisher_.flush_statuses();
-  CO_RETURN_IF_ERROR(outcome.get_result());
-  for (const NodeId id : list_required_nodes(change)) {
-    if (failure_detector_.has_schema(id, change_count)) continue;
-    co_return make_error(ErrorCode::timeout,
-                         "replica {} did not confirm the truncation; it applies it when it returns",
-                         format_socket_address(replica_.get_topology().nodes[id].address));
+  // After a restart of the whole cluster, nodes serve what they have saved before they have a
+  // leader.
+  if (!co_await failure_detector_.wait_for_saved_schema(change_count, deadline)) {
+    co_return make_unknown_outcome_error("no node has confirmed that it has saved the schema");
   }
-  co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await removal_barrier_.wait_for_removals(change, deadline));
+  co_await publisher_.flush_statuses();
+  co_return outcome.get_result();
 }
 
 Task<Result<>> LogClient::change_topology(const TopologyChange& change) {
@@ -166,11 +166,6 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   if (const auto version = state.evaluate_change(change, state.epoch + 1); !version) {
     co_return ChangeOutcome{{}, state.epoch, version.error().code, version.error().message};
   }
-  for (const NodeId id : list_required_nodes(change)) {
-    if (failure_detector_.is_node_up(id)) continue;
-    co_return make_error(ErrorCode::unavailable, "cannot truncate the table: replica {} is down",
-                         format_socket_address(state.topology->nodes[id].address));
-  }
   const ChangeCommand<Change> command{generate_uuid(get_random()), state.epoch, change};
   const ProposalRequest request{.command = encode_command(command)};
   while (true) {
@@ -219,20 +214,6 @@ Task<Result<ChangeOutcome>> LogClient::decide_extension(ExtendTransition extensi
   }
   CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
   co_return co_await decide_change(change, deadline);
-}
-
-std::vector<NodeId> LogClient::list_required_nodes(const SchemaChange& change) const {
-  const auto* truncation = std::get_if<TruncateTable>(&change);
-  const KeyspaceSchema* keyspace =
-      truncation ? replica_.get_state().schema->find_keyspace(truncation->target.keyspace)
-                 : nullptr;
-  if (keyspace == nullptr) return {};
-  std::vector<NodeId> nodes;
-  for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (node.is_participant() && keyspace->replication.get_datacenter_factor(node.datacenter) > 0)
-      nodes.push_back(node.id);
-  }
-  return nodes;
 }
 
 }  // namespace widecore::cluster

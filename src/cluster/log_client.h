@@ -6,6 +6,7 @@
 #include "cluster/cluster_options.h"
 #include "cluster/failure_detector.h"
 #include "cluster/raft_driver.h"
+#include "cluster/removal_barrier.h"
 
 namespace widecore::cluster {
 
@@ -51,9 +52,6 @@ class LogClient {
   Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline);
   // Refuses `extension` unless every node has confirmed that its version can apply it.
   Task<Result<ChangeOutcome>> decide_extension(ExtendTransition extension, MonotonicTime deadline);
-  // The nodes that must confirm `change`: the replicas of a table that it truncates.
-  std::vector<NodeId> list_required_nodes(const SchemaChange& change) const;
-  static std::vector<NodeId> list_required_nodes(const TopologyChange&) { return {}; }
 
   const ClusterOptions& options_;
   Transport& transport_;
@@ -61,6 +59,7 @@ class LogClient {
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
   CorePublisher& publisher_;
+  RemovalBarrier removal_barrier_{transport_, replica_, failure_detector_};
   std::optional<SocketAddress> last_leader_address_;
   // With one change at a time from each node, an outcome is rarely evicted before it is read.
   Semaphore change_mutex_{1};

@@ -109,6 +109,15 @@ struct TopologySupportRequest {
   WIDECORE_FIELDS(change_index)
 };
 
+// To any member. Succeeds if its replicas refuse requests that were planned before a removal.
+struct FenceSupportRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(15);
+  using Response = std::monostate;
+
+  std::monostate unused;
+  WIDECORE_FIELDS(unused)
+};
+
 // To the leader, which assigns the id and the tokens. The response includes the node.
 struct JoinRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(6);
@@ -126,9 +135,8 @@ struct GossipEntry {
   uint64_t version = 0;
   bool is_suspected = false;
   Liveness liveness = Liveness::down;
-  // Both describe the schema that all cores of the node have.
-  Uuid schema_version;
-  uint64_t schema_change_count = 0;
+  Uuid schema_version;               // Of the schema that all cores of the node have.
+  uint64_t schema_change_count = 0;  // Of the newest schema that is also on its disk.
   WIDECORE_FIELDS(node, version, is_suspected, liveness, schema_version, schema_change_count)
 
   auto operator<=>(const GossipEntry&) const = default;

@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kSaveRetryDelay = 1s;
+constexpr Duration kFetchRetryDelay = 50ms;
+// Bounds the time for which a save that fails or is slow delays the publication.
+constexpr Duration kMaxPublicationDelay = 100ms;
 
 }  // namespace
 
@@ -20,26 +23,32 @@ Task<> save_with_retries(std::function<Task<Result<>>()> save) {
   }
 }
 
-MetadataReplica::MetadataReplica(MetadataState state, Transport& transport, NodeStorage& storage,
+MetadataReplica::MetadataReplica(MetadataState state, std::optional<PendingRemovals> removals,
+                                 Transport& transport, NodeStorage& storage,
                                  CorePublisher& publisher)
     : state_(std::move(state)),
+      removals_(removals.value_or(
+          PendingRemovals{.unexamined_change_count = state_.schema->change_count})),
+      saved_removals_(std::move(removals)),
       transport_(transport),
       storage_(storage),
-      publisher_(publisher),
-      published_epoch_(state_.epoch) {}
+      publisher_(publisher) {}
 
-void MetadataReplica::start(std::function<void(const MetadataState&)> on_published) {
+void MetadataReplica::start(Listener listener) {
+  listener_ = std::move(listener);
   register_metric_function("widecore_metadata_epoch", "The last applied index of the metadata log.",
                            [this] { return static_cast<double>(published_epoch_); });
   transport_.register_call_handler<FetchRequest>(
       [this](SocketAddress, FetchRequest request) -> Task<Result<LogUpdate>> {
         co_return make_update(request.known_epoch);
       });
-  spawn(SchedulingClass::system, run_publication_loop(std::move(on_published)));
+  spawn(SchedulingClass::system, run_save_loop());
+  spawn(SchedulingClass::system, run_publication_loop());
 }
 
 void MetadataReplica::install_state(MetadataState state) {
   if (state.epoch <= state_.epoch) return;
+  removals_.record_removals({state_.schema, state_.topology}, *state.schema);
   state_ = std::move(state);
   recent_entries_.clear();
   epoch_changed_.notify_all();
@@ -48,11 +57,13 @@ void MetadataReplica::install_state(MetadataState state) {
 void MetadataReplica::apply_entries(std::span<const raft::LogEntry> entries) {
   for (const raft::LogEntry& entry : entries) {
     if (entry.index != state_.epoch + 1) continue;
+    const MetadataVersion old_version{state_.schema, state_.topology};
     if (const Result<> result = state_.apply_entry(entry); !result) {
       log_error("cannot apply entry {} of the metadata log, which may need a newer version: {}",
                 entry.index, result.error().message);
       return;
     }
+    removals_.record_removals(old_version, *state_.schema);
     recent_entries_.push_back(entry);
     if (recent_entries_.size() > kMaxRecentEntryCount) recent_entries_.pop_front();
     epoch_changed_.notify_all();
@@ -77,6 +88,22 @@ Task<Result<>> MetadataReplica::fetch_epoch(SocketAddress source, Epoch epoch) {
                       co_await transport_.call(source, FetchRequest{state_.epoch}, kFetchTimeout));
   apply_update(std::move(update));
   co_return Result<>();
+}
+
+Task<Result<>> MetadataReplica::fetch_and_publish(SocketAddress source, Epoch epoch,
+                                                  MonotonicTime deadline) {
+  while (state_.epoch < epoch && get_monotonic_time() < deadline) {
+    if (shared_fetch_sources_.insert(source).second) spawn(run_shared_fetch(source, epoch));
+    if (state_.epoch < epoch) co_await epoch_changed_.wait_until(deadline);
+  }
+  co_return co_await wait_until_published(epoch, deadline);
+}
+
+Task<> MetadataReplica::run_shared_fetch(SocketAddress source, Epoch epoch) {
+  static_cast<void>(co_await fetch_epoch(source, epoch));
+  if (state_.epoch < epoch) co_await sleep_for(kFetchRetryDelay);
+  shared_fetch_sources_.erase(source);
+  epoch_changed_.notify_all();
 }
 
 void MetadataReplica::request_epoch(const SocketAddress& source, Epoch epoch) {
@@ -118,17 +145,46 @@ Task<Result<>> MetadataReplica::wait_for_epoch(const Epoch& current_epoch, Epoch
   co_return Result<>();
 }
 
-Task<> MetadataReplica::run_publication_loop(
-    std::function<void(const MetadataState&)> on_published) {
+Task<> MetadataReplica::run_save_loop() {
+  while (true) {
+    while (saved_epoch_ == state_.epoch) co_await epoch_changed_.wait();
+    co_await save_with_retries([this] { return save_newest_state(); });
+    if (saved_epoch_ <= published_epoch_) notify_listener();
+    epoch_changed_.notify_all();
+  }
+}
+
+// The removals are saved first, so that they are never older than the saved state.
+Task<Result<>> MetadataReplica::save_newest_state() {
+  const MetadataState state = state_;
+  if (saved_removals_ != removals_) {
+    PendingRemovals removals = removals_;
+    saved_removals_.reset();
+    CO_RETURN_IF_ERROR(co_await storage_.save_removals(removals));
+    saved_removals_ = std::move(removals);
+  }
+  CO_RETURN_IF_ERROR(co_await storage_.save_metadata(state));
+  saved_epoch_ = state.epoch;
+  saved_change_count_ = state.schema->change_count;
+  co_return Result<>();
+}
+
+Task<> MetadataReplica::run_publication_loop() {
   while (true) {
     while (published_epoch_ == state_.epoch) co_await epoch_changed_.wait();
     const MetadataState state = state_;
-    co_await save_with_retries([&] { return storage_.save_metadata(state); });
+    static_cast<void>(co_await wait_for_epoch(saved_epoch_, state.epoch,
+                                              get_monotonic_time() + kMaxPublicationDelay));
     co_await publisher_.publish_metadata(state);
     published_epoch_ = state.epoch;
-    on_published(state);
+    published_schema_ = state.schema;
+    notify_listener();
     epoch_changed_.notify_all();
   }
+}
+
+void MetadataReplica::notify_listener() {
+  listener_(*published_schema_, std::min(saved_change_count_, published_schema_->change_count));
 }
 
 }  // namespace widecore::cluster

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <span>
 
 #include "cluster/core_publisher.h"
@@ -12,21 +13,25 @@
 namespace widecore::cluster {
 
 // The local copy of the metadata, on core 0. Committed entries reach it from the local Raft server
-// or from any peer, in any interleaving. It persists each state before it publishes it, so a
-// restart never reverts what a core has seen.
+// or from any peer, in any interleaving. It saves each state before it publishes it, unless the
+// save fails or is slow. A restart may revert what is published but not saved.
 class MetadataReplica {
  public:
-  // `state` must be durable and published.
-  MetadataReplica(MetadataState state, Transport& transport, NodeStorage& storage,
-                  CorePublisher& publisher);
+  // `state` must be durable and published. `removals` are those that were saved with it, if any.
+  MetadataReplica(MetadataState state, std::optional<PendingRemovals> removals,
+                  Transport& transport, NodeStorage& storage, CorePublisher& publisher);
 
-  // `on_published` is called whenever all cores have received a new state.
-  void start(std::function<void(const MetadataState&)> on_published);
+  // `listener` is called whenever all cores have received a new state, or it has been saved since.
+  // It gets the published schema, and the change count of the newest that is also saved.
+  using Listener = std::function<void(const Schema& schema, uint64_t saved_change_count)>;
+  void start(Listener listener);
 
   // The newest committed state known here. It may not be published yet.
   const MetadataState& get_state() const { return state_; }
   const Topology& get_topology() const { return *state_.topology; }
   Epoch get_epoch() const { return state_.epoch; }
+  Epoch get_saved_epoch() const { return saved_epoch_; }
+  PendingRemovals& get_removals() { return removals_; }
 
   // These ignore whatever is not newer than the current state.
   void install_state(MetadataState state);
@@ -36,6 +41,9 @@ class MetadataReplica {
   LogUpdate make_update(Epoch known_epoch) const;
   // Fetches from `source`, which has `epoch`, unless the local state has it too.
   Task<Result<>> fetch_epoch(SocketAddress source, Epoch epoch);
+  // Completes when all cores have `epoch`. Concurrent calls with one `source` share their fetches.
+  // Errors: timeout.
+  Task<Result<>> fetch_and_publish(SocketAddress source, Epoch epoch, MonotonicTime deadline);
   // Like fetch_epoch(), in the background. Of the requests made during such a fetch, the newest
   // follows it.
   void request_epoch(const SocketAddress& source, Epoch epoch);
@@ -55,21 +63,32 @@ class MetadataReplica {
   };
 
   Task<> run_requested_fetches(Semaphore::Permit permit);
-  Task<> run_publication_loop(std::function<void(const MetadataState&)> on_published);
+  Task<> run_shared_fetch(SocketAddress source, Epoch epoch);
+  Task<> run_save_loop();
+  Task<Result<>> save_newest_state();
+  Task<> run_publication_loop();
+  void notify_listener();
   Task<Result<>> wait_for_epoch(const Epoch& current_epoch, Epoch epoch, MonotonicTime deadline);
 
   MetadataState state_;
+  PendingRemovals removals_;
+  std::optional<PendingRemovals> saved_removals_;
   Transport& transport_;
   NodeStorage& storage_;
   CorePublisher& publisher_;
-  Epoch published_epoch_;
+  Listener listener_;
+  Epoch published_epoch_ = state_.epoch;
+  std::shared_ptr<const Schema> published_schema_ = state_.schema;
+  Epoch saved_epoch_ = state_.epoch;
+  uint64_t saved_change_count_ = state_.schema->change_count;
   std::deque<raft::LogEntry> recent_entries_;  // They end at state_.epoch.
   ConditionVariable epoch_changed_;
   Semaphore background_fetch_mutex_{1};
   std::optional<Fetch> next_fetch_;
+  std::set<SocketAddress> shared_fetch_sources_;
 };
 
-// Repeats `save` until it succeeds. The node keeps serving from its current metadata meanwhile.
+// Repeats `save` until it succeeds.
 Task<> save_with_retries(std::function<Task<Result<>>()> save);
 
 }  // namespace widecore::cluster

@@ -12,6 +12,7 @@ constexpr RecordFormat kFormat{"WCMD", 1};
 constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftFile = "raft";
 constexpr std::string_view kMetadataFile = "metadata";
+constexpr std::string_view kRemovalsFile = "removals";
 
 // Returns nothing if the file does not exist or is damaged.
 template <typename T>
@@ -36,6 +37,8 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
   StoredNodeState stored{identity.value_or(NodeIdentity()),
                          raft ? std::move(*raft) : generate_raft_record(), !raft,
                          std::move(metadata)};
+  CO_ASSIGN_OR_RETURN(stored.removals,
+                      co_await read_value<PendingRemovals>(get_path(kRemovalsFile)));
   if (stored.is_incarnation_new) CO_RETURN_IF_ERROR(co_await save_raft_record(stored.raft));
   if (!stored.metadata) {
     Result<MetadataState> snapshot = deserialize<MetadataState>(stored.raft.state.snapshot.data);
@@ -63,6 +66,10 @@ Task<Result<>> NodeStorage::save_metadata(const MetadataState& state) {
   ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state);
   co_return co_await save_serialized_record(kFormat, get_path(kMetadataFile),
                                             std::move(serialized));
+}
+
+Task<Result<>> NodeStorage::save_removals(const PendingRemovals& removals) {
+  return save_record_file(kFormat, get_path(kRemovalsFile), removals);
 }
 
 std::string NodeStorage::get_path(std::string_view file_name) const {

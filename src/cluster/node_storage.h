@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/metadata_state.h"
+#include "cluster/pending_removals.h"
 #include "runtime/task.h"
 
 namespace widecore::cluster {
@@ -36,6 +36,7 @@ struct StoredNodeState {
   std::optional<MetadataState> metadata;  // Absent until the node is a member.
   // The metadata is the Raft snapshot, which may lack changes that the node has served.
   bool is_metadata_outdated = false;
+  std::optional<PendingRemovals> removals;
 };
 
 // The files of the cluster module, specified in docs/cluster.md. Each save replaces one file
@@ -51,6 +52,7 @@ class NodeStorage {
   Task<Result<>> save_identity(const NodeIdentity& identity);
   Task<Result<>> save_raft_record(const RaftRecord& record);
   Task<Result<>> save_metadata(const MetadataState& state);
+  Task<Result<>> save_removals(const PendingRemovals& removals);
 
  private:
   std::string get_path(std::string_view file_name) const;

@@ -138,8 +138,12 @@ Task<Result<>> TransitionParticipant::pass_barrier(cluster::Epoch stage_epoch) {
         co_await core.coordinator->wait_for_accepted_writes();
         co_return epoch;
       });
-  if (std::ranges::min(epochs) >= stage_epoch) co_return Result<>();
-  co_return make_error(ErrorCode::not_ready, "the node lacks metadata epoch {}", stage_epoch);
+  if (std::ranges::min(epochs) < stage_epoch) {
+    co_return make_error(ErrorCode::not_ready, "the node lacks metadata epoch {}", stage_epoch);
+  }
+  if (context_.get_cluster().get_saved_epoch() >= stage_epoch) co_return Result<>();
+  co_return make_error(ErrorCode::not_ready, "the node has not saved metadata epoch {}",
+                       stage_epoch);
 }
 
 Task<> TransitionParticipant::run_work(std::shared_ptr<Work> work) {

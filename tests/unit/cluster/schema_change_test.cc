@@ -22,7 +22,6 @@ class SchemaChangeTest : public testing::Test {
   }
 
   TestCluster cluster{1, 7};
-  const TruncateTable truncation{{"features", "users"}};
 };
 
 TEST_F(SchemaChangeTest, ReturnsWhenEveryCoreOfEveryNodeHasTheChange) {
@@ -49,20 +48,6 @@ TEST_F(SchemaChangeTest, NotifiesListenersAndReturnsRejections) {
   EXPECT_THAT(events,
               testing::ElementsAre(SchemaEvent{SchemaEvent::Change::created,
                                                SchemaEvent::Target::table, "features", "items"}));
-}
-
-TEST_F(SchemaChangeTest, TruncationFailsWithoutAllReplicas) {
-  const TableId original_id = get_table_id(cluster.nodes[0]);
-  cluster.nodes[5].machine->pause_process();
-  EXPECT_EQ(get_error_code(cluster.change_schema(cluster.nodes[0], truncation)),
-            ErrorCode::timeout);
-  cluster.simulation.run_for(10s);
-  EXPECT_EQ(get_error_code(cluster.change_schema(cluster.nodes[0], truncation)),
-            ErrorCode::unavailable);
-  EXPECT_EQ(get_table_id(cluster.nodes[0]), original_id + 1);
-  cluster.nodes[5].machine->resume_process();
-  ASSERT_TRUE(cluster.start_all_nodes());
-  EXPECT_OK(cluster.change_schema(cluster.nodes[0], truncation));
 }
 
 TEST_F(SchemaChangeTest, OnlyAReplicationChangeThatMovesDataStartsATransition) {
@@ -114,14 +99,51 @@ TEST_F(SchemaChangeTest, NodesThatMissedMuchCatchUpBeforeTheyServe) {
   EXPECT_EQ(voter.get_metadata(1).get_schema().keyspaces.size(), 101);
 }
 
-TEST_F(SchemaChangeTest, FullDiskDelaysAChangeUntilSpaceReturns) {
+TEST_F(SchemaChangeTest, NodeThatCannotSaveAChangeAppliesItAndSavesItLater) {
   TestNode& node = cluster.nodes[4];
-  uint64_t& capacity = node.machine->get_disk().get_options().capacity_bytes;
-  const uint64_t original_capacity = std::exchange(capacity, 0);
+  node.machine->get_disk().get_options().write_error_probability = 1;
+  const Duration start_time = cluster.simulation.get_elapsed_time();
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("other")));
-  EXPECT_EQ(node.get_metadata().get_schema().find_keyspace("other"), nullptr);
-  capacity = original_capacity;
-  EXPECT_TRUE(cluster.start_all_nodes());
+  EXPECT_LT(cluster.simulation.get_elapsed_time() - start_time,
+            node.options.schema_agreement_timeout);
+  EXPECT_NE(node.get_metadata(1).get_schema().find_keyspace("other"), nullptr);
+  EXPECT_LT(node.services[0]->get_saved_epoch(), node.get_metadata().get_epoch());
+  node.machine->get_disk().get_options().write_error_probability = 0;
+  cluster.simulation.run_for(2s);
+  for (TestNode& each : cluster.nodes) each.machine->cut_power();
+  TestCluster::start_node(node);
+  ASSERT_OK(cluster.wait_for_start(node));
+  EXPECT_NE(node.get_metadata(1).get_schema().find_keyspace("other"), nullptr);
+}
+
+TEST_F(SchemaChangeTest, FetchesAnEpochWithoutQuorumAndWithoutDisk) {
+  TestNode& source = cluster.nodes[0];
+  TestNode& node = cluster.nodes[4];
+  node.machine->get_disk().get_options().write_error_probability = 1;
+  cluster.simulation.isolate_machine(*node.machine);
+  ASSERT_OK(cluster.change_schema(source, make_keyspace("other")));
+  for (TestNode& other : cluster.nodes) {
+    if (&other != &source && &other != &node) other.machine->cut_power();
+  }
+  const auto fetch_metadata = [&] {
+    return cluster.simulation.run_task(*node.machine, [&] {
+      return run_on_core(1, [&] {
+        return node.services[1]->fetch_metadata(
+            source.get_address(), source.get_metadata().get_epoch(), get_monotonic_time() + 5s);
+      });
+    });
+  };
+  EXPECT_EQ(get_error_code(fetch_metadata()), ErrorCode::timeout);
+  cluster.simulation.heal_network();
+  ASSERT_OK(fetch_metadata());
+  EXPECT_NE(node.get_metadata(1).get_schema().find_keyspace("other"), nullptr);
+}
+
+TEST_F(SchemaChangeTest, LeaderThatCannotSaveIsReplaced) {
+  TestNode& leader = cluster.get_node_by_id(*cluster.get_consensus_status(cluster.nodes[0]).leader);
+  leader.machine->get_disk().get_options().write_error_probability = 1;
+  ASSERT_OK(cluster.change_schema(leader, DropTable{{"features", "users"}}));
+  for (const TestNode& node : cluster.nodes) EXPECT_EQ(get_table_id(node, 1), 0);
 }
 
 TEST(MetadataStateTest, AppliesACommandOnceEvenAfterItsOutcomeIsEvicted) {

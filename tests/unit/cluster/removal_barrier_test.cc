@@ -1,0 +1,171 @@
+#include <gmock/gmock.h>
+
+#include "test_cluster.h"
+
+namespace widecore::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+const QualifiedName kTable{"features", "users"};
+
+class RemovalBarrierTest : public testing::Test {
+ protected:
+  void start_cluster(size_t node_count, CreateKeyspace keyspace = make_keyspace("features"),
+                     size_t first_datacenter_size = SIZE_MAX) {
+    cluster_.emplace(1, node_count);
+    for (size_t index = first_datacenter_size; index < node_count; ++index) {
+      get_node(index).options.datacenter = "datacenter2";
+    }
+    ASSERT_TRUE(cluster_->start_all_nodes());
+    cluster_->simulation.run_for(10s);  // Until the voters are chosen.
+    ASSERT_OK(change_schema(keyspace));
+    ASSERT_OK(change_schema(make_users_table()));
+  }
+
+  static CreateTable make_users_table() {
+    CreateTable table = make_table(kTable.keyspace, kTable.name);
+    table.columns.push_back({"score", CqlType{TypeKind::bigint}});
+    return table;
+  }
+  TestNode& get_node(size_t index) { return cluster_->nodes[index]; }
+  Result<> change_schema(const SchemaChange& change) {
+    return cluster_->change_schema(get_node(0), change);
+  }
+
+  // Returns two replicas of one range of `keyspace`, other than node 0.
+  std::vector<TestNode*> find_quorum(std::string_view keyspace = "features") {
+    const auto placement = get_node(0).get_metadata().find_replica_map(keyspace);
+    std::vector<TestNode*> quorum;
+    for (const NodeId id : placement->get_range_replicas(0)) {
+      if (id != get_node(0).get_id()) quorum.push_back(&cluster_->get_node_by_id(id));
+    }
+    quorum.resize(2);
+    return quorum;
+  }
+  void isolate_nodes(const std::vector<TestNode*>& nodes) {
+    for (TestNode* node : nodes) cluster_->simulation.isolate_machine(*node->machine);
+    cluster_->simulation.run_for(10s);
+  }
+  void expect_timeout(const SchemaChange& change, const TestNode& awaited_node) {
+    const Result<> result = change_schema(change);
+    ASSERT_EQ(get_error_code(result), ErrorCode::timeout);
+    EXPECT_THAT(result.error().message,
+                HasSubstr(format_socket_address(awaited_node.get_address())));
+  }
+
+  std::optional<TestCluster> cluster_;
+};
+
+class RemovalKindTest : public RemovalBarrierTest, public testing::WithParamInterface<int> {
+ protected:
+  static SchemaChange get_removal() {
+    const SchemaChange removals[] = {
+        DropTable{kTable}, DropKeyspace{kTable.keyspace}, TruncateTable{kTable},
+        AlterTable{.target = kTable, .dropped_columns = {"score"}, .is_conditional = true}};
+    return removals[GetParam()];
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Statements, RemovalKindTest, testing::Range(0, 4));
+
+TEST_P(RemovalKindTest, OneAbsentNodeOfThreeCausesNoDelay) {
+  start_cluster(3);
+  isolate_nodes({&get_node(2)});
+  const Duration start_time = cluster_->simulation.get_elapsed_time();
+  EXPECT_OK(change_schema(get_removal()));
+  EXPECT_LT(cluster_->simulation.get_elapsed_time() - start_time, 100ms);
+}
+
+TEST_P(RemovalKindTest, StaleQuorumFailsTheStatementAndItsRetriesUntilItReturns) {
+  start_cluster(5);
+  const std::vector<TestNode*> quorum = find_quorum();
+  isolate_nodes(quorum);
+  expect_timeout(get_removal(), *quorum[0]);
+  expect_timeout(get_removal(), *quorum[1]);
+  TestCluster::start_node(get_node(0));
+  ASSERT_OK(cluster_->wait_for_start(get_node(0)));
+  expect_timeout(get_removal(), *quorum[0]);
+  expect_timeout(make_users_table(), *quorum[0]);
+  cluster_->simulation.heal_network();
+  EXPECT_NE(get_error_code(change_schema(get_removal())), ErrorCode::timeout);
+}
+
+TEST_F(RemovalBarrierTest, OtherChangesDoNotWaitForAStaleQuorum) {
+  start_cluster(5);
+  const std::vector<TestNode*> quorum = find_quorum();
+  isolate_nodes(quorum);
+  EXPECT_OK(change_schema(
+      AlterTable{.target = kTable, .added_columns = {{"rank", CqlType{TypeKind::bigint}}}}));
+  expect_timeout(DropTable{kTable}, *quorum[0]);
+  EXPECT_OK(change_schema(make_table("features", "items")));
+  EXPECT_EQ(get_error_code(change_schema(DropKeyspace{"other"})), ErrorCode::not_found);
+}
+
+TEST_F(RemovalBarrierTest, ReplicaThatCannotSaveTheRemovalDoesNotCount) {
+  start_cluster(5);
+  const std::vector<TestNode*> quorum = find_quorum();
+  isolate_nodes({quorum[0]});
+  quorum[1]->machine->get_disk().get_options().write_error_probability = 1;
+  expect_timeout(TruncateTable{kTable}, *quorum[1]);
+  quorum[1]->machine->get_disk().get_options().write_error_probability = 0;
+  EXPECT_OK(change_schema(TruncateTable{kTable}));
+}
+
+TEST_F(RemovalBarrierTest, LocalQuorumOfEachDatacenterCounts) {
+  start_cluster(
+      6,
+      {"features",
+       {ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}, {"datacenter2", 3}}}},
+      3);
+  isolate_nodes({&get_node(5)});
+  EXPECT_OK(change_schema(TruncateTable{kTable}));
+  isolate_nodes({&get_node(4)});
+  expect_timeout(TruncateTable{kTable}, get_node(4));
+}
+
+TEST_F(RemovalBarrierTest, KeyspaceOfABatchLogCounts) {
+  start_cluster(6, {"features", {ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}}}},
+                3);
+  isolate_nodes({&get_node(4), &get_node(5)});
+  ASSERT_OK(change_schema(
+      CreateKeyspace{"other", {ReplicationStrategy::network_topology, 0, {{"datacenter2", 3}}}}));
+  EXPECT_OK(change_schema(TruncateTable{kTable}));
+  ASSERT_OK(change_schema(make_table("other", std::string(kBatchLogTableName))));
+  expect_timeout(TruncateTable{kTable}, get_node(4));
+}
+
+TEST_F(RemovalBarrierTest, OldReplicationFactorCountsWhileRangesMove) {
+  start_cluster(5);
+  const std::vector<TestNode*> quorum = find_quorum();
+  ASSERT_OK(change_schema(AlterKeyspace{"features", ReplicationSettings{.replication_factor = 5}}));
+  isolate_nodes(quorum);
+  expect_timeout(DropKeyspace{"features"}, *quorum[0]);
+}
+
+TEST_F(RemovalBarrierTest, NodeThatMissedTheRemovalInASnapshotStillWaits) {
+  start_cluster(7);
+  const std::vector<TestNode*> quorum = find_quorum();
+  cluster_->simulation.run_for(1s);
+  const std::vector<NodeId> voters = cluster_->get_consensus_status(get_node(0)).voters;
+  const auto is_spare = [&](const TestNode& node) {
+    return &node != &get_node(0) && std::ranges::count(quorum, &node) == 0 &&
+           std::ranges::count(voters, node.get_id()) == 0;
+  };
+  const auto spare = std::ranges::find_if(cluster_->nodes, is_spare);
+  ASSERT_NE(spare, cluster_->nodes.end());
+  spare->machine->cut_power();
+  ASSERT_OK(change_schema(make_table("features", "items")));
+  isolate_nodes(quorum);
+  expect_timeout(DropTable{{"features", "items"}}, *quorum[0]);
+  for (int index = 0; index < 70; ++index) {
+    ASSERT_OK(change_schema(make_keyspace(fmt::format("k{}", index))));
+  }
+  TestCluster::start_node(*spare);
+  ASSERT_OK(cluster_->wait_for_start(*spare));
+  EXPECT_EQ(get_error_code(cluster_->change_schema(*spare, make_table("features", "items"))),
+            ErrorCode::timeout);
+}
+
+}  // namespace
+}  // namespace widecore::cluster
