@@ -97,3 +97,15 @@ The stock drivers found one more: the Rust driver sends `CQL_VERSION` 4.0.0, whi
 - **Wrong guess: a small logged batch is slower than in Cassandra** (16.5 against 9.3 ms). That run had a
   disk on which a sync took 7 ms, and such a batch needs two in series. A later run gave 1.9 against 5.3 ms
   with no change to the batch code.
+
+## Overflow and growth
+
+Integer casts, operations and sums wrapped as in Java, and the unit tests asserted that. A wrapped number is a wrong
+answer that no client can detect, so these are now errors, at the price of one more difference from Cassandra.
+`min_timeuuid('0001-01-01')` is the exception: it means "since ever" in a condition, so it saturates.
+
+30 nested `to_json` calls took 13 GB and 44 s, because the row limit was checked after evaluation. A limit on each value
+is not enough: `count()` of 18 nested calls stays below it, and takes 0.5 MB for each of thousands of rows without a
+yield. A deadline would make the result depend on the machine's load. So calls charge the bytes that they read and compute
+to one counter, for each write request or read result. The same growth existed at compile time, where each term copies its type:
+50,000 empty literals of a user type with 1,000 fields are a statement of 150 KB.

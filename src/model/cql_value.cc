@@ -56,6 +56,10 @@ Defect check_native_value(TypeKind kind, Bytes value) {
       return value.size() == 4 || value.size() == 16 ? "" : "expected 4 or 16 bytes";
     case TypeKind::timeuuid:
       return (value[6] & 0xf0) == 0x10 ? "" : "expected a version 1 UUID";
+    case TypeKind::time:
+      return load_big_endian<uint64_t>(value.data()) < kNanosecondsPerDay
+                 ? ""
+                 : "expected 0 to 86399999999999 nanoseconds";
     case TypeKind::varint:
       return check_big_integer(value);
     case TypeKind::decimal:

@@ -12,6 +12,8 @@
 // of which the last may be absent. An element or field is an int32 size (-1: null) and its bytes.
 namespace widecore {
 
+constexpr int64_t kNanosecondsPerDay = 86'400'000'000'000;
+
 // Checks an untrusted value. As in Cassandra, most native types also allow the empty value.
 // Errors: invalid_argument: the message names the type and the defect.
 Result<void> validate_value(const CqlType& type, Bytes value);

@@ -84,6 +84,15 @@ def has_blob_for_tinyint(difference: Difference) -> bool:
     return difference.is_refused_only_by_widecore(r"invalid value 0x\w* for .* of type tinyint")
 
 
+def has_overflow(difference: Difference) -> bool:
+    is_refused = difference.is_refused_only_by_widecore("the result exceeds the range of")
+    return is_refused and difference.has_syntax(r"\b(sum|cast)\(")
+
+
+def has_empty_literal(difference: Difference) -> bool:
+    return difference.is_refused_only_by_widecore("'' is not a valid value of type (inet|timest)")
+
+
 def has_spurious_refusal(difference: Difference) -> bool:
     """Covers multi-column filters, collections in descending key columns, and a false report."""
     patterns = ["Multi-?column .* filter", r"argument c\d of type frozen", r"non-\w+ column c\d"]
@@ -137,6 +146,8 @@ EXPLANATIONS: dict[str, Callable[[Difference], bool]] = {
     "Cassandra skips checks once an IN list or a slice is empty": has_skipped_check,
     "Cassandra ignores a null bound, or a null in an IN filter": has_null_bound,
     "Cassandra accepts a blob literal of any size as a tinyint": has_blob_for_tinyint,
+    "Cassandra wraps or saturates a number that exceeds its type": has_overflow,
+    "Cassandra converts the empty string to an empty value": has_empty_literal,
     "Cassandra refuses a valid statement": has_spurious_refusal,
     "Cassandra reads the whole ring for the token of the empty key": has_empty_key_token,
     "Cassandra prints a float with a needless digit": has_longer_float_text,

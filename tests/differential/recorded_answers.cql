@@ -29,11 +29,10 @@ SELECT to_json((double)1e21) AS a, to_json((float)1e-5) AS b, to_json((decimal)1
 SELECT (timestamp)'2024-01-01 10:00' AS a, (timestamp)'2024-01-01T10:00:00Z' AS b, (timestamp)'2024-01-01+0300' AS c, (timestamp)'2024-01-01 10:00:00.1 UTC' AS d, (timestamp)'5' AS e FROM t -- a b, b b, c b, d b, e b; 0x0000018cc4774500 0x0000018cc4774500 0x0000018cc1ad2880 0x0000018cc4774564 0x0000000000000005
 SELECT (timestamp)'2024-01-01 10:00:00.123456+00:00' AS a FROM t -- a b; 0x0000018cc477457b
 SELECT (timestamp)'2024-13-01' AS a FROM t -- error 0x2200
-SELECT (timestamp)'' AS a, (inet)'' AS b FROM t -- a b, b 10; 0x 0x
 SELECT (time)'01:02:03.4' AS a, (date)'2024-01-02' AS b, (duration)'1h' AS c FROM t -- error 0x2200
 SELECT (date)'' AS a FROM t -- error 0x2200
 SELECT (duration)1h1h AS a FROM t -- error 0x2200
-SELECT (float)1e50 AS a, (double)NaN AS b, (decimal)-0.0 AS c FROM t -- a 8, b 7, c 6; 0x7f800000 0x7ff8000000000000 0x0000000100
+SELECT (float)3.4e38 AS a, (double)NaN AS b, (decimal)-0.0 AS c FROM t -- a 8, b 7, c 6; 0x7f7fc99e 0x7ff8000000000000 0x0000000100
 SELECT (decimal)NaN AS a FROM t -- error 0x2200
 SELECT * FROM t WHERE p = 1 AND p = 1 -- error 0x2200
 SELECT * FROM t WHERE p = 1 AND c != 1 ALLOW FILTERING -- error 0x2200
@@ -99,3 +98,19 @@ CREATE TABLE scales (p int, c decimal, d frozen<tuple<decimal, int>>, s set<deci
 INSERT INTO scales (p, c, d, s, m) VALUES (1, 1.50, (0.00, 1), {2.0, 1E+3}, {4.10: 'a'}) -- ok
 UPDATE scales SET m[5.00] = '', s = s - {2} WHERE p = 1 AND c = 1.50 AND d = (0.00, 1) -- ok
 SELECT c, d, s, m FROM scales WHERE p = 1 AND c = 1.5 -- c 6, d 31<6,9>, s 22<6>, m 21<6,d>; 0x000000020096 0x0000000500000002000000000400000001 0x0000000100000005fffffffd01 0x000000020000000600000002019a0000000161000000060000000201f400000000
+CREATE TABLE lists (p int PRIMARY KEY, xs list<text>, m map<int, text>) -- ok
+BEGIN BATCH INSERT INTO lists (p, xs) VALUES (1, ['a', 'b', 'c']) INSERT INTO lists (p, xs) VALUES (2, ['a', 'b', 'c']) INSERT INTO lists (p, xs) VALUES (3, ['a', 'b', 'c']) INSERT INTO lists (p, xs) VALUES (4, ['a', 'b', 'c']) INSERT INTO lists (p, xs) VALUES (5, ['a', 'b', 'c']) INSERT INTO lists (p, xs) VALUES (6, ['a', 'b', 'c']) APPLY BATCH -- ok
+UPDATE lists SET xs = xs - ['a'], xs[0] = 'z' WHERE p = 1 -- ok
+UPDATE lists SET xs = xs + ['d'], xs = xs - ['d', 'b'], xs = ['p'] + xs, xs[1] = 'q' WHERE p = 2 -- ok
+DELETE xs[0], xs[1] FROM lists WHERE p = 3 -- ok
+UPDATE lists SET xs[0] = 'z', xs = xs - ['a'], xs = ['x'] + xs, xs = ['y'] + xs WHERE p = 4 -- ok
+BEGIN BATCH UPDATE lists SET xs = xs - ['a'] WHERE p = 5 UPDATE lists SET xs[0] = 'z', xs[2] = 'y' WHERE p = 5 APPLY BATCH -- ok
+UPDATE lists SET xs = xs - ['a'], xs[2] = 'z' WHERE p = 6 -- error 0x2200
+UPDATE lists SET m[1] = 'b', m[1] = 'a', m = m + {2: 'c', 3: 'd'}, m = m - {2} WHERE p = 6 -- ok
+SELECT p, to_json(xs), to_json(m) FROM lists -- p 9, system.to_json(xs) d, system.to_json(m) d; 0x00000005 0x5b2262222c202279225d 0x6e756c6c; 0x00000001 0x5b227a222c202263225d 0x6e756c6c; 0x00000002 0x5b2270222c202271222c202263225d 0x6e756c6c; 0x00000004 0x5b2279222c202278222c20227a222c202262222c202263225d 0x6e756c6c; 0x00000006 0x5b2261222c202262222c202263225d 0x7b2231223a202262222c202233223a202264227d; 0x00000003 0x5b2262225d 0x6e756c6c
+SELECT to_json(blob_as_text(0x0008090a0b0c0d1f225c2f7f)) AS a FROM lists WHERE p = 1 -- a d; 0x225c75303030305c625c745c6e5c75303030425c665c725c75303031465c225c5c2f7f22
+SELECT min_timeuuid('1582-10-15') AS a, max_timeuuid('5236-03-30') AS b FROM lists WHERE p = 1 -- a f, b f; 0x00000000000010008080808080808080 0xe10ca70ffe831fff7f7f7f7f7f7f7f7f
+SELECT (timestamp)'2024-01-01 10:00+18:30' AS a FROM lists WHERE p = 1 -- error 0x2200
+CREATE KEYSPACE repeated WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1, 'replication_factor': 2} -- error 0x2000
+CREATE TABLE x (p int PRIMARY KEY) WITH caching = {'keys': 'ALL', 'keys': 'NONE'} -- error 0x2000
+UPDATE t SET u.x = 1, u.x = 2 WHERE p = 1 AND k = 2 -- error 0x2000

@@ -20,6 +20,7 @@ from differential.schemas import (
 SHORT_TTL_S = 1
 TTL_STEP_S = 1000
 SLICE_OPERATORS = ["<", "<=", ">", ">="]
+CAST_TARGETS = ["text", "tinyint", "int", "bigint", "float", "double", "decimal"]
 
 
 class StatementGenerator:
@@ -34,6 +35,10 @@ class StatementGenerator:
         self._uses_short_ttl = False
         self._short_ttl_timestamps: set[int] = set()
         self._marker_probability = 0.0
+        # Cassandra sorts an assigned list after surviving elements, and widecore does not. So
+        # elements are assigned only with a timestamp above that of all earlier statements.
+        self._has_unique_timestamp = False
+        self._has_using_timestamp = False
         self._values: list[BoundValue] = []
 
     def draw_write(self, uses_short_ttl: bool = False) -> Request:
@@ -41,6 +46,7 @@ class StatementGenerator:
         self._uses_short_ttl = uses_short_ttl
         step = 10 if uses_short_ttl else self._random.choice([0, 1, 1, 2])
         self._timestamp = self._avoid_short_ttl_tie(self._timestamp + step)
+        self._has_unique_timestamp = step > 0
         if uses_short_ttl:
             self._short_ttl_timestamps.add(self._timestamp)
         if self._draw_bool(0.9) or uses_short_ttl:
@@ -230,15 +236,23 @@ class StatementGenerator:
             functions = ["map_keys", "map_values"] if type_.name == "map" else ["collection_max"]
             selectors += [f"{function}({name})" for function in [*functions, "collection_count"]]
         if not type_.parameters:
-            targets = [
-                item for item in ("text", "bigint", "double", "decimal") if item != type_.name
-            ]
+            targets = [item for item in CAST_TARGETS if item != type_.name]
             selectors.append(f"cast({name} AS {self._random.choice(targets)})")
         return self._random.choice(selectors)
 
     def _draw_modification(self) -> str:
         kinds = [self._draw_insert, self._draw_update, self._draw_delete]
-        return self._random.choices(kinds, [5, 4, 0 if self._uses_short_ttl else 2])[0]()
+        self._has_using_timestamp = not self._uses_short_ttl and self._draw_bool(0.2)
+        self._has_unique_timestamp &= not self._has_using_timestamp
+        text = self._random.choices(kinds, [5, 4, 0 if self._uses_short_ttl else 2])[0]()
+        self._has_unique_timestamp = False
+        return text
+
+    def _draw_assigned_value(self, column: Column) -> str:
+        is_list = column.type.name == "list" and column.type.is_multi_cell()
+        if is_list and not self._has_unique_timestamp:
+            return self._format_term(column.type, "[]", 0.5)
+        return self._draw_term(column, 0.1)
 
     def _avoid_short_ttl_tie(self, timestamp: int) -> int:
         """In Cassandra an expired cell wins a tie only once it has been turned into a tombstone."""
@@ -251,7 +265,7 @@ class StatementGenerator:
         if allows_ttl and self._draw_bool(0.15):
             self._long_ttl_s += TTL_STEP_S
             options.append(f"TTL {self._format_term(INT, str(self._long_ttl_s))}")
-        if self._draw_bool(0.2):
+        if self._has_using_timestamp:
             timestamp = self._avoid_short_ttl_tie(self._timestamp - self._random.randrange(30))
             options.append(f"TIMESTAMP {self._format_term(BIGINT, str(timestamp))}")
         return f" USING {' AND '.join(options)}" if options else ""
@@ -267,7 +281,7 @@ class StatementGenerator:
     def _draw_insert(self) -> str:
         key, columns = self._draw_written_columns()
         columns = columns[self._draw_bool(0.1) :]
-        values = [*map(self._draw_term, key), *(self._draw_term(column, 0.1) for column in columns)]
+        values = [*map(self._draw_term, key), *map(self._draw_assigned_value, columns)]
         return (
             f"INSERT INTO {self._table.name} ({join_names(key + columns)}) "
             f"VALUES ({', '.join(values)}){self._draw_using_clause()}"
@@ -289,7 +303,12 @@ class StatementGenerator:
     def _draw_assignment(self, column: Column) -> str:
         name, type_ = column.name, column.type
         if not type_.is_multi_cell() or self._draw_bool(0.3):
-            return f"{name} = {self._draw_term(column, 0.1)}"
+            return f"{name} = {self._draw_assigned_value(column)}"
+        count = self._random.choice([1, 1, 1, 2] if type_.name == "point" else [1, 1, 2, 3])
+        return ", ".join(self._draw_element_change(column) for _ in range(count))
+
+    def _draw_element_change(self, column: Column) -> str:
+        name, type_ = column.name, column.type
         if type_.name == "point" or (type_.name != "set" and self._draw_bool(0.25)):
             element, element_type = self._draw_element(column)
             return f"{element} = {self._draw_value(element_type, 0.1)}"
@@ -326,6 +345,7 @@ class StatementGenerator:
             if column.type.is_multi_cell() and self._draw_bool(0.6)
             else column.name
             for column in columns
+            for _ in range(self._random.choice([1, 1, 2]))
         ]
         return (
             f"DELETE {', '.join(targets)} FROM {self._table.name}"

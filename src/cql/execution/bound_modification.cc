@@ -25,16 +25,21 @@ Result<> BoundModification::bind_json_inputs() {
   }
   const TableSchema& table = *plan_.table;
   json_inputs_.assign(table.columns.size(), plan_.is_default_unset ? Value::make_unset() : Value());
+  std::vector<bool> is_assigned(table.columns.size());
   for (const JsonNode& member : document.children) {
     const ColumnSchema* column = table.find_column(parse_json_identifier(member.key));
     if (column == nullptr) return make_invalid_error("JSON has unknown column {}", member.key);
-    Value& input = json_inputs_[column - table.columns.data()];
+    const size_t index = column - table.columns.data();
+    if (is_assigned[index]) return make_invalid_error("JSON names column {} twice", column->name);
+    is_assigned[index] = true;
+    Value& input = json_inputs_[index];
     input = Value();
     if (member.kind == JsonNode::Kind::null) continue;
     ByteBuffer value;
     if (const Result<> status = convert_from_json(value, column->type, member); !status) {
       return make_invalid_error("column {}: {}", column->name, status.error().message);
     }
+    RETURN_IF_ERROR(charge_work(context_, value.size() * kWorkPerComputedByte));
     input = context_.arena.store_buffer(std::move(value));
   }
   context_.inputs = json_inputs_;

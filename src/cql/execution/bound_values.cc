@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cql/value/value_limits.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -11,16 +12,23 @@ Result<> BoundValues::order_by_name(std::span<const BindMarker> markers,
                                     std::span<const std::string_view> names) {
   std::map<std::string_view, Value> values_by_name;
   for (size_t index = 0; index < names.size(); ++index) {
-    values_by_name.emplace(names[index], values[index]);
+    // A driver may send the value of a repeated marker once for each occurrence.
+    const auto [entry, is_new] = values_by_name.emplace(names[index], values[index]);
+    if (!is_new && (entry->second.get_wire_length() != values[index].get_wire_length() ||
+                    entry->second.get_bytes() != values[index].get_bytes())) {
+      return make_invalid_error("two different values are given for bind marker {}", names[index]);
+    }
   }
+  size_t total_bytes = 0;
   for (const BindMarker& marker : markers) {
     const auto entry = values_by_name.find(marker.name);
     if (entry == values_by_name.end()) {
       return make_invalid_error("no value is given for bind marker {}", marker.name);
     }
     changed_values_.push_back(entry->second);
+    total_bytes += entry->second.get_bytes().size();
   }
-  return {};
+  return check_value_size(total_bytes);
 }
 
 Result<> BoundValues::bind_values(std::span<const BindMarker> markers,

@@ -4,6 +4,7 @@
 
 #include "cql/value/exact_key.h"
 #include "cql/value/number.h"
+#include "model/cell_merge.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
 #include "runtime/clock.h"
@@ -79,6 +80,8 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
     --cells_.back().liveness.timestamp;
   }
   if (value.is_null()) return {};
+  // An element of a few bytes becomes a cell and a path.
+  RETURN_IF_ERROR(charge_work(context, value.get_bytes().size() * kWorkPerItem / 2));
   if (operation.kind == Kind::remove_keys) {
     for (const Value key : split_elements(operation.value.type, value.get_bytes())) {
       add_cell(column, make_key_path(column, key.get_bytes()), Value());
@@ -86,7 +89,9 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
     return {};
   }
   ListSegment segment;
-  if (column.type.kind == TypeKind::list) {
+  if (column.type.kind == TypeKind::list && operation.kind == Kind::assign) {
+    segment = make_assigned_segment(value.get_bytes(), times_.liveness.timestamp);
+  } else if (column.type.kind == TypeKind::list) {
     const int64_t order = clock.issue_timestamp(context.now_microseconds);
     segment = {operation.kind == Kind::prepend_elements ? -order : order,
                static_cast<uint32_t>(get_random()())};
@@ -95,15 +100,28 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
   return {};
 }
 
+Result<std::vector<Cell>> CellCollector::collect_list_elements(const ColumnSchema& column,
+                                                               CellCursor current_cells,
+                                                               EvaluationContext& context) const {
+  const WallSeconds now = times_.tombstone.deletion_time;
+  std::vector<Cell> elements;
+  size_t cell_count = cells_.size();
+  for (Cell cell; current_cells.read_next(cell); ++cell_count) {
+    if (cell.column_id == column.id && cell.is_live(now)) elements.push_back(cell);
+  }
+  RETURN_IF_ERROR(charge_work(context, cell_count * kWorkPerItem));
+  std::ranges::copy_if(cells_, std::back_inserter(elements),
+                       [&](const Cell& cell) { return cell.column_id == column.id; });
+  elements.resize(reconcile_cells(elements, {}).size());
+  std::erase_if(elements, [](const Cell& cell) { return cell.is_deleted; });
+  return elements;
+}
+
 Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, Value value,
                                              CellCursor current_cells, EvaluationContext& context) {
   const ColumnSchema& column = *operation.column;
-  std::vector<Cell> elements;
-  for (Cell cell; current_cells.read_next(cell);) {
-    if (cell.column_id == column.id && cell.is_live(times_.tombstone.deletion_time)) {
-      elements.push_back(cell);
-    }
-  }
+  ASSIGN_OR_RETURN(const std::vector<Cell> elements,
+                   collect_list_elements(column, current_cells, context));
   if (operation.kind == Kind::assign_list_element) {
     ASSIGN_OR_RETURN(const Bytes key, evaluate_required_term(operation.key, context, "list index"));
     const int64_t index = decode_integer(key);

@@ -58,6 +58,10 @@ class CellCollector {
   Bytes make_key_path(const ColumnSchema& column, Bytes key);
   Result<> apply_multi_cell_operation(const ColumnOperation& operation, Value value,
                                       EvaluationContext& context, WriteClock& clock);
+  // Returns the live elements of the list after the operations so far, as Cassandra does.
+  Result<std::vector<Cell>> collect_list_elements(const ColumnSchema& column,
+                                                  CellCursor current_cells,
+                                                  EvaluationContext& context) const;
   Result<> apply_list_operation(const ColumnOperation& operation, Value value,
                                 CellCursor current_cells, EvaluationContext& context);
 

@@ -4,12 +4,10 @@
 #include <ranges>
 
 #include "cql/execution/row_transcoder.h"
+#include "cql/value/value_limits.h"
 
 namespace widecore::cql {
 namespace {
-
-// Bounds what the selectors of one row may compute.
-constexpr size_t kMaxRowBytes = 64_MiB;
 
 // Writes a [value] and returns the address after it. Most values are too short for a call of
 // memcpy to pay, so two overlapping words copy those of 8 to 16 bytes.
@@ -245,6 +243,7 @@ void PageBuilder::transcode_rows(EntryCursor& entry, const ByteBuffer& source) {
 }
 
 Result<> PageBuilder::consume_result(const ReadResult& result) {
+  context_.work_bytes = 0;
   const PartitionView partition = parse_partition(result.partition);
   has_static_values_ = decoder_.decode_static_cells(partition.header.static_cells);
   emitted_group_prefix_ = {};

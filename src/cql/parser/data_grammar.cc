@@ -1,3 +1,5 @@
+#include <set>
+
 #include "cql/parser/grammar.h"
 
 namespace widecore::cql {
@@ -211,16 +213,20 @@ Assignment parse_assignment(ParseCursor& cursor) {
   return assignment;
 }
 
-// A column that is assigned as a whole cannot be changed in any other way.
+// A column that is assigned as a whole cannot be changed in any other way, and a field has one
+// value.
 void check_assignments_are_compatible(ParseCursor& cursor,
                                       std::span<const Assignment> assignments) {
   std::map<std::string_view, bool> is_whole_by_column;
+  std::set<std::pair<std::string_view, std::string_view>> assigned_fields;
   for (const auto& [target, value] : assignments) {
     const bool is_column = target.kind == ExpressionKind::column;
     const bool is_whole = is_column && value.kind < ExpressionKind::add;
     const auto [entry, is_new] =
         is_whole_by_column.emplace((is_column ? target : target.operands[0]).text, is_whole);
-    if (!is_new && (is_whole || entry->second)) {
+    const bool repeats_field = target.kind == ExpressionKind::field &&
+                               !assigned_fields.emplace(entry->first, target.text).second;
+    if (repeats_field || (!is_new && (is_whole || entry->second))) {
       cursor.fail_syntax(fmt::format("column {} is set in incompatible ways", entry->first));
     }
   }

@@ -18,7 +18,11 @@ bool parse_boolean(ParseCursor& cursor) {
 }
 
 void parse_role_option(ParseCursor& cursor, RoleStatement& statement) {
-  if (cursor.accept_syntax("login =")) {
+  if ((statement.change.can_login && cursor.is_at("login")) ||
+      (statement.change.is_superuser && cursor.is_at("superuser")) ||
+      (statement.password && cursor.is_at("password"))) {
+    cursor.fail_syntax("the WITH clause repeats an option");
+  } else if (cursor.accept_syntax("login =")) {
     statement.change.can_login = parse_boolean(cursor);
   } else if (cursor.accept_syntax("superuser =")) {
     statement.change.is_superuser = parse_boolean(cursor);

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "cql/parser/grammar.h"
 
 namespace widecore::cql {
@@ -65,6 +67,9 @@ OptionValue parse_option_value(ParseCursor& cursor) {
   if (cursor.accept_syntax("}")) return entries;
   do {
     std::string key = parse_option_constant(cursor);
+    if (entries.contains(key)) {
+      cursor.fail_syntax(fmt::format("key '{:.80}' is repeated in an option map", key));
+    }
     cursor.expect_syntax(":");
     entries[std::move(key)] = parse_option_constant(cursor);
   } while (cursor.accept_syntax(","));
@@ -138,6 +143,7 @@ CreateTable parse_create_table(ParseCursor& cursor, QualifiedName target) {
   if (!cursor.accept_syntax("with")) return table;
   do {
     if (cursor.accept_syntax("clustering order")) {
+      if (!table.clustering_order.empty()) cursor.fail_syntax("CLUSTERING ORDER is repeated");
       cursor.expect_syntax("by (");
       table.clustering_order = cursor.parse_list(parse_column_order);
       cursor.expect_syntax(")");
@@ -174,20 +180,39 @@ auto parse_item_group(ParseCursor& cursor, ParseItem parse_item) {
   return items;
 }
 
+// With IF [NOT] EXISTS, the second occurrence of a name would otherwise be skipped.
+template <typename Item>
+void check_names_are_distinct(ParseCursor& cursor, const std::vector<Item>& items,
+                              std::string Item::* name) {
+  std::set<std::string_view> names;
+  for (const Item& item : items) {
+    if (names.insert(item.*name).second) continue;
+    return cursor.fail_invalid(fmt::format("the statement names {:.80} twice", item.*name));
+  }
+}
+
+std::vector<Rename> parse_renames(ParseCursor& cursor) {
+  std::vector<Rename> renames = cursor.parse_list(parse_rename, "and");
+  check_names_are_distinct(cursor, renames, &Rename::old_name);
+  return renames;
+}
+
 AlterTable parse_alter_table(ParseCursor& cursor, QualifiedName target) {
   AlterTable change{.target = std::move(target)};
   if (cursor.accept_syntax("add")) {
     change.is_conditional = accept_condition(cursor, "not exists");
     change.added_columns = parse_item_group(cursor, parse_column_definition);
+    check_names_are_distinct(cursor, change.added_columns, &ColumnDefinition::name);
   } else if (cursor.accept_syntax("drop")) {
     if (cursor.is_at("compact storage")) cursor.refuse_feature("COMPACT STORAGE");
     change.is_conditional = accept_condition(cursor, "exists");
     change.dropped_columns = parse_item_group(cursor, parse_column_name);
-    // Schema dumps give the time of the drop. Column ids make it unnecessary.
-    if (cursor.accept_syntax("using timestamp")) parse_option_constant(cursor);
+    if (cursor.is_at("using timestamp")) {
+      cursor.refuse_feature("DROP with USING TIMESTAMP (omit it to drop all values of the column)");
+    }
   } else if (cursor.accept_syntax("rename")) {
     change.is_conditional = accept_condition(cursor, "exists");
-    change.renamed_columns = cursor.parse_list(parse_rename, "and");
+    change.renamed_columns = parse_renames(cursor);
   } else if (cursor.is_at("with")) {
     change.options = parse_with_clause(cursor);
   } else {
@@ -204,7 +229,7 @@ AlterType parse_alter_type(ParseCursor& cursor, QualifiedName target) {
     change.added_fields = {parse_field_definition(cursor)};
   } else if (cursor.accept_syntax("rename")) {
     change.is_conditional = accept_condition(cursor, "exists");
-    change.renamed_fields = cursor.parse_list(parse_rename, "and");
+    change.renamed_fields = parse_renames(cursor);
   } else {
     if (cursor.is_at("alter")) cursor.refuse_feature("changing the type of a field");
     cursor.fail_expecting("ADD or RENAME");
@@ -248,8 +273,7 @@ SchemaStatement parse_drop(ParseCursor& cursor) {
 SchemaStatement parse_truncate(ParseCursor& cursor) {
   accept_table_keyword(cursor);
   TruncateTable change{parse_object_name(cursor, ObjectKind::table)};
-  // Truncation is one entry of the metadata log, which has its own timeout.
-  if (cursor.accept_syntax("using timeout")) parse_option_constant(cursor);
+  if (cursor.is_at("using timeout")) cursor.refuse_feature("TRUNCATE with USING TIMEOUT");
   return {std::move(change)};
 }
 

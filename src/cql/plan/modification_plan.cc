@@ -32,6 +32,7 @@ Result<ColumnOperation> compile_target(const Expression& target, TermCompiler& c
     return make_invalid_error("PRIMARY KEY column {} cannot be set or deleted", column->name);
   }
   const CqlType& type = column->type;
+  RETURN_IF_ERROR(compiler.count_term(type));
   if (is_whole) return ColumnOperation{Kind::assign, column, {.type = type}};
   if (!type.is_multi_cell() || (target.kind == ExpressionKind::field) == type.is_collection()) {
     return make_invalid_error("{} is not a valid target for column {} of type {}",
@@ -157,6 +158,7 @@ Result<std::vector<std::optional<Term>>> compile_insert_values(const InsertState
   const std::vector<ColumnSchema>& columns = compiler.get_table().columns;
   std::vector<std::optional<Term>> values(columns.size());
   for (uint32_t index = 0; statement.json && index < columns.size(); ++index) {
+    RETURN_IF_ERROR(compiler.count_term(columns[index].type));
     values[index] = {.kind = Term::Kind::input, .index = index, .type = columns[index].type};
   }
   for (size_t index = 0; index < statement.columns.size(); ++index) {

@@ -5,6 +5,7 @@
 #include "cql/term/expression_rules.h"
 #include "cql/term/functions.h"
 #include "cql/value/json.h"
+#include "model/cql_value.h"
 
 namespace widecore::cql {
 namespace {
@@ -217,6 +218,9 @@ Term compile_filter_subject(const Condition& filter, TermCompiler& compiler) {
 
 protocol::ColumnSpec make_column_spec(const TableSchema& table, std::string name,
                                       const CqlType& type) {
+  // A [string] has a 16-bit size, and must end at a character boundary.
+  name.resize(std::min<size_t>(name.size(), UINT16_MAX));
+  while (!is_valid_utf8(name)) name.pop_back();
   ByteBuffer option;
   append_type_option(option, type);
   return {table.keyspace, table.name, std::move(name), std::string(option.view())};

@@ -19,8 +19,7 @@ class StatementCompiler {
   Result<> compile_body(const SelectStatement& statement) {
     ASSIGN_OR_RETURN(TermCompiler compiler, add_table(statement.table));
     ASSIGN_OR_RETURN(plan_.body, compile_select(statement, compiler));
-    count_terms(compiler);
-    return {};
+    return count_terms(compiler);
   }
 
   Result<> compile_body(const BatchStatement& statement) {
@@ -28,11 +27,15 @@ class StatementCompiler {
       return make_invalid_error("USING TTL is not supported on a BATCH, only on its statements");
     }
     BatchPlan batch{.is_logged = statement.is_logged};
+    size_t timeout_count = statement.using_clause.timeout ? 1 : 0;
     for (const ModificationStatement& child : statement.statements) {
       ASSIGN_OR_RETURN(batch.modifications.emplace_back(),
                        std::visit([this](const auto& item) { return compile_write(item); }, child));
       if (statement.using_clause.timestamp && batch.modifications.back().using_plan.timestamp) {
         return make_invalid_error("a timestamp must be set on the BATCH or on its statements");
+      }
+      if (batch.modifications.back().using_plan.timeout && ++timeout_count > 1) {
+        return make_invalid_error("a BATCH has one timeout: give USING TIMEOUT only once");
       }
     }
     // The metadata of a marker must name a table, even in an empty batch.
@@ -88,19 +91,22 @@ class StatementCompiler {
     if (plan && !(compiler.get_inputs().empty() && compiler.get_aggregates().empty())) {
       return make_invalid_error("a written value cannot refer to a column or an aggregate");
     }
-    count_terms(compiler);
+    if (plan) RETURN_IF_ERROR(count_terms(compiler));
     return plan;
   }
 
-  void count_terms(const TermCompiler& compiler) {
+  Result<> count_terms(const TermCompiler& compiler) {
     // A term usually comes with a marker, a condition or a column specification of similar size.
     plan_.estimated_bytes += compiler.get_term_count() * 2 * sizeof(Term);
+    term_count_ += compiler.get_term_count();
+    return check_term_count(term_count_);
   }
 
   const std::string_view session_keyspace_;
   const Schema& schema_;
   const Schema& system_schema_;
   StatementPlan& plan_;
+  size_t term_count_ = 0;
 };
 
 const Restrictions& get_first_restrictions(const StatementPlan& plan) {

@@ -20,6 +20,9 @@ Result<> Accumulator::add_row(EvaluationContext& context) {
   if (!value.has_bytes()) return {};
   const CqlType& type = aggregate_->argument.type;
   const AggregateKind kind = aggregate_->kind;
+  if (kind != AggregateKind::count) {
+    RETURN_IF_ERROR(charge_work(context, value.get_bytes().size() * kWorkPerComputedByte));
+  }
   if (kind == AggregateKind::sum || kind == AggregateKind::avg) {
     if (value.get_bytes().empty()) return {};
     RETURN_IF_ERROR(add_to_sum(type.kind, value.get_bytes()));
@@ -42,6 +45,7 @@ Result<> Accumulator::add_to_sum(TypeKind kind, Bytes value) {
     const double sum = floating_sum_ + addend;
     floating_compensation_ = std::isfinite(sum) ? (sum - floating_sum_) - addend : 0;
     floating_sum_ = sum;
+    extended_sum_ += decode_floating_point(value);
   } else {
     ASSIGN_OR_RETURN(Decimal addend, Decimal::decode_value(kind, value));
     if (!decimal_sum_) decimal_sum_.emplace();
@@ -61,9 +65,13 @@ Result<Value> Accumulator::compute_result(ValueArena& arena) {
   if (kind == AggregateKind::count) {
     append_big_endian(output, value_count_);
   } else if (is_fixed_integer(type)) {
-    append_integer(output, static_cast<int64_t>(integer_sum_ / divisor), get_fixed_size(type));
+    RETURN_IF_ERROR(append_checked_integer(output, integer_sum_ / divisor, type));
   } else if (is_floating_point(type)) {
-    append_floating_point(output, floating_sum_ / static_cast<double>(divisor), type);
+    append_floating_point(output,
+                          std::isfinite(floating_sum_)
+                              ? floating_sum_ / static_cast<double>(divisor)
+                              : static_cast<double>(extended_sum_ / divisor),
+                          type);
   } else {
     Decimal sum = decimal_sum_ ? std::move(*decimal_sum_) : Decimal();
     const bool is_decimal = type == TypeKind::decimal;

@@ -21,7 +21,7 @@ struct Aggregate {
 };
 
 // Computes one aggregate over one group. Null values are ignored.
-// Errors: invalid_argument: a varint or decimal exceeds kMaxNumberDigits.
+// Errors: invalid_argument: a sum exceeds the range of its type, or as charge_work().
 class Accumulator {
  public:
   // `aggregate` must outlive the accumulator.
@@ -40,6 +40,7 @@ class Accumulator {
   __int128_t integer_sum_ = 0;
   double floating_sum_ = 0;
   double floating_compensation_ = 0;  // Of Kahan summation.
+  long double extended_sum_ = 0;      // Replaces `floating_sum_` if that overflows.
   std::optional<Decimal> decimal_sum_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "cql/value/number.h"
 #include "cql/value/temporal.h"
+#include "cql/value/value_limits.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -66,7 +67,7 @@ Result<> compute_number(ByteBuffer& output, const Term& call, std::span<const Va
   } else {
     const auto result =
         apply_operator<__int128_t>(symbol, decode_integer(left), decode_integer(right));
-    append_integer(output, static_cast<int64_t>(result), get_fixed_size(kind));
+    return append_checked_integer(output, result, kind);
   }
   return {};
 }
@@ -113,6 +114,8 @@ Result<Value> compute_operation(const Term& call, std::span<const Value> argumen
                                 EvaluationContext& context) {
   ByteBuffer output;
   if (is_text(call.type.kind)) {
+    RETURN_IF_ERROR(
+        check_value_size(arguments[0].get_bytes().size() + arguments[1].get_bytes().size()));
     for (const Value argument : arguments) output.append(argument.get_bytes());
   } else if (arguments[0].get_bytes().empty() || arguments[1].get_bytes().empty()) {
     return Value();

@@ -10,7 +10,7 @@ namespace widecore::cql {
 // Returns the result type of `left symbol right`, or nullopt if there is no such operation.
 std::optional<TypeKind> find_operation_type(char symbol, TypeKind left, TypeKind right);
 
-// The FunctionBody of a binary operation whose symbol is `call.index`. Integers wrap on overflow.
+// The FunctionBody of a binary operation whose symbol is `call.index`.
 // Errors: invalid_argument: a division by zero, or a result beyond the limits of its type.
 Result<Value> compute_operation(const Term& call, std::span<const Value> arguments,
                                 EvaluationContext& context);

@@ -29,10 +29,12 @@ Result<Value> aggregate_elements(const Term& call, Arguments arguments,
   const Aggregate aggregate{static_cast<AggregateKind>(call.index),
                             {.kind = Term::Kind::input, .type = call.type}};
   Accumulator accumulator(aggregate);
+  EvaluationContext element_context = context;
   for (const Value& element : split_elements(call.operands[0].type, arguments[0].get_bytes())) {
-    EvaluationContext element_context{.arena = context.arena, .inputs = {&element, 1}};
+    element_context.inputs = {&element, 1};
     RETURN_IF_ERROR(accumulator.add_row(element_context));
   }
+  context.work_bytes = element_context.work_bytes;
   return accumulator.compute_result(context.arena);
 }
 

@@ -7,6 +7,7 @@
 #include "cql/value/native_text.h"
 #include "cql/value/number.h"
 #include "cql/value/temporal.h"
+#include "cql/value/value_limits.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
 #include "model/token.h"
@@ -17,16 +18,19 @@ namespace {
 
 using Arguments = std::span<const Value>;
 
-constexpr int64_t kTicksPerMillisecond = 10'000;
-
 Value store_value(EvaluationContext& context, ByteBuffer buffer) {
   return context.arena.store_buffer(std::move(buffer));
 }
 
 // Returns the timestamp, date or time of day, or the milliseconds as a bigint.
-Value store_time(EvaluationContext& context, TypeKind kind, int64_t milliseconds) {
+Result<Value> store_time(EvaluationContext& context, TypeKind kind, int64_t milliseconds) {
   int64_t value = milliseconds;
-  if (kind == TypeKind::date) value = divide_floor(value, kMillisecondsPerDay) + kDateOffset;
+  if (kind == TypeKind::date) {
+    value = divide_floor(value, kMillisecondsPerDay) + kDateOffset;
+    if (!std::in_range<uint32_t>(value)) {
+      return make_invalid_error("timestamp {} exceeds the range of date", milliseconds);
+    }
+  }
   if (kind == TypeKind::time) value = value % kMillisecondsPerDay * 1'000'000;
   ByteBuffer output;
   append_integer(output, value, get_fixed_size(kind));
@@ -51,10 +55,8 @@ Result<Value> generate_timeuuid(const Term&, Arguments, EvaluationContext& conte
 template <bool kIsMaximum>
 Result<Value> get_timeuuid_bound(const Term&, Arguments arguments, EvaluationContext& context) {
   if (arguments[0].get_bytes().empty()) return Value();
-  const uint64_t ticks = decode_integer(arguments[0].get_bytes()) * uint64_t{kTicksPerMillisecond};
   ByteBuffer output;
-  append_timeuuid(output, ticks + (kIsMaximum ? kTicksPerMillisecond - 1 : 0),
-                  kIsMaximum ? 0x7f7f7f7f7f7f7f7f : 0x8080808080808080);
+  append_timeuuid_bound(output, decode_integer(arguments[0].get_bytes()), kIsMaximum);
   return store_value(context, std::move(output));
 }
 
@@ -159,6 +161,9 @@ Result<Value> build_composite_value(const Term& call, Arguments arguments,
     }
     append_big_endian<int32_t>(output, arguments.size() / type.parameters.size());
   }
+  size_t size = 0;
+  for (const Value argument : arguments) size += sizeof(int32_t) + argument.get_bytes().size();
+  RETURN_IF_ERROR(check_value_size(size));
   for (const Value argument : arguments) protocol::append_value(output, argument);
   if (type.kind != TypeKind::set && type.kind != TypeKind::map) {
     return store_value(context, std::move(output));

@@ -1,6 +1,7 @@
 #include "cql/term/term.h"
 
 #include "cql/value/number.h"
+#include "cql/value/value_limits.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -8,6 +9,7 @@ namespace widecore::cql {
 Result<Value> evaluate_call(const Term& call, EvaluationContext& context) {
   ElementList arguments;
   bool has_null_argument = false;
+  size_t work_bytes = 0;
   for (const Term& operand : call.operands) {
     ASSIGN_OR_RETURN(const Value argument, evaluate_term(operand, context));
     if (argument.is_unset()) {
@@ -15,10 +17,18 @@ Result<Value> evaluate_call(const Term& call, EvaluationContext& context) {
                                 format_type(call.type));
     }
     has_null_argument = has_null_argument || argument.is_null();
+    work_bytes += kWorkPerItem + argument.get_bytes().size();
     arguments.push_back(argument);
   }
+  RETURN_IF_ERROR(charge_work(context, work_bytes));
   if (has_null_argument && call.propagates_null) return Value();
-  return call.body(call, arguments, context);
+  const size_t buffer_count = context.arena.get_buffer_count();
+  ASSIGN_OR_RETURN(const Value result, call.body(call, arguments, context));
+  const bool is_computed = context.arena.get_buffer_count() != buffer_count;
+  const size_t computed_bytes = is_computed ? result.get_bytes().size() : 0;
+  RETURN_IF_ERROR(check_value_size(computed_bytes));
+  RETURN_IF_ERROR(charge_work(context, kWorkPerItem + computed_bytes * kWorkPerComputedByte));
+  return result;
 }
 
 Result<Bytes> evaluate_required_term(const Term& term, EvaluationContext& context,

@@ -25,6 +25,14 @@ std::unexpected<Error> make_mismatch_error(const Expression& expression, const C
                             format_selector(expression), receiver_name, format_type(type));
 }
 
+// A long field name counts as several terms.
+size_t count_nested_types(const CqlType& type) {
+  size_t count = 1 + type.name.size() / sizeof(Term);
+  for (const std::string& name : type.field_names) count += name.size() / sizeof(Term);
+  for (const CqlType& parameter : type.parameters) count += count_nested_types(parameter);
+  return count;
+}
+
 // Evaluates the composite at once if all of its operands are constants.
 Result<Term> make_composite(const CqlType& type, std::vector<Term> operands) {
   const bool is_constant = std::ranges::all_of(
@@ -40,6 +48,17 @@ Result<Term> make_composite(const CqlType& type, std::vector<Term> operands) {
 }
 
 }  // namespace
+
+Result<> check_term_count(size_t term_count) {
+  if (term_count <= kMaxTermCount) return {};
+  return make_invalid_error("the statement exceeds the limit of {} terms and nested types",
+                            kMaxTermCount);
+}
+
+Result<> TermCompiler::count_term(const CqlType& type) {
+  term_count_ += count_nested_types(type);
+  return check_term_count(term_count_);
+}
 
 Result<const ColumnSchema*> TermCompiler::find_column(std::string_view name) const {
   if (const ColumnSchema* column = table_.find_column(name)) return column;
@@ -71,7 +90,7 @@ Result<std::optional<Term>> TermCompiler::compile_optional_term(
 
 Result<Term> TermCompiler::compile_term(const Expression& expression, const CqlType& type,
                                         std::string_view receiver_name) {
-  ++term_count_;
+  RETURN_IF_ERROR(count_term(type));
   if (expression.kind == ExpressionKind::null) return Term{.type = type};
   if (expression.kind == ExpressionKind::bind_marker) {
     markers_[expression.marker_index] = {
@@ -139,10 +158,15 @@ Result<Term> TermCompiler::compile_composite(const Expression& expression, const
 Result<Term> TermCompiler::compile_user_type(const Expression& expression, const CqlType& type,
                                              std::string_view receiver_name) {
   std::vector<Term> fields(type.parameters.size());
+  std::vector<bool> is_assigned(fields.size());
   for (size_t operand_index = 0; operand_index < expression.operands.size(); ++operand_index) {
     const std::string& name = expression.field_names[operand_index];
     const std::optional<size_t> index = type.find_field(name);
     if (!index) return make_invalid_error("unknown field {} in value of type {}", name, type.name);
+    if (is_assigned[*index]) {
+      return make_invalid_error("field {} is repeated in a value of type {}", name, type.name);
+    }
+    is_assigned[*index] = true;
     ASSIGN_OR_RETURN(fields[*index],
                      compile_term(expression.operands[operand_index], type.parameters[*index],
                                   fmt::format("{}.{}", receiver_name, name)));
@@ -175,6 +199,12 @@ Result<Term> TermCompiler::infer_composite(const Expression& expression) {
 }
 
 Result<Term> TermCompiler::compile_selector(const Expression& expression) {
+  ASSIGN_OR_RETURN(Term term, compile_uncounted_selector(expression));
+  RETURN_IF_ERROR(count_term(term.type));
+  return term;
+}
+
+Result<Term> TermCompiler::compile_uncounted_selector(const Expression& expression) {
   using enum ExpressionKind;
   switch (expression.kind) {
     case column: {

@@ -27,6 +27,13 @@ struct RowInput {
   bool operator==(const RowInput&) const = default;
 };
 
+// The limit on the terms of one statement. A term holds a copy of its type, so it counts once for
+// each of its nested types.
+constexpr size_t kMaxTermCount = 1'000'000;
+
+// Errors: invalid_argument: `term_count` exceeds kMaxTermCount.
+Result<> check_term_count(size_t term_count);
+
 // Type-checks the expressions of one statement on one table, and collects what they refer to.
 // Errors of all functions: invalid_argument.
 class TermCompiler {
@@ -48,6 +55,9 @@ class TermCompiler {
   Term compile_column(const ColumnSchema& column,
                       RowInput::Attribute attribute = RowInput::Attribute::value);
 
+  // Counts a term of `type` toward kMaxTermCount. The compile functions call it for their results.
+  Result<> count_term(const CqlType& type);
+
   const TableSchema& get_table() const { return table_; }
   // Indexed by the `input` and `aggregate` terms that were compiled so far.
   const std::vector<RowInput>& get_inputs() const { return inputs_; }
@@ -55,6 +65,7 @@ class TermCompiler {
   size_t get_term_count() const { return term_count_; }
 
  private:
+  Result<Term> compile_uncounted_selector(const Expression& expression);
   Result<Term> compile_composite(const Expression& expression, const CqlType& type,
                                  std::string_view receiver_name);
   Result<Term> compile_user_type(const Expression& expression, const CqlType& type,

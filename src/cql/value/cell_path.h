@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/checksum.h"
 #include "base/encoding.h"
 
 // The paths of the cells of non-frozen lists and user types. The path of a set element or a map
@@ -14,13 +15,22 @@ inline ByteBuffer make_field_path(size_t field_index) {
 
 inline size_t get_field_index(Bytes path) { return ByteReader(path).read_big_endian<uint16_t>(); }
 
-// Identifies the elements that one operation adds to a list.
+// Identifies the elements that one operation adds to a list. Segments sort by `order`:
+//   negative        a prepend: the negated time of the coordinator in microseconds
+//   below 2^32      an assignment of the whole list
+//   2^32 and above  an append, or an assignment by an older version: the time of the coordinator
 struct ListSegment {
-  // Orders segments: the coordinator's time in microseconds, negated to prepend.
   int64_t order = 0;
-  // Random, so that segments from different coordinators do not collide.
+  // Random in an append or prepend, so that segments from different coordinators do not collide.
   uint32_t discriminator = 0;
 };
+
+// Every coordinator derives the same segment, so a repeated assignment writes the same cells, and a
+// different list or timestamp writes other cells.
+inline ListSegment make_assigned_segment(Bytes list, int64_t timestamp) {
+  const uint64_t hash = compute_hash(list, timestamp);
+  return {static_cast<int64_t>(hash >> 32), static_cast<uint32_t>(hash)};
+}
 
 inline ByteBuffer make_list_path(const ListSegment& segment, uint32_t element_index) {
   ByteBuffer path;

@@ -1,5 +1,7 @@
 #include "cql/value/json.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -8,13 +10,18 @@
 #include "cql/value/native_text.h"
 #include "cql/value/number.h"
 #include "cql/value/temporal.h"
+#include "cql/value/value_limits.h"
 #include "model/cql_text.h"
 #include "model/cql_value.h"
+#include "model/key_codec.h"
 
 namespace widecore::cql {
 namespace {
 
 using Kind = JsonNode::Kind;
+
+// A node takes about 50 times the memory of the shortest value.
+constexpr size_t kMaxJsonValueCount = 1'000'000;
 
 class JsonTreeBuilder final : public nlohmann::json::json_sax_t {
  public:
@@ -50,11 +57,16 @@ class JsonTreeBuilder final : public nlohmann::json::json_sax_t {
  private:
   bool add_leaf(Kind kind, std::string text) {
     open_nodes_.back().children.push_back({kind, std::move(text), std::exchange(key_, {})});
-    return true;
+    return count_value();
+  }
+  bool count_value() {
+    if (++value_count_ <= kMaxJsonValueCount) return true;
+    error_message_ = fmt::format("the number of values exceeds {}", kMaxJsonValueCount);
+    return false;
   }
   bool open_node(Kind kind) {
     open_nodes_.push_back({.kind = kind, .key = std::exchange(key_, {})});
-    if (open_nodes_.size() <= kMaxNestingDepth + 1) return true;
+    if (open_nodes_.size() <= kMaxNestingDepth + 1) return count_value();
     error_message_ = fmt::format("the nesting depth exceeds {}", kMaxNestingDepth);
     return false;
   }
@@ -68,6 +80,7 @@ class JsonTreeBuilder final : public nlohmann::json::json_sax_t {
   std::vector<JsonNode> open_nodes_{1};  // The first one receives the root.
   std::string key_;
   std::string error_message_;
+  size_t value_count_ = 0;
 };
 
 std::unexpected<Error> make_mismatch_error(const CqlType& type) {
@@ -86,10 +99,10 @@ Result<> append_child(ByteBuffer& output, const CqlType& type, const JsonNode* n
     append_element(output, std::nullopt);
     return {};
   }
-  ByteBuffer value;
-  RETURN_IF_ERROR(append_value(value, type, *node));
-  append_element(output, value.view());
-  return {};
+  Result<> status;
+  append_element_with(output, [&] { status = append_value(output, type, *node); });
+  RETURN_IF_ERROR(std::move(status));
+  return check_value_size(output.size());
 }
 
 Result<> append_native_value(ByteBuffer& output, const CqlType& type, const JsonNode& node) {
@@ -111,12 +124,28 @@ Result<> append_user_type_value(ByteBuffer& output, const CqlType& type, const J
       return make_error(ErrorCode::invalid_argument, "unknown field '{}' in value of type {}",
                         child.key, type.name);
     }
+    if (fields[*index] != nullptr) {
+      return make_error(ErrorCode::invalid_argument, "field '{}' is repeated in a value of type {}",
+                        child.key, type.name);
+    }
     fields[*index] = &child;
   }
   for (size_t index = 0; index < fields.size(); ++index) {
     RETURN_IF_ERROR(append_child(output, type.parameters[index], fields[index], true));
   }
   return {};
+}
+
+// `previous_keys` has the key components of the map's other keys.
+Result<> append_map_key(ByteBuffer& output, const CqlType& type, const std::string& text,
+                        absl::flat_hash_set<std::string>& previous_keys) {
+  ByteBuffer key;
+  RETURN_IF_ERROR(convert_from_json(key, type, {Kind::string, text}));
+  append_element(output, key.view());
+  ByteBuffer component;
+  append_key_component(component, type, /*is_descending=*/false, key);
+  if (previous_keys.emplace(component.view()).second) return {};
+  return make_error(ErrorCode::invalid_argument, "key '{:.80}' is repeated in a JSON object", text);
 }
 
 Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& node) {
@@ -134,15 +163,43 @@ Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& n
   }
   if (type.kind == TypeKind::user_type) return append_user_type_value(output, type, node);
   if (!is_tuple) append_big_endian<int32_t>(output, node.children.size());
+  absl::flat_hash_set<std::string> map_keys;
   for (size_t index = 0; index < node.children.size(); ++index) {
     const JsonNode& child = node.children[index];
     if (type.kind == TypeKind::map) {
-      const JsonNode key{Kind::string, child.key};
-      RETURN_IF_ERROR(append_child(output, type.parameters[0], &key, false));
+      RETURN_IF_ERROR(append_map_key(output, type.parameters[0], child.key, map_keys));
     }
     RETURN_IF_ERROR(append_child(output, is_tuple ? type.parameters[index] : type.parameters.back(),
                                  &child, is_tuple));
   }
+  return {};
+}
+
+// Returns the letter after the backslash that escapes `byte`, or 0 if it needs none.
+constexpr char get_escape_letter(char byte) {
+  if (byte == '"' || byte == '\\') return byte;
+  constexpr std::string_view kControlLetters = "uuuuuuuubtnufruuuuuuuuuuuuuuuuuu";
+  return static_cast<uint8_t>(byte) < kControlLetters.size() ? kControlLetters[byte] : 0;
+}
+
+// Appends the UTF-8 `text` with quotes and escapes. The size is checked first, because nested
+// strings double it at each level.
+Result<> append_json_string(ByteBuffer& output, std::string_view text) {
+  size_t size = text.size() + 2;
+  for (const char byte : text) {
+    const char letter = get_escape_letter(byte);
+    size += letter == 'u' ? 5 : letter != 0 ? 1 : 0;
+  }
+  RETURN_IF_ERROR(check_value_size(output.size() + size));
+  char* destination = output.extend(size);
+  *destination++ = '"';
+  for (const char byte : text) {
+    const char letter = get_escape_letter(byte);
+    if (letter != 0) *destination++ = '\\';
+    *destination++ = letter != 0 ? letter : byte;
+    if (letter == 'u') destination = fmt::format_to(destination, "{:04X}", int{byte});
+  }
+  *destination = '"';
   return {};
 }
 
@@ -154,11 +211,10 @@ Result<> convert_native_value_to_json(ByteBuffer& output, TypeKind kind, Bytes v
   ASSIGN_OR_RETURN(std::string text, format_native_value(kind, value));
   if (kind == TypeKind::blob) text.insert(0, "0x");
   if (kind == TypeKind::timestamp) std::ranges::replace(text, 'T', ' ');
-  if (!value.empty() && (is_number(kind) || kind == TypeKind::boolean)) {
-    output.append(text);
-  } else {
-    append_json_string(output, text);
+  if (value.empty() || !(is_number(kind) || kind == TypeKind::boolean)) {
+    return append_json_string(output, text);
   }
+  output.append(text);
   return {};
 }
 
@@ -166,17 +222,18 @@ Result<> convert_map_key_to_json(ByteBuffer& output, const CqlType& type,
                                  std::optional<Bytes> key) {
   ByteBuffer text;
   RETURN_IF_ERROR(convert_to_json(text, type, key));
-  if (text.view().starts_with('"')) {
-    output.append(text);
-  } else {
-    append_json_string(output, text);
-  }
+  if (!text.view().starts_with('"')) return append_json_string(output, text);
+  output.append(text);
   return {};
 }
 
 }  // namespace
 
 Result<JsonNode> parse_json(std::string_view text) {
+  // The parser would take a zero byte as the end of the input.
+  if (text.contains('\0')) {
+    return make_error(ErrorCode::invalid_argument, "could not decode JSON: it has a zero byte");
+  }
   JsonTreeBuilder builder;
   if (!nlohmann::json::sax_parse(text, &builder)) {
     return make_error(ErrorCode::invalid_argument, "could not decode JSON: {}",
@@ -208,6 +265,7 @@ Result<> convert_from_json(ByteBuffer& output, const CqlType& type, const JsonNo
 }
 
 Result<> convert_to_json(ByteBuffer& output, const CqlType& type, std::optional<Bytes> value) {
+  RETURN_IF_ERROR(check_value_size(output.size()));
   if (!value) {
     output.append("null");
     return {};
@@ -223,7 +281,7 @@ Result<> convert_to_json(ByteBuffer& output, const CqlType& type, std::optional<
     if (type.kind == TypeKind::map) {
       RETURN_IF_ERROR(convert_map_key_to_json(output, type.parameters[0], read_element(reader)));
     } else if (is_object) {
-      append_json_string(output, format_json_identifier(type.field_names[index]));
+      RETURN_IF_ERROR(append_json_string(output, format_json_identifier(type.field_names[index])));
     }
     if (is_object) output.append(": ");
     RETURN_IF_ERROR(convert_to_json(
@@ -232,11 +290,6 @@ Result<> convert_to_json(ByteBuffer& output, const CqlType& type, std::optional<
   }
   output.push_back(is_object ? '}' : ']');
   return {};
-}
-
-void append_json_string(ByteBuffer& output, std::string_view text) {
-  output.append(
-      nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace widecore::cql

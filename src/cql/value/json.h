@@ -9,7 +9,8 @@
 #include "model/cql_type.h"
 
 // The JSON form of CQL values, as in INSERT JSON, SELECT JSON, from_json() and to_json().
-// Errors of all functions: invalid_argument.
+// Errors of all functions: invalid_argument, also for a repeated key or an output above
+// kMaxRowBytes.
 namespace widecore::cql {
 
 // A JSON document whose numbers keep their text, so that no precision is lost.
@@ -35,8 +36,5 @@ Result<> convert_from_json(ByteBuffer& output, const CqlType& type, const JsonNo
 
 // Appends the JSON text of the valid `value`; nullopt is null.
 Result<> convert_to_json(ByteBuffer& output, const CqlType& type, std::optional<Bytes> value);
-
-// Appends `text` with quotes and escapes.
-void append_json_string(ByteBuffer& output, std::string_view text);
 
 }  // namespace widecore::cql

@@ -4,7 +4,7 @@
 #include <strings.h>
 
 #include <charconv>
-#include <limits>
+#include <cmath>
 
 #include "base/uuid.h"
 #include "cql/value/number.h"
@@ -55,10 +55,15 @@ bool append_parsed_floating_point(ByteBuffer& output, TypeKind kind, const std::
   const double value =
       kind == TypeKind::float32 ? std::strtof(text.c_str(), &end) : std::strtod(text.c_str(), &end);
   append_floating_point(output, value, kind);
-  return end == text.c_str() + text.size();
+  // strtod() also accepts hexadecimal numbers and other spellings, and overflows to infinity.
+  if (!std::isfinite(value)) {
+    return text == "NaN" || text == "Infinity" || text == "+Infinity" || text == "-Infinity";
+  }
+  return !text.empty() && end == text.c_str() + text.size() &&
+         text.find_first_of("xX") == std::string::npos;
 }
 
-// Returns false if the non-empty `text` is malformed.
+// Returns false if `text` is malformed or out of range. Only a string or a blob may be empty.
 bool append_parsed_value(ByteBuffer& output, TypeKind kind, std::string_view text) {
   switch (kind) {
     case TypeKind::blob:
@@ -95,11 +100,9 @@ bool append_parsed_value(ByteBuffer& output, TypeKind kind, std::string_view tex
              append_if_present(output, parse_date(text).transform([](int64_t days) {
                return static_cast<uint32_t>(days + kDateOffset);
              }));
-    case TypeKind::time: {
-      const auto nanoseconds = text.contains(':') ? parse_time(text) : parse_integer<int64_t>(text);
-      return append_if_present(output, nanoseconds) && *nanoseconds >= 0 &&
-             *nanoseconds < kNanosecondsPerDay;
-    }
+    case TypeKind::time:
+      return append_if_present(
+          output, text.contains(':') ? parse_time(text) : parse_integer<int64_t>(text));
     case TypeKind::duration: {
       const auto duration = parse_duration_value(text);
       if (duration) append_duration_value(output, *duration);
@@ -133,7 +136,7 @@ std::string format_inet(Bytes value) {
 
 Result<> parse_native_value(ByteBuffer& output, const CqlType& type, std::string_view text) {
   const size_t start = output.size();
-  if (!text.empty() && !append_parsed_value(output, type.kind, text)) {
+  if (!append_parsed_value(output, type.kind, text)) {
     return make_error(ErrorCode::invalid_argument, "'{:.80}' is not a valid value of type {}", text,
                       format_type(type));
   }
@@ -161,6 +164,8 @@ Result<std::string> format_native_value(TypeKind kind, Bytes value) {
     case TypeKind::date:
       return format_date(decode_date(value));
     case TypeKind::time:
+      // Older versions stored values outside the day.
+      RETURN_IF_ERROR(validate_value({kind}, value));
       return format_time(decode_integer(value));
     case TypeKind::duration:
       return format_duration_value(decode_duration_value(value));

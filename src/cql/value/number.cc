@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <limits>
 
 #include "base/encoding.h"
 
@@ -33,13 +32,18 @@ void negate_bytes(char* bytes, size_t size) {
   }
 }
 
-template <typename T>
-int64_t saturate_to(double value) {
-  if (std::isnan(value)) return 0;
-  if (value >= static_cast<double>(std::numeric_limits<T>::max())) {
-    return std::numeric_limits<T>::max();
+std::unexpected<Error> make_range_error(TypeKind kind) {
+  return make_error(ErrorCode::invalid_argument, "the result exceeds the range of {}",
+                    format_type({kind}));
+}
+
+// For a `value` that is converted from a finite number.
+Result<> append_finite_floating_point(ByteBuffer& output, double value, TypeKind kind) {
+  if (std::isinf(kind == TypeKind::float32 ? static_cast<float>(value) : value)) {
+    return make_range_error(kind);
   }
-  return static_cast<T>(std::max(value, static_cast<double>(std::numeric_limits<T>::min())));
+  append_floating_point(output, value, kind);
+  return {};
 }
 
 }  // namespace
@@ -68,6 +72,14 @@ void append_integer(ByteBuffer& output, int64_t value, size_t size) {
   char bytes[sizeof(value)];
   store_big_endian(bytes, value);
   output.append({bytes + sizeof(value) - size, size});
+}
+
+Result<> append_checked_integer(ByteBuffer& output, __int128_t value, TypeKind kind) {
+  const size_t size = get_fixed_size(kind);
+  const __int128_t limit = __int128_t{1} << (8 * size - 1);
+  if (value < -limit || value >= limit) return make_range_error(kind);
+  append_integer(output, static_cast<int64_t>(value), size);
+  return {};
 }
 
 double decode_floating_point(Bytes value) {
@@ -122,7 +134,7 @@ Result<Decimal> Decimal::parse_text(std::string_view text) {
   int32_t exponent = 0;
   if (digits.size() < text.size()) {
     std::string_view suffix = text.substr(digits.size() + 1);
-    if (suffix.starts_with('+')) suffix.remove_prefix(1);
+    if (suffix.starts_with('+') && !suffix.starts_with("+-")) suffix.remove_prefix(1);
     const auto [end, error] = std::from_chars(suffix.begin(), suffix.end(), exponent);
     if (error != std::errc() || end != suffix.end()) return make_syntax_error();
   }
@@ -164,6 +176,8 @@ Result<> Decimal::add_decimal(Decimal addend) {
   RETURN_IF_ERROR(set_scale(scale));
   RETURN_IF_ERROR(addend.set_scale(scale));
   BN_add(unscaled_.get(), unscaled_.get(), addend.unscaled_.get());
+  // Otherwise each addend of a sum could add kMaxNumberDigits digits. A digit has under 4 bits.
+  if (BN_num_bits(unscaled_.get()) > 4 * kMaxNumberDigits) return make_size_error();
   return {};
 }
 
@@ -233,36 +247,41 @@ std::string Decimal::format_text() const {
 }
 
 Result<> convert_number(ByteBuffer& output, TypeKind source, Bytes value, TypeKind target) {
-  const size_t target_size = get_fixed_size(target);
   if (is_fixed_integer(source) && is_fixed_integer(target)) {
-    append_integer(output, decode_integer(value), target_size);
-  } else if (is_floating_point(source) && is_floating_point(target)) {
-    append_floating_point(output, decode_floating_point(value), target);
-  } else if (is_floating_point(source) && is_fixed_integer(target)) {
-    const auto saturate = target == TypeKind::bigint ? saturate_to<int64_t> : saturate_to<int32_t>;
-    append_integer(output, saturate(decode_floating_point(value)), target_size);
-  } else {
-    ASSIGN_OR_RETURN(Decimal number, Decimal::decode_value(source, value));
-    if (target == TypeKind::decimal) {
-      number.append_as_decimal(output);
-    } else if (is_floating_point(target)) {
-      const std::string text = number.format_text();
-      append_floating_point(output,
-                            target == TypeKind::float32 ? std::strtof(text.c_str(), nullptr)
-                                                        : std::strtod(text.c_str(), nullptr),
-                            target);
-    } else {
-      RETURN_IF_ERROR(number.set_scale(0));
-      ByteBuffer integer;
-      number.append_unscaled_value(integer);
-      if (target == TypeKind::varint) {
-        output.append(integer);
-      } else {
-        append_integer(output, decode_integer(integer), target_size);
-      }
-    }
+    return append_checked_integer(output, decode_integer(value), target);
   }
-  return {};
+  if (is_floating_point(source) && get_fixed_size(target) != 0) {
+    const double number = decode_floating_point(value);
+    if (is_fixed_integer(target)) {
+      if (std::isnan(number) || std::abs(number) > 0x1p64) return make_range_error(target);
+      return append_checked_integer(output, static_cast<__int128_t>(number), target);
+    }
+    if (std::isfinite(number)) return append_finite_floating_point(output, number, target);
+    append_floating_point(output, number, target);
+    return {};
+  }
+  ASSIGN_OR_RETURN(Decimal number, Decimal::decode_value(source, value));
+  if (target == TypeKind::decimal) {
+    number.append_as_decimal(output);
+    return {};
+  }
+  if (is_floating_point(target)) {
+    const std::string text = number.format_text();
+    return append_finite_floating_point(output,
+                                        target == TypeKind::float32
+                                            ? std::strtof(text.c_str(), nullptr)
+                                            : std::strtod(text.c_str(), nullptr),
+                                        target);
+  }
+  RETURN_IF_ERROR(number.set_scale(0));
+  if (target == TypeKind::varint) {
+    number.append_unscaled_value(output);
+    return {};
+  }
+  ByteBuffer integer;
+  number.append_unscaled_value(integer);
+  if (integer.size() > sizeof(int64_t)) return make_range_error(target);
+  return append_checked_integer(output, decode_integer(integer), target);
 }
 
 }  // namespace widecore::cql

@@ -23,6 +23,9 @@ bool is_number(TypeKind kind);
 int64_t decode_integer(Bytes value);
 // Appends the low `size` bytes of `value`.
 void append_integer(ByteBuffer& output, int64_t value, size_t size);
+// Appends `value` as the fixed-size integer type `kind`.
+// Errors: invalid_argument: it exceeds the range of `kind`.
+Result<> append_checked_integer(ByteBuffer& output, __int128_t value, TypeKind kind);
 
 // `value` has 4 or 8 bytes.
 double decode_floating_point(Bytes value);
@@ -59,8 +62,8 @@ class Decimal {
   int32_t scale_ = 0;
 };
 
-// Appends the valid, non-empty number `value` of type `source` as type `target`. A narrowing
-// conversion follows Java: integers wrap, and floating point saturates.
+// Appends the valid, non-empty number `value` of type `source` as type `target`. An integer
+// type discards the fraction. Errors: invalid_argument: `value` exceeds the range of `target`.
 Result<> convert_number(ByteBuffer& output, TypeKind source, Bytes value, TypeKind target);
 
 }  // namespace widecore::cql

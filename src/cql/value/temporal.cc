@@ -20,7 +20,8 @@ constexpr int64_t kNanosecondsPerHour = 60 * kNanosecondsPerMinute;
 constexpr int64_t kYearsPerEra = 400;
 constexpr int64_t kDaysPerEra = 146'097;
 // The time of a timeuuid counts 100 ns from 1582-10-15.
-constexpr uint64_t kTimeuuidEpochTicks = 122'192'928'000'000'000;
+constexpr int64_t kTimeuuidEpochTicks = 122'192'928'000'000'000;
+constexpr int64_t kTicksPerMillisecond = 10'000;
 
 // Reads text from left to right. A mismatch is sticky, so one check at the end is enough.
 class TextScanner {
@@ -118,6 +119,7 @@ int64_t read_time(TextScanner& scanner, bool requires_seconds) {
 }
 
 int64_t read_zone_offset_minutes(TextScanner& scanner) {
+  constexpr int64_t kMaxZoneOffsetMinutes = int64_t{18} * 60;
   scanner.skip_text(" ");
   if (scanner.skip_text("z")) return 0;
   if (!scanner.skip_text("utc")) scanner.skip_text("gmt");
@@ -125,6 +127,7 @@ int64_t read_zone_offset_minutes(TextScanner& scanner) {
   if (!is_negative && !scanner.skip_text("+")) return 0;
   int64_t minutes = scanner.read_number(2, 18) * 60;
   if (scanner.skip_text(":") || scanner.is_at_digit()) minutes += scanner.read_number(2, 59);
+  scanner.require_condition(minutes <= kMaxZoneOffsetMinutes);
   return is_negative ? -minutes : minutes;
 }
 
@@ -303,11 +306,21 @@ void append_timeuuid(ByteBuffer& output, int64_t ticks, uint64_t low_bits) {
   append_big_endian(output, low_bits);
 }
 
+void append_timeuuid_bound(ByteBuffer& output, int64_t milliseconds, bool is_maximum) {
+  constexpr int64_t kMinTicks = -kTimeuuidEpochTicks;
+  constexpr int64_t kMaxTicks = kMinTicks + (int64_t{1} << 60) - 1;
+  const __int128_t ticks =
+      __int128_t{milliseconds} * kTicksPerMillisecond + (is_maximum ? kTicksPerMillisecond - 1 : 0);
+  const bool has_greatest_low_bits = ticks > kMaxTicks || (is_maximum && ticks >= kMinTicks);
+  append_timeuuid(output, static_cast<int64_t>(std::clamp<__int128_t>(ticks, kMinTicks, kMaxTicks)),
+                  has_greatest_low_bits ? 0x7f7f7f7f7f7f7f7f : 0x8080808080808080);
+}
+
 int64_t get_timeuuid_milliseconds(Bytes value) {
   const uint64_t time = load_big_endian<uint32_t>(value.data()) |
                         uint64_t{load_big_endian<uint16_t>(value.data() + 4)} << 32 |
                         (load_big_endian<uint16_t>(value.data() + 6) & uint64_t{0x0fff}) << 48;
-  return divide_floor(static_cast<int64_t>(time - kTimeuuidEpochTicks), 10'000);
+  return divide_floor(static_cast<int64_t>(time) - kTimeuuidEpochTicks, kTicksPerMillisecond);
 }
 
 }  // namespace widecore::cql

@@ -12,7 +12,6 @@
 namespace widecore::cql {
 
 constexpr int64_t kMillisecondsPerDay = 86'400'000;
-constexpr int64_t kNanosecondsPerDay = kMillisecondsPerDay * 1'000'000;
 // The wire form of a date is its day plus this offset.
 constexpr int64_t kDateOffset = int64_t{1} << 31;
 
@@ -52,6 +51,9 @@ DurationValue decode_duration_value(Bytes value);
 
 // `ticks` counts 100 ns from 1970; `low_bits` are the clock sequence and the node.
 void append_timeuuid(ByteBuffer& output, int64_t ticks, uint64_t low_bits);
+// Appends the least or greatest timeuuid of a millisecond. For one before 1582-10-15 or after
+// 5236-03-31, which no timeuuid has, it appends the least or the greatest of all.
+void append_timeuuid_bound(ByteBuffer& output, int64_t milliseconds, bool is_maximum);
 // `value` has 16 bytes.
 int64_t get_timeuuid_milliseconds(Bytes value);
 

@@ -78,6 +78,7 @@ std::string generate_value(Random& random, const CqlType& type) {
   }
   const size_t size = get_fixed_size(type.kind);
   std::string value = generate_bytes(random, size != 0 ? size : random.draw_between(1, 5));
+  if (type.kind == TypeKind::time) value.replace(0, 3, 3, '\0');  // Within the day.
   if (size == 16) {
     if (random.draw_bool(0.5)) value.replace(0, 8, 8, '\0');
     if (type.kind == TypeKind::timeuuid || random.draw_bool(0.5))
