@@ -1,7 +1,11 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <string_view>
+#include <utility>
+
+#include "base/result.h"
 
 namespace widecore::simulation {
 
@@ -24,5 +28,33 @@ inline constexpr std::array<CoverageProbe, 10> kCoverageProbes = {{
     {"rebuilt spans", "widecore_recovery_rebuilt_spans_total"},
     {"streamed bytes", "widecore_streaming_received_bytes_total"},
 }};
+
+// A reply whose promise only some seeds can check.
+enum class ClientEvent : uint8_t {
+  unavailable_write,
+  invalid_write,
+  unprepared_write,
+  rate_limited_write,
+  overloaded_write,
+  batch_timeout,
+  filtered_scan,
+  erasure,
+};
+inline constexpr std::array<std::string_view, 8> kClientEventDescriptions = {
+    "unavailable writes", "invalid writes",         "unprepared writes", "rate-limited writes",
+    "overloaded writes",  "timeouts of type BATCH", "filtered scans",    "drops and truncations"};
+
+struct ClientEventCounts {
+  std::array<uint64_t, kClientEventDescriptions.size()> counts{};
+
+  void count_event(ClientEvent event) { ++counts[std::to_underlying(event)]; }
+  void count_rejection(ErrorCode code) {
+    if (code == ErrorCode::unavailable) count_event(ClientEvent::unavailable_write);
+    if (code == ErrorCode::invalid_argument) count_event(ClientEvent::invalid_write);
+    if (code == ErrorCode::unprepared) count_event(ClientEvent::unprepared_write);
+    if (code == ErrorCode::rate_limited) count_event(ClientEvent::rate_limited_write);
+    if (code == ErrorCode::overloaded) count_event(ClientEvent::overloaded_write);
+  }
+};
 
 }  // namespace widecore::simulation

@@ -21,6 +21,9 @@ class DiskLossInjector {
   void refresh_old_disks();
   // Errors: internal: the cluster did not recover.
   Result<> inject_loss(FaultKind kind);
+  // Ends all faults, and waits until all nodes have recovered and caught up. No topology change may
+  // run. Errors: internal: that takes too long.
+  Result<> settle_cluster();
 
   // False from a loss of data until its node reports that it has recovered. Corrupt bytes stay on
   // disk, so after corruption this is always false.
@@ -41,7 +44,6 @@ class DiskLossInjector {
   void damage_stopped_node(size_t node, bool may_wipe_disk);
   Result<> wait_for_rebuilds(const std::vector<size_t>& nodes);
   bool has_recovered_data_and_vote(size_t node) const;
-  Result<> settle_cluster();
   // Restarts the nodes that exit while it waits.
   Result<> wait_until(std::string_view goal, const std::function<bool()>& is_reached);
   // Returns the path, which is empty if no file has a byte to corrupt.

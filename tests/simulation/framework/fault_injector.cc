@@ -1,6 +1,7 @@
 #include "simulation/framework/fault_injector.h"
 
 #include "base/logging.h"
+#include "simulation/framework/long_outages.h"
 #include "simulation/framework/node_suspension.h"
 #include "simulation/framework/replica_divergence.h"
 #include "storage/store.h"
@@ -9,22 +10,31 @@ namespace widecore::simulation {
 namespace {
 
 constexpr double kFaultProbability = 0.6;
-// Each takes about as long as all other rounds of a seed.
-constexpr int kMaxSuspensionCount = 3;
 constexpr Duration kMaxRequestDelayWithPurging = 1s;
 // A partition is hot after a window of this length in which it was sampled.
 constexpr Duration kHotKeyWindow = 250ms;
 
+// One fault of these kinds takes about as long as all other rounds of a seed.
+int get_max_count_per_seed(FaultKind kind) {
+  using enum FaultKind;
+  if (kind == batch_outage) return 1;
+  if (kind == suspension || kind == write_overload || kind == disk_exhaustion) return 3;
+  return kind == table_change ? 6 : std::numeric_limits<int>::max();
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(TestCluster& cluster, Workload& workload, ColdKeyWorkload& cold_keys,
-                             const Settings& settings)
+                             InsertWorkload& inserts, const Settings& settings,
+                             ClientEventCounts& events)
     : cluster_(cluster),
       workload_(workload),
       cold_keys_(cold_keys),
+      inserts_(inserts),
       settings_(settings),
       simulation_(cluster.get_simulation()),
-      random_(simulation_.get_random()) {}
+      random_(simulation_.get_random()),
+      table_changer_(*this, cluster, inserts, settings, events) {}
 
 Result<> FaultInjector::advance_round() {
   ++round_;
@@ -36,15 +46,19 @@ Result<> FaultInjector::advance_round() {
   disk_losses_.refresh_old_disks();
   if (settings_.fault_kinds.empty() || !random_.draw_bool(kFaultProbability)) return {};
   const FaultKind kind = settings_.fault_kinds[random_.draw_below(settings_.fault_kinds.size())];
-  if (kind == FaultKind::suspension && ++suspension_count_ > kMaxSuspensionCount) return {};
+  if (++counts_by_kind_[kind] > get_max_count_per_seed(kind)) return {};
   ++fault_count_;
   if (is_disk_loss(kind) || kind == FaultKind::replica_divergence ||
-      kind == FaultKind::suspension) {
+      kind == FaultKind::suspension || kind == FaultKind::table_change ||
+      kind == FaultKind::disk_exhaustion || kind == FaultKind::batch_outage) {
     log_info("round {}: {}", round_, get_fault_name(kind));
+    if (kind == FaultKind::table_change) return table_changer_.inject_change();
+    if (kind == FaultKind::disk_exhaustion) return exhaust_disk();
     if (is_disk_loss(kind)) return disk_losses_.inject_loss(kind);
     if (random_.draw_bool(0.7)) RETURN_IF_ERROR(end_all_faults());
     if (kind == FaultKind::suspension) return suspend_node(*this, cluster_, settings_);
-    diverge_replicas(*this, cluster_, settings_);
+    if (kind == FaultKind::batch_outage) stop_nodes_during_batches(cluster_, inserts_, settings_);
+    if (kind == FaultKind::replica_divergence) diverge_replicas(*this, cluster_, settings_);
     return {};
   }
   const size_t node = random_.draw_below(cluster_.get_node_count());
@@ -130,6 +144,8 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
       return rotate_partitions();
     case FaultKind::hot_partition:
       return load_hot_partition();
+    case FaultKind::write_overload:
+      return overload_writes(node);
     case FaultKind::schema_change:
       return cluster_.get_client_machine().spawn_task(
           [this]() -> Task<> { co_await workload_.change_schema(); });
@@ -137,6 +153,7 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
       return topology_operator_.start_operation();
     case FaultKind::slow_disk:
     case FaultKind::disk_full:
+    case FaultKind::disk_exhaustion:
     case FaultKind::io_error:
       return inject_disk_fault(kind, node);
     default:
@@ -157,15 +174,27 @@ void FaultInjector::inject_network_fault(FaultKind kind, size_t node) {
     simulation_.set_link_delay(machine, peer, draw_duration(random_, 1ms, 1s));
     return schedule_recovery([&, this] { simulation_.set_link_delay(machine, peer, {}); });
   }
-  std::vector<std::pair<SimulatedMachine*, SimulatedMachine*>> links;
+  if (kind == FaultKind::isolation) return separate_nodes({node});
+  std::vector<Link> links;
   if (kind == FaultKind::one_way_partition) links = {{&machine, &peer}};
   if (kind == FaultKind::partition) links = {{&machine, &peer}, {&peer, &machine}};
   if (kind == FaultKind::client_partition) links = {{&machine, &client}, {&client, &machine}};
-  for (size_t index = 0; kind == FaultKind::isolation && index < node_count; ++index) {
-    if (index == node) continue;
-    links.emplace_back(&machine, &cluster_.get_machine(index));
-    links.emplace_back(&cluster_.get_machine(index), &machine);
+  block_links(links);
+}
+
+void FaultInjector::separate_nodes(const std::vector<size_t>& nodes) {
+  std::vector<Link> links;
+  for (size_t other = 0; other < cluster_.get_node_count(); ++other) {
+    if (std::ranges::count(nodes, other) > 0) continue;
+    for (const size_t node : nodes) {
+      links.emplace_back(&cluster_.get_machine(node), &cluster_.get_machine(other));
+      links.emplace_back(&cluster_.get_machine(other), &cluster_.get_machine(node));
+    }
   }
+  block_links(links);
+}
+
+void FaultInjector::block_links(const std::vector<Link>& links) {
   for (const auto& [source, destination] : links) simulation_.block_link(*source, *destination);
   schedule_recovery([this, links] {
     log_info("healing {} links of {}", links.size(), links.front().first->get_name());
@@ -222,6 +251,25 @@ void FaultInjector::load_hot_partition() {
   for (int count = 0; count < 2; ++count) run_burst(burst);
 }
 
+void FaultInjector::overload_writes(size_t node) {
+  if (random_.draw_bool(0.3)) return inserts_.start_hot_partition_writes(node);
+  if (random_.draw_bool(0.5)) inject_disk_fault(FaultKind::slow_disk, inserts_.draw_node());
+  inserts_.start_large_writes(node);
+}
+
+// Service is promised only while all other nodes are healthy and are a quorum of each range.
+Result<> FaultInjector::exhaust_disk() {
+  if (settings_.has_topology_changes() || !disk_losses_.are_disks_complete() ||
+      random_.draw_bool(0.5)) {
+    const size_t node = inserts_.draw_node();
+    log_info("the disk of node{} has no free byte", node);
+    inject_disk_fault(FaultKind::disk_exhaustion, node);
+    return {};
+  }
+  RETURN_IF_ERROR(disk_losses_.settle_cluster());
+  return restart_nodes_beside_full_disk(*this, cluster_, inserts_, settings_);
+}
+
 void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
   SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
   DiskOptions& options = disk.get_options();
@@ -229,6 +277,7 @@ void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
   if (kind == FaultKind::disk_full) {
     options.capacity_bytes = disk.get_used_bytes() + random_.draw_below(64_KiB);
   }
+  if (kind == FaultKind::disk_exhaustion) options.capacity_bytes = 0;
   if (kind == FaultKind::io_error) {
     *draw_element(random_, {&options.read_error_probability, &options.write_error_probability,
                             &options.sync_error_probability}) = draw_element(random_, {0.05, 0.5});

@@ -6,6 +6,7 @@
 
 #include "simulation/framework/cold_key_workload.h"
 #include "simulation/framework/disk_loss_injector.h"
+#include "simulation/framework/table_changer.h"
 #include "simulation/framework/test_cluster.h"
 #include "simulation/framework/topology_operator.h"
 #include "simulation/framework/workload.h"
@@ -17,7 +18,7 @@ namespace widecore::simulation {
 class FaultInjector {
  public:
   FaultInjector(TestCluster& cluster, Workload& workload, ColdKeyWorkload& cold_keys,
-                const Settings& settings);
+                InsertWorkload& inserts, const Settings& settings, ClientEventCounts& events);
 
   // Ends the faults that are due, restarts nodes that ended, and usually injects a new fault.
   // Errors: internal: a node ended without a cause, or did not recover.
@@ -25,6 +26,10 @@ class FaultInjector {
   Result<> end_all_faults();
   Result<> finish_topology_changes() { return topology_operator_.finish_operations(); }
 
+  // For the kinds that strike one node without running the simulation.
+  void inject_fault(FaultKind kind, size_t node);
+  // Blocks the links between `nodes` and all other nodes, until a later round.
+  void separate_nodes(const std::vector<size_t>& nodes);
   Result<> restart_exited_nodes();
   // Starts the stopped node at once or a few rounds later.
   void keep_node_down(size_t node);
@@ -39,8 +44,12 @@ class FaultInjector {
   size_t get_fault_count() const { return fault_count_; }
 
  private:
-  void inject_fault(FaultKind kind, size_t node);
+  using Link = std::pair<SimulatedMachine*, SimulatedMachine*>;
+
+  Result<> exhaust_disk();
+  void overload_writes(size_t node);
   void inject_network_fault(FaultKind kind, size_t node);
+  void block_links(const std::vector<Link>& links);
   void pause_node(SimulatedMachine& machine);
   void rotate_partitions();
   void load_hot_partition();
@@ -50,17 +59,19 @@ class FaultInjector {
   TestCluster& cluster_;
   Workload& workload_;
   ColdKeyWorkload& cold_keys_;
+  InsertWorkload& inserts_;
   const Settings& settings_;
   Simulation& simulation_;
   Random& random_;
   int round_ = 0;
   size_t fault_count_ = 0;
-  int suspension_count_ = 0;
+  std::map<FaultKind, int> counts_by_kind_;
   std::multimap<int, std::function<void()>> recoveries_;  // By round.
   std::set<size_t> nodes_with_disk_errors_;
   std::map<std::string, Duration> pause_times_;  // By machine name.
   TopologyOperator topology_operator_{cluster_, settings_};
   DiskLossInjector disk_losses_{*this, cluster_, workload_, settings_};
+  TableChanger table_changer_;
 };
 
 }  // namespace widecore::simulation

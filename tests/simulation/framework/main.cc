@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -34,6 +35,7 @@ struct Totals {
   std::atomic<uint64_t> checked_read_count;
   std::atomic<uint64_t> failed_request_count;
   std::array<std::atomic<uint64_t>, kCoverageProbes.size()> coverage_counts;
+  std::array<std::atomic<uint64_t>, kClientEventDescriptions.size()> client_event_counts;
 };
 
 int run_seed(uint64_t seed, const RunOptions& options, Totals& totals) {
@@ -49,6 +51,9 @@ int run_seed(uint64_t seed, const RunOptions& options, Totals& totals) {
   totals.failed_request_count += outcome.statistics.failed_request_count;
   for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
     totals.coverage_counts[index] += outcome.coverage_counts[index];
+  }
+  for (size_t index = 0; index < kClientEventDescriptions.size(); ++index) {
+    totals.client_event_counts[index] += outcome.client_events.counts[index];
   }
   if (outcome.verdict) return 0;
   fmt::print("seed {} failed: {}\n  {}\n", seed, outcome.verdict.error().message, outcome.settings);
@@ -96,12 +101,18 @@ int run_seeds(const RunOptions& options) {
       totals.fault_count.load(), totals.acknowledged_write_count.load(),
       totals.checked_read_count.load(), totals.failed_request_count.load());
   bool lacks_coverage = false;
-  for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
-    const uint64_t count = totals.coverage_counts[index];
-    fmt::print("{} {}{}", count, kCoverageProbes[index].description,
-               index + 1 < kCoverageProbes.size() ? ", " : "\n");
+  std::vector<std::string> coverage;
+  const auto add_count = [&](uint64_t count, std::string_view description) {
+    coverage.push_back(fmt::format("{} {}", count, description));
     lacks_coverage |= options.requires_coverage && count == 0;
+  };
+  for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
+    add_count(totals.coverage_counts[index], kCoverageProbes[index].description);
   }
+  for (size_t index = 0; index < kClientEventDescriptions.size(); ++index) {
+    add_count(totals.client_event_counts[index], kClientEventDescriptions[index]);
+  }
+  fmt::print("{}\n", fmt::join(coverage, ", "));
   return failure_count == 0 && !lacks_coverage ? 0 : 1;
 }
 

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr int kColdKeysPerRound = 3;
+constexpr int kBatchesPerRound = 2;
 constexpr size_t kMaxSnapshotCount = 2;
 constexpr double kSnapshotProbability = 0.01;
 
@@ -34,12 +35,14 @@ class Scenario {
             simulation_.get_elapsed_time(),
             faults_.get_fault_count(),
             workload_.get_statistics(),
-            coverage_counts_};
+            coverage_counts_,
+            client_events_};
   }
 
  private:
   const Result<>& get_verdict() const {
-    return workload_.get_verdict() ? cold_keys_.get_verdict() : workload_.get_verdict();
+    if (!workload_.get_verdict()) return workload_.get_verdict();
+    return inserts_.get_verdict() ? cold_keys_.get_verdict() : inserts_.get_verdict();
   }
 
   Result<> run_until_violation() {
@@ -51,7 +54,7 @@ class Scenario {
     RETURN_IF_ERROR(
         retry_until_success("end of all rebuilds", [this] { return check_rebuilds(); }));
     RETURN_IF_ERROR(check_cold_keys());
-    if (settings_.batch_fraction > 0) RETURN_IF_ERROR(check_batches());
+    if (settings_.has_inserts()) RETURN_IF_ERROR(check_inserts());
     read_coverage_probes();
     return check_snapshots();
   }
@@ -85,6 +88,11 @@ class Scenario {
         cluster_.get_client_machine(), [this] { return workload_.set_up(cluster_.list_hosts()); }));
     RETURN_IF_ERROR(
         retry_client_task("cold keys at ALL", [this] { return cold_keys_.write_initial_keys(); }));
+    if (settings_.has_inserts()) {
+      RETURN_IF_ERROR(retry_client_task("table for inserts",
+                                        [this] { return inserts_.create_stable_table(); }));
+      RETURN_IF_ERROR(retry_until_success("schema agreement", [this] { return check_schema(); }));
+    }
     cold_keys_.start_monitoring();
     inspector_.emplace(cluster_, settings_);
     // The inspector knows one placement.
@@ -113,6 +121,8 @@ class Scenario {
       const Burst burst{.window = draw_duration(random, 200us, 20ms),
                         .is_read_repeated = settings_.coalesces_reads};
       simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(burst); });
+      if (settings_.has_logged_batches)
+        inserts_.start_logged_batches(kBatchesPerRound, burst.window);
       simulation_.run_for(Duration(random.draw_below(burst.window.count())));
       RETURN_IF_ERROR(faults_.advance_round());
       cold_keys_.start_writes(kColdKeysPerRound);
@@ -130,8 +140,9 @@ class Scenario {
       if (settings_.has_topology_changes()) RETURN_IF_ERROR(faults_.finish_topology_changes());
       return check_nodes_serve();
     }));
-    if (simulation_.run_until([this] { return workload_.get_pending_count() == 0; },
-                              kRecoveryTimeout)) {
+    if (simulation_.run_until(
+            [this] { return workload_.get_pending_count() + inserts_.get_pending_count() == 0; },
+            kRecoveryTimeout)) {
       return {};
     }
     return make_error(ErrorCode::internal, "a request did not end");
@@ -234,10 +245,10 @@ class Scenario {
     });
   }
 
-  Result<> check_batches() {
-    return retry_until_success("atomic batches", [this] {
+  Result<> check_inserts() {
+    return retry_until_success("complete batches", [this] {
       return simulation_.run_task(cluster_.get_client_machine(),
-                                  [this] { return workload_.check_batches(); });
+                                  [this] { return inserts_.check_all_tables(); });
     });
   }
 
@@ -274,7 +285,9 @@ class Scenario {
   // Abandoned with the client process, because its sessions are never closed.
   Workload& workload_ = *new Workload(settings_, history_);
   ColdKeyWorkload cold_keys_{cluster_, settings_};
-  FaultInjector faults_{cluster_, workload_, cold_keys_, settings_};
+  ClientEventCounts client_events_;
+  InsertWorkload inserts_{cluster_, settings_, client_events_};
+  FaultInjector faults_{cluster_, workload_, cold_keys_, inserts_, settings_, client_events_};
   std::optional<ReplicaInspector> inspector_;
   std::vector<ClusterSnapshot> snapshots_;
   decltype(ScenarioOutcome::coverage_counts) coverage_counts_{};

@@ -17,6 +17,7 @@ struct ScenarioOutcome {
   WorkloadStatistics statistics;
   // By index of kCoverageProbes, of the processes that run at the end.
   std::array<uint64_t, kCoverageProbes.size()> coverage_counts{};
+  ClientEventCounts client_events;
 };
 
 // Runs one seed: forms a cluster, runs a checked workload under faults, ends the faults, and checks

@@ -18,6 +18,15 @@ bool can_delay_requests_past_purge(const Settings& settings) {
   });
 }
 
+// The share of seeds that have `kind`. It is lower for the kinds that make a seed slow.
+double get_fault_probability(FaultKind kind) {
+  using enum FaultKind;
+  if (kind == write_overload || kind == batch_outage) return 0.1;
+  const bool is_slow = is_disk_loss(kind) || kind == replica_divergence || kind == table_change ||
+                       kind == disk_exhaustion;
+  return is_slow ? 0.2 : 0.4;
+}
+
 }  // namespace
 
 std::string_view get_fault_name(FaultKind kind) {
@@ -41,8 +50,12 @@ std::string_view get_fault_name(FaultKind kind) {
       "compaction",
       "cache_eviction",
       "schema_change",
+      "table_change",
       "hot_partition",
+      "write_overload",
+      "batch_outage",
       "disk_full",
+      "disk_exhaustion",
       "io_error",
       "topology_change",
       "suspension",
@@ -103,7 +116,7 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   settings.ttl_fraction = draw_element(random, {0.0, 0.1, 0.4});
 
   settings.grouped_fraction = draw_element(random, {0.1, 0.25, 0.8});
-  settings.batch_fraction = draw_element(random, {0.0, 0.0, 0.0, 0.2});
+  settings.has_logged_batches = random.draw_bool(0.25);
 
   settings.max_burst_size = draw_element(random, {12, 24, 60});
   settings.round_count = random.draw_between(360, 1000) / std::max(20, settings.max_burst_size);
@@ -112,8 +125,7 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
     // Topology changes exclude some checks, so `suspension` adds them to no further seed.
     if (kind == FaultKind::suspension && !settings.has_topology_changes() && !faults.is_exact)
       continue;
-    const bool is_slow = is_disk_loss(kind) || kind == FaultKind::replica_divergence;
-    if ((random.draw_bool(is_slow ? 0.2 : 0.4) || faults.is_exact) &&
+    if ((random.draw_bool(get_fault_probability(kind)) || faults.is_exact) &&
         std::ranges::count(faults.kinds, kind) > 0) {
       settings.fault_kinds.push_back(kind);
     }
@@ -134,7 +146,7 @@ std::string format_settings(const Settings& settings) {
       "faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
-      settings.batch_fraction > 0, faults);
+      settings.has_logged_batches, faults);
 }
 
 }  // namespace widecore::simulation

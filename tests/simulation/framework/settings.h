@@ -29,8 +29,12 @@ enum class FaultKind : uint8_t {
   compaction,
   cache_eviction,
   schema_change,
+  table_change,  // See TableChanger.
   hot_partition,
+  write_overload,
+  batch_outage,  // See stop_nodes_during_batches().
   disk_full,
+  disk_exhaustion,  // No free byte, even after files are deleted.
   io_error,
   topology_change,
   suspension,  // See suspend_node().
@@ -71,7 +75,7 @@ struct Settings {
   double delete_fraction = 0;
   double ttl_fraction = 0;
   double grouped_fraction = 0;
-  double batch_fraction = 0;
+  bool has_logged_batches = false;
 
   int round_count = 0;
   int max_burst_size = 0;
@@ -82,6 +86,12 @@ struct Settings {
   bool has_disk_loss_faults() const;
   bool has_topology_changes() const {
     return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension);
+  }
+  // Whether InsertWorkload runs.
+  bool has_inserts() const {
+    return has_logged_batches || has_fault(FaultKind::table_change) ||
+           has_fault(FaultKind::write_overload) || has_fault(FaultKind::batch_outage) ||
+           has_fault(FaultKind::disk_exhaustion);
   }
   // Of one message and one disk access.
   Duration get_operation_latency() const { return network.max_latency + max_disk_latency; }

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "runtime/unix_time.h"
 #include "simulation/framework/cold_key_workload.h"
+#include "simulation/framework/reply_checks.h"
 
 namespace widecore::simulation {
 namespace {
@@ -12,13 +13,6 @@ namespace {
 // Timestamps are in the past by up to this much, so their order differs from the order of arrival.
 constexpr int64_t kMaxTimestampLagUs = 3000;
 constexpr size_t kMaxPageCount = 1000;
-
-bool is_expected_error(ErrorCode code) {
-  using enum ErrorCode;
-  constexpr std::array kCodes = {timeout,   unavailable,     connection_failed, overloaded,
-                                 not_ready, replica_failure, rate_limited,      unprepared};
-  return std::ranges::count(kCodes, code) > 0;
-}
 
 }  // namespace
 
@@ -36,10 +30,6 @@ Task<Result<>> Workload::set_up(std::vector<std::string> hosts) {
   }
   CO_RETURN_IF_ERROR(
       co_await clients_.back().session->execute_query(ColdKeyWorkload::get_schema_statement()));
-  if (settings_.batch_fraction > 0) {
-    CO_RETURN_IF_ERROR(
-        co_await clients_.back().session->execute_query(BatchWorkload::get_schema_statement()));
-  }
   co_return {};
 }
 
@@ -62,9 +52,7 @@ Task<> Workload::run_operation(Burst burst, int partition) {
     return clients_[random.draw_below(clients_.size())];
   };
   if (random.draw_bool(burst.write_fraction)) {
-    Client& client = draw_client();
-    if (random.draw_bool(settings_.batch_fraction)) co_return co_await run_batch(client);
-    co_await run_write(client, partition, draw_consistency());
+    co_await run_write(draw_client(), partition, draw_consistency());
     // A read that starts at the acknowledgement is the most likely one to miss the write.
     if (burst.write_fraction == 1 || random.draw_bool(0.7)) co_return;
   }
@@ -73,12 +61,6 @@ Task<> Workload::run_operation(Burst burst, int partition) {
                            ? make_partition_read(settings_, partition)
                            : draw_read_statement(random, settings_, partition);
   co_await run_read(client, std::move(read), draw_consistency());
-}
-
-Task<> Workload::run_batch(Client& client) {
-  const Result<> result =
-      co_await batches_.run_batch(*client.session, make_request_options(draw_consistency()));
-  if (!result) record_failure({.description = "logged batch"}, result.error());
 }
 
 Task<bool> Workload::access_all_partitions(ConsistencyLevel consistency) {
@@ -134,9 +116,7 @@ Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel c
   log_debug("write {} ends: {}", id, result ? "acknowledged" : result.error().message);
   if (!result) {
     record_failure(statement, result.error());
-    if (result.error().code == ErrorCode::unavailable) {
-      record_verdict(statement, history_.reject_write(id));
-    }
+    if (is_rejection(result.error().code)) record_verdict(statement, history_.reject_write(id));
     co_return false;
   }
   history_.acknowledge_write(id, get_monotonic_time());
@@ -195,6 +175,7 @@ Task<Result<client::ResultSet>> Workload::execute_statement(Client& client,
 }
 
 Result<> Workload::append_page(const client::ResultSet& page, RowsByPartition& partitions) const {
+  RETURN_IF_ERROR(check_page_size(page));
   const auto decode_cell = [&](client::Value value) -> Result<std::optional<WriteId>> {
     if (value.is_null()) return std::nullopt;
     return decode_value(settings_, value.get_bytes());
@@ -236,9 +217,7 @@ Result<> Workload::check_rows(const ReadStatement& statement, Read read,
 
 void Workload::record_failure(const Statement& statement, const Error& error) {
   ++statistics_.failed_request_count;
-  if (is_expected_error(error.code)) return;
-  record_verdict(statement, make_error(ErrorCode::internal, "unexpected error with code {}: {}",
-                                       std::to_underlying(error.code), error.message));
+  record_verdict(statement, check_error_code(error));
 }
 
 void Workload::record_verdict(const Statement& statement, const Result<>& verdict) {

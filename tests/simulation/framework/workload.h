@@ -6,7 +6,6 @@
 #include <set>
 
 #include "client/session.h"
-#include "simulation/framework/batch_workload.h"
 #include "simulation/framework/statements.h"
 
 namespace widecore::simulation {
@@ -38,7 +37,6 @@ class Workload {
   void start_burst(const Burst& burst);
   // Creates another table, or drops one of those. Returns whether that was acknowledged.
   Task<bool> change_schema();
-  Task<Result<>> check_batches() { return batches_.check_table(*clients_.back().session); }
   // Succeeds if every session completes a write and a read of every partition at `consistency`.
   Task<bool> access_all_partitions(ConsistencyLevel consistency);
 
@@ -59,7 +57,6 @@ class Workload {
   using RowsByPartition = std::vector<std::pair<int, std::vector<ResultRow>>>;
 
   Task<> run_operation(Burst burst, int partition);
-  Task<> run_batch(Client& client);
   Task<bool> run_write(Client& client, int partition, ConsistencyLevel consistency);
   Task<bool> run_read(Client& client, ReadStatement read, ConsistencyLevel consistency);
   Task<Result<client::ResultSet>> execute_statement(Client& client, const Statement& statement,
@@ -76,7 +73,6 @@ class Workload {
   const Settings& settings_;
   History& history_;
   std::vector<Client> clients_;
-  BatchWorkload batches_;
   std::set<int64_t> used_timestamps_;
   std::map<std::string, bool> expected_tables_;
   int created_table_count_ = 0;
