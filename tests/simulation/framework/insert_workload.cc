@@ -104,7 +104,8 @@ InsertWorkload::InsertWorkload(TestCluster& cluster, const Settings& settings,
 
 Task<bool> InsertWorkload::create_stable_table() {
   InsertTable& table = tables_[kStableTable];
-  const DirectReply reply = co_await execute_schema_statement(0, table.format_creation());
+  const DirectReply reply = co_await execute_schema_statement(
+      0, table.format_creation() + (settings_.has_fault(FaultKind::batch_outage) ? "" : "864000"));
   table.is_defined = reply.message || reply.message.error().code == ErrorCode::already_exists;
   co_return table.is_defined;
 }
@@ -224,7 +225,8 @@ InsertWorkload::WriteRequest InsertWorkload::draw_write(size_t table, WriteKind 
   WriteRequest request{
       .kind = kind, .rows = {draw_row(table)}, .is_prepared = random.draw_bool(0.5)};
   if (kind == WriteKind::statement) return request;
-  const bool has_one_partition = random.draw_bool(0.15);
+  const bool has_one_partition =
+      settings_.has_fault(FaultKind::batch_outage) && random.draw_bool(0.15);
   for (int64_t count = random.draw_between(1, 3); count > 0; --count) {
     const size_t other = table == kStableTable ? table : random.draw_below(tables_.size());
     request.rows.push_back(has_one_partition
@@ -355,7 +357,8 @@ void InsertWorkload::record_write_reply(size_t write, const WriteRequest& reques
   if (reply.write_type == "BATCH") {
     outcome = Outcome::committed;
     events_.count_event(ClientEvent::batch_timeout);
-  } else if (is_rejection(error.code)) {
+  } else if (is_rejection(error.code) && (error.code != ErrorCode::overloaded ||
+                                          settings_.has_fault(FaultKind::write_overload))) {
     outcome = Outcome::rejected;
     events_.count_rejection(error.code);
     if (request.kind == WriteKind::logged_batch) last_batch_rejection_time_ = reply.end_time;

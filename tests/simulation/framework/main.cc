@@ -110,7 +110,8 @@ int run_seeds(const RunOptions& options) {
     add_count(totals.coverage_counts[index], kCoverageProbes[index].description);
   }
   for (size_t index = 0; index < kClientEventDescriptions.size(); ++index) {
-    add_count(totals.client_event_counts[index], kClientEventDescriptions[index]);
+    coverage.push_back(fmt::format("{} {}", totals.client_event_counts[index].load(),
+                                   kClientEventDescriptions[index]));
   }
   fmt::print("{}\n", fmt::join(coverage, ", "));
   return failure_count == 0 && !lacks_coverage ? 0 : 1;

@@ -87,6 +87,11 @@ struct Settings {
   bool has_topology_changes() const {
     return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension);
   }
+  // The server does not keep all promises that these kinds check, so they need --only.
+  bool has_strict_checks() const {
+    return has_fault(FaultKind::table_change) || has_fault(FaultKind::write_overload) ||
+           has_fault(FaultKind::batch_outage) || has_fault(FaultKind::disk_exhaustion);
+  }
   // Whether InsertWorkload runs.
   bool has_inserts() const {
     return has_logged_batches || has_fault(FaultKind::table_change) ||
