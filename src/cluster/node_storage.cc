@@ -4,6 +4,7 @@
 #include "runtime/clock.h"
 #include "runtime/preemptible_serialization.h"
 #include "runtime/record_file.h"
+#include "runtime/reserved_file.h"
 
 namespace widecore::cluster {
 namespace {
@@ -23,6 +24,11 @@ Task<Result<std::optional<T>>> read_value(std::string path) {
   if (value.error().code != ErrorCode::corruption) co_return std::unexpected(value.error());
   log_warning("replacing a damaged file: {}", value.error().message);
   co_return std::optional<T>();
+}
+
+Task<Result<>> save_value(std::string path, ByteBuffer serialized_value) {
+  const ByteBuffer contents = seal_serialized_value(kFormat, std::exchange(serialized_value, {}));
+  co_return co_await replace_reserved_file(std::move(path), contents);
 }
 
 }  // namespace
@@ -51,6 +57,9 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
     stored.identity = {stored.metadata->topology->cluster_id};
     CO_RETURN_IF_ERROR(co_await save_identity(stored.identity));
   }
+  for (const std::string_view file_name : {kRaftFile, kMetadataFile, kRemovalsFile}) {
+    co_await allocate_file_reserve(get_path(file_name));
+  }
   co_return stored;
 }
 
@@ -59,17 +68,16 @@ Task<Result<>> NodeStorage::save_identity(const NodeIdentity& identity) {
 }
 
 Task<Result<>> NodeStorage::save_raft_record(const RaftRecord& record) {
-  return save_record_file(kFormat, get_path(kRaftFile), record);
+  return save_value(get_path(kRaftFile), serialize(record));
 }
 
 Task<Result<>> NodeStorage::save_metadata(const MetadataState& state) {
   ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state);
-  co_return co_await save_serialized_record(kFormat, get_path(kMetadataFile),
-                                            std::move(serialized));
+  co_return co_await save_value(get_path(kMetadataFile), std::move(serialized));
 }
 
 Task<Result<>> NodeStorage::save_removals(const PendingRemovals& removals) {
-  return save_record_file(kFormat, get_path(kRemovalsFile), removals);
+  return save_value(get_path(kRemovalsFile), serialize(removals));
 }
 
 std::string NodeStorage::get_path(std::string_view file_name) const {

@@ -231,18 +231,21 @@ Task<Result<ByteBuffer>> read_whole_file(std::string path) {
 }
 
 Task<Result<>> replace_file(std::string path, Bytes contents) {
-  const std::string temporary_path = path + ".tmp";
-  CO_ASSIGN_OR_RETURN(File file, co_await open_file(temporary_path, OpenMode::create));
+  CO_ASSIGN_OR_RETURN(File file, co_await open_file(path + ".tmp", OpenMode::create));
+  co_return co_await replace_file_through(std::move(file), std::move(path), contents);
+}
+
+Task<Result<>> replace_file_through(File temporary_file, std::string path, Bytes contents) {
   for (size_t offset = 0; offset < contents.size(); offset += kCopyChunkBytes) {
     const Bytes part = contents.substr(offset, kCopyChunkBytes);
     AlignedBuffer chunk(align_up(part.size(), kDiskAlignment));
     std::memcpy(chunk.data(), part.data(), part.size());
     std::memset(chunk.data() + part.size(), 0, chunk.size() - part.size());
-    CO_RETURN_IF_ERROR(co_await file.write_at(offset, chunk.view()));
+    CO_RETURN_IF_ERROR(co_await temporary_file.write_at(offset, chunk.view()));
   }
-  CO_RETURN_IF_ERROR(co_await file.truncate_to(contents.size()));
-  CO_RETURN_IF_ERROR(co_await file.sync_data());
-  CO_RETURN_IF_ERROR(co_await rename_file(temporary_path, path));
+  CO_RETURN_IF_ERROR(co_await temporary_file.truncate_to(contents.size()));
+  CO_RETURN_IF_ERROR(co_await temporary_file.sync_data());
+  CO_RETURN_IF_ERROR(co_await rename_file(temporary_file.get_path(), path));
   co_return co_await sync_directory(get_parent_directory(path));
 }
 

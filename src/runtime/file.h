@@ -109,6 +109,8 @@ Task<Result<ByteBuffer>> read_whole_file(std::string path);
 // Durably replaces the contents of `path`, through `path` + ".tmp". After a crash the file holds
 // either the old or the new contents. Calls for one path must not overlap.
 Task<Result<>> replace_file(std::string path, Bytes contents);
+// The same, but it overwrites and renames `temporary_file`, whose allocated space it reuses.
+Task<Result<>> replace_file_through(File temporary_file, std::string path, Bytes contents);
 
 // Returns `path` without its last component.
 std::string get_parent_directory(std::string_view path);

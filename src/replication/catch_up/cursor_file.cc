@@ -2,6 +2,7 @@
 
 #include "runtime/file.h"
 #include "runtime/record_file.h"
+#include "runtime/reserved_file.h"
 
 namespace widecore::replication {
 namespace {
@@ -21,7 +22,8 @@ Task<Result<CursorState>> load_cursor_state(std::string path) {
 }
 
 Task<Result<>> save_cursor_state(std::string path, const CursorState& state) {
-  return save_record_file(kFormat, std::move(path), state);
+  const ByteBuffer contents = seal_record(kFormat, state);
+  co_return co_await replace_reserved_file(std::move(path), contents);
 }
 
 }  // namespace widecore::replication

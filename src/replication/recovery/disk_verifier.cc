@@ -137,7 +137,10 @@ std::set<NodeId> DiskVerifier::list_pending_witnesses() const {
   return witnesses;
 }
 
+// A witness that reports a failure of its own disk has checked the local one, and counts as down.
+// Only older versions report disk_full.
 bool DiskVerifier::is_reachable(NodeId peer, const Error& error) const {
+  if (error.code == ErrorCode::disk_full || error.code == ErrorCode::replica_failure) return false;
   return context_.get_cluster().is_node_up(peer) ||
          (error.code == ErrorCode::not_ready &&
           get_monotonic_time() - start_time_ < kPeerStartTimeout);
@@ -184,7 +187,14 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
   if (!is_behind) co_return Result<>();
   log_warning("this disk is older than the purge horizon of {}, and will be rebuilt",
               context_.format_node(peer));
-  co_return co_await context_.commit_losses();
+  co_return co_await commit_losses();
+}
+
+// A failure of the local disk must not look like that of a witness.
+Task<Result<>> DiskVerifier::commit_losses() {
+  Result<> committed = co_await context_.commit_losses();
+  if (!committed) committed.error().code = ErrorCode::not_ready;
+  co_return committed;
 }
 
 // The witness forgets its evidence once it has the response, so the loss is saved first.
@@ -203,7 +213,7 @@ Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source
   if (witnessed && context_.has_total_loss()) context_.state.cover_earlier_boots(*witnessed);
   if (!witnessed || witnessed->boot_id != context_.state.boots.back().boot_id) {
     context_.state.is_last_boot_witnessed = true;
-    CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+    CO_RETURN_IF_ERROR(co_await commit_losses());
   }
   co_return co_await context_.capture_position();
 }

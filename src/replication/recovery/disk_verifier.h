@@ -30,6 +30,7 @@ class DiskVerifier {
   bool is_reachable(NodeId peer, const Error& error) const;
   TableSpans compute_unverified_spans() const;
   Task<Result<>> compare_purge_state(NodeId peer, const PurgeState& peer_state);
+  Task<Result<>> commit_losses();
   Task<Result<DiskPosition>> handle_observation(rpc::Endpoint source, ObservationRequest request);
 
   RecoveryContext& context_;

@@ -2,7 +2,7 @@
 
 #include "base/logging.h"
 #include "replication/catch_up/catch_up_service.h"
-#include "runtime/file.h"
+#include "runtime/reserved_file.h"
 
 namespace widecore::replication {
 
@@ -49,7 +49,7 @@ Task<Result<>> RecoveryContext::save_state() {
   ByteBuffer contents = seal_recovery_state(state);
   if (contents.view() == saved_contents_.view()) co_return Result<>();
   saved_contents_.clear();
-  CO_RETURN_IF_ERROR(co_await replace_file(state_path_, contents));
+  CO_RETURN_IF_ERROR(co_await replace_reserved_file(state_path_, contents));
   saved_contents_ = std::move(contents);
   saved_gain_count_ = gain_count;
   co_return Result<>();

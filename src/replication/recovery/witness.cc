@@ -12,6 +12,11 @@ constexpr size_t kIdleObservationsPerPeriod = 4;
 constexpr Duration kObservationTimeout = 2s;
 // Responses that arrive within this time of each other share one write of the state.
 constexpr Duration kSaveDelay = 5ms;
+// A peer does not wait longer for the save of its observation.
+constexpr Duration kSaveTimeout = 200ms;
+// Peers do not wait for a witness whose log takes longer to sync. The failure detector needs as
+// long for a frozen process, and a FenceRequest times out soon after.
+constexpr Duration kLogStallTimeout = 2500ms;
 constexpr Duration kFinalObservationTimeout = 300ms;
 constexpr Duration kReplayWaitTimeout = 1s;
 // Longer than the delay after which the writes of a dead coordinator are replayed.
@@ -102,35 +107,56 @@ std::optional<DiskPosition> Witness::find_witnessed_position(NodeId peer) const 
   return positions.contains(peer) ? std::optional(positions.at(peer)) : std::nullopt;
 }
 
+// The peer first compares its disk with the position that was witnessed last.
+Task<Result<DiskPosition>> Witness::request_position(NodeId peer) {
+  return context_.call_node(peer,
+                            ObservationRequest{.epoch = context_.get_metadata()->get_epoch(),
+                                               .last_position = find_witnessed_position(peer)},
+                            kObservationTimeout);
+}
+
 // The peer had every write below `cursors` when it reported its position. So while its disk
 // includes that position, it needs no earlier write again.
 Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors) {
   PeerState& state = peers_[peer];
-  const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+  Semaphore::Permit permit = co_await state.observation_mutex.acquire();
   const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
-  CO_ASSIGN_OR_RETURN(
-      const DiskPosition position,
-      co_await context_.call_node(peer,
-                                  ObservationRequest{.epoch = context_.get_metadata()->get_epoch(),
-                                                     .last_position = last_position},
-                                  kObservationTimeout));
+  CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await request_position(peer));
   const bool has_restarted =
       last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
   if (has_restarted) {
     state.idle_progress.clear();
     state.rewound_positions.clear();
     state.has_requested_replay = false;
-    co_await rewind_cursors(peer);
+    co_await track_log_wait(rewind_cursors(peer));
     state.rewind_time = get_monotonic_time();
   }
   context_.state.witnessed_positions[peer] = position;
-  if (position != last_position) co_await sleep_for(kSaveDelay);
-  CO_RETURN_IF_ERROR(co_await context_.save_state());
-  if (cursors->capture_time <= state.rewind_time) co_return Result<>();
-  co_await context_.run_on_cores([&](const RecoveryCore& core) {
-    core.coordinator->get_catch_up().confirm_snapshot(peer, cursors->by_core[get_core_id()]);
-  });
+  state.unconfirmed_cursors = std::move(cursors);
+  if (!std::exchange(state.is_confirming, true)) state.confirmation.spawn(save_and_confirm(peer));
+  permit.release();
+  co_await state.confirmation.wait_until(get_monotonic_time() + kSaveTimeout);
   co_return Result<>();
+}
+
+// While the state cannot be saved, the cursors stay unconfirmed. After a restart, this node then
+// replays to the peer everything since the position that it saved last.
+Task<> Witness::save_and_confirm(NodeId peer) {
+  PeerState& state = peers_[peer];
+  while (state.unconfirmed_cursors) {
+    co_await sleep_for(kSaveDelay);
+    const std::shared_ptr<const Cursors> cursors = std::exchange(state.unconfirmed_cursors, {});
+    if (const Result<> saved = co_await context_.save_state(); !saved) {
+      log_debug("cannot save the position of node {}: {}", peer, saved.error().message);
+      continue;
+    }
+    const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+    if (cursors->capture_time <= state.rewind_time) continue;
+    co_await context_.run_on_cores([&](const RecoveryCore& core) {
+      core.coordinator->get_catch_up().confirm_snapshot(peer, cursors->by_core[get_core_id()]);
+    });
+  }
+  state.is_confirming = false;
 }
 
 Task<std::shared_ptr<const Witness::Cursors>> Witness::capture_cursors() {
@@ -152,11 +178,35 @@ Task<> Witness::rewind_cursors(NodeId peer) {
       });
 }
 
+Task<> Witness::track_log_wait(Task<> wait) {
+  const auto entry = log_wait_start_times_.insert(get_monotonic_time());
+  co_await wait;
+  log_wait_start_times_.erase(entry);
+}
+
+Result<> Witness::check_log_progress() const {
+  if (log_wait_start_times_.empty() ||
+      get_monotonic_time() - *log_wait_start_times_.begin() < kLogStallTimeout) {
+    return {};
+  }
+  return make_error(ErrorCode::replica_failure, "the commit log has not synced its writes for {} s",
+                    to_seconds(kLogStallTimeout));
+}
+
+Task<> Witness::fence_peer(NodeId peer) {
+  co_await context_.run_on_cores(
+      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(peer); });
+}
+
 Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  if (const Result<> progress = check_log_progress(); !progress) {
+    // The sender will not wait for this witness, but must still learn of a rollback.
+    CO_RETURN_IF_ERROR(co_await request_position(request.node));
+    co_return std::unexpected(progress.error());
+  }
   CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
-  co_await context_.run_on_cores(
-      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(request.node); });
+  co_await track_log_wait(fence_peer(request.node));
   FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
                          context_.state.losses};
   // A disk that is not verified yet may turn out to be old.
@@ -168,11 +218,12 @@ Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
 // rewind at the restart, so the first request rewinds again.
 Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  CO_RETURN_IF_ERROR(check_log_progress());
   const MonotonicTime deadline = get_monotonic_time() + kReplayWaitTimeout;
   PeerState& state = peers_[request.node];
   if (!state.has_requested_replay) {
     const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
-    co_await rewind_cursors(request.node);
+    co_await track_log_wait(rewind_cursors(request.node));
     state.has_requested_replay = true;
   }
   const auto is_replayed = [&](const CatchUpService& catch_up) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/recovery/recovery_context.h"
@@ -31,6 +32,10 @@ class Witness {
     // The local positions and the peer's cursors at the last observation, if that found no change.
     LogPositions idle_progress;
     Semaphore observation_mutex{1};
+    // From before the last observation, until that is saved.
+    std::shared_ptr<const Cursors> unconfirmed_cursors;
+    bool is_confirming = false;
+    WaitGroup confirmation;
     // Cursors from before this time describe an earlier process of the peer.
     MonotonicTime rewind_time = MonotonicTime::min();
     // The local positions at the last rewind for the peer's present boot. Empty if there was none.
@@ -43,11 +48,19 @@ class Witness {
   Task<> observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors,
                                LogPositions progress);
   std::optional<DiskPosition> find_witnessed_position(NodeId peer) const;
-  // `cursors` are from before the call.
+  Task<Result<DiskPosition>> request_position(NodeId peer);
+  // `cursors` are from before the call. The observation is saved in the background if that is slow.
   Task<Result<>> observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors);
+  Task<> save_and_confirm(NodeId peer);
   Task<std::shared_ptr<const Cursors>> capture_cursors();
   // Covers the records after PeerState::rewound_positions. The caller holds `observation_mutex`.
   Task<> rewind_cursors(NodeId peer);
+
+  Task<> fence_peer(NodeId peer);
+  // Runs `wait`, which completes after a sync of the commit logs.
+  Task<> track_log_wait(Task<> wait);
+  // Errors: replica_failure: a wait of track_log_wait() has lasted for too long.
+  Result<> check_log_progress() const;
 
   Task<Result<FenceResponse>> handle_fence(FenceRequest request);
   Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
@@ -59,6 +72,7 @@ class Witness {
 
   RecoveryContext& context_;
   std::map<NodeId, PeerState> peers_;
+  std::multiset<MonotonicTime> log_wait_start_times_;
   WaitGroup final_observations_;
 };
 

@@ -1,0 +1,45 @@
+#include "runtime/reserved_file.h"
+
+#include <algorithm>
+
+#include "runtime/file.h"
+
+namespace widecore {
+namespace {
+
+constexpr uint64_t kMinReserveBytes = 32_KiB;
+
+std::string get_reserve_path(const std::string& path) { return path + ".reserve"; }
+
+// The reserve has twice `file_size`, so that the file can grow while the disk is full.
+Task<> allocate_reserve(std::string reserve_path, uint64_t file_size) {
+  Result<File> reserve = co_await open_file(reserve_path, OpenMode::read_write);
+  if (!reserve) reserve = co_await open_file(reserve_path, OpenMode::create);
+  if (!reserve) co_return;
+  uint64_t size = align_up(std::max(2 * file_size, kMinReserveBytes), kDiskAlignment);
+  // A reserve that has this size may still be sparse, if it was copied.
+  while (!co_await reserve->allocate_space(size)) {
+    size = align_down(size - size / 8 - 1, kDiskAlignment);
+  }
+}
+
+}  // namespace
+
+Task<Result<>> replace_reserved_file(std::string path, Bytes contents) {
+  const std::string reserve_path = get_reserve_path(path);
+  Result<> replaced = co_await replace_file(path, contents);
+  if (!replaced && replaced.error().code == ErrorCode::disk_full) {
+    if (Result<File> reserve = co_await open_file(reserve_path, OpenMode::read_write)) {
+      replaced = co_await replace_file_through(std::move(*reserve), path, contents);
+    }
+  }
+  co_await allocate_reserve(reserve_path, contents.size());
+  co_return replaced;
+}
+
+Task<> allocate_file_reserve(std::string path) {
+  const Result<File> file = co_await open_file(path, OpenMode::read_only);
+  co_await allocate_reserve(get_reserve_path(path), file ? file->get_size() : 0);
+}
+
+}  // namespace widecore

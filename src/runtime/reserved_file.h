@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+// Small files that must stay replaceable on a full disk. Each has a preallocated reserve at its
+// path
+// + ".reserve". Calls for one path must not overlap.
+namespace widecore {
+
+// As replace_file(). If the disk is full, the reserve becomes the new file, and the space of the
+// old one becomes the next reserve, unless another writer takes it first.
+Task<Result<>> replace_reserved_file(std::string path, Bytes contents);
+
+// Allocates the reserve of `path`, which need not exist, as far as there is space.
+Task<> allocate_file_reserve(std::string path);
+
+}  // namespace widecore

@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+
+#include "replication/recovery/recovery_service.h"
+#include "runtime/unix_time.h"
+#include "unit/repair/repair_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+using server::CoreServices;
+
+// Node 0 founded the cluster, so it leads the metadata log when its disk fails.
+class FailedDiskTest : public RepairFixture {
+ protected:
+  void SetUp() override {
+    start_cluster({2, 1, 1});
+    ASSERT_EQ(get_leader(), get_node_id(0));
+    ASSERT_OK(write_key(1, "early", ConsistencyLevel::all));
+  }
+
+  DiskOptions& get_disk_options(size_t index = 0) {
+    return machines_[index]->get_disk().get_options();
+  }
+  void fill_disk(size_t index = 0) {
+    get_disk_options(index).capacity_bytes = machines_[index]->get_disk().get_used_bytes();
+    simulation_.run_for(2s);
+  }
+  // Not even the reserves of the state files can be renewed.
+  void overfill_disk() {
+    get_disk_options().capacity_bytes = 0;
+    simulation_.run_for(2s);
+  }
+  void stall_disk() { get_disk_options().min_latency = get_disk_options().max_latency = 1h; }
+
+  std::optional<NodeId> get_leader() {
+    return run_on_node(1, 0,
+                       [](CoreServices& node) { return node.cluster->get_consensus_status(); })
+        .leader;
+  }
+  Result<> change_schema(size_t index, const SchemaChange& change) {
+    return run_on_node(index, 0,
+                       [&](CoreServices& node) { return node.cluster->change_schema(change); });
+  }
+  Result<> write_key(size_t index, Bytes key,
+                     ConsistencyLevel consistency = ConsistencyLevel::quorum) {
+    return run_on_node(index, 0, [&](CoreServices& node) {
+      return node.coordinator->write(*node.cluster->get_metadata()->find_replica_map("ks"),
+                                     {{table_id_, compute_token(key), key}, row_},
+                                     {.consistency = consistency,
+                                      .deadline = get_monotonic_time() + 2s,
+                                      .creation_time = get_wall_seconds()});
+    });
+  }
+  bool is_recovering(size_t index) {
+    return run_on_node(index, 0, [](CoreServices& node) { return node.recovery->get_status(); })
+        .is_recovering();
+  }
+  void wait_for_recovery(size_t index) {
+    for (int second = 0; second < 20 && is_recovering(index); ++second) simulation_.run_for(1s);
+    ASSERT_FALSE(is_recovering(index)) << "node " << index;
+  }
+
+  void check_healthy_nodes_restart() {
+    for (const size_t index : {1, 2, 1, 2}) {
+      ASSERT_OK(write_key(index, "late"));
+      restart_node(index);
+      ASSERT_NO_FATAL_FAILURE(wait_for_recovery(index));
+    }
+    EXPECT_OK(change_schema(1, TruncateTable{{"ks", "rows"}}));
+    simulation_.run_for(1s);
+    EXPECT_NE(get_metadata(0)->get_schema().find_table("ks", "rows")->table_id, table_id_);
+  }
+
+  const std::string row_{storage::encode_changes({{.position = storage::make_row_position(0, 0),
+                                                   .liveness = {1},
+                                                   .value = std::string(100, 'v')}})
+                             .view()};
+};
+
+TEST_F(FailedDiskTest, FullNodeDoesNotStopTheRestartOfOthers) {
+  fill_disk();
+  check_healthy_nodes_restart();
+}
+
+TEST_F(FailedDiskTest, NodeThatCanSaveNothingDoesNotStopTheRestartOfOthers) {
+  overfill_disk();
+  check_healthy_nodes_restart();
+}
+
+TEST_F(FailedDiskTest, StalledDiskDoesNotStopTheRestartOfOthers) {
+  stall_disk();
+  check_healthy_nodes_restart();
+}
+
+TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
+  write_to_store(0, "only copy", row_);
+  machines_[1]->cut_power();
+  machines_[1]->get_disk().wipe_contents();
+  fill_disk();
+  restart_node(1);
+  wait_for_recovery(1);
+  EXPECT_EQ(read_from_store(1, "only copy"), row_);
+}
+
+TEST_F(FailedDiskTest, WitnessThatCannotSaveStillReplaysAfterItsOwnRestart) {
+  const auto snapshot = machines_[1]->get_disk().take_snapshot();
+  machines_[2]->cut_power();
+  ASSERT_OK(write_key(0, "key"));
+  get_disk_options().write_error_probability = 1;
+  simulation_.run_for(5s);
+  machines_[0]->cut_power();
+  machines_[1]->cut_power();
+  machines_[1]->get_disk().restore_snapshot(snapshot);
+  get_disk_options().write_error_probability = 0;
+  start_node(0);
+  start_node(1);
+  restart_node(2);
+  wait_for_recovery(1);
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+}
+
+TEST_F(FailedDiskTest, FullNodeThatMissedWritesRestartsAndVotesButServesOnlyOnceItHasSpace) {
+  fill_disk();
+  ASSERT_OK(write_key(1, "missed"));
+  restart_node(0);
+  EXPECT_TRUE(is_recovering(0));
+  restart_node(1);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(1));
+  machines_[2]->cut_power();
+  EXPECT_OK(change_schema(0, CreateKeyspace{"other", replication_}));
+  get_disk_options().capacity_bytes = 1_GiB;
+  wait_for_recovery(0);
+  EXPECT_EQ(read_from_store(0, "missed"), row_);
+}
+
+TEST_F(FailedDiskTest, FullNodeThatMissedNothingRestartsAndServesReads) {
+  simulation_.run_for(5s);
+  fill_disk();
+  for (int restart = 0; restart < 3; ++restart) {
+    restart_node(0);
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery(0));
+  }
+  EXPECT_EQ(read_from_store(0, "early"), row_);
+}
+
+TEST_F(FailedDiskTest, TableCanBeDroppedWhenAllDisksAreFull) {
+  for (const size_t index : {0, 1, 2}) fill_disk(index);
+  EXPECT_OK(change_schema(1, DropTable{{"ks", "rows"}}));
+}
+
+}  // namespace
+}  // namespace widecore::replication
