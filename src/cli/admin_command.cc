@@ -1,5 +1,4 @@
 #include "cli/commands.h"
-#include "runtime/socket.h"
 #include "server/admin/admin_client.h"
 #include "server/configuration.h"
 
@@ -27,19 +26,19 @@ Result<std::string> format_result(const AdminCommand& command, const Json& resul
   }
 }
 
-Task<Result<>> invoke_command(const AdminCommand& command, const AdminInvocation& invocation) {
-  CO_ASSIGN_OR_RETURN(const SocketAddress address,
-                      co_await resolve_address(invocation.host, server::Configuration().http_port));
-  CO_ASSIGN_OR_RETURN(const Json result,
-                      co_await server::call_admin_command(
-                          address, command.name, invocation.arguments, invocation.options));
+Result<> invoke_command(const AdminCommand& command, const AdminInvocation& invocation) {
+  ASSIGN_OR_RETURN(const HostAndPort destination,
+                   split_host_and_port(invocation.host, server::Configuration().http_port));
+  ASSIGN_OR_RETURN(const Json result,
+                   server::call_admin_command_blocking(destination, command.name,
+                                                       invocation.arguments, invocation.options));
   if (invocation.prints_json) {
     fmt::print("{}\n", server::format_json(result));
-    co_return Result<>();
+    return {};
   }
-  CO_ASSIGN_OR_RETURN(const std::string text, format_result(command, result));
+  ASSIGN_OR_RETURN(const std::string text, format_result(command, result));
   fmt::print("{}", text);
-  co_return Result<>();
+  return {};
 }
 
 void add_parameter(CLI::App& subcommand, const AdminParameter& parameter,
@@ -76,7 +75,8 @@ void add_admin_command(CLI::App& app, int& exit_code) {
       add_parameter(*subcommand, parameter, invocation->arguments);
     }
     subcommand->callback([&command, invocation, &exit_code] {
-      exit_code = run_command([&] { return invoke_command(command, *invocation); });
+      const Result<> result = invoke_command(command, *invocation);
+      exit_code = result ? EXIT_SUCCESS : report_error(result.error());
     });
   }
 }

@@ -8,15 +8,15 @@ namespace widecore::cli {
 namespace {
 
 struct ServerArguments {
-  std::string configuration_path;
+  std::optional<std::string> configuration_path;
   std::map<std::string, std::string> settings;
   bool prints_configuration = false;
 };
 
 Result<int> run_server(const ServerArguments& arguments) {
   server::Configuration configuration;
-  if (!arguments.configuration_path.empty()) {
-    ASSIGN_OR_RETURN(configuration, server::load_configuration_file(arguments.configuration_path));
+  if (arguments.configuration_path) {
+    ASSIGN_OR_RETURN(configuration, server::load_configuration_file(*arguments.configuration_path));
   }
   for (const auto& [name, text] : arguments.settings) {
     RETURN_IF_ERROR(server::apply_setting(configuration, name, text));
@@ -40,8 +40,9 @@ Result<int> run_server(const ServerArguments& arguments) {
 void add_server_command(CLI::App& app, int& exit_code) {
   auto arguments = std::make_shared<ServerArguments>();
   CLI::App* command = app.add_subcommand("server", "Run one node in the foreground");
-  command->add_option("--config", arguments->configuration_path,
-                      "A YAML file of settings. Flags take precedence over it.");
+  command->add_option_function<std::string>(
+      "--config", [arguments](const std::string& path) { arguments->configuration_path = path; },
+      "A YAML file of settings. Flags take precedence over it.");
   command->add_flag("--print-config", arguments->prints_configuration,
                     "Check the settings, print them as YAML and exit.");
   for (const server::Setting& setting : server::get_settings()) {

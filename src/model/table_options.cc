@@ -6,9 +6,12 @@
 namespace widecore {
 namespace {
 
+// It is stored and reported like the ignored options, but has an effect.
+constexpr std::string_view kAutoSnapshotOption = "allow_auto_snapshot";
+
 constexpr IgnoredOption kIgnoredOptions[] = {
     {"additional_write_policy", TypeKind::text},
-    {"allow_auto_snapshot", TypeKind::boolean},
+    {kAutoSnapshotOption, TypeKind::boolean},
     {"bloom_filter_fp_chance", TypeKind::float64},
     {"caching", TypeKind::map},
     {"compaction", TypeKind::map},
@@ -120,11 +123,12 @@ const IgnoredOption* find_ignored_option(std::string_view name) {
 }
 
 bool is_option_without_effect(std::string_view name) {
+  if (name == kAutoSnapshotOption) return false;
   return find_ignored_option(name) != nullptr || name == "id" || name == "extensions";
 }
 
 bool allows_auto_snapshot(const TableOptions& options) {
-  const auto option = options.ignored_options.find("allow_auto_snapshot");
+  const auto option = options.ignored_options.find(kAutoSnapshotOption);
   return option == options.ignored_options.end() || option->second != OptionValue("false");
 }
 

@@ -23,7 +23,20 @@ Result<> check_loaded(int status, std::string_view description, const std::strin
                     description, path, consume_openssl_error());
 }
 
-Result<TlsCredentials> load_credentials(const TlsFiles& files) {
+// A handshake takes missing intermediate certificates from the authorities. Doing so in advance
+// lets export_certificate_chain() return what the peers receive.
+void complete_certificate_chain(SSL_CTX* context) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
+  if (sk_X509_num(intermediates) > 0) return;
+  SSL_CTX_build_cert_chain(context,
+                           SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR | SSL_BUILD_CHAIN_FLAG_NO_ROOT);
+  ERR_clear_error();
+}
+
+}  // namespace
+
+Result<TlsCredentials> load_tls_credentials_blocking(const TlsFiles& files) {
   TlsCredentials credentials(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = credentials.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
@@ -45,6 +58,7 @@ Result<TlsCredentials> load_credentials(const TlsFiles& files) {
         check_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
                      "key", files.key_file));
     RETURN_IF_ERROR(check_loaded(SSL_CTX_check_private_key(context), "key", files.key_file));
+    complete_certificate_chain(context);
   }
   return credentials;
 }
@@ -64,7 +78,6 @@ void configure_role(SSL* connection, TlsRole role, const IpAddress& remote_addre
   }
 }
 
-// Returns whether the handshake is complete.
 Result<bool> advance_handshake(SSL* connection, const SocketAddress& remote_address) {
   const int status = SSL_get_error(connection, SSL_do_handshake(connection));
   if (status == SSL_ERROR_NONE || status == SSL_ERROR_WANT_READ) return status == SSL_ERROR_NONE;
@@ -76,10 +89,8 @@ Result<bool> advance_handshake(SSL* connection, const SocketAddress& remote_addr
                     format_socket_address(remote_address), reason);
 }
 
-}  // namespace
-
 Task<Result<TlsCredentials>> load_tls_credentials(TlsFiles files) {
-  co_return co_await run_on_auxiliary_thread([&] { return load_credentials(files); });
+  co_return co_await run_on_auxiliary_thread([&] { return load_tls_credentials_blocking(files); });
 }
 
 Task<Result<Socket>> TlsContext::perform_handshake(Socket transport, TlsRole role,

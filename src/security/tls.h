@@ -6,6 +6,7 @@
 #include "runtime/socket.h"
 
 struct ssl_ctx_st;
+struct ssl_st;
 
 namespace widecore::security {
 
@@ -21,12 +22,18 @@ using TlsCredentials = std::shared_ptr<ssl_ctx_st>;
 
 // Errors: invalid_configuration.
 Task<Result<TlsCredentials>> load_tls_credentials(TlsFiles files);
+Result<TlsCredentials> load_tls_credentials_blocking(const TlsFiles& files);
 
 enum class TlsRole : uint8_t {
   client,         // The server's certificate must name the IP address that was connected to.
   server,         // The client needs no certificate.
   mutual_server,  // The client needs a certificate of a trusted authority.
 };
+
+// The steps of a handshake, which block while they compute.
+void configure_role(ssl_st* connection, TlsRole role, const IpAddress& remote_address);
+// Returns false if it needs more input. Errors: unauthorized.
+Result<bool> advance_handshake(ssl_st* connection, const SocketAddress& remote_address);
 
 // Adds TLS 1.2 or 1.3 to sockets. Handshakes compute on the auxiliary thread; records are encrypted
 // on the core.
@@ -35,6 +42,7 @@ class TlsContext {
  public:
   explicit TlsContext(TlsCredentials credentials) : credentials_(std::move(credentials)) {}
 
+  const TlsCredentials& get_credentials() const { return credentials_; }
   // Applies to later handshakes.
   void replace_credentials(TlsCredentials credentials) { credentials_ = std::move(credentials); }
 

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "model/cql_value.h"
+#include "server/yaml_settings.h"
 
 namespace widecore::server {
 namespace {
@@ -22,7 +23,8 @@ template <typename T>
 Setting define_setting(std::string name, T C::* member, std::string description) {
   return {std::move(name), std::move(description),
           [member](C& target, std::string_view text) { return parse_value(text, target.*member); },
-          [member](const C& source) { return format_value(source.*member); }};
+          [member](const C& source) { return format_value(source.*member); },
+          std::same_as<T, std::vector<std::string>> || std::same_as<T, CpuList>};
 }
 
 // A setting whose value must lie in [min, max].
@@ -145,30 +147,6 @@ std::vector<Setting> build_settings() {
   };
 }
 
-// Converts a scalar, a null or a sequence of scalars to the text form of a setting.
-Result<std::string> get_yaml_text(const std::string& name, const YAML::Node& value) {
-  if (value.IsScalar() || value.IsNull()) return value.Scalar();
-  const auto is_scalar = [](const YAML::Node& element) { return element.IsScalar(); };
-  if (!value.IsSequence() || !std::all_of(value.begin(), value.end(), is_scalar)) {
-    return make_error(ErrorCode::invalid_configuration,
-                      "setting '{}' must be a scalar or a list of scalars", name);
-  }
-  std::vector<std::string> elements;
-  for (const YAML::Node& element : value) elements.push_back(element.Scalar());
-  return format_value(elements);
-}
-
-Result<YAML::Node> parse_yaml_mapping(const std::string& yaml) {
-  try {
-    YAML::Node root = YAML::Load(yaml);
-    if (root.IsMap() || root.IsNull()) return root;
-    return make_error(ErrorCode::invalid_configuration, "expected lines of the form 'name: value'");
-  } catch (const YAML::Exception& exception) {
-    return make_error(ErrorCode::invalid_configuration, "invalid YAML at line {}: {}",
-                      exception.mark.line + 1, exception.msg);
-  }
-}
-
 bool is_loopback_address(const IpAddress& address) {
   return address.is_ipv6 ? address == parse_ip_address("::1") : address.bytes[0] == 127;
 }
@@ -216,15 +194,14 @@ Result<> apply_setting(Configuration& configuration, std::string_view name, std:
 }
 
 Result<> apply_yaml_settings(Configuration& configuration, const std::string& yaml) {
-  ASSIGN_OR_RETURN(const YAML::Node root, parse_yaml_mapping(yaml));
-  std::set<std::string> names;
-  for (const auto& entry : root) {
-    const std::string name = entry.first.Scalar();
-    if (!names.insert(name).second) {
-      return make_error(ErrorCode::invalid_configuration, "setting '{}' appears twice", name);
+  ASSIGN_OR_RETURN(const std::vector<YamlSetting> entries, parse_yaml_settings(yaml));
+  for (const YamlSetting& entry : entries) {
+    RETURN_IF_ERROR(apply_setting(configuration, entry.name, entry.text));
+    if (entry.is_sequence &&
+        !std::ranges::find(get_settings(), entry.name, &Setting::name)->is_list) {
+      return make_error(ErrorCode::invalid_configuration,
+                        "setting '{}' takes one value, not a list", entry.name);
     }
-    ASSIGN_OR_RETURN(const std::string text, get_yaml_text(name, entry.second));
-    RETURN_IF_ERROR(apply_setting(configuration, name, text));
   }
   return {};
 }
@@ -239,6 +216,9 @@ Result<Configuration> load_configuration_file(const std::string& path) {
   }
   Configuration configuration;
   const std::string yaml = (std::ostringstream() << file.rdbuf()).str();
+  if (yaml.empty()) {
+    return make_error(ErrorCode::invalid_configuration, "configuration file '{}' is empty", path);
+  }
   if (const Result<> result = apply_yaml_settings(configuration, yaml); !result) {
     return make_error(ErrorCode::invalid_configuration, "{}: {}", path, result.error().message);
   }

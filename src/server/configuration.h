@@ -75,6 +75,10 @@ struct Configuration {
 
   IpAddress get_advertised_address() const { return advertised_address.value_or(listen_address); }
   bool uses_tls() const { return cql_tls || http_tls || internode_tls; }
+  // Without http_tls, the HTTP port then accepts both TLS and, except for the admin API, plaintext.
+  bool requires_tls_for_admin_api() const {
+    return http_tls || (uses_tls() && !superuser_password_file.empty());
+  }
 };
 
 struct PortSetting {
@@ -95,6 +99,7 @@ struct Setting {
   // Errors: invalid_configuration, with a message that says what was expected.
   std::function<Result<>(Configuration&, std::string_view text)> assign_value;
   std::function<std::string(const Configuration&)> format_value;
+  bool is_list = false;
 };
 
 std::span<const Setting> get_settings();

@@ -17,6 +17,7 @@
 #include "runtime/process.h"
 #include "server/admin/health.h"
 #include "server/backup/dropped_tables.h"
+#include "server/certificate_reload.h"
 #include "server/core_redistribution.h"
 #include "server/cql_acceptor.h"
 #include "server/cql_server.h"
@@ -226,6 +227,7 @@ Task<Result<>> Node::start() {
   spawn(serve_http(*this, std::move(http_listener)));
   CO_RETURN_IF_ERROR(co_await open_stores());
   CO_RETURN_IF_ERROR(co_await create_replica_services());
+  register_certificate_handler(*this);
   CO_RETURN_IF_ERROR(co_await create_purge_service());
   CO_RETURN_IF_ERROR(co_await create_recovery_service());
   CO_RETURN_IF_ERROR(co_await join_cluster());

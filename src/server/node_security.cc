@@ -1,6 +1,8 @@
 #include "server/node_security.h"
 
+#include "base/logging.h"
 #include "runtime/cross_core.h"
+#include "security/certificate_verification.h"
 #include "security/secrets.h"
 
 namespace widecore::server {
@@ -31,8 +33,18 @@ Result<SecurityMaterial> read_secrets(const Configuration& configuration) {
 
 Task<Result<security::TlsCredentials>> load_node_tls_credentials(
     const Configuration& configuration) {
-  return security::load_tls_credentials(
-      {configuration.tls_certificate_file, configuration.tls_key_file, configuration.tls_ca_file});
+  CO_ASSIGN_OR_RETURN(security::TlsCredentials credentials,
+                      co_await security::load_tls_credentials({configuration.tls_certificate_file,
+                                                               configuration.tls_key_file,
+                                                               configuration.tls_ca_file}));
+  const Result<> verification = co_await security::verify_certificate_chain(
+      credentials, security::export_certificate_chain(credentials),
+      {configuration.get_advertised_address(), configuration.internode_tls});
+  if (verification) co_return credentials;
+  co_return make_error(ErrorCode::invalid_configuration,
+                       "the TLS certificate '{}' fails verification with tls_ca_file '{}': {}",
+                       configuration.tls_certificate_file, configuration.tls_ca_file,
+                       verification.error().message);
 }
 
 Task<Result<SecurityMaterial>> load_security_material(const Configuration& configuration) {
@@ -41,6 +53,11 @@ Task<Result<SecurityMaterial>> load_security_material(const Configuration& confi
   if (configuration.uses_tls()) {
     CO_ASSIGN_OR_RETURN(material.tls_credentials,
                         co_await load_node_tls_credentials(configuration));
+  } else if (!(configuration.tls_certificate_file + configuration.tls_key_file +
+               configuration.tls_ca_file)
+                  .empty()) {
+    log_warning(
+        "the TLS files are not used, because cql_tls, http_tls and internode_tls are false");
   }
   co_return material;
 }

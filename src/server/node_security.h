@@ -18,6 +18,7 @@ struct SecurityMaterial {
 
 // Errors: invalid_configuration.
 Task<Result<SecurityMaterial>> load_security_material(const Configuration& configuration);
+// Also fails if clients or peers with the same authorities would not verify the certificate.
 Task<Result<security::TlsCredentials>> load_node_tls_credentials(
     const Configuration& configuration);
 

@@ -40,7 +40,7 @@ Task<Json> fetch_status(const Configuration& configuration) {
   Result<Json> status = co_await server::call_admin_command(
       {configuration.listen_address, configuration.http_port}, "status", {},
       {.password_file = configuration.superuser_password_file,
-       .tls_ca_file = configuration.http_tls ? configuration.tls_ca_file : "",
+       .tls_ca_file = configuration.requires_tls_for_admin_api() ? configuration.tls_ca_file : "",
        .idle_timeout = kStatusTimeout});
   const bool is_this_node =
       status && status->is_object() && (*status)["data_directory"] == configuration.data_directory;

@@ -17,9 +17,14 @@ struct AdminClientOptions {
 };
 
 // Runs a command on the node whose HTTP port is `address`, and returns its result or its error.
+// Without TLS, the password is sent only after the node has asked for it, which a node that uses
+// TLS never does.
 // Errors: connection_failed, timeout: the command may still be running.
 Task<Result<Json>> call_admin_command(SocketAddress address, std::string name,
                                       AdminArguments arguments = {},
                                       AdminClientOptions options = {});
+// The same without the event loop, and so without io_uring.
+Result<Json> call_admin_command_blocking(const HostAndPort& destination, std::string name,
+                                         AdminArguments arguments, AdminClientOptions options);
 
 }  // namespace widecore::server

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "runtime/socket_address.h"
 #include "runtime/task.h"
 
 // The commands of the admin API. To add one, write a function that returns its AdminCommand and
@@ -34,6 +35,7 @@ struct AdminCall {
   AdminArguments arguments;
   // Shows one line to the operator. Core 0 only.
   std::function<void(std::string_view)> report_progress;
+  IpAddress local_address;  // Of the operator's connection.
 };
 
 struct AdminCommand {

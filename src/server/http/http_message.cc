@@ -57,12 +57,13 @@ http_parser_settings make_parser_settings() {
   };
 }
 
-Task<Result<HttpMessage>> read_message(Socket& socket, http_parser_type type,
-                                       MonotonicTime deadline) {
+}  // namespace
+
+Task<Result<HttpMessage>> read_http_request(Socket& socket, MonotonicTime deadline) {
   const http_parser_settings settings = make_parser_settings();
   ParserState state;
   http_parser parser;
-  http_parser_init(&parser, type);
+  http_parser_init(&parser, HTTP_REQUEST);
   parser.data = &state;
   for (size_t remaining_size = kMaxMessageSize; !state.is_complete;) {
     if (remaining_size == 0) {
@@ -84,28 +85,28 @@ Task<Result<HttpMessage>> read_message(Socket& socket, http_parser_type type,
     remaining_size -= parsed_size;
   }
   HttpMessage& message = state.message;
-  if (type == HTTP_REQUEST) {
-    message.method = http_method_str(static_cast<http_method>(parser.method));
-    message.path = message.path.substr(0, message.path.find('?'));
-  } else {
-    message.status = parser.status_code;
-  }
+  message.method = http_method_str(static_cast<http_method>(parser.method));
+  message.path = message.path.substr(0, message.path.find('?'));
   co_return std::move(message);
 }
-
-}  // namespace
 
 std::string_view HttpMessage::get_header(const std::string& name) const {
   const auto header = headers.find(name);
   return header == headers.end() ? std::string_view() : header->second;
 }
 
-Task<Result<HttpMessage>> read_http_request(Socket& socket, MonotonicTime deadline) {
-  return read_message(socket, HTTP_REQUEST, deadline);
-}
-
-Task<Result<HttpMessage>> read_http_response_head(Socket& socket, MonotonicTime deadline) {
-  return read_message(socket, HTTP_RESPONSE, deadline);
+Result<std::optional<HttpResponseHead>> parse_http_response_head(Bytes input) {
+  if (input.empty()) return std::nullopt;
+  const http_parser_settings settings = make_parser_settings();
+  ParserState state;
+  http_parser parser;
+  http_parser_init(&parser, HTTP_RESPONSE);
+  parser.data = &state;
+  const size_t parsed_size = http_parser_execute(&parser, &settings, input.data(), input.size());
+  if (state.is_complete) return HttpResponseHead{static_cast<int>(parser.status_code), parsed_size};
+  if (HTTP_PARSER_ERRNO(&parser) == HPE_OK) return std::nullopt;
+  return make_error(ErrorCode::protocol_error, "malformed HTTP response: {}",
+                    http_errno_description(HTTP_PARSER_ERRNO(&parser)));
 }
 
 void append_http_response_head(ByteBuffer& output, int status, std::string_view content_type,

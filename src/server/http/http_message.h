@@ -11,21 +11,26 @@
 namespace widecore::server {
 
 struct HttpMessage {
-  std::string method;                          // Of a request.
-  std::string path;                            // Of a request, without its query.
-  int status = 0;                              // Of a response.
+  std::string method;
+  std::string path;                            // Without its query.
   std::map<std::string, std::string> headers;  // With lower-case names.
-  std::string body;                            // Of a request.
+  std::string body;
 
   // Returns an empty view for an absent header. `name` is lower-case.
   std::string_view get_header(const std::string& name) const;
 };
 
-// Errors of both: protocol_error: the message is malformed or larger than 64 KiB.
-//                 connection_failed: the connection ended or `deadline` expired.
+// Errors: protocol_error: the message is malformed or larger than 64 KiB.
+//         connection_failed: the connection ended or `deadline` expired.
 Task<Result<HttpMessage>> read_http_request(Socket& socket, MonotonicTime deadline);
-// Leaves the body in the socket's input.
-Task<Result<HttpMessage>> read_http_response_head(Socket& socket, MonotonicTime deadline);
+
+struct HttpResponseHead {
+  int status = 0;
+  size_t size_bytes = 0;
+};
+
+// Returns nothing if `input` ends within the head. Errors: protocol_error.
+Result<std::optional<HttpResponseHead>> parse_http_response_head(Bytes input);
 
 // `extra_headers` is empty or a sequence of lines that end in CRLF.
 void append_http_response_head(ByteBuffer& output, int status, std::string_view content_type,

@@ -7,8 +7,10 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "runtime/cross_core.h"
 #include "runtime/metrics.h"
 #include "server/admin/admin_command.h"
+#include "server/admin/health.h"
 #include "server/http/http_message.h"
 #include "server/node.h"
 #include "server/node_security.h"
@@ -17,6 +19,8 @@ namespace widecore::server {
 namespace {
 
 constexpr std::string_view kAdminPathPrefix = "/admin/";
+// The first byte of a TLS connection. No HTTP request starts with it.
+constexpr char kTlsHandshakeRecordType = 0x16;
 constexpr Duration kTransferTimeout = 10s;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr size_t kMaxConnectionCount = 256;
@@ -101,10 +105,12 @@ Task<> run_admin_command(Node& node, Socket& socket, const AdminCommand& command
   });
   heartbeat_timer.arm_after(kHeartbeatInterval);
 
-  AdminCall call{node, std::move(arguments), [&](std::string_view text) {
+  AdminCall call{node, std::move(arguments),
+                 [&](std::string_view text) {
                    if (socket.get_unsent_bytes() > kMaxUnsentProgressBytes) return;
                    send_line(socket, {{"progress", text}});
-                 }};
+                 },
+                 socket.get_local_address().ip};
   Result<Json> result = co_await command.execute(call);
   if (result) {
     send_line(socket, {{"result", std::move(*result)}});
@@ -137,17 +143,30 @@ Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& reques
   co_await run_admin_command(node, socket, *command, std::move(*arguments));
 }
 
+bool requires_tls(const Configuration& configuration, const HttpMessage& request) {
+  return request.path.starts_with(kAdminPathPrefix) ? configuration.requires_tls_for_admin_api()
+                                                    : configuration.http_tls;
+}
+
 Task<> serve_connection(Node& node, AcceptedConnection connection,
                         Semaphore::Permit /*connection_permit*/) {
-  Result<Socket> opened = co_await open_server_socket(
-      std::move(connection),
-      node.get_configuration().http_tls ? node.get_services().security->tls.get() : nullptr);
-  if (!opened) co_return;
-  Socket& socket = *opened;
-  const Result<HttpMessage> request =
-      co_await read_http_request(socket, get_monotonic_time() + kTransferTimeout);
+  Socket socket(std::move(connection));
+  const MonotonicTime deadline = get_monotonic_time() + kTransferTimeout;
+  if (!co_await socket.wait_for_input(1, deadline)) co_return;
+  security::TlsContext* tls = node.get_services().security->tls.get();
+  const bool is_encrypted = tls != nullptr && socket.get_input()[0] == kTlsHandshakeRecordType;
+  if (is_encrypted) {
+    Result<Socket> secured =
+        co_await tls->perform_handshake(std::move(socket), security::TlsRole::server, deadline);
+    if (!secured) co_return;
+    socket = std::move(*secured);
+  }
+  const Result<HttpMessage> request = co_await read_http_request(socket, deadline);
   if (!request) {
     append_http_text_response(socket.get_output(), 400, request.error().message);
+  } else if (!is_encrypted && requires_tls(node.get_configuration(), *request)) {
+    append_http_text_response(socket.get_output(), 426,
+                              "this request needs TLS; use --tls-ca-file, or an https URL");
   } else if (request->path.starts_with(kAdminPathPrefix)) {
     co_await serve_admin_request(node, socket, *request);
   } else if (request->path == "/metrics" && request->method == "GET") {
@@ -155,9 +174,16 @@ Task<> serve_connection(Node& node, AcceptedConnection connection,
     append_http_response_head(socket.get_output(), 200, "text/plain; version=0.0.4; charset=utf-8",
                               fmt::format("Content-Length: {}\r\n", metrics.size()));
     socket.get_output().append(metrics);
+  } else if (request->path == "/health" && request->method == "GET") {
+    co_await run_on_all_cores([] {});
+    append_http_text_response(socket.get_output(), 200, "every core responds");
+  } else if (request->path == "/ready" && request->method == "GET") {
+    const std::optional<std::string> reason = find_unreadiness_reason(node);
+    append_http_text_response(socket.get_output(), reason ? 503 : 200,
+                              "the node " + reason.value_or("is ready"));
   } else {
     append_http_text_response(socket.get_output(), 404,
-                              "expected GET /metrics or POST /admin/COMMAND");
+                              "expected GET /metrics, /health or /ready, or POST /admin/COMMAND");
   }
   co_await socket.drain_output(0, get_monotonic_time() + kTransferTimeout);
 }

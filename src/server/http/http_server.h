@@ -6,7 +6,8 @@ namespace widecore::server {
 
 class Node;
 
-// Serves GET /metrics and POST /admin/COMMAND until the process ends. Core 0 only.
+// Serves GET /metrics, /health and /ready, and POST /admin/COMMAND until the process ends. Core 0
+// only.
 Task<> serve_http(Node& node, Listener listener);
 
 }  // namespace widecore::server

@@ -56,6 +56,15 @@ TEST(ConfigurationTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(configuration.cores, 3);
 }
 
+TEST(ConfigurationTest, AcceptsDocumentMarkersAndCarriageReturns) {
+  for (const char* yaml : {"%YAML 1.2\n---\ncores: 3\n...\n", "---\n---\ncores: 3\n---\n# end\n",
+                           "# note\rcores: 3\r"}) {
+    Configuration configuration;
+    ASSERT_OK(apply_yaml_settings(configuration, yaml));
+    EXPECT_EQ(configuration.cores, 3) << yaml;
+  }
+}
+
 TEST(ConfigurationTest, AcceptsUpperCaseKeywordsAndSpaceBeforeUnit) {
   Configuration configuration;
   ASSERT_OK(apply_yaml_settings(
@@ -86,6 +95,15 @@ TEST(ConfigurationTest, ErrorsNameTheSetting) {
            {"listen_address: 0.0.0.0", "'listen_address'"},
            {"http_port: 9042", "'cql_port' and 'http_port'"},
            {"rack: a\ncores: [1", "invalid YAML at line 2"},
+           {"rack: a\n---\ncores: 2\n", "second YAML document starts at line 3"},
+           {"rack: a\n...\ncores: 2\n", "second YAML document"},
+           {"  rack: a\ncores: 2\n", "second YAML document"},
+           {"{rack: a}\ncores: 2\n", "second YAML document"},
+           {"rack: \"a\ncores: 2\n", "invalid YAML"},
+           {"rack: a\n%cores: 2\n", "line 2 is an unsupported YAML directive"},
+           {"rack:\u00a0a\ncores: 2", "line 1 has a no-break space"},
+           {"rack: !env RACK", "'rack' has the unsupported YAML tag !env"},
+           {"data_directory: [/a, /b]", "'data_directory' takes one value"},
            {"text", "name: value"}}) {
     EXPECT_THAT(get_configuration_error(yaml), HasSubstr(expected_text)) << yaml;
   }

@@ -10,7 +10,6 @@
 #include "protocol/result_message.h"
 #include "runtime/metrics.h"
 #include "server/admin/admin_client.h"
-#include "server/http/http_message.h"
 #include "support/coroutine_test.h"
 
 namespace widecore::server {
@@ -435,9 +434,8 @@ TEST_F(NodeTest, AdminApiReturnsResultsProgressAndErrors) {
                                        "GET /metrics HTTP/1.1\r\nA: " + std::string(70_KiB, 'a')}) {
       CO_ASSERT_OK_AND_ASSIGN(Socket socket, co_await connect_to(address));
       socket.get_output().append(request);
-      CO_ASSERT_OK_AND_ASSIGN(const HttpMessage head,
-                              co_await read_http_response_head(socket, kNoDeadline));
-      EXPECT_EQ(head.status, 400);
+      co_await socket.wait_for_input(SIZE_MAX);
+      EXPECT_TRUE(socket.get_input().starts_with("HTTP/1.1 400 "));
     }
 
     EXPECT_OK(co_await call_admin_command(address, "drain"));

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "security/tls.h"
+
+// The checks of a TLS handshake, for certificates that are not in use yet.
+namespace widecore::security {
+
+// DER certificates: the subject's, followed by any intermediate ones.
+using CertificateChain = std::vector<std::string>;
+
+struct CertificateUsage {
+  std::optional<IpAddress> server_address;  // The address to which a client connects.
+  bool is_client = false;                   // The subject is also a client of mutual TLS.
+};
+
+// `credentials` must have a certificate.
+CertificateChain export_certificate_chain(const TlsCredentials& credentials);
+
+// Verifies `chain` as a handshake does with the authorities of `verifier`, on the auxiliary thread.
+// Errors: unauthorized, whose message is only the reason, such as "certificate has expired".
+Task<Result<>> verify_certificate_chain(TlsCredentials verifier, CertificateChain chain,
+                                        CertificateUsage usage);
+
+}  // namespace widecore::security
