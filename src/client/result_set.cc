@@ -1,5 +1,7 @@
 #include "client/result_set.h"
 
+#include <algorithm>
+
 namespace widecore::client {
 
 std::vector<Bytes> decode_collection(Value value) {
@@ -24,6 +26,36 @@ Result<ResultSet> ResultSet::decode(ByteBuffer message) {
   for (Value& value : result.values_) value = protocol::read_value(reader);
   if (reader.has_failed()) return protocol::make_malformed_message_error("Rows");
   return result;
+}
+
+Result<> ResultSet::project_columns(std::span<const protocol::ColumnSpec> expected) {
+  if (rows_.columns.empty() || expected.empty() || std::ranges::equal(rows_.columns, expected)) {
+    return {};
+  }
+  std::vector<protocol::ColumnSpec> columns;
+  std::vector<Value> values(rows_.row_count * expected.size());
+  for (size_t index = 0; index < expected.size(); ++index) {
+    // Aliases need not be unique, but only SELECT * can move a column.
+    auto source = rows_.columns.begin() + std::min(index, rows_.columns.size() - 1);
+    if (source->name != expected[index].name) {
+      source = std::ranges::find(rows_.columns, expected[index].name, &protocol::ColumnSpec::name);
+    }
+    if (source == rows_.columns.end() ||
+        !protocol::is_type_extension(expected[index].type, source->type)) {
+      return make_error(ErrorCode::unprepared,
+                        "column {} was dropped, renamed or given another type; call "
+                        "prepare_statement again",
+                        expected[index].name);
+    }
+    columns.push_back(*source);
+    for (size_t row = 0; row < rows_.row_count; ++row) {
+      values[row * expected.size() + index] = get_row(row)[source - rows_.columns.begin()];
+    }
+  }
+  rows_.column_count = columns.size();
+  rows_.columns = std::move(columns);
+  values_ = std::move(values);
+  return {};
 }
 
 }  // namespace widecore::client

@@ -39,9 +39,13 @@ class ResultSet {
   // Takes the body of a RESULT message. Errors: protocol_error.
   static Result<ResultSet> decode(ByteBuffer message);
 
+  // Gives the rows exactly the `expected` columns, if the message describes other ones.
+  // Errors: unprepared: one of them is absent or has an incompatible type.
+  Result<> project_columns(std::span<const protocol::ColumnSpec> expected);
+
   protocol::ResultKind get_kind() const { return kind_; }
   size_t get_row_count() const { return rows_.row_count; }
-  // Empty for a prepared statement, which has them in PreparedStatement::get_metadata().
+  // May be empty for a prepared statement, which has them in PreparedStatement::get_metadata().
   std::span<const protocol::ColumnSpec> get_columns() const { return rows_.columns; }
   std::span<const Value> get_row(size_t index) const {
     return std::span(values_).subspan(index * rows_.column_count, rows_.column_count);

@@ -28,6 +28,28 @@ bool is_refusal(ErrorCode code) {
   return code == ErrorCode::not_ready || code == ErrorCode::unavailable;
 }
 
+// Whether the node did not execute the request, for a reason that is not retried elsewhere.
+bool is_rejection(ErrorCode code) {
+  return code == ErrorCode::rate_limited || code == ErrorCode::overloaded ||
+         code == ErrorCode::unprepared || code == ErrorCode::invalid_argument ||
+         code == ErrorCode::unauthorized;
+}
+
+// A node of an older version, or of a cluster that has one, keeps the id after any change.
+bool is_compatible(const protocol::PreparedResult& old_metadata,
+                   const protocol::PreparedResult& new_metadata) {
+  return old_metadata.statement_id == new_metadata.statement_id &&
+         std::ranges::equal(old_metadata.bind_columns, new_metadata.bind_columns,
+                            protocol::is_type_extension, &protocol::ColumnSpec::type,
+                            &protocol::ColumnSpec::type) &&
+         std::ranges::all_of(old_metadata.result_columns, [&](const protocol::ColumnSpec& column) {
+           return std::ranges::any_of(new_metadata.result_columns, [&](const auto& current) {
+             return current.name == column.name &&
+                    protocol::is_type_extension(column.type, current.type);
+           });
+         });
+}
+
 Task<Result<>> prepare_again(Connection& connection,
                              std::span<const PreparedStatement* const> statements,
                              MonotonicTime deadline) {
@@ -36,7 +58,7 @@ Task<Result<>> prepare_again(Connection& connection,
     protocol::append_request_frame(frame, 0, protocol::PrepareRequest{statement->get_text()});
     CO_ASSIGN_OR_RETURN(const Response response, co_await connection.call(frame, deadline));
     CO_ASSIGN_OR_RETURN(const auto metadata, protocol::decode_prepared_result(response.message));
-    if (metadata != statement->get_metadata()) {
+    if (!is_compatible(statement->get_metadata(), metadata)) {
       co_return make_error(ErrorCode::unprepared,
                            "the statement's columns have changed; call prepare_statement again");
     }
@@ -147,8 +169,7 @@ Task<Result<Response>> Session::send_request(const Request& request) {
       }
       const ErrorCode code = outcome->error().code;
       if (is_refusal(code)) connections[index]->get_health().record_refusal(get_cached_time());
-      const bool is_applied_nowhere =
-          is_refusal(code) || code == ErrorCode::rate_limited || code == ErrorCode::unprepared;
+      const bool is_applied_nowhere = is_refusal(code) || is_rejection(code);
       may_be_applied |= !is_applied_nowhere && !request.read_token;
       const bool can_retry =
           is_refusal(code) || (code == ErrorCode::connection_failed && request.is_idempotent);
@@ -183,7 +204,14 @@ Task<Result<Response>> Session::send_request(const Request& request) {
 Task<Result<ResultSet>> Session::fetch_result(Request request) {
   for (int reroute_count = 0;; ++reroute_count) {
     Result<Response> response = co_await send_request(request);
-    if (response) co_return ResultSet::decode(std::move(response->message));
+    if (response) {
+      Result<ResultSet> result = ResultSet::decode(std::move(response->message));
+      if (result && !result->get_columns().empty() && !request.statements.empty()) {
+        CO_RETURN_IF_ERROR(
+            result->project_columns(request.statements[0]->get_metadata().result_columns));
+      }
+      co_return result;
+    }
     const Duration delay = kRerouteDelay * (1 << reroute_count);
     if (response.error().code != ErrorCode::not_ready || reroute_count == kMaxRerouteCount ||
         get_cached_time() + delay >= request.deadline) {

@@ -148,7 +148,8 @@ MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
                                                             options_.ignore_msb,
                                                             options_.tokens_per_node,
                                                             {std::move(local_node)}}),
-      .schema = std::make_shared<const Schema>(Schema{.version = *identity_.cluster_id}),
+      .schema = std::make_shared<const Schema>(Schema{
+          .version = *identity_.cluster_id, .type_history = std::make_shared<TypeHistory>()}),
       .voters = {incarnation}};
 }
 

@@ -31,8 +31,9 @@ Task<std::shared_ptr<const Schema>> copy_schema(const Schema& source, const Sche
 
 Task<> CorePublisher::publish_metadata(const MetadataState& state) {
   const auto published = services_by_core_[0]->get_metadata();
-  const bool is_schema_new =
-      !published || published->get_schema().change_count != state.schema->change_count;
+  const bool is_schema_new = !published ||
+                             published->get_schema().change_count != state.schema->change_count ||
+                             published->get_schema().type_history != state.schema->type_history;
   const bool is_topology_new =
       !published || published->get_topology().epoch != state.topology->epoch;
   const std::shared_ptr<const Topology> topology = state.topology;

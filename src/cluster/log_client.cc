@@ -4,6 +4,7 @@ namespace widecore::cluster {
 namespace {
 
 constexpr Duration kLeaderRetryDelay = 50ms;
+constexpr Duration kTypeHistoryCheckInterval = 1s;
 
 std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
   return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
@@ -34,10 +35,16 @@ void LogClient::start() {
         co_return make_error(ErrorCode::unsupported_version, "unknown change_index={}",
                              request.change_index);
       });
+  transport_.register_call_handler<TypeHistorySupportRequest>(
+      [](SocketAddress, TypeHistorySupportRequest) -> Task<Result<std::monostate>> {
+        co_return std::monostate();
+      });
   spawn(SchedulingClass::system, run_registration_loop());
+  spawn(SchedulingClass::system, run_type_history_loop());
 }
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
+  co_await try_start_type_history(get_monotonic_time() + RaftDriver::kRequestTimeout);
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
   CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
                       co_await decide_or_extend<AlterKeyspace>(change, deadline));
@@ -148,6 +155,33 @@ Task<> LogClient::run_registration_loop() {
                                                  node->id, node->incarnation, *incarnation})},
                              get_monotonic_time() + options_.metadata_timeout));
   }
+}
+
+Task<> LogClient::run_type_history_loop() {
+  const MetadataState& state = replica_.get_state();
+  while (state.schema == nullptr || state.schema->type_history == nullptr) {
+    co_await sleep_for(kTypeHistoryCheckInterval);
+    co_await try_start_type_history(get_monotonic_time() + options_.metadata_timeout);
+  }
+}
+
+Task<> LogClient::try_start_type_history(MonotonicTime deadline) {
+  const MetadataState& state = replica_.get_state();
+  if (state.schema == nullptr || state.schema->type_history != nullptr) co_return;
+  const std::shared_ptr<const Topology> topology = state.topology;
+  for (const NodeInfo& node : topology->nodes) {
+    if (!node.is_participant()) continue;
+    if (!failure_detector_.is_node_up(node.id)) co_return;
+    if (!co_await transport_.call(node.address, TypeHistorySupportRequest(),
+                                  RaftDriver::kRequestTimeout)) {
+      co_return;
+    }
+  }
+  if (!co_await apply_committed_entries(deadline) || state.schema->type_history != nullptr)
+    co_return;
+  const AdmissionCommand command{.type_history_change_count = state.schema->change_count};
+  static_cast<void>(
+      co_await call_leader(ProposalRequest{.command = encode_command(command)}, deadline));
 }
 
 Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {

@@ -43,6 +43,10 @@ class LogClient {
   template <typename Request>
   void register_relay_handler();
   Task<> run_registration_loop();
+  Task<> run_type_history_loop();
+  // Starts the type history anew on all nodes, if the local node has none and all can record it.
+  // The histories of all nodes are then equal, whatever changes an older version has applied.
+  Task<> try_start_type_history(MonotonicTime deadline);
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline);

@@ -118,6 +118,14 @@ struct FenceSupportRequest {
   WIDECORE_FIELDS(unused)
 };
 
+// To any member. Succeeds if it can record Schema::type_history.
+struct TypeHistorySupportRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(20);
+  using Response = std::monostate;
+
+  WIDECORE_FIELDS()
+};
+
 // To the leader, which assigns the id and the tokens. The response includes the node.
 struct JoinRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(6);

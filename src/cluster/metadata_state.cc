@@ -26,6 +26,11 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
 }
 
 void apply_command(MetadataState& state, const AdmissionCommand& command) {
+  if (command.type_history_change_count == state.schema->change_count) {
+    auto schema = std::make_shared<Schema>(*state.schema);
+    schema->type_history = std::make_shared<TypeHistory>();
+    state.schema = std::move(schema);
+  }
   if (command.topology_epoch != state.topology->epoch) return;
   const Result<MetadataVersion> version = apply_admission(
       {state.schema, state.topology}, command.nodes, command.replaced_nodes, state.epoch);

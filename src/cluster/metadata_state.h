@@ -27,7 +27,10 @@ struct AdmissionCommand {
   Epoch topology_epoch = 0;
   std::vector<NodeInfo> nodes;
   std::vector<NodeId> replaced_nodes;  // Dead nodes whose tokens the new ones take.
-  WIDECORE_FIELDS(topology_epoch, nodes, replaced_nodes)
+  // If this equals Schema::change_count, the command starts an empty type history instead. An older
+  // version sees an outdated admission, whereas a new alternative would stop its log.
+  std::optional<uint64_t> type_history_change_count;
+  WIDECORE_FIELDS(topology_epoch, nodes, replaced_nodes, type_history_change_count)
 };
 
 // Gives `node` a new Raft server id, unless it no longer has `old_incarnation`.

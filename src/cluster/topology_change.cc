@@ -287,6 +287,7 @@ Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
 Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
                                             const SchemaChange& change, Epoch epoch) {
   ASSIGN_OR_RETURN(Schema schema, apply_schema_change(*current.schema, change));
+  record_type_changes(*current.schema, schema);
   MetadataVersion version{std::make_shared<const Schema>(std::move(schema)), current.topology};
   const auto* removal = std::get_if<DropKeyspace>(&change);
   const auto* alteration = std::get_if<AlterKeyspace>(&change);

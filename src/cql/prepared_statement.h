@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cql/plan/statement_plan.h"
+#include "cql/session.h"
 #include "model/placement.h"
 
 namespace widecore::cql {
@@ -14,6 +15,10 @@ struct PreparedStatement {
   // One for each of `plan->tables`; null for a system table.
   std::vector<std::shared_ptr<const ReplicaMap>> replica_maps;
   uint64_t metadata_epoch = 0;
+  std::string id;  // Empty unless a client has prepared the statement.
+  StatementIdKind id_kind = StatementIdKind::stable;
+  // Whether all clients that have `id` have the current result columns.
+  bool can_skip_metadata = false;
 };
 
 using StatementPointer = std::shared_ptr<const PreparedStatement>;

@@ -32,6 +32,12 @@ std::unexpected<Error> make_unprepared_error(Bytes id, Response& response) {
                     format_hex(id));
 }
 
+// A client that needs exact ids may still have a stable one, from a node of an older version.
+bool is_executable(const StatementPointer& statement, const Session& session) {
+  return statement != nullptr && (session.statement_id_kind == StatementIdKind::stable ||
+                                  statement->id_kind == StatementIdKind::exact);
+}
+
 Result<> authorize_session(const ExecutionServices& services, const Session& session,
                            const StatementPlan& plan) {
   if (!session.login) return {};
@@ -100,7 +106,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                Response& response) {
   begin_response(response, request.parameters.consistency);
   StatementPointer statement = statements_->find_statement(request.statement_id);
-  if (statement == nullptr) [[unlikely]] {
+  if (!is_executable(statement, session)) [[unlikely]] {
     unknown_statement_count_.increment();
     return make_failed_task(make_unprepared_error(request.statement_id, response).error());
   }
@@ -125,11 +131,14 @@ std::optional<OperationKind> QueryProcessor::try_reject_hot_key(
 }
 
 // A failure leaves the statement unknown here, and the client then prepares it again.
-Task<> QueryProcessor::adopt_statement(Bytes id, std::string_view text, std::string_view keyspace) {
+Task<> QueryProcessor::adopt_statement(Bytes id, StatementIdKind id_kind, std::string_view text,
+                                       std::string_view keyspace) {
   if (statements_->find_statement(id) != nullptr) co_return;
-  if (Result<StatementPointer> statement =
-          co_await statements_->compile_text(text, std::string(keyspace))) {
-    std::ignore = statements_->get_cache().insert_statement(id, std::move(*statement));
+  const Result<StatementPointer> statement =
+      co_await statements_->compile_text(text, std::string(keyspace), id_kind);
+  // During a schema change, this core may compute another id than `id`.
+  if (statement) {
+    std::ignore = statements_->get_cache().insert_statement((*statement)->id, *statement);
   }
 }
 
@@ -138,14 +147,13 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                Response& response) {
   begin_response(response, ConsistencyLevel::one);
   const std::string keyspace = session.keyspace;
+  const StatementIdKind id_kind = session.statement_id_kind;
   CO_ASSIGN_OR_RETURN(const StatementPointer statement,
-                      co_await statements_->compile_text(request.text, keyspace));
-  // A qualified statement keeps its id if the client prepares it again after a USE.
-  const std::string id =
-      compute_statement_id(statement->plan->uses_session_keyspace ? keyspace : "", request.text);
+                      co_await statements_->compile_text(request.text, keyspace, id_kind));
+  const Bytes id = statement->id;
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
   co_await run_on_all_cores([&] {
-    return processors_by_core_[get_core_id()]->adopt_statement(id, request.text, keyspace);
+    return processors_by_core_[get_core_id()]->adopt_statement(id, id_kind, request.text, keyspace);
   });
   response.body.clear();
   protocol::append_prepared_result(response.body, describe_plan(*statement->plan, id));
@@ -167,7 +175,8 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   for (size_t index = 0; index < request.entries.size(); ++index) {
     const protocol::BatchEntry& entry = request.entries[index];
     if (entry.is_prepared) {
-      if (statements.emplace_back(statements_->find_statement(entry.statement)) == nullptr) {
+      if (!is_executable(statements.emplace_back(statements_->find_statement(entry.statement)),
+                         session)) {
         unknown_statement_count_.increment();
         co_return make_unprepared_error(entry.statement, response);
       }

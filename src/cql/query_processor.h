@@ -61,7 +61,8 @@ class QueryProcessor {
                                    Session& session, const protocol::QueryParameters& parameters,
                                    Response& response);
   // Makes a statement that another core has prepared known to this one.
-  Task<> adopt_statement(Bytes id, std::string_view text, std::string_view keyspace);
+  Task<> adopt_statement(Bytes id, StatementIdKind id_kind, std::string_view text,
+                         std::string_view keyspace);
 
   std::unique_ptr<ExecutionServices> services_;
   std::unique_ptr<StatementRegistry> statements_;

@@ -16,11 +16,22 @@ struct RoleLogin {
   uint64_t role_id = 0;
 };
 
+// See cql/statement_id.h.
+enum class StatementIdKind : uint8_t {
+  // Changes only with the type version of a name in the statement. Most drivers keep their metadata
+  // when they prepare a statement again, and fail the request if the id has changed.
+  stable,
+  // Changes with any of the statement's metadata. This is for drivers that replace their metadata
+  // and encode the values again, and have no other way to learn of a new field or column.
+  exact,
+};
+
 // The state of one client connection.
 struct Session {
   std::string keyspace;  // Set by USE.
   // Absent if everything is permitted: without authentication, and for the built-in superuser.
   std::optional<RoleLogin> login;
+  StatementIdKind statement_id_kind = StatementIdKind::stable;
 };
 
 // The output of one request.

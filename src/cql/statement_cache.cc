@@ -12,16 +12,6 @@ std::pair<uint64_t, uint64_t> make_key(Bytes id) {
 
 }  // namespace
 
-std::string compute_statement_id(std::string_view keyspace, std::string_view text) {
-  MD5_CTX context;
-  MD5_Init(&context);
-  MD5_Update(&context, keyspace.data(), keyspace.size());
-  MD5_Update(&context, text.data(), text.size());
-  std::string id(MD5_DIGEST_LENGTH, '\0');
-  MD5_Final(reinterpret_cast<uint8_t*>(id.data()), &context);
-  return id;
-}
-
 StatementCache::StatementCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {
   index_.reserve(capacity_bytes / (2 * sizeof(StatementPlan)));
 }

@@ -9,9 +9,6 @@
 
 namespace widecore::cql {
 
-// Returns the MD5 of `keyspace` and `text`, which is equal on all nodes and after restarts.
-std::string compute_statement_id(std::string_view keyspace, std::string_view text);
-
 // The prepared statements of one core. Beyond its capacity it evicts the least recently used.
 class StatementCache {
  public:

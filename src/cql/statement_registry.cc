@@ -1,6 +1,9 @@
 #include "cql/statement_registry.h"
 
+#include <algorithm>
+
 #include "cluster/cluster_service.h"
+#include "cql/statement_id.h"
 
 namespace widecore::cql {
 namespace {
@@ -8,35 +11,62 @@ namespace {
 // Compiling this much takes up to about 0.3 ms.
 constexpr size_t kMaxInlineTextSize = 4_KiB;
 
+// Protocol v4 cannot announce other result columns, and a stable id outlasts a new column of
+// SELECT * and a new field of a user type. Without a type history it outlasts every change.
+bool can_skip_metadata(const StatementPlan& plan, const Schema& schema) {
+  const auto* select = std::get_if<SelectPlan>(&plan.body);
+  return select != nullptr && !select->is_wildcard && schema.type_history != nullptr &&
+         std::ranges::none_of(select->outputs, [](const Term& output) {
+           return output.type.contains_kind(TypeKind::user_type);
+         });
+}
+
+// A cast can name a user type that no column has, and whose change leaves the table's version.
+bool has_current_user_types(const StatementPlan& plan, const Schema& schema) {
+  const auto is_current = [&](this const auto& self, const CqlType& type) -> bool {
+    if (type.kind != TypeKind::user_type) return std::ranges::all_of(type.parameters, self);
+    const KeyspaceSchema* keyspace = schema.find_keyspace(type.keyspace);
+    return keyspace != nullptr && resolve_type(*keyspace, type) == type;
+  };
+  const auto* select = std::get_if<SelectPlan>(&plan.body);
+  return std::ranges::all_of(plan.markers, is_current, &BindMarker::type) &&
+         (select == nullptr || std::ranges::all_of(select->outputs, is_current, &Term::type));
+}
+
 }  // namespace
 
-StatementPointer StatementRegistry::attach_placement(
-    std::shared_ptr<const StatementPlan> plan) const {
+StatementPointer StatementRegistry::attach_placement(PreparedStatement statement) const {
   const cluster::ClusterMetadata& metadata = *services_.cluster.get_metadata();
-  std::vector<std::shared_ptr<const ReplicaMap>> replica_maps;
-  for (const std::shared_ptr<const TableSchema>& table : plan->tables) {
-    replica_maps.push_back(metadata.find_replica_map(table->keyspace));
+  statement.replica_maps.clear();
+  for (const std::shared_ptr<const TableSchema>& table : statement.plan->tables) {
+    statement.replica_maps.push_back(metadata.find_replica_map(table->keyspace));
     if (is_system_keyspace(table->keyspace)) continue;
     const auto current = metadata.get_schema().find_table(table->keyspace, table->name);
     if (current == nullptr || current->version != table->version) return nullptr;
   }
-  return std::make_shared<PreparedStatement>(std::move(plan), std::move(replica_maps),
-                                             metadata.get_epoch());
+  statement.metadata_epoch = metadata.get_epoch();
+  statement.can_skip_metadata = can_skip_metadata(*statement.plan, metadata.get_schema());
+  return std::make_shared<PreparedStatement>(std::move(statement));
 }
 
-Task<Result<StatementPointer>> StatementRegistry::compile_text(std::string_view text,
-                                                               std::string keyspace) {
+Task<Result<StatementPointer>> StatementRegistry::compile_text(
+    std::string_view text, std::string keyspace, std::optional<StatementIdKind> id_kind) {
   while (true) {
     const auto metadata = services_.cluster.get_metadata();
-    CO_ASSIGN_OR_RETURN(StatementPlan plan,
-                        co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
-                          return compile_statement(text, keyspace, metadata->get_schema(),
-                                                   services_.system_schema);
-                        }));
+    const Schema& schema = metadata->get_schema();
+    PreparedStatement compiled{.id_kind = id_kind.value_or(StatementIdKind::stable)};
+    CO_ASSIGN_OR_RETURN(
+        StatementPlan plan,
+        co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
+          auto result = compile_statement(text, keyspace, schema, services_.system_schema);
+          if (result && id_kind) {
+            compiled.id = compute_statement_id(*id_kind, *result, text, keyspace, schema);
+          }
+          return result;
+        }));
+    compiled.plan = std::make_shared<StatementPlan>(std::move(plan));
     // A table may have changed during the compilation.
-    if (auto statement = attach_placement(std::make_shared<StatementPlan>(std::move(plan)))) {
-      co_return statement;
-    }
+    if (auto statement = attach_placement(std::move(compiled))) co_return statement;
   }
 }
 
@@ -44,8 +74,9 @@ StatementPointer StatementRegistry::find_statement(Bytes id) {
   StatementPointer* const cached = cache_.find_statement(id);
   if (cached == nullptr) return nullptr;
   if ((*cached)->metadata_epoch != services_.cluster.get_metadata()->get_epoch()) [[unlikely]] {
-    StatementPointer current = attach_placement((*cached)->plan);
-    if (current == nullptr) {
+    StatementPointer current = attach_placement(**cached);
+    if (current == nullptr ||
+        !has_current_user_types(*current->plan, services_.cluster.get_metadata()->get_schema())) {
       cache_.erase_statement(id);
       return nullptr;
     }

@@ -13,16 +13,19 @@ class StatementRegistry {
   explicit StatementRegistry(ExecutionServices& services)
       : services_(services), cache_(services.options.statement_cache_bytes) {}
 
-  // A large `text` is compiled on the auxiliary thread. Errors: those of compile_statement().
-  Task<Result<StatementPointer>> compile_text(std::string_view text, std::string keyspace);
+  // The statement has an id if `id_kind` is given. A large `text` is compiled on the auxiliary
+  // thread. Errors: those of compile_statement().
+  Task<Result<StatementPointer>> compile_text(std::string_view text, std::string keyspace,
+                                              std::optional<StatementIdKind> id_kind = {});
 
   // Returns nullptr if `id` is unknown, or if a table of the statement was changed or dropped.
+  // Any statement that it returns for `id` gives bound values the meaning that the client intended.
   StatementPointer find_statement(Bytes id);
   StatementCache& get_cache() { return cache_; }
 
  private:
-  // Returns nullptr if a table of `plan` is no longer current.
-  StatementPointer attach_placement(std::shared_ptr<const StatementPlan> plan) const;
+  // Returns nullptr if a table of `statement` is no longer current.
+  StatementPointer attach_placement(PreparedStatement statement) const;
 
   ExecutionServices& services_;
   StatementCache cache_;

@@ -16,6 +16,7 @@
 #include "model/ids.h"
 #include "model/placement.h"
 #include "model/roles.h"
+#include "model/type_history.h"
 
 // The definitions of keyspaces, tables and user types. They are immutable: apply_schema_change() in
 // model/schema_change.h returns a new Schema that shares the unchanged parts with the old one.
@@ -115,7 +116,9 @@ struct Schema {
   // An id below this one that no table has belongs to a dropped or truncated table.
   TableId next_table_id = 1;
   std::shared_ptr<const RoleMap> roles = std::make_shared<RoleMap>();
-  WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles)
+  // Null until every node of the cluster runs a version that records it.
+  std::shared_ptr<const TypeHistory> type_history;
+  WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles, type_history)
 
   // Each returns nullptr if the object does not exist.
   const Role* find_role(std::string_view name) const;

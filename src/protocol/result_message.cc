@@ -42,27 +42,59 @@ void append_columns(ByteBuffer& output, const std::vector<ColumnSpec>& columns, 
   }
 }
 
+// The part of an [option] that precedes its arguments.
+struct TypeHeader {
+  uint16_t id = 0;
+  std::string_view name;
+  size_t argument_count = 0;
+};
+
+TypeHeader read_type_header(ByteReader& reader) {
+  TypeHeader header{read_short(reader)};
+  if (header.id == kCustomType) {
+    header.name = read_string(reader);
+  } else if (header.id == kListType || header.id == kSetType) {
+    header.argument_count = 1;
+  } else if (header.id == kMapType) {
+    header.argument_count = 2;
+  } else if (header.id == kTupleType) {
+    header.argument_count = read_short(reader);
+  } else if (header.id == kUserDefinedType) {
+    read_string(reader);
+    header.name = read_string(reader);
+    header.argument_count = read_short(reader);
+  }
+  return header;
+}
+
 void skip_type(ByteReader& reader, int depth) {
   if (depth > kMaxTypeDepth) return reader.mark_failed();
-  const uint16_t id = read_short(reader);
-  size_t argument_count = 0;
-  if (id == kCustomType) {
-    read_string(reader);
-  } else if (id == kListType || id == kSetType) {
-    argument_count = 1;
-  } else if (id == kMapType) {
-    argument_count = 2;
-  } else if (id == kTupleType) {
-    argument_count = read_short(reader);
-  } else if (id == kUserDefinedType) {
-    read_string(reader);
-    read_string(reader);
-    argument_count = read_short(reader);
-  }
-  for (; argument_count > 0 && !reader.has_failed(); --argument_count) {
-    if (id == kUserDefinedType) read_string(reader);
+  const TypeHeader header = read_type_header(reader);
+  for (size_t index = 0; index < header.argument_count && !reader.has_failed(); ++index) {
+    if (header.id == kUserDefinedType) read_string(reader);
     skip_type(reader, depth + 1);
   }
+}
+
+bool read_type_extension(ByteReader& old_reader, ByteReader& new_reader) {
+  const TypeHeader old_type = read_type_header(old_reader);
+  const TypeHeader new_type = read_type_header(new_reader);
+  const bool has_fields = old_type.id == kUserDefinedType;
+  if (old_type.id != new_type.id || old_type.name != new_type.name ||
+      (has_fields ? old_type.argument_count > new_type.argument_count
+                  : old_type.argument_count != new_type.argument_count)) {
+    return false;
+  }
+  for (size_t index = 0; index < new_type.argument_count; ++index) {
+    if (has_fields) read_string(new_reader);
+    if (index >= old_type.argument_count) {
+      skip_type(new_reader, 0);
+      continue;
+    }
+    if (has_fields) read_string(old_reader);
+    if (!read_type_extension(old_reader, new_reader)) return false;
+  }
+  return true;
 }
 
 std::vector<ColumnSpec> read_columns(ByteReader& reader, int32_t flags, uint32_t column_count) {
@@ -86,6 +118,12 @@ std::vector<ColumnSpec> read_columns(ByteReader& reader, int32_t flags, uint32_t
 }
 
 }  // namespace
+
+bool is_type_extension(Bytes old_type, Bytes new_type) {
+  ByteReader old_reader(old_type);
+  ByteReader new_reader(new_type);
+  return read_type_extension(old_reader, new_reader);
+}
 
 void append_void_result(ByteBuffer& output) { append_kind(output, ResultKind::none); }
 

@@ -26,6 +26,10 @@ struct ColumnSpec {
   bool operator==(const ColumnSpec&) const = default;
 };
 
+// Whether two valid [option]s differ only in the names of fields of user types, and in fields that
+// `new_type` appends to them.
+bool is_type_extension(Bytes old_type, Bytes new_type);
+
 void append_void_result(ByteBuffer& output);
 void append_set_keyspace_result(ByteBuffer& output, std::string_view keyspace);
 void append_schema_change_result(ByteBuffer& output, const SchemaEvent& change);

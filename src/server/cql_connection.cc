@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
+#include "cql/statement_id.h"
 #include "protocol/error.h"
 #include "protocol/request.h"
 #include "server/authenticator.h"
@@ -268,6 +269,7 @@ Result<> CqlConnection::handle_handshake(const FrameHeader& header, Bytes messag
     return {};
   }
   ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
+  session_.statement_id_kind = cql::select_statement_id_kind(startup_options_.driver_name);
   if (server_.options_.authenticator != nullptr) {
     phase_ = Phase::awaiting_credentials;
     protocol::append_authenticate_frame(socket_.get_output(), header.stream);

@@ -123,9 +123,14 @@ Task<Result<client::ResultSet>> FeatureTable::send_read(ReadRequest request,
                                                         client::RequestOptions options) {
   const UserKey key(dataset_.get_options().key_type, request.user);
   const Value values[] = {key.get_bytes(), dataset_.get_feature_name(request.feature)};
-  co_return co_await session_->execute_prepared(
-      selects_[static_cast<size_t>(request.kind)],
-      std::span(values).first(request.kind == ReadKind::history ? 2 : 1), options);
+  while (true) {
+    Result<client::ResultSet> rows = co_await session_->execute_prepared(
+        selects_[static_cast<size_t>(request.kind)],
+        std::span(values).first(request.kind == ReadKind::history ? 2 : 1), options);
+    // A large or slow read may end its page early, and the checker needs the whole result.
+    if (!rows || rows->get_paging_state().empty() || options.page_size == 0) co_return rows;
+    options.page_size = 0;
+  }
 }
 
 protocol::ValueList FeatureTable::bind_insert(const UserKey& key, UserId user, uint32_t feature,

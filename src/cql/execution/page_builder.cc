@@ -284,9 +284,11 @@ void PageBuilder::finish_partition() {
   if (status_ && has_open_group_ && plan_.group_column_count) close_group();
 }
 
-void PageBuilder::end_page_if_possible() {
-  const bool is_single_group = !plan_.aggregates.empty() && !plan_.group_column_count;
-  if (options_.page_size != kNoRowLimit && !key_.empty() && !has_open_group_ && !is_single_group) {
+void PageBuilder::end_page_early() {
+  if (options_.page_size == kNoRowLimit) return;
+  if (has_open_group_) {
+    max_row_count_ = std::min(max_row_count_, row_count_ + 1);
+  } else if (row_count_ != 0) {
     is_page_complete_ = true;
   }
 }

@@ -47,8 +47,9 @@ class PageBuilder {
   // How many live rows of all partitions the page can still use.
   uint32_t get_row_demand() const;
 
-  // Completes the page short of its size, if the query can resume at this point.
-  void end_page_if_possible();
+  // Completes the page short of its size: at once, or else with the open group. It never completes
+  // a page without rows, which drivers take for the end of the result.
+  void end_page_early();
   // `has_more_partitions` tells whether any partition follows the current one.
   Result<> finish_page(bool has_more_partitions);
 

@@ -42,6 +42,7 @@ class SelectExecution {
         trace_(trace),
         plan_(std::get<SelectPlan>(statement.plan->body)),
         replica_map_(statement.replica_maps[0].get()),
+        can_skip_metadata_(statement.can_skip_metadata),
         context_{arena_, get_wall_microseconds()} {}
 
   Result<> bind_request(std::span<const BindMarker> markers,
@@ -96,13 +97,14 @@ class SelectExecution {
   Task<Result<>> scan_token_range();
   // Lets a query that finds few rows return a short page instead of a timeout error.
   void end_page_if_slow() {
-    if (get_cached_time() >= page_deadline_) page_->end_page_if_possible();
+    if (get_cached_time() >= page_deadline_) page_->end_page_early();
   }
 
   ExecutionServices& services_;
   replication::RequestTrace& trace_;
   const SelectPlan& plan_;
   const ReplicaMap* const replica_map_;
+  const bool can_skip_metadata_;
   std::optional<SystemTableReader> system_table_;
   ValueArena arena_;
   EvaluationContext context_;
@@ -119,6 +121,8 @@ class SelectExecution {
   std::optional<PageBuilder> page_;
   ReadCommand command_;  // Its key is that of the page's current partition.
   ScanResult scan_result_;
+  ByteBuffer
+      scanned_key_;  // That of the page's current partition, which may outlast `scan_result_`.
   bool has_more_partitions_ = false;
 };
 
@@ -150,9 +154,8 @@ Result<> SelectExecution::bind_deadline(ConsistencyLevel consistency) {
 
 Result<PageOptions> SelectExecution::bind_page_options(
     const protocol::QueryParameters& parameters) {
-  // Protocol v4 cannot announce that ALTER TABLE changed the columns of SELECT *.
   PageOptions options{.byte_limit = services_.options.max_unpaged_result_bytes,
-                      .skips_metadata = parameters.skip_metadata && !plan_.is_wildcard};
+                      .skips_metadata = parameters.skip_metadata && can_skip_metadata_};
   ASSIGN_OR_RETURN(options.limit, evaluate_limit(plan_.limit, context_, "LIMIT"));
   ASSIGN_OR_RETURN(options.per_partition_limit,
                    evaluate_limit(plan_.per_partition_limit, context_, "PER PARTITION LIMIT"));
@@ -284,10 +287,15 @@ Task<Result<>> SelectExecution::scan_token_range() {
         has_more_partitions_ = true;
         break;
       }
-      CO_RETURN_IF_ERROR(co_await consume_partition(partition.key, partition.result));
+      // An empty key only marks the token at which the next scan starts.
+      if (!partition.key.empty()) {
+        scanned_key_.assign(partition.key);
+        CO_RETURN_IF_ERROR(co_await consume_partition(scanned_key_, partition.result));
+      }
       command.first_token = partition.token;
       command.after_key = partition.key;
     }
+    end_page_if_slow();
   }
   co_return Result<>();
 }

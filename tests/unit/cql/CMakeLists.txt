@@ -1,1 +1,1 @@
-add_widecore_test(cql widecore_server)
+add_widecore_test(cql widecore_client widecore_server)

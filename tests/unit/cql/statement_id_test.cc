@@ -1,0 +1,193 @@
+#include "cql/statement_id.h"
+
+#include <gmock/gmock.h>
+
+#include "client/session.h"
+#include "unit/cql/query_fixture.h"
+
+namespace widecore::cql {
+namespace {
+
+using Statements = std::initializer_list<std::string_view>;
+
+constexpr std::string_view kCreateKeyspace =
+    "CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}";
+constexpr std::string_view kCreateType = "CREATE TYPE point (x int, y int)";
+constexpr std::string_view kCreateTable =
+    "CREATE TABLE t (k int PRIMARY KEY, score bigint, points list<frozen<point>>)";
+constexpr std::string_view kWriteScore = "INSERT INTO t (k, SCORE) VALUES (1, ?)";
+constexpr std::string_view kWritePoints = "UPDATE t SET \"points\" = ? WHERE k = 1";
+
+class StatementIdTest : public QueryTest {
+ protected:
+  void SetUp() override {
+    QueryTest::SetUp();
+    execute_statements({kCreateType, kCreateTable});
+  }
+
+  // Whether `text` keeps its id, also on a node that has never prepared it. If not, the old id must
+  // be refused although another client has prepared the same text.
+  bool keeps_id(std::string_view text, Statements changes) {
+    const std::string old_id = prepare_statement(text).statement_id;
+    execute_statements(changes);
+    const std::string new_id = prepare_statement(text).statement_id;
+    for (uint32_t core = 0; core < kCoreCount; ++core) {
+      EXPECT_EQ(
+          get_error_code(send_request(protocol::ExecuteRequest{old_id})) == ErrorCode::unprepared,
+          old_id != new_id);
+    }
+    restart_processors();
+    EXPECT_EQ(prepare_statement(text).statement_id, new_id);
+    return old_id == new_id;
+  }
+};
+
+TEST_F(StatementIdTest, ChangesWithTheTypeOfAColumn) {
+  const std::string id = prepare_statement(kWriteScore).statement_id;
+  EXPECT_FALSE(
+      keeps_id(kWriteScore, {"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"}));
+  EXPECT_FALSE(keeps_id("SELECT score FROM t",
+                        {"DROP TABLE t", "CREATE TABLE t (k int PRIMARY KEY, score timestamp)"}));
+  EXPECT_FALSE(keeps_id("BEGIN BATCH DELETE FROM t WHERE k = ?; APPLY BATCH",
+                        {"DROP KEYSPACE test", kCreateKeyspace,
+                         "CREATE TABLE t (k float PRIMARY KEY, score bigint)"}));
+  execute_statements({"DROP TABLE t", "CREATE TABLE t (k int PRIMARY KEY, score bigint)"});
+  EXPECT_EQ(prepare_statement(kWriteScore).statement_id, id);
+  EXPECT_FALSE(keeps_id("SELECT * FROM t WHERE score = token(?) ALLOW FILTERING",
+                        {"DROP TABLE t", "CREATE TABLE t (j float PRIMARY KEY, score bigint)"}));
+}
+
+TEST_F(StatementIdTest, ChangesIfARenameGivesANameAnotherType) {
+  execute_statements({"CREATE TABLE u (a int, b float, PRIMARY KEY (a, b))"});
+  EXPECT_FALSE(keeps_id("INSERT INTO u (a, b) VALUES (?, ?)",
+                        {"ALTER TABLE u RENAME a TO c", "ALTER TABLE u RENAME b TO a",
+                         "ALTER TABLE u RENAME c TO b"}));
+}
+
+TEST_F(StatementIdTest, OutlastsCompatibleChanges) {
+  for (const Statements changes : {
+           Statements{"ALTER TABLE t ADD added int", "TRUNCATE t"},
+           Statements{"ALTER TABLE t DROP added", "ALTER TABLE t ADD added text"},
+           Statements{"ALTER TABLE t DROP points", "ALTER TABLE t ADD points frozen<list<point>>"},
+           Statements{"DROP KEYSPACE test", kCreateKeyspace, kCreateType, kCreateTable},
+           Statements{"ALTER TYPE point ADD z int", "ALTER TYPE point RENAME x TO w"},
+           Statements{"ALTER TYPE point RENAME w TO x"},
+       }) {
+    EXPECT_TRUE(keeps_id(kWritePoints, changes)) << *changes.begin();
+  }
+  EXPECT_TRUE(
+      keeps_id("SELECT * FROM t", {"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"}));
+}
+
+TEST_F(StatementIdTest, ChangesWithTheMeaningOfAField) {
+  EXPECT_FALSE(
+      keeps_id(kWritePoints, {"ALTER TYPE point RENAME x TO w", "ALTER TYPE point ADD x int"}));
+  for (const std::string_view definition :
+       {"CREATE TYPE point (x int, y float)", "CREATE TYPE point (y float, x int)",
+        "CREATE TYPE point (a float, b int)"}) {
+    EXPECT_FALSE(
+        keeps_id(kWritePoints, {"DROP TABLE t", "DROP TYPE point", definition, kCreateTable}));
+  }
+  execute_statements({"CREATE TYPE unused (x int)"});
+  EXPECT_FALSE(keeps_id("SELECT (frozen<unused>) ? FROM t",
+                        {"DROP TYPE unused", "CREATE TYPE unused (x float)"}));
+}
+
+TEST_F(StatementIdTest, SeparatesTypesWithACommonPrefix) {
+  execute_statements({"ALTER TYPE point ADD z bigint"});
+  EXPECT_FALSE(keeps_id(kWritePoints, {"DROP TABLE t", "DROP TYPE point", kCreateType, kCreateTable,
+                                       "ALTER TYPE point ADD z double"}));
+  execute_statements({"DROP TABLE t", "DROP TYPE point", kCreateType, kCreateTable});
+  EXPECT_TRUE(keeps_id(kWritePoints, {"ALTER TYPE point ADD z bigint"}));
+}
+
+TEST_F(StatementIdTest, ExactIdChangesWithAnyMetadata) {
+  const std::string stable_id = prepare_statement(kWritePoints).statement_id;
+  session_.statement_id_kind = select_statement_id_kind("ScyllaDB GoCQL Driver");
+  EXPECT_EQ(get_error_code(send_request(protocol::ExecuteRequest{stable_id})),
+            ErrorCode::unprepared);
+  EXPECT_FALSE(keeps_id(kWritePoints, {"ALTER TYPE point ADD z int"}));
+  EXPECT_FALSE(keeps_id("SELECT * FROM t", {"ALTER TABLE t ADD added int"}));
+  EXPECT_TRUE(keeps_id("SELECT * FROM t", {"TRUNCATE t"}));
+}
+
+TEST_F(StatementIdTest, ResultWithAUserTypeHasMetadata) {
+  const std::string id = prepare_statement("SELECT points FROM t").statement_id;
+  const auto body = send_request(protocol::ExecuteRequest{id, {.skip_metadata = true}});
+  EXPECT_EQ(protocol::decode_rows_result(body.value())->columns.size(), 1);
+}
+
+TEST(TypeHistoryTest, EvictedNameGetsANewGeneration) {
+  Schema schema{.type_history = std::make_shared<TypeHistory>()};
+  const auto apply_change = [&](const SchemaChange& change) {
+    Schema next = apply_schema_change(schema, change).value();
+    record_type_changes(schema, next);
+    schema = std::move(next);
+  };
+  const auto create_type = [&](const std::string& name) {
+    apply_change(CreateType{{"test", name}, {{.name = "x", .type = {TypeKind::int32}}}});
+    return schema.type_history->find_object({TypeHistory::ObjectKind::user_type, "test", name});
+  };
+  apply_change(CreateKeyspace{"test"});
+  for (size_t index = 0; index <= TypeHistory::kMaxDroppedObjectCount; ++index) {
+    EXPECT_EQ(create_type(std::to_string(index)), nullptr);
+    apply_change(DropType{{"test", std::to_string(index)}});
+  }
+  EXPECT_EQ(schema.type_history->objects.size(), TypeHistory::kMaxDroppedObjectCount);
+  EXPECT_EQ(create_type("0")->generation, 1);
+  EXPECT_EQ(create_type("1")->generation, 0);
+}
+
+// The client library keeps its statements while another session changes the schema.
+class ClientSchemaChangeTest : public StatementIdTest {
+ protected:
+  void SetUp() override {
+    StatementIdTest::SetUp();
+    execute_statements({"INSERT INTO t (k, score, points) VALUES (1, 7, [{x: 1, y: 2}])"});
+    const auto connect_client = [&] {
+      return client::Session::connect({.hosts = {format_ip_address(machine_.get_address())}});
+    };
+    client_ = simulation_.run_task(machine_, connect_client).value().release();
+  }
+
+  client::PreparedStatement prepare_with_client(const std::string& text) {
+    return simulation_.run_task(machine_, [&] { return client_->prepare_statement(text); }).value();
+  }
+  Result<client::ResultSet> execute_with_client(const client::PreparedStatement& statement,
+                                                const std::vector<Value>& values = {}) {
+    return simulation_.run_task(machine_, [&] {
+      return client_->execute_prepared(statement, values, {.consistency = ConsistencyLevel::one});
+    });
+  }
+
+ private:
+  client::Session* client_ = nullptr;  // Like the node, it lives as long as its process.
+};
+
+TEST_F(ClientSchemaChangeTest, RefusesValuesOfAnotherType) {
+  const std::string text = "UPDATE test.t SET score = ? WHERE k = 1";
+  const auto update = prepare_with_client(text);
+  const auto select = prepare_with_client("SELECT * FROM test.t");
+  execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"});
+  prepare_with_client(text);
+  prepare_with_client(select.get_text());
+  EXPECT_EQ(get_error_code(execute_with_client(update, {client::IntegerValue<int64_t>(7)})),
+            ErrorCode::unprepared);
+  EXPECT_EQ(get_error_code(execute_with_client(select)), ErrorCode::unprepared);
+  EXPECT_EQ(select_rows("SELECT score FROM t"), "null");
+}
+
+TEST_F(ClientSchemaChangeTest, WildcardKeepsItsColumns) {
+  const auto select = prepare_with_client("SELECT * FROM test.t");
+  for (const char* change : {"ALTER TABLE t ADD added bigint", "ALTER TYPE point ADD z int",
+                             "ALTER TYPE point RENAME x TO w"}) {
+    execute_statements({change});
+    const Result<client::ResultSet> rows = execute_with_client(select);
+    ASSERT_OK(rows) << change;
+    ASSERT_EQ(rows->get_row(0).size(), 3);
+    EXPECT_EQ(client::decode_integer<int64_t>(rows->get_row(0)[2]), 7);
+  }
+}
+
+}  // namespace
+}  // namespace widecore::cql
