@@ -81,7 +81,7 @@ The simulation found all of them, and real processes none.
 | 1 of 2,500 `suspension` seeds | A read repair in the copy stage did not reach the gaining replica. A row that a `QUORUM` read had returned was left on one replica, and lost with it. | Fixed in `651ec0c` |
 | 3 of about 65,000 | That fix multiplied replayed copies during a transition, until a seed exceeded its real-time limit. The review had shown that redelivery ends, and wrongly took that as enough. | Fixed in `5fa3334` |
 | Seed 81698 | A node whose disk is rolled back across a transition coordinates a forwarded read with its old placement. The former replica refuses its released ranges only until the next transition starts, so it returned no rows. The code is the same in `722b9dc`. | See below |
-| Seeds 93461, 96504 | A removed node was stopped while it was still a voter, and one disk loss then ended the metadata quorum. This cause is from the logs. | **Open** |
+| Seeds 93461, 96504 | A removed node was stopped while it was still a voter, and one disk loss then ended the metadata quorum. This cause is from the logs. | Fixed later: see [topology-changes.md](topology-changes.md#votes-of-departing-nodes) |
 
 `1e8b1ba` fixed seed 81698, and 100,000 seeds then gave no wrong answer, but it covered only forwarded requests. A review
 suggested that the node's own clients had the same path, and `OldDiskTest` showed it in 2 of 10 seeds. Since `b2db457`,

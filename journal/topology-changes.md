@@ -98,3 +98,21 @@ following fixes fail without them, except that the last has none:
 node out of service, and it resumes at once. Letting the handover end when each receiver has heard from enough holders needs a count across nodes, and
 does not help the copy, which must fence the replica that may hold the only copy of a write at `ONE`. A test of three operations and six links showed
 that only the handover named the link, and that cancelling and healing work.
+
+## Votes of departing nodes
+
+Two of 100,000 seeds lost the metadata quorum to a single disk loss. Wrong guess: that both had one cause.
+
+- In seed 96504 the only successor of a decommissioned voter was suspended. The change ended with two voters.
+- In seed 93461 two joining nodes had taken the votes of two leaving ones, and a cancellation removed both.
+
+| Option | Outcome |
+|---|---|
+| Remove the vote before the node | Not enough: two voters are as fragile as two and a stopped third. |
+| Wait in the cleanup until a successor has caught up | A dead successor could never be removed, since the cleanup admits no other change. |
+| Wait in the handover | The decommission no longer proceeds while one node is down, and a cancellation can still remove the successor. |
+| Give the vote to the node that is down (chosen) | Raft needs no catch-up for safety, and the node can vote as soon as it returns. |
+
+So the cleanup ends when the votes have moved, and it starts only if the remaining nodes that are up could be a quorum. That
+replaced the rule that at most one leaving node votes. A joining node now takes only the third vote, beside two other
+nodes: before, one node with two joining ones could lose its quorum to a cancellation alone.

@@ -88,6 +88,7 @@ ConsensusStatus ClusterController::get_consensus_status() const {
   ConsensusStatus status;
   for (const raft::ServerId voter : member_->replica.get_state().voters) {
     const NodeInfo* node = member_->replica.get_topology().find_node_by_incarnation(voter);
+    status.has_former_voter |= node == nullptr;
     if (node == nullptr) continue;
     status.voters.push_back(node->id);
     if (voter == member_->raft.get_server().get_leader()) status.leader = node->id;

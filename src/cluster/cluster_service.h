@@ -23,6 +23,8 @@ class ClusterController;
 struct ConsensusStatus {
   std::vector<NodeId> voters;
   std::optional<NodeId> leader;
+  // A removed node or a lost Raft state, which `voters` omits, still counts towards the quorum.
+  bool has_former_voter = false;
 };
 
 // One core's view of the cluster. The metadata log and the failure detector run on core 0, which

@@ -6,8 +6,25 @@ namespace widecore::cluster {
 namespace {
 
 constexpr size_t kMaxVoterCount = 5;
+// The fewest voters that tolerate a failure.
+constexpr size_t kMinRedundantVoterCount = 3;
 
 using Voters = std::vector<const NodeInfo*>;
+
+// Excludes the joining nodes, and the leaving ones whose departure can no longer be cancelled.
+size_t count_established_nodes(const Topology& topology) {
+  return std::ranges::count_if(topology.nodes, [](const NodeInfo& node) {
+    return node.is_participant() && node.is_in_current_ring();
+  });
+}
+
+// A cancellation removes all joining nodes at once, and cannot wait for their successors. So only
+// the third vote goes to one, and only if no other node could hold it.
+bool can_joining_node_vote(const Topology& topology) {
+  return count_established_nodes(topology) == kMinRedundantVoterCount - 1;
+}
+
+bool is_joining(const NodeInfo* node) { return node->state == MemberState::joining; }
 
 // The numbers of other `voters` in the datacenter of `node`, and in its rack.
 std::pair<size_t, size_t> count_nearby_voters(const NodeInfo& node, const Voters& voters) {
@@ -21,16 +38,18 @@ std::pair<size_t, size_t> count_nearby_voters(const NodeInfo& node, const Voters
 }
 
 // Returns the live non-voter that shares its datacenter, then its rack, with the fewest `voters`.
-// A joining node is the last choice.
+// A joining node is the last choice, if it is one.
 const NodeInfo* choose_learner(const Topology& topology, const Voters& voters,
                                absl::FunctionRef<NodeHealth(NodeId)> get_health) {
   const NodeInfo* best_node = nullptr;
   std::pair<bool, std::pair<size_t, size_t>> best_counts;
+  const bool accepts_joining_node =
+      can_joining_node_vote(topology) && std::ranges::none_of(voters, is_joining);
   for (const NodeInfo& node : topology.nodes) {
     if (!node.is_in_next_ring() || get_health(node.id) != NodeHealth::up ||
-        std::ranges::count(voters, &node) != 0)
+        std::ranges::count(voters, &node) != 0 || (is_joining(&node) && !accepts_joining_node))
       continue;
-    const std::pair counts(node.state == MemberState::joining, count_nearby_voters(node, voters));
+    const std::pair counts(is_joining(&node), count_nearby_voters(node, voters));
     if (best_node == nullptr || counts < best_counts) {
       best_node = &node;
       best_counts = counts;
@@ -55,16 +74,34 @@ const NodeInfo* find_misplaced_voter(const Topology& topology, const Voters& vot
   return nullptr;
 }
 
-// Of several leaving nodes, only one keeps its vote for lack of a successor, since they may all be
-// stopped at the same moment.
-std::optional<raft::Configuration> remove_leaving_voter(const Topology& topology,
-                                                        raft::Configuration configuration) {
-  const auto is_leaving = [&](raft::ServerId voter) {
+// The cleanup waits until the voters no longer depend on the departing nodes, so it cannot wait for
+// a successor that is down. That node gets its vote at once: it adds nothing while it is down, but
+// can then elect a leader if another voter has lost its disk.
+std::optional<raft::Configuration> plan_cleanup_step(
+    const Topology& topology, raft::Configuration configuration,
+    absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
+  if (!topology.transition || topology.is_moving_data()) return std::nullopt;
+  const auto is_departing = [&](raft::ServerId voter) {
     const NodeInfo* node = topology.find_node_by_incarnation(voter);
-    return node != nullptr && node->state == MemberState::leaving;
+    return node == nullptr || !node->is_in_next_ring();
   };
-  if (std::ranges::count_if(configuration.voters, is_leaving) < 2) return std::nullopt;
-  configuration.voters.erase(std::ranges::find_if(configuration.voters, is_leaving));
+  std::vector<raft::ServerId>& voters = configuration.voters;
+  if (voters.size() < kMaxVoterCount &&
+      voters.size() - std::ranges::count_if(voters, is_departing) < get_min_voter_count(topology)) {
+    raft::ServerId successor = raft::kNoServer;
+    for (const NodeInfo& node : topology.nodes) {
+      if (!node.is_in_next_ring() || configuration.has_voter(node.incarnation)) continue;
+      if (successor == raft::kNoServer || is_caught_up(node.incarnation)) {
+        successor = node.incarnation;
+      }
+    }
+    std::erase(configuration.learners, successor);
+    voters.push_back(successor);
+    return configuration;
+  }
+  const auto departing_voter = std::ranges::find_if(voters, is_departing);
+  if (departing_voter == voters.end()) return std::nullopt;
+  voters.erase(departing_voter);
   return configuration;
 }
 
@@ -81,7 +118,8 @@ std::optional<raft::Configuration> plan_next_step(
       return configuration;
     }
     if (node == nullptr || !node->is_in_next_ring() || get_health(node->id) == NodeHealth::failed) {
-      outgoing_voter = voter;
+      // The removal of a live voter first could leave no live majority.
+      if (outgoing_voter == raft::kNoServer || !is_caught_up(voter)) outgoing_voter = voter;
     } else {
       healthy_voters.push_back(node);
     }
@@ -103,7 +141,7 @@ std::optional<raft::Configuration> plan_next_step(
   if (configuration.learners.empty()) {
     const NodeInfo* node =
         needs_voter ? choose_learner(topology, healthy_voters, get_health) : nullptr;
-    if (node == nullptr) return remove_leaving_voter(topology, std::move(configuration));
+    if (node == nullptr) return std::nullopt;
     configuration.learners.push_back(node->incarnation);
     return configuration;
   }
@@ -125,14 +163,19 @@ std::optional<raft::Configuration> plan_next_step(
 }  // namespace
 
 size_t get_target_voter_count(size_t node_count) {
-  return node_count >= kMaxVoterCount ? kMaxVoterCount : std::min<size_t>(node_count, 3);
+  return node_count >= kMaxVoterCount ? kMaxVoterCount
+                                      : std::min(node_count, kMinRedundantVoterCount);
 }
 
 size_t count_eligible_nodes(const Topology& topology) {
-  const size_t participant_count = topology.count_participants();
-  const size_t joining_count =
-      std::ranges::count(topology.nodes, MemberState::joining, &NodeInfo::state);
-  return std::max(participant_count - joining_count, std::min<size_t>(participant_count, 3));
+  const bool has_joining_node =
+      std::ranges::count(topology.nodes, MemberState::joining, &NodeInfo::state) != 0;
+  return count_established_nodes(topology) + (has_joining_node && can_joining_node_vote(topology));
+}
+
+size_t get_min_voter_count(const Topology& topology) {
+  return std::min<size_t>(std::ranges::count_if(topology.nodes, &NodeInfo::is_in_next_ring),
+                          kMinRedundantVoterCount);
 }
 
 // A configuration takes effect before it is committed, so one without a live majority could never
@@ -141,11 +184,13 @@ std::optional<raft::Configuration> plan_configuration_change(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
     absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
-  auto next = plan_next_step(topology, std::move(configuration), get_health, is_caught_up);
-  if (next && 2 * std::ranges::count_if(next->voters, is_caught_up) <= std::ssize(next->voters)) {
-    next.reset();
-  }
-  return next;
+  const auto has_live_majority = [&](const std::optional<raft::Configuration>& next) {
+    return next && 2 * std::ranges::count_if(next->voters, is_caught_up) > std::ssize(next->voters);
+  };
+  auto next = plan_next_step(topology, configuration, get_health, is_caught_up);
+  if (has_live_majority(next)) return next;
+  next = plan_cleanup_step(topology, std::move(configuration), is_caught_up);
+  return has_live_majority(next) ? next : std::nullopt;
 }
 
 }  // namespace widecore::cluster

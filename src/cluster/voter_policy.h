@@ -17,11 +17,14 @@ enum class NodeHealth : uint8_t {
 
 // 1, 2, 3 or 5. A fourth voter would tolerate no further failure.
 size_t get_target_voter_count(size_t node_count);
-// Joining nodes count only up to a total of three, since a cancellation removes them all at once.
+// A leaving node counts until the cleanup, and a joining node only as the third.
 size_t count_eligible_nodes(const Topology& topology);
+// How many nodes of the next ring must vote before a transition ends: three, or all of fewer.
+size_t get_min_voter_count(const Topology& topology);
 
 // Returns the next step towards the target number of healthy voters, spread over racks, or nothing
-// if there is none to take now. A node is a learner until it has caught up.
+// if there is none to take now. A node is a learner until it has caught up, unless the cleanup of
+// a transition needs its vote.
 std::optional<raft::Configuration> plan_configuration_change(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,

@@ -1,6 +1,7 @@
 #include "replication/topology/transition_leader.h"
 
 #include "base/logging.h"
+#include "cluster/voter_policy.h"
 
 namespace widecore::replication {
 namespace {
@@ -140,19 +141,42 @@ Task<Result<std::monostate>> TransitionLeader::send_request(NodeId id, StageRequ
   co_return relayed || relayed.error().code == ErrorCode::not_ready ? relayed : outcome;
 }
 
-// Nodes may be stopped as soon as they have left, so the metadata log must not need their votes.
 Task<Result<>> TransitionLeader::advance_stage(cluster::Transition transition) {
   const cluster::ConsensusStatus consensus = co_await context_.get_cluster().get_consensus_status();
-  const auto leaving_voter_count = std::ranges::count_if(consensus.voters, [this](NodeId id) {
-    const auto nodes = context_.get_cluster().get_metadata()->get_nodes();
-    return id < nodes.size() && nodes[id].state == cluster::MemberState::leaving;
-  });
-  if (transition.stage == cluster::TransitionStage::handover && leaving_voter_count > 1) {
-    co_return make_error(ErrorCode::not_ready, "{} leaving nodes still vote in the metadata log",
-                         leaving_voter_count);
-  }
+  CO_RETURN_IF_ERROR(check_voters_can_advance(transition.stage, consensus));
   co_return co_await context_.get_cluster().change_topology(
       cluster::AdvanceTransition{transition.stage_epoch});
+}
+
+// Nodes may be stopped as soon as they have left, so the cleanup ends only when others have their
+// votes. It cannot be cancelled, so it starts only if those can form a quorum.
+Result<> TransitionLeader::check_voters_can_advance(
+    cluster::TransitionStage stage, const cluster::ConsensusStatus& consensus) const {
+  if (stage == cluster::TransitionStage::copy) return {};
+  const auto metadata = context_.get_metadata();
+  const size_t min_voter_count = cluster::get_min_voter_count(metadata->get_topology());
+  size_t live_node_count = 0;
+  const cluster::NodeInfo* leaving_voter = nullptr;
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    live_node_count += node.is_in_next_ring() && context_.get_cluster().is_node_up(node.id);
+    if (!node.is_in_next_ring() && std::ranges::count(consensus.voters, node.id) != 0) {
+      leaving_voter = &node;
+    }
+  }
+  const bool has_live_majority = 2 * live_node_count > min_voter_count;
+  if (leaving_voter != nullptr && !has_live_majority) {
+    return make_error(ErrorCode::not_ready,
+                      "the metadata log needs the vote of {}, since only {} of the remaining nodes "
+                      "are up",
+                      context_.format_node(leaving_voter->id), live_node_count);
+  }
+  if (stage == cluster::TransitionStage::cleanup &&
+      (leaving_voter != nullptr || consensus.has_former_voter ||
+       (has_live_majority && consensus.voters.size() < min_voter_count))) {
+    return make_error(ErrorCode::not_ready,
+                      "the votes in the metadata log are being moved to the remaining nodes");
+  }
+  return {};
 }
 
 // Also a node that has completed the step, since others may need it as a source.

@@ -33,5 +33,12 @@ TEST(VoterPolicyTest, JoiningNodesVoteOnlyToReachThreeVoters) {
   EXPECT_THAT(choose_voters({normal, normal, normal, normal, normal}), testing::SizeIs(5));
 }
 
+TEST(VoterPolicyTest, CancellationOfJoinsLeavesAMajority) {
+  using enum MemberState;
+  EXPECT_THAT(choose_voters({normal, joining, joining}), testing::ElementsAre(1));
+  EXPECT_THAT(choose_voters({normal, normal, normal, leaving, leaving, joining, joining}),
+              testing::UnorderedElementsAre(1, 2, 3));
+}
+
 }  // namespace
 }  // namespace widecore::cluster
