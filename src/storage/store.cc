@@ -546,18 +546,19 @@ uint64_t Store::get_table_bytes(TableId table_id) const {
 }
 
 StoreStatistics Store::get_statistics() const {
-  StoreStatistics statistics{.write_count = components_.write_count.get_value(),
-                             .rejected_write_count = components_.rejected_write_count.get_value(),
-                             .log_sync_count = components_.log.get_sync_count(),
-                             .cache_hit_count = components_.read_path.get_hit_count(),
-                             .cache_miss_count = components_.read_path.get_miss_count(),
-                             .shared_miss_count = components_.read_path.get_shared_miss_count(),
-                             .flush_count = components_.flusher.get_flush_count(),
-                             .log_bytes = components_.log.get_disk_bytes(),
-                             .memtable_bytes = components_.memtables.get_memory_bytes(),
-                             .cache_bytes = components_.cache.get_memory_bytes(),
-                             .cached_partition_count = components_.cache.get_partition_count(),
-                             .is_disk_full = components_.disk_space_error.has_value()};
+  StoreStatistics statistics{
+      .write_count = components_.write_count.get_value(),
+      .rejected_write_count = components_.rejected_write_count.get_value(),
+      .log_sync_count = components_.log.get_sync_count(),
+      .cache_hit_count = components_.read_path.get_hit_count(),
+      .cache_miss_count = components_.read_path.get_miss_count(),
+      .shared_miss_count = components_.read_path.get_shared_miss_count(),
+      .flush_count = components_.flusher.get_flush_count(),
+      .log_bytes = components_.log.get_disk_bytes(),
+      .memtable_bytes = components_.memtables.get_memory_bytes(),
+      .cache_bytes = components_.cache.get_memory_bytes(),
+      .cached_partition_count = components_.cache.get_partition_count(),
+      .is_disk_full = components_.disk_space_error || components_.log.has_spare_error()};
   for (const auto& [table_id, version] : components_.tree->get_tables()) {
     statistics.sstable_bytes += version->get_size();
     statistics.lost_span_count += version->lost_spans.size();

@@ -13,6 +13,12 @@ constexpr Duration kMaxRetryDelay = 200ms;
 // For this long, a peer whose process is still starting counts as reachable although it is not up.
 constexpr Duration kPeerStartTimeout = 5s;
 
+// A witness that reports a failure of its own disk has checked the local one, and counts as down.
+// Only older versions report disk_full.
+bool is_disk_failure(const Error& error) {
+  return error.code == ErrorCode::replica_failure || error.code == ErrorCode::disk_full;
+}
+
 }  // namespace
 
 void DiskVerifier::start() {
@@ -116,6 +122,8 @@ Task<> DiskVerifier::pull_dropped_writes(NodeId peer) {
                             &Result<RepairSummary>::has_value)) {
       break;
     }
+    const auto response = co_await context_.call_node(peer, ReplayWaitRequest{}, kFenceTimeout);
+    if (!response && is_disk_failure(response.error())) break;
     co_await sleep_for(kMaxRetryDelay);
   }
   context_.pending_pull_sources.erase(peer);
@@ -137,10 +145,8 @@ std::set<NodeId> DiskVerifier::list_pending_witnesses() const {
   return witnesses;
 }
 
-// A witness that reports a failure of its own disk has checked the local one, and counts as down.
-// Only older versions report disk_full.
 bool DiskVerifier::is_reachable(NodeId peer, const Error& error) const {
-  if (error.code == ErrorCode::disk_full || error.code == ErrorCode::replica_failure) return false;
+  if (is_disk_failure(error)) return false;
   return context_.get_cluster().is_node_up(peer) ||
          (error.code == ErrorCode::not_ready &&
           get_monotonic_time() - start_time_ < kPeerStartTimeout);

@@ -49,7 +49,9 @@ Task<Result<>> RecoveryContext::save_state() {
   ByteBuffer contents = seal_recovery_state(state);
   if (contents.view() == saved_contents_.view()) co_return Result<>();
   saved_contents_.clear();
-  CO_RETURN_IF_ERROR(co_await replace_reserved_file(state_path_, contents));
+  const Result<> saved = co_await replace_reserved_file(state_path_, contents);
+  has_save_error_ = !saved;
+  CO_RETURN_IF_ERROR(saved);
   saved_contents_ = std::move(contents);
   saved_gain_count_ = gain_count;
   co_return Result<>();

@@ -38,6 +38,8 @@ class RecoveryContext {
   Task<Result<>> load_state();
   // Completes when the state as of the call is durable. Concurrent calls share writes.
   Task<Result<>> save_state();
+  // Whether the last write of the state failed.
+  bool has_save_error() const { return has_save_error_; }
   // Completes when every core's gate reflects `unverified`, `released` and the losses as of the
   // call.
   Task<> publish_restrictions();
@@ -108,6 +110,7 @@ class RecoveryContext {
   Semaphore publication_mutex_{1};
   ByteBuffer saved_contents_;
   uint64_t saved_gain_count_ = 0;
+  bool has_save_error_ = false;
   bool has_total_loss_ = false;
   Counter& total_losses_ = register_counter("widecore_recovery_disk_losses_total",
                                             "Times that the disk was found empty, old or damaged.");

@@ -230,8 +230,22 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     return catch_up.is_restart_replay_complete(request.node);
   };
   CO_RETURN_IF_ERROR(co_await wait_on_all_cores(is_replayed, deadline));
-  co_return ReplayWaitResponse{
-      co_await holds_on_any_core(&CatchUpService::has_dropped_writes, request.node)};
+  const bool needs_pull =
+      co_await holds_on_any_core(&CatchUpService::has_dropped_writes, request.node);
+  // Pulls need a verified disk, and the verification needs space for a replay.
+  if (needs_pull && !context_.unverified.is_empty() &&
+      (context_.has_save_error() || co_await is_disk_full())) {
+    co_return make_error(ErrorCode::replica_failure,
+                         "the disk refuses writes, and has not been verified");
+  }
+  co_return ReplayWaitResponse{needs_pull};
+}
+
+Task<bool> Witness::is_disk_full() {
+  const auto evaluate = [](const RecoveryCore& core) -> uint8_t {
+    return core.store->get_statistics().is_disk_full;
+  };
+  co_return std::ranges::max(co_await context_.run_on_cores(evaluate)) != 0;
 }
 
 // The observation moves the cursors back if the peer has restarted.

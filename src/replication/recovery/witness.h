@@ -68,6 +68,7 @@ class Witness {
   // Errors: not_ready: `deadline` has expired.
   Task<Result<>> wait_on_all_cores(std::function<bool(const CatchUpService&)> is_delivered,
                                    MonotonicTime deadline);
+  Task<bool> is_disk_full();
   Task<bool> holds_on_any_core(bool (CatchUpService::*predicate)(NodeId) const, NodeId peer);
 
   RecoveryContext& context_;

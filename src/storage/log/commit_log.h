@@ -100,6 +100,8 @@ class CommitLog {
   uint64_t get_bytes_from(LogSequence sequence) const;
   uint64_t get_disk_bytes() const;
   uint64_t get_sync_count() const { return sync_latency_.get_count(); }
+  // Whether appends are refused because no segment can be created.
+  bool has_spare_error() const { return spare_error_.has_value(); }
 
  private:
   static size_t get_batch_size_limit(size_t disk_bytes) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "replication/catch_up/cursor_file.h"
 #include "replication/recovery/recovery_service.h"
 #include "runtime/unix_time.h"
 #include "unit/repair/repair_fixture.h"
@@ -89,6 +90,16 @@ TEST_F(FailedDiskTest, NodeThatCanSaveNothingDoesNotStopTheRestartOfOthers) {
 
 TEST_F(FailedDiskTest, StalledDiskDoesNotStopTheRestartOfOthers) {
   stall_disk();
+  check_healthy_nodes_restart();
+}
+
+TEST_F(FailedDiskTest, RestartedFullNodeThatDroppedItsBacklogDoesNotStopTheRestartOfOthers) {
+  fill_disk();
+  ASSERT_OK(write_key(1, "missed"));
+  machines_[0]->cut_power();
+  machines_[0]->get_disk().corrupt_byte(get_cursor_path("/data/core0"), 14);
+  restart_node(0);
+  ASSERT_TRUE(is_recovering(0));
   check_healthy_nodes_restart();
 }
 
