@@ -46,6 +46,8 @@ std::string_view get_error_code_name(ErrorCode code) {
       return "replica_failure";
     case ErrorCode::conflict:
       return "conflict";
+    case ErrorCode::stale_metadata:
+      return "stale_metadata";
   }
   return "unknown";
 }

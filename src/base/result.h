@@ -32,7 +32,8 @@ enum class ErrorCode : uint8_t {
   rate_limited,
   not_ready,  // The node or range does not serve yet.
   replica_failure,
-  conflict,  // A precondition changed concurrently; the caller may retry.
+  conflict,        // A precondition changed concurrently; the caller may retry.
+  stale_metadata,  // The request was planned with metadata that a later change has invalidated.
 };
 
 // Returns the enumerator's name.

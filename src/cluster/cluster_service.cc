@@ -80,6 +80,13 @@ Task<Result<>> ClusterService::fetch_metadata(SocketAddress source, Epoch epoch,
 
 Epoch ClusterService::get_saved_epoch() const { return owned_controller_->get_saved_epoch(); }
 
+Task<bool> ClusterService::wait_for_epoch(Epoch epoch, MonotonicTime deadline) const {
+  while (metadata_ == nullptr || metadata_->get_epoch() < epoch) {
+    if (!co_await metadata_changed_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
 Task<> ClusterService::announce_liveness(Liveness liveness) {
   return run_on_controller_core(
       [this, liveness] { return controller_->get_failure_detector().announce_liveness(liveness); });
@@ -95,6 +102,7 @@ bool ClusterService::is_metadata_group_complete() const {
 
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
+  metadata_changed_.notify_all();
   if (!previous || previous->get_topology().epoch != metadata_->get_topology().epoch) {
     rpc_.set_banned_addresses(list_inactive_addresses(metadata_->get_topology()));
   }

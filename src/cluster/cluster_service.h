@@ -9,6 +9,7 @@
 #include "cluster/cluster_options.h"
 #include "cluster/node_status.h"
 #include "cluster/topology_change.h"
+#include "runtime/synchronization.h"
 #include "runtime/task.h"
 
 namespace widecore::rpc {
@@ -91,6 +92,9 @@ class ClusterService {
   // 0.
   Epoch get_saved_epoch() const;
 
+  // Returns false if this core does not have `epoch` by `deadline`.
+  Task<bool> wait_for_epoch(Epoch epoch, MonotonicTime deadline) const;
+
   // Tells the peers that this node is now `serving`, or `down` because it is about to stop. It
   // waits for the reachable neighbours, for at most probe_timeout.
   Task<> announce_liveness(Liveness liveness);
@@ -110,6 +114,7 @@ class ClusterService {
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;
+  mutable ConditionVariable metadata_changed_;
   std::vector<NodeStatus> statuses_;  // By NodeId, for the nodes of metadata_.
   // By NodeId. Gossip about a new node may arrive before the node itself.
   std::vector<NodeStatus> reported_statuses_;

@@ -66,6 +66,7 @@ WireCode get_wire_code(ErrorCode code, const ErrorContext& context) {
                                               : WireCode::configuration_error;
     case ErrorCode::timeout:
     case ErrorCode::connection_failed:
+    case ErrorCode::stale_metadata:
       return select_by_operation(context.operation, WireCode::read_timeout,
                                  WireCode::write_timeout);
     case ErrorCode::replica_failure:

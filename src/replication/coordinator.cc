@@ -3,7 +3,8 @@
 #include "base/logging.h"
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/forwarding.h"
-#include "replication/partition_requests.h"
+#include "replication/partition_reads.h"
+#include "replication/partition_writes.h"
 #include "replication/range_scan.h"
 
 namespace widecore::replication {
@@ -83,6 +84,10 @@ void Coordinator::connect_cores(std::vector<Coordinator*> coordinators_by_core) 
     replicas_by_core.push_back(&coordinator->components_->context.local_replica);
   }
   components_->context.local_replica.connect_cores(std::move(replicas_by_core));
+}
+
+Result<> Coordinator::validate_write(const Mutation& mutation) const {
+  return replication::validate_write(components_->context, mutation);
 }
 
 Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutation,

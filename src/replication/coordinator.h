@@ -36,9 +36,13 @@ class CatchUpService;
 //   unavailable       Too few replicas are alive; a write was applied nowhere.
 //   timeout           Too few replicas answered; a write may or may not be applied.
 //   replica_failure   Replicas reported errors; a write may or may not be applied.
-//   overloaded        A queue is full; a write may or may not be applied.
+//   overloaded        A queue stayed full until the deadline; a write was applied nowhere.
 //   rate_limited      The partition overloads its core; a write was applied nowhere.
-//   invalid_argument  The consistency level does not apply, or the mutation is too large.
+//   invalid_argument  The consistency level does not apply, or the mutation is too large; a
+//                     write was applied nowhere.
+//   stale_metadata    The table was dropped or truncated, or has lost a column, since
+//                     RequestOptions::schema_epoch. This node is fetching the metadata. A write may
+//                     be applied to the columns that remain.
 // The first three carry Error::replicas.
 class Coordinator {
  public:
@@ -48,6 +52,9 @@ class Coordinator {
 
   // Call once on each core, before the first request, with the node's instances by core id.
   void connect_cores(std::vector<Coordinator*> coordinators_by_core);
+
+  // Errors: invalid_argument, if write() would refuse `mutation` for its size.
+  Result<> validate_write(const Mutation& mutation) const;
 
   // Sends `mutation` to all replicas, and completes when the required number have synced it.
   Task<Result<>> write(const ReplicaMap& replica_map, Mutation mutation, RequestOptions options);

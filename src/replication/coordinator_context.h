@@ -30,14 +30,24 @@ struct CoordinatorContext {
     return std::unexpected(std::move(error));
   }
 
-  // Like ReplicaDirectory::plan_request(), and fails with `timeout` if the deadline has passed.
-  Result<> plan_request(const ReplicaMap& replica_map, Token token, const RequestOptions& request,
-                        Operation operation, ReplicaPlan& plan) {
+  // Like ReplicaDirectory::plan_request(), with the errors of RequestGate::check_table(), and with
+  // `timeout` if the deadline has passed.
+  Result<> plan_request(const ReplicaMap& replica_map, const PartitionKey& key,
+                        const RequestOptions& request, Operation operation, ReplicaPlan& plan) {
+    plan.versions = {replica_map.get_version(), request.schema_epoch};
+    RETURN_IF_ERROR(gate.check_table(key.table_id, plan.versions));
     Result<> status =
-        directory.plan_request(replica_map, token, request.consistency, operation, plan);
+        directory.plan_request(replica_map, key.token, request.consistency, operation, plan);
     if (!status) return report_failure(std::move(status.error()));
     if (get_cached_time() < request.deadline) return {};
     return report_failure(plan.quorum.describe_failure(operation == Operation::write));
+  }
+
+  // Call with each error of a replica.
+  void follow_refusal(const Replica& replica, const Error& error) {
+    if (error.code == ErrorCode::stale_metadata && !replica.is_local()) {
+      gate.fetch_metadata(*replica.get_remote_endpoint());
+    }
   }
 
   bool is_behind() const { return local_replica.is_behind(); }
@@ -58,8 +68,10 @@ struct CoordinatorContext {
   storage::Store& store;
   ReplicationMetrics metrics;
   ReplicaDirectory directory{rpc, cluster};
+  RequestGate gate{cluster, directory};
   DeliveryTracker deliveries{rpc, store};
-  LocalReplica local_replica{rpc, store, directory, deliveries, metrics};
+  LocalReplica local_replica{rpc, store, directory, gate, deliveries, metrics};
+  Semaphore write_memory{options.max_unfinished_write_bytes};
   WriteThrottle write_throttle{rpc};
   HedgePolicy hedge_policy{options};
   HedgePolicy forwarding_hedge_policy{options};

@@ -1,7 +1,8 @@
 #include "replication/forwarding.h"
 
 #include "model/replica_order.h"
-#include "replication/partition_requests.h"
+#include "replication/partition_reads.h"
+#include "replication/partition_writes.h"
 #include "replication/read_round.h"
 
 namespace widecore::replication {
@@ -20,18 +21,29 @@ struct ForwardedRequest {
   WallSeconds creation_time = 0;
   uint64_t placement_version = 0;  // Of the sender's ReplicaMap.
   Bytes operation;                 // An encoded Mutation or ReadCommand.
+  // Protocol version 1 has neither these members nor the error stale_metadata.
+  std::optional<uint64_t> schema_epoch;
+  bool is_replay = false;
   WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, is_write, creation_time,
-                  placement_version, operation)
+                  placement_version, operation, schema_epoch, is_replay)
 };
 
 // The first byte of a response. A read result or an error follows. These errors are final, whereas
 // an RPC error makes the sender try another replica.
-enum class Outcome : char { success, failure };
+// Only after `refusal` is a write known not to be applied, whatever the error code.
+enum class Outcome : char { success, failure, refusal };
 
 template <typename T>
-ByteBuffer encode_outcome(const Result<T>& result) {
+Result<ByteBuffer> encode_outcome(const ForwardedRequest& request, const Result<T>& result) {
+  if (!result && result.error().code == ErrorCode::stale_metadata) {
+    return std::unexpected(
+        Error{request.schema_epoch ? ErrorCode::stale_metadata : ErrorCode::not_ready,
+              result.error().message});
+  }
   ByteBuffer response;
-  serialize_into(response, result ? Outcome::success : Outcome::failure);
+  serialize_into(response, result                                    ? Outcome::success
+                           : is_outcome_unknown(result.error().code) ? Outcome::failure
+                                                                     : Outcome::refusal);
   if (!result) {
     rpc::append_error(response, result.error());
   } else if constexpr (!std::is_void_v<T>) {
@@ -44,12 +56,17 @@ ByteBuffer encode_outcome(const Result<T>& result) {
 // forwarding the request again ends.
 Task<Result<std::shared_ptr<const ReplicaMap>>> find_replica_map(CoordinatorContext& context,
                                                                  const PartitionKey& key,
-                                                                 uint64_t sender_version) {
+                                                                 const ForwardedRequest& request) {
+  const uint64_t sender_version = request.placement_version;
   if (context.cluster.get_metadata() == nullptr) {
     co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
   }
   if (key.table_id >= context.cluster.get_metadata()->get_schema().next_table_id) {
     CO_RETURN_IF_ERROR(co_await context.cluster.catch_up_with_log());
+  }
+  if (request.schema_epoch) {
+    CO_RETURN_IF_ERROR(
+        context.gate.check_table(key.table_id, {sender_version, *request.schema_epoch}));
   }
   std::shared_ptr<const ReplicaMap> map = context.directory.find_replica_map(key.table_id);
   const auto is_usable = [&] {
@@ -80,29 +97,31 @@ Task<Result<ByteBuffer>> execute_request(CoordinatorContext& context, Bytes payl
   const RequestOptions options{
       request.consistency,
       get_monotonic_time() + std::clamp(request.timeout, Duration::zero(), kMaxForwardedTimeout),
-      request.has_blocking_read_repair, request.creation_time};
+      request.has_blocking_read_repair,
+      request.creation_time,
+      nullptr,
+      request.schema_epoch.value_or(0),
+      request.is_replay};
   ByteReader reader(request.operation);
   if (request.is_write) {
     const Mutation mutation = read_mutation(reader);
     CO_RETURN_IF_ERROR(context.local_replica.validate_mutation(reader, mutation));
-    CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(context, mutation.key,
-                                                                  request.placement_version));
+    CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(context, mutation.key, request));
     if (!context.directory.is_local_node_replica(*map, mutation.key.token)) {
       CO_RETURN_IF_ERROR(co_await forward_write(context, *map, mutation, options));
-      co_return encode_outcome(Result<>());
+      co_return encode_outcome(request, Result<>());
     }
-    co_return encode_outcome(co_await coordinate_write(context, *map, mutation, options));
+    co_return encode_outcome(request, co_await coordinate_write(context, *map, mutation, options));
   }
   const ReadCommand command = read_read_command(reader);
   CO_RETURN_IF_ERROR(context.local_replica.validate_command(reader, command));
-  CO_ASSIGN_OR_RETURN(const auto map,
-                      co_await find_replica_map(context, command.key, request.placement_version));
+  CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(context, command.key, request));
   if (!context.directory.is_local_node_replica(*map, command.key.token)) {
     const Result<ReadResult> result = co_await forward_read(context, *map, command, options);
     if (!result) co_return std::unexpected(result.error());
-    co_return encode_outcome(result);
+    co_return encode_outcome(request, result);
   }
-  co_return encode_outcome(co_await coordinate_read(context, *map, command, options));
+  co_return encode_outcome(request, co_await coordinate_read(context, *map, command, options));
 }
 
 Task<> serve_request(CoordinatorContext& context, rpc::Responder responder, ByteBuffer payload,
@@ -137,11 +156,11 @@ ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPla
 
 // Returns the response after its Outcome.
 Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                         Token token, Operation operation, Bytes encoded_operation,
-                                         RequestOptions options) {
+                                         const PartitionKey& key, Operation operation,
+                                         Bytes encoded_operation, RequestOptions options) {
   ReplicaPlan plan;
-  CO_RETURN_IF_ERROR(context.plan_request(replica_map, token, options, operation, plan));
-  const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
+  CO_RETURN_IF_ERROR(context.plan_request(replica_map, key, options, operation, plan));
+  const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, key.token);
   const bool is_write = operation == Operation::write;
 
   size_t send_count = 0;
@@ -149,16 +168,16 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
     ++send_count;
     // The replica gives up first, so that its replica counts reach the client.
     const Duration timeout = (options.deadline - get_monotonic_time()) / 16 * 15;
-    serialize_into(
-        output,
-        ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair, is_write,
-                         options.creation_time, replica_map.get_version(), encoded_operation});
+    serialize_into(output,
+                   ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair,
+                                    is_write, options.creation_time, replica_map.get_version(),
+                                    encoded_operation, options.schema_epoch, options.is_replay});
   };
   const RoundSettings settings =
       is_write ? RoundSettings{kForwardVerb, nullptr, kWriteHedgeDelay}
                : RoundSettings{kForwardVerb, &context.forwarding_hedge_policy};
   Error error;
-  for (int round_count = 1;; ++round_count) {
+  for (int round_count = 1;;) {
     ReadRound round(context, targets, settings, append_request, options.deadline);
     co_await round;
     round.record_wait(options.trace);
@@ -168,12 +187,17 @@ Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const Repl
         co_return ByteBuffer(response.substr(1));
       }
       error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
-      --send_count;
+      if (response.starts_with(static_cast<char>(Outcome::refusal))) --send_count;
       break;
     }
     error = round.report_failure().error();
     // `unavailable` means that every replica was absent, as opposed to slow or overloaded.
-    if (is_write && error.code == ErrorCode::unavailable && round_count < kMaxWriteRoundCount) {
+    if (is_write && error.code == ErrorCode::unavailable && round_count++ < kMaxWriteRoundCount) {
+      continue;
+    }
+    if (is_write && error.code == ErrorCode::overloaded &&
+        get_monotonic_time() + kWriteHedgeDelay < options.deadline) {
+      co_await sleep_for(kWriteHedgeDelay);
       continue;
     }
     error.message = "no replica coordinated the request: " + error.message;
@@ -201,8 +225,8 @@ Task<Result<>> forward_write(CoordinatorContext& context, const ReplicaMap& repl
                              Mutation mutation, RequestOptions options) {
   ByteBuffer encoded;
   append_mutation(encoded, mutation);
-  CO_RETURN_IF_ERROR(co_await forward_request(context, replica_map, mutation.key.token,
-                                              Operation::write, encoded, options));
+  CO_RETURN_IF_ERROR(co_await forward_request(context, replica_map, mutation.key, Operation::write,
+                                              encoded, options));
   co_return {};
 }
 
@@ -232,8 +256,8 @@ Task<Result<ReadResult>> forward_read(CoordinatorContext& context, const Replica
   ByteBuffer encoded;
   append_read_command(encoded, command);
   CO_ASSIGN_OR_RETURN(const ByteBuffer result,
-                      co_await forward_request(context, replica_map, command.key.token,
-                                               Operation::read, encoded, options));
+                      co_await forward_request(context, replica_map, command.key, Operation::read,
+                                               encoded, options));
   co_return deserialize<ReadResult>(result);
 }
 

@@ -6,30 +6,11 @@
 namespace widecore::replication {
 namespace {
 
-constexpr Duration kFullQueueRetryDelay = 2ms;
-
 // Tokens are spread evenly over cores, so each reads its share of `limit` and a margin. A core that
 // stops early only shortens the page.
 uint32_t get_core_limit(uint32_t limit, uint32_t min_limit) {
   const uint64_t share = uint64_t{limit} * 5 / 4 / get_core_count() + min_limit;
   return static_cast<uint32_t>(std::min<uint64_t>(limit, share));
-}
-
-// A coordinator that has started from an old disk may ask a replica of a former placement.
-Result<> check_tokens_are_replicated(ReplicaDirectory& directory, TableId table_id, Token first,
-                                     Token last) {
-  const auto map = directory.find_replica_map(table_id);
-  if (map == nullptr) return {};
-  const ReplicaMap* next = map->get_next_placement();
-  for (Token token = first;; ++token) {
-    if (!directory.is_local_node_replica(*map, token) &&
-        (next == nullptr || !directory.is_local_node_replica(*next, token))) {
-      return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
-                        token, table_id);
-    }
-    if (token < last) token = map->get_ring().find_range_end(token);
-    if (token >= last) return {};
-  }
 }
 
 Task<Result<ByteBuffer>> refuse_request() {
@@ -39,13 +20,21 @@ Task<Result<ByteBuffer>> refuse_request() {
 }  // namespace
 
 LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
-                           DeliveryTracker& deliveries, ReplicationMetrics& metrics)
-    : store_(store), directory_(directory), deliveries_(deliveries), metrics_(metrics) {
+                           RequestGate& gate, DeliveryTracker& deliveries,
+                           ReplicationMetrics& metrics)
+    : store_(store),
+      directory_(directory),
+      gate_(gate),
+      deliveries_(deliveries),
+      metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
   rpc.register_raw_handler(kReadVerb, std::bind_front(&LocalReplica::handle_read, this));
   rpc.register_raw_handler(kCheckVerb, std::bind_front(&LocalReplica::handle_checks, this));
   rpc.register_raw_handler(kScanVerb, [this](const rpc::Responder& responder, Bytes payload) {
     metrics_.replica_scans.increment();
+    if (const auto request = deserialize<ScanRequest>(payload)) {
+      gate_.follow_sender(responder.get_source(), request->versions);
+    }
     spawn(kScanVerb.scheduling_class, serve_request(responder, kScanVerb, ByteBuffer(payload)));
   });
 }
@@ -63,12 +52,9 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
 }
 
 Task<Result<>> LocalReplica::submit_background_write(const ReplicatedWrite& write) {
-  while (true) {
-    const Result<LogSequence> sequence = submit_write(write, nullptr);
-    if (sequence) co_return {};
-    if (sequence.error().code != ErrorCode::overloaded) co_return std::unexpected(sequence.error());
-    co_await sleep_for(kFullQueueRetryDelay);
-  }
+  co_await store_.wait_for_queue_space();
+  CO_RETURN_IF_ERROR(submit_write(write, nullptr));
+  co_return {};
 }
 
 void LocalReplica::handle_write(const rpc::Responder& responder, Bytes payload) {
@@ -76,6 +62,13 @@ void LocalReplica::handle_write(const rpc::Responder& responder, Bytes payload) 
   ByteReader reader(payload);
   const Result<ReplicatedWrite> write = parse_write(reader);
   if (!write) return responder.send_error(write.error());
+  // Repair copies stored rows, which are valid under any later metadata.
+  if (write->metadata.stamp.source != MutationSource::repair) [[likely]] {
+    const SenderVersions versions = read_sender_versions(reader);
+    gate_.follow_sender(responder.get_source(), versions);
+    const Result<> admission = gate_.check_write(write->mutation.key.table_id, versions);
+    if (!admission) return responder.send_error(admission.error());
+  }
   const Result<LogSequence> sequence = submit_write(*write, this);
   if (!sequence) return responder.send_error(sequence.error());
   write_responders_.push_back(responder);
@@ -90,10 +83,11 @@ void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
   const Result<ReadRequest> request = parse_read_request(payload);
   if (!request) return responder.send_error(request.error());
   const PartitionKey& key = request->command.key;
-  if (const Result<> status =
-          check_tokens_are_replicated(directory_, key.table_id, key.token, key.token);
-      !status) {
-    return responder.send_error(status.error());
+  gate_.follow_sender(responder.get_source(), request->versions);
+  // execute_read() fetches newer metadata before it refuses.
+  if (!gate_.check_read(key.table_id, key.token, key.token, request->versions)) [[unlikely]] {
+    return spawn(kReadVerb.scheduling_class,
+                 serve_request(responder, kReadVerb, ByteBuffer(payload)));
   }
   if (request->mode == ReadMode::check &&
       is_nothing_pending(request->command.key, request->coordinator)) {
@@ -115,28 +109,29 @@ void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
 }
 
 void LocalReplica::handle_checks(const rpc::Responder& responder, Bytes payload) {
-  const Result<CheckMask> mask = check_keys(payload);
+  const Result<CheckMask> mask = check_keys(responder.get_source(), payload);
   if (!mask) return responder.send_error(mask.error());
   responder.send_response([&](ByteBuffer& output) { serialize_into(output, *mask); });
 }
 
-Result<CheckMask> LocalReplica::check_keys(Bytes payload) {
+Result<CheckMask> LocalReplica::check_keys(const rpc::Endpoint& sender, Bytes payload) {
   ByteReader reader(payload);
-  const uint64_t coordinator = reader.read_varint();
+  const auto [coordinator, versions] = read_check_header(reader);
   absl::InlinedVector<PartitionKey, kMaxCheckCount> keys;
   while (!reader.is_at_end() && keys.size() < kMaxCheckCount) {
     keys.push_back(read_checked_key(reader));
     deliveries_.prefetch_last_write(keys.back());
   }
-  if (reader.has_failed() || !reader.is_at_end() || !std::in_range<NodeId>(coordinator)) {
+  if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::protocol_error, "malformed check request");
   }
+  gate_.follow_sender(sender, versions);
   CheckMask mask = 0;
   for (size_t index = 0; index < keys.size(); ++index) {
     const PartitionKey& key = keys[index];
     RETURN_IF_ERROR(validate_ownership(key.token));
     // An error makes the coordinator ask another replica.
-    RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));
+    RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token, versions));
     mask |= CheckMask{deliveries_.is_delivered(coordinator, deliveries_.get_last_write(key))}
             << index;
   }
@@ -174,9 +169,14 @@ Task<Result<ByteBuffer>> LocalReplica::execute_read(ByteBuffer payload,
   const PartitionKey& key = request.command.key;
   if (request.mode == ReadMode::after_sync)
     co_await store_.wait_until_durable(deliveries_.get_last_write(key));
-  CO_RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));
+  const auto check_key = [&] {
+    return check_readable(key.table_id, key.token, key.token, request.versions);
+  };
+  if (gate_.is_behind(request.versions) && !check_key()) [[unlikely]]
+    co_await gate_.wait_for_sender(request.versions);
+  CO_RETURN_IF_ERROR(check_key());
   CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));
-  CO_RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token));
+  CO_RETURN_IF_ERROR(check_key());
   ByteBuffer response;
   response.reserve(result.partition.size() + result.resume_position.size() + 32);
   append_read_response(response, request, result);
@@ -185,16 +185,15 @@ Task<Result<ByteBuffer>> LocalReplica::execute_read(ByteBuffer payload,
 
 Task<Result<ByteBuffer>> LocalReplica::execute_scan(ByteBuffer payload,
                                                     Semaphore::Permit /*permit*/) {
-  CO_ASSIGN_OR_RETURN(const ScanCommand command, deserialize<ScanCommand>(payload));
+  CO_ASSIGN_OR_RETURN(const ScanRequest command, deserialize<ScanRequest>(payload));
   if (command.row_limit == 0 || command.slice.row_limit == 0) {
     co_return make_error(ErrorCode::protocol_error, "a scan request has row_limit=0");
   }
   if (replicas_by_core_.empty()) co_return make_error(ErrorCode::not_ready, "the node is starting");
-  CO_RETURN_IF_ERROR(check_tokens_are_replicated(directory_, command.table_id, command.first_token,
-                                                 command.last_token));
+  if (gate_.is_behind(command.versions)) co_await gate_.wait_for_sender(command.versions);
   const Semaphore::Permit scan_slot = co_await scan_slots_.acquire();
 
-  ScanCommand core_command = command;
+  ScanRequest core_command = command;
   core_command.row_limit = get_core_limit(command.row_limit, 16);
   core_command.byte_limit = get_core_limit(command.byte_limit, 16_KiB);
   std::vector<Result<ScanResult>> outcomes = co_await run_on_all_cores(
@@ -213,14 +212,20 @@ Task<Result<ByteBuffer>> LocalReplica::execute_scan(ByteBuffer payload,
   co_return serialize(page.finish(merger.has_more()));
 }
 
-Task<Result<ScanResult>> LocalReplica::scan_store(const ScanCommand& command) {
-  CO_RETURN_IF_ERROR(check_readable(command.table_id, command.first_token, command.last_token));
-  Result<ScanResult> result = co_await store_.scan_partitions(command);
-  CO_RETURN_IF_ERROR(check_readable(command.table_id, command.first_token, command.last_token));
+Task<Result<ScanResult>> LocalReplica::scan_store(const ScanRequest& request) {
+  const auto check_range = [&] {
+    return check_readable(request.table_id, request.first_token, request.last_token,
+                          request.versions);
+  };
+  CO_RETURN_IF_ERROR(check_range());
+  Result<ScanResult> result = co_await store_.scan_partitions(request);
+  CO_RETURN_IF_ERROR(check_range());
   co_return result;
 }
 
-Result<> LocalReplica::check_readable(TableId table_id, Token first, Token last) const {
+Result<> LocalReplica::check_readable(TableId table_id, Token first, Token last,
+                                      const SenderVersions& versions) const {
+  RETURN_IF_ERROR(gate_.check_read(table_id, first, last, versions));
   if (recovery_hooks_->can_serve_reads(table_id, first, last)) return {};
   return make_error(ErrorCode::not_ready, "the replica is recovering tokens {} to {}", first, last);
 }

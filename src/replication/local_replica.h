@@ -6,6 +6,7 @@
 #include "replication/catch_up/delivery_tracker.h"
 #include "replication/messages.h"
 #include "replication/replication_metrics.h"
+#include "replication/request_gate.h"
 #include "rpc/rpc_service.h"
 #include "storage/store.h"
 
@@ -16,7 +17,7 @@ class LocalReplica final : private storage::WriteListener {
  public:
   // Registers the handlers of replica reads, writes and scans.
   LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
-               DeliveryTracker& deliveries, ReplicationMetrics& metrics);
+               RequestGate& gate, DeliveryTracker& deliveries, ReplicationMetrics& metrics);
 
   // A scan reads from the instances of all cores.
   void connect_cores(std::vector<LocalReplica*> replicas_by_core) {
@@ -70,19 +71,21 @@ class LocalReplica final : private storage::WriteListener {
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
   void handle_read(const rpc::Responder& responder, Bytes payload);
   void handle_checks(const rpc::Responder& responder, Bytes payload);
-  Result<CheckMask> check_keys(Bytes payload);
+  Result<CheckMask> check_keys(const rpc::Endpoint& sender, Bytes payload);
   Task<> serve_request(rpc::Responder responder, rpc::Verb verb, ByteBuffer request);
   Task<Result<ByteBuffer>> execute_read(ByteBuffer payload, Semaphore::Permit permit);
   Task<Result<ByteBuffer>> execute_scan(ByteBuffer payload, Semaphore::Permit permit);
   Result<ReadRequest> parse_read_request(Bytes payload) const;
   void append_read_response(ByteBuffer& output, const ReadRequest& request,
                             const ReadResult& result);
-  Result<> check_readable(TableId table_id, Token first, Token last) const;
-  Task<Result<ScanResult>> scan_store(const ScanCommand& command);
+  Result<> check_readable(TableId table_id, Token first, Token last,
+                          const SenderVersions& versions) const;
+  Task<Result<ScanResult>> scan_store(const ScanRequest& request);
   Result<> validate_ownership(Token token) const;
 
   storage::Store& store_;
   ReplicaDirectory& directory_;
+  RequestGate& gate_;
   DeliveryTracker& deliveries_;
   ReplicationMetrics& metrics_;
   const RecoveryHooks default_recovery_hooks_;

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "model/placement.h"
 #include "model/read_command.h"
+#include "replication/sender_versions.h"
 #include "rpc/verb.h"
 
 // The requests that a coordinator sends to replicas. docs/internode-protocol.md lists the payloads.
@@ -45,11 +46,13 @@ struct ReadRequest {
   std::optional<uint64_t> expected_digest;
   ReadMode mode = ReadMode::classic;
   NodeId coordinator = 0;
+  SenderVersions versions;
 };
 
 inline void append_read_request(ByteBuffer& output, const ReadRequest& request) {
   append_read_command(output, request.command);
   serialize_into(output, std::tie(request.expected_digest, request.mode, request.coordinator));
+  append_sender_versions(output, request.versions);
 }
 
 // The result points into the reader's input. The caller checks reader.has_failed().
@@ -57,13 +60,49 @@ inline ReadRequest read_read_request(ByteReader& reader) {
   ReadRequest request{read_read_command(reader)};
   auto fields = std::tie(request.expected_digest, request.mode, request.coordinator);
   deserialize_from(reader, fields);
+  request.versions = read_sender_versions(reader);
   return request;
 }
 
-// A request of kCheckVerb is the coordinator's node id and up to kMaxCheckCount keys. Bit i of the
-// response is set if the coordinator has synced all that the replica has of key i.
+struct ScanRequest : ScanCommand {
+  SenderVersions versions;
+
+  // The versions extend the record of the command, which is all that protocol version 1 sends.
+  auto get_fields() {
+    return std::tuple_cat(ScanCommand::get_fields(), std::tie(versions.placement, versions.schema));
+  }
+  auto get_fields() const {
+    return std::tuple_cat(ScanCommand::get_fields(), std::tie(versions.placement, versions.schema));
+  }
+};
+
+// A request of kCheckVerb is a CheckHeader and up to kMaxCheckCount keys. Bit i of the response is
+// set if the coordinator has synced all that the replica has of key i.
 using CheckMask = uint64_t;
 inline constexpr size_t kMaxCheckCount = 64;
+
+struct CheckHeader {
+  // It is added to the node id if versions follow, which a replica of protocol version 1 refuses.
+  static constexpr uint64_t kHasVersions = uint64_t{std::numeric_limits<NodeId>::max()} + 1;
+
+  NodeId coordinator = 0;
+  SenderVersions versions;
+};
+
+inline void append_check_header(ByteBuffer& output, const CheckHeader& header,
+                                uint16_t protocol_version) {
+  if (protocol_version < 2) return append_varint(output, header.coordinator);
+  append_varint(output, CheckHeader::kHasVersions + header.coordinator);
+  append_sender_versions(output, header.versions);
+}
+
+// The caller checks reader.has_failed().
+inline CheckHeader read_check_header(ByteReader& reader) {
+  const uint64_t value = reader.read_varint();
+  if (value >= 2 * CheckHeader::kHasVersions) reader.mark_failed();
+  return {static_cast<NodeId>(value),
+          value >= CheckHeader::kHasVersions ? read_sender_versions(reader) : SenderVersions()};
+}
 
 // A check does not depend on the key's bytes.
 inline void append_checked_key(ByteBuffer& output, const PartitionKey& key) {

@@ -12,7 +12,9 @@ bool is_replica_absent(ErrorCode code) {
 void Quorum::record_failure(GroupIndex group, const Error& error) {
   if (group == kNoGroup) return;
   ++groups_[group].failed;
-  if (!cause_ || is_replica_absent(cause_->code)) cause_ = error;
+  if (!cause_ || is_replica_absent(cause_->code) || error.code == ErrorCode::stale_metadata) {
+    cause_ = error;
+  }
 }
 
 Error Quorum::describe_unavailability() const {
@@ -24,6 +26,7 @@ Error Quorum::describe_unavailability() const {
 }
 
 Error Quorum::describe_failure(bool is_write) const {
+  if (is_stale()) return {cause_->code, cause_->message, {groups_[0].required}};
   const auto unreachable_group = std::ranges::find_if(groups_, &Group::is_unreachable);
   const bool has_expired = unreachable_group == groups_.end();
   const Group& group =

@@ -10,12 +10,21 @@
 
 namespace widecore::replication {
 
-// `unavailable` and `rate_limited` promise that a write was applied nowhere. Call this if an
-// earlier attempt may have.
+// Whether a write that ended with `code` may be applied. Every other error denies that, and clients
+// retry on some of them.
+inline bool is_outcome_unknown(ErrorCode code) {
+  return code == ErrorCode::timeout || code == ErrorCode::replica_failure ||
+         code == ErrorCode::stale_metadata;
+}
+
+// Call this for the error of a write that a replica may have applied.
 inline void mark_outcome_unknown(Error& error) {
-  if (error.code != ErrorCode::unavailable && error.code != ErrorCode::rate_limited) return;
-  error.code = ErrorCode::timeout;
-  error.replicas.received = 0;
+  if (is_outcome_unknown(error.code)) return;
+  if (error.code == ErrorCode::unavailable) error.replicas.received = 0;
+  const bool is_transient = error.code == ErrorCode::unavailable ||
+                            error.code == ErrorCode::overloaded ||
+                            error.code == ErrorCode::rate_limited;
+  error.code = is_transient ? ErrorCode::timeout : ErrorCode::replica_failure;
 }
 
 // Counts the answers of one round against a consistency level. Replicas form groups, each with its
@@ -67,8 +76,11 @@ class Quorum {
   bool is_reached() const {
     return std::ranges::all_of(groups_, [](const Group& group) { return group.is_reached(); });
   }
+  // The refusal of one replica shows that the request must be planned again.
+  bool is_stale() const { return cause_ && cause_->code == ErrorCode::stale_metadata; }
   bool is_unreachable() const {
-    return std::ranges::any_of(groups_, [](const Group& group) { return group.is_unreachable(); });
+    return is_stale() ||
+           std::ranges::any_of(groups_, [](const Group& group) { return group.is_unreachable(); });
   }
 
   const std::optional<Error>& get_failure_cause() const { return cause_; }

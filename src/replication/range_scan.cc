@@ -64,10 +64,11 @@ class RangeScan {
 
   Task<Result<std::vector<ScanResult>>> read_span(const ScanCommand& span_command) {
     ReplicaPlan plan;
-    CO_RETURN_IF_ERROR(context_.plan_request(replica_map_, span_command.first_token, options_,
-                                             Operation::scan, plan));
+    CO_RETURN_IF_ERROR(context_.plan_request(replica_map_,
+                                             {command_.table_id, span_command.first_token},
+                                             options_, Operation::scan, plan));
     const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
-      serialize_into(output, span_command);
+      serialize_into(output, ScanRequest{span_command, plan.versions});
     };
     ReadRound round(context_, plan, {kScanVerb, nullptr, kScanHedgeDelay}, append_request,
                     options_.deadline);

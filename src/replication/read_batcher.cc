@@ -13,7 +13,8 @@ constexpr double kCheckedReadWeight = 1.0 / 256;
 constexpr double kSkippedReadWeight = 1.0 / 4096;
 
 bool have_same_replicas(const ReplicaPlan& left, const ReplicaPlan& right) {
-  return left.quorum.get_missing_count(0) == right.quorum.get_missing_count(0) &&
+  return left.versions == right.versions &&
+         left.quorum.get_missing_count(0) == right.quorum.get_missing_count(0) &&
          std::ranges::is_permutation(left.replicas, right.replicas,
                                      [](const PlannedReplica& first, const PlannedReplica& second) {
                                        return first.replica == second.replica &&
@@ -111,8 +112,10 @@ bool ReadBatcher::read_from_cache(Read& read, const ReplicaPlan& plan) {
 }
 
 Task<> ReadBatcher::check_reads(const Batch& batch) {
-  const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
-    append_varint(output, batch.plan.replicas[0].node);
+  const auto append_request = [&](ByteBuffer& output, NodeId receiver) {
+    const auto target = std::ranges::find(batch.plan.replicas, receiver, &PlannedReplica::node);
+    append_check_header(output, {batch.plan.replicas[0].node, batch.plan.versions},
+                        target->replica->peer->get_protocol_version());
     for (const Read* read : batch.reads) append_checked_key(output, read->command.key);
   };
   RoundSettings settings{kCheckVerb, &context_.hedge_policy};

@@ -88,6 +88,7 @@ Task<Result<MismatchResolver::Attempt>> MismatchResolver::complete_short_read(
 
 Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::read_replicas(
     ReadRequest request, RoundSettings settings) {
+  request.versions = plan_.versions;
   const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
     append_read_request(output, request);
   };
@@ -176,7 +177,7 @@ Task<bool> MismatchResolver::check_other_replicas(Slice slice, Bytes required,
   const size_t stalest_index =
       std::ranges::max_element(differences, {}, &ByteBuffer::size) - differences.begin();
   if (plan_.quorum.get_group_count() != 1) co_return false;
-  ReplicaPlan others{.replicas = plan_.replicas};
+  ReplicaPlan others{.replicas = plan_.replicas, .versions = plan_.versions};
   others.quorum.add_group(plan_.quorum.get_missing_count(0));
   for (size_t index = 0; index < others.replicas.size(); ++index) {
     PlannedReplica& target = others.replicas[index];
@@ -287,10 +288,15 @@ Task<Result<>> MismatchResolver::write_repair_in_parts(const ReplicaPlan& plan, 
 Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan,
                                               std::span<const Bytes> parts) {
   const MutationStamp stamp{MutationSource::read_repair, false, command_.now, start_.purge_epoch};
+  size_t total_bytes = 0;
+  for (const Bytes part : parts) total_bytes += part.size();
+  const Semaphore::Permit permit =
+      co_await WriteRound::acquire_memory(context_, total_bytes, options_.deadline);
+  if (!permit) co_return std::unexpected(WriteRound::describe_memory_timeout(context_));
   std::vector<WriteRound::Handle> rounds;
+  rounds.reserve(parts.size());
   for (const Bytes part : parts) {
-    CO_ASSIGN_OR_RETURN(
-        rounds.emplace_back(),
+    rounds.push_back(
         WriteRound::start_round(context_, plan, {command_.key, part}, stamp, options_.deadline));
   }
   for (const WriteRound::Handle& round : rounds) {

@@ -99,7 +99,9 @@ void ReadRound::start_required_attempts(MonotonicTime now) {
       start_attempt(*find_best_spare(group, now), now);
     }
   }
-  if (!is_finished_) arm_hedge_timer(now);
+  if (is_finished_) return;
+  if (quorum_.is_stale()) return finish_round(now);
+  arm_hedge_timer(now);
 }
 
 void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
@@ -164,6 +166,7 @@ void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
     attempt.state = State::unused;
     if (is_adaptive()) attempt.target->replica->read_latency.record_failure();
   } else {
+    context_.follow_refusal(*attempt.target->replica, error);
     record_failure(attempt, error);
     abandon_down_replicas(error);
   }

@@ -232,23 +232,20 @@ NodeList ReplicaDirectory::list_gaining_replicas(const PartitionKey& key) {
   return nodes;
 }
 
-std::shared_ptr<const ReplicaMap> ReplicaDirectory::find_replica_map(TableId table_id) {
-  if (cluster_.get_metadata() == nullptr) return nullptr;
-  const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
-  if (std::exchange(replica_maps_epoch_, metadata.get_epoch()) != metadata.get_epoch()) {
-    replica_maps_by_table_.clear();
-  }
-  if (const auto known = replica_maps_by_table_.find(table_id);
-      known != replica_maps_by_table_.end()) {
-    return known->second;
-  }
-  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
+const ReplicaDirectory::TableEntry& ReplicaDirectory::look_up_table(TableId table_id) {
+  const auto& metadata = cluster_.get_metadata();
+  if (metadata == nullptr || table_id >= metadata->get_schema().next_table_id)
+    return unknown_table_;
+  if (std::exchange(tables_epoch_, metadata->get_epoch()) != metadata->get_epoch()) tables_.clear();
+  const auto [entry, is_new] = tables_.try_emplace(table_id);
+  if (!is_new) return entry->second;
+  for (const auto& [keyspace_name, keyspace] : metadata->get_schema().keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) {
       if (table->table_id != table_id) continue;
-      return replica_maps_by_table_[table_id] = metadata.find_replica_map(keyspace_name);
+      return entry->second = {table.get(), metadata->find_replica_map(keyspace_name)};
     }
   }
-  return nullptr;
+  return entry->second;
 }
 
 Replica& ReplicaDirectory::get_remote_replica(NodeId node_id, CoreId core) {

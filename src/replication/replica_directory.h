@@ -7,6 +7,7 @@
 #include "replication/latency.h"
 #include "replication/quorum.h"
 #include "replication/replicated_write.h"
+#include "replication/sender_versions.h"
 #include "rpc/rpc_service.h"
 
 namespace widecore::replication {
@@ -65,6 +66,7 @@ struct PlannedReplica {
 struct ReplicaPlan {
   absl::InlinedVector<PlannedReplica, 3> replicas;
   Quorum quorum;
+  SenderVersions versions;
 };
 
 enum class Operation : uint8_t {
@@ -85,8 +87,11 @@ class ReplicaDirectory {
   void set_node_lag(NodeId node, NodeLag lag);
   // False if the topology has changed since `replica_map` was made.
   bool is_current(const ReplicaMap& replica_map) const;
-  // Returns null if the table does not exist.
-  std::shared_ptr<const ReplicaMap> find_replica_map(TableId table_id);
+  // These return null if the table does not exist. The schema is valid until the next suspension.
+  const TableSchema* find_table(TableId table_id) { return look_up_table(table_id).schema; }
+  std::shared_ptr<const ReplicaMap> find_replica_map(TableId table_id) {
+    return look_up_table(table_id).replica_map;
+  }
   // Empty if the node has no metadata yet, or the table does not exist.
   std::vector<NodeId> list_remote_replicas(const PartitionKey& key);
   // The replicas that gain `key` in the running transition, if this node is one of its current
@@ -101,6 +106,12 @@ class ReplicaDirectory {
                         Operation operation, ReplicaPlan& plan);
 
  private:
+  struct TableEntry {
+    const TableSchema* schema = nullptr;
+    std::shared_ptr<const ReplicaMap> replica_map;
+  };
+
+  const TableEntry& look_up_table(TableId table_id);
   bool is_replica_live(NodeId node, const Replica& replica) const;
 
   rpc::RpcService& rpc_;
@@ -109,8 +120,9 @@ class ReplicaDirectory {
   std::vector<std::vector<Replica*>> replica_index_;
   cluster::Epoch indexed_epoch_ = 0;
   // Filled on demand for one metadata epoch.
-  std::map<TableId, std::shared_ptr<const ReplicaMap>> replica_maps_by_table_;
-  cluster::Epoch replica_maps_epoch_ = 0;
+  std::map<TableId, TableEntry> tables_;
+  cluster::Epoch tables_epoch_ = 0;
+  const TableEntry unknown_table_{};
   std::vector<NodeLag> node_lags_;  // By node id.
   Replica local_replica_;
   std::map<rpc::Endpoint, Replica> remote_replicas_;

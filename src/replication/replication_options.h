@@ -21,7 +21,7 @@ struct ReplicationOptions {
   Duration max_hedge_delay = 800us;
   // The long-term limit of hedges per read. Hedges around a silent replica are exempt.
   double max_hedge_ratio = 0.1;
-  // Further writes fail with `overloaded` while this many bytes of mutations await their replicas.
+  // Further writes wait while this many bytes of mutations await their replicas.
   size_t max_unfinished_write_bytes = 16_MiB;
   // The commit log that is retained for a replica that missed writes. Beyond it, or beyond this
   // core's share of the free disk space, the backlog is dropped and the replica is repaired.
@@ -43,6 +43,11 @@ struct RequestOptions {
   WallSeconds creation_time = 0;
   // If not null, it receives the long waits. Work that outlives the request must not use it.
   RequestTrace* trace = nullptr;
+  // The epoch of the metadata from which the request took its table definition. With 0, a dropped
+  // column does not refuse the request.
+  uint64_t schema_epoch = 0;
+  // Set for a write that completes a logged batch. See MutationStamp::is_replayed.
+  bool is_replay = false;
 };
 
 }  // namespace widecore::replication

@@ -14,27 +14,32 @@ constexpr int64_t kMaxBackgroundWriteCount = 16384;
 constexpr size_t kMaxUnresponsiveBytes = 1_MiB;
 constexpr Duration kUnresponsiveTimeout = 500ms;
 
-constexpr Duration kMinThrottlePollInterval = 1ms;
-constexpr Duration kMaxThrottlePollInterval = 16ms;
+// For the throttle, and for a replica whose queue is full.
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 16ms;
 
 }  // namespace
 
-Result<WriteRound::Handle> WriteRound::start_round(CoordinatorContext& context,
-                                                   const ReplicaPlan& plan,
-                                                   const Mutation& mutation,
-                                                   const MutationStamp& stamp,
-                                                   MonotonicTime deadline) {
+Semaphore::Awaiter WriteRound::acquire_memory(CoordinatorContext& context, size_t mutation_bytes,
+                                              MonotonicTime deadline) {
+  return context.write_memory.acquire(
+      std::min(mutation_bytes + kWriteOverheadBytes + sizeof(WriteRound),
+               context.options.max_unfinished_write_bytes),
+      deadline);
+}
+
+Error WriteRound::describe_memory_timeout(const CoordinatorContext& context) {
+  return {ErrorCode::overloaded,
+          fmt::format("other writes occupied max_unfinished_write_bytes={} until the deadline",
+                      context.options.max_unfinished_write_bytes)};
+}
+
+WriteRound::Handle WriteRound::start_round(CoordinatorContext& context, const ReplicaPlan& plan,
+                                           const Mutation& mutation, const MutationStamp& stamp,
+                                           MonotonicTime deadline) {
   WIDECORE_ASSERT(plan.replicas.front().replica->is_local());
   const size_t charged_bytes =
       mutation.key.bytes.size() + mutation.partition.size() + kWriteOverheadBytes;
-  const auto unfinished_bytes =
-      static_cast<size_t>(context.metrics.unfinished_write_bytes.get_value());
-  const size_t limit = context.options.max_unfinished_write_bytes;
-  if (unfinished_bytes != 0 && unfinished_bytes + charged_bytes > limit) {
-    return make_error(ErrorCode::overloaded,
-                      "unfinished writes of {} bytes reach max_unfinished_write_bytes={}",
-                      unfinished_bytes, limit);
-  }
   Handle round(new WriteRound(context, plan, charged_bytes, deadline));
   round->send_to_replicas(mutation, stamp);
   return round;
@@ -44,58 +49,82 @@ WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, siz
                        MonotonicTime deadline)
     : context_(context),
       charged_bytes_(charged_bytes),
+      deadline_(deadline),
+      versions_(plan.versions),
       quorum_(plan.quorum),
       attempts_(plan.replicas.size()),
-      deadline_timer_([this] { handle_deadline(); }) {
+      timer_([this] { handle_timer(); }) {
   for (size_t index = 0; index < attempts_.size(); ++index) {
     attempts_[index].round = this;
     attempts_[index].target = plan.replicas[index];
   }
   context_.metrics.unfinished_write_bytes.add_value(charged_bytes_ + sizeof(WriteRound));
   context_.write_throttle.record_write(charged_bytes_);
-  deadline_timer_.arm_at(deadline);
+  timer_.arm_at(deadline);
 }
 
 void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp& stamp) {
-  ReplicatedWrite write{mutation, {.stamp = stamp, .is_own = true}};
-  NodeList& peers = write.metadata.peers;
-  for (size_t index = 1; index < attempts_.size(); ++index) {
-    peers.push_back(attempts_[index].target.node);
+  write_.mutation = mutation;
+  write_.metadata.stamp = stamp;
+  write_.metadata.is_own = true;
+  const std::span<Attempt> remote_attempts = std::span(attempts_).subspan(1);
+  for (const Attempt& attempt : remote_attempts) {
+    write_.metadata.peers.push_back(attempt.target.node);
   }
-  if (const auto sequence = context_.local_replica.submit_write(write, this)) {
-    write.stream_id = context_.deliveries.get_own_stream_id();
-    write.stream_sequence = *sequence;
+  if (const auto sequence = context_.local_replica.submit_write(write_, this)) {
+    write_.stream_id = context_.deliveries.get_own_stream_id();
+    write_.stream_sequence = *sequence;
+    may_be_applied_ = true;
     mark_attempt_started(attempts_[0]);
   } else {
     record_failure(attempts_[0], sequence.error());
     if (quorum_.is_unreachable()) return;
   }
-  write.metadata.is_own = false;
-  for (size_t index = 1; index < attempts_.size(); ++index) {
-    // The receiver's peers include this node instead of itself.
-    peers[index - 1] = attempts_[0].target.node;
-    send_to_peer(attempts_[index], write);
-    peers[index - 1] = attempts_[index].target.node;
+  write_.metadata.is_own = false;
+  for (Attempt& attempt : remote_attempts) {
+    if (write_.stream_id != kNoStream) {
+      attempt.ticket = context_.deliveries.get_pending_writes().add_own_write(
+          attempt.target.node, write_.stream_sequence);
+    }
+    mark_attempt_started(attempt);
+    send_to_peer(attempt);
   }
   if (in_flight_count_ == 0 || quorum_.is_reached()) has_outcome_.set();
 }
 
-void WriteRound::send_to_peer(Attempt& attempt, const ReplicatedWrite& write) {
+void WriteRound::send_to_peer(Attempt& attempt) {
   Replica& replica = *attempt.target.replica;
-  if (write.stream_id != kNoStream) {
-    attempt.ticket = context_.deliveries.get_pending_writes().add_own_write(attempt.target.node,
-                                                                            write.stream_sequence);
-  }
-  mark_attempt_started(attempt);
-  const rpc::SendStatus status = replica.peer->start_call(
-      kWriteVerb, attempt, [&](ByteBuffer& output) { append_replicated_write(output, write); });
-  if (status != rpc::SendStatus::queued) {
+  // The receiver's peers include this node instead of itself.
+  NodeId& receiver_entry = write_.metadata.peers[&attempt - &attempts_[1]];
+  receiver_entry = attempts_[0].target.node;
+  const rpc::SendStatus status =
+      replica.peer->start_call(kWriteVerb, attempt, [&](ByteBuffer& output) {
+        append_replicated_write(output, write_);
+        append_sender_versions(output, versions_);
+      });
+  if (status == rpc::SendStatus::queued) [[likely]] {
+    may_be_applied_ = true;
+    if (attempt.ticket) {
+      context_.deliveries.add_report_recipient(replica, write_.stream_id, write_.metadata.peers,
+                                               write_.stream_sequence);
+    }
+  } else if (const Error error = replica.peer->describe_send_failure(status);
+             !schedule_resend(attempt, error)) {
     mark_attempt_ended(attempt, /*is_acknowledged=*/false);
-    record_failure(attempt, replica.peer->describe_send_failure(status));
-  } else if (attempt.ticket) {
-    context_.deliveries.add_report_recipient(replica, write.stream_id, write.metadata.peers,
-                                             write.stream_sequence);
+    record_failure(attempt, error);
   }
+  receiver_entry = attempt.target.node;
+}
+
+bool WriteRound::schedule_resend(Attempt& attempt, const Error& error) {
+  if (error.code != ErrorCode::overloaded || is_released_) return false;
+  attempt.target.replica->is_log_queue_full = true;
+  if (std::ranges::none_of(attempts_, &Attempt::awaits_resend)) {
+    resend_delay_ = std::clamp(2 * resend_delay_, kMinPollInterval, kMaxPollInterval);
+    timer_.arm_at(std::min(deadline_, get_monotonic_time() + resend_delay_));
+  }
+  attempt.awaits_resend = true;
+  return true;
 }
 
 void WriteRound::mark_attempt_started(Attempt& attempt) {
@@ -121,9 +150,9 @@ Task<> WriteRound::wait_for_lagging_replicas(MonotonicTime deadline) const {
   const MonotonicTime start_time = get_monotonic_time();
   const MonotonicTime end_time =
       start_time + std::min(WriteThrottle::kMaxDelay, (deadline - start_time) / 2);
-  for (Duration interval = kMinThrottlePollInterval;
+  for (Duration interval = kMinPollInterval;
        get_monotonic_time() < end_time && has_lagging_replica();
-       interval = std::min(2 * interval, kMaxThrottlePollInterval)) {
+       interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await sleep_until(std::min(end_time, get_monotonic_time() + interval));
   }
 }
@@ -133,8 +162,10 @@ void WriteRound::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& /*
 }
 
 void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
+  if (error != nullptr && schedule_resend(attempt, *error)) return;
   mark_attempt_ended(attempt, error == nullptr);
   if (error != nullptr) {
+    context_.follow_refusal(*attempt.target.replica, *error);
     record_failure(attempt, *error);
   } else {
     attempt.is_acknowledged = true;
@@ -184,14 +215,28 @@ void WriteRound::record_failure(const Attempt& attempt, const Error& error) {
 // A local write cannot be cancelled, so the round stays until the store reports it.
 void WriteRound::cancel_remote_attempts() {
   for (Attempt& attempt : attempts_) {
-    if (!attempt.is_pending()) continue;
-    attempt.cancel_call();
-    mark_attempt_ended(attempt, /*is_acknowledged=*/false);
-    context_.metrics.unacknowledged_writes.increment();
+    if (attempt.is_pending() || attempt.awaits_resend) cancel_attempt(attempt);
   }
 }
 
-void WriteRound::handle_deadline() {
+void WriteRound::cancel_attempt(Attempt& attempt) {
+  attempt.cancel_call();
+  attempt.awaits_resend = false;
+  mark_attempt_ended(attempt, /*is_acknowledged=*/false);
+  context_.metrics.unacknowledged_writes.increment();
+}
+
+void WriteRound::handle_timer() {
+  if (get_monotonic_time() < deadline_) {
+    timer_.arm_at(deadline_);
+    absl::InlinedVector<Attempt*, 2> refused_attempts;
+    for (Attempt& attempt : attempts_) {
+      if (std::exchange(attempt.awaits_resend, false)) refused_attempts.push_back(&attempt);
+    }
+    for (Attempt* attempt : refused_attempts) send_to_peer(*attempt);
+    if (in_flight_count_ == 0) has_outcome_.set();
+    return;
+  }
   if (!has_outcome_.is_set()) awaited_replica_ = attempts_[0].target.replica;
   cancel_remote_attempts();
   has_outcome_.set();
@@ -216,6 +261,9 @@ void WriteRound::release_round() {
   context_.metrics.unfinished_write_bytes.add_value(
       -static_cast<int64_t>(charged_bytes_ + sizeof(WriteRound)));
   context_.metrics.background_writes.add_value(1);
+  for (Attempt& attempt : attempts_) {
+    if (attempt.awaits_resend) cancel_attempt(attempt);
+  }
   if (context_.metrics.background_writes.get_value() > kMaxBackgroundWriteCount ||
       is_waiting_only_for_down_replicas()) {
     cancel_remote_attempts();

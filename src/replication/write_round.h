@@ -18,12 +18,19 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   };
   using Handle = std::unique_ptr<WriteRound, Releaser>;
 
+  // Awaitable. Returns the permit that the owner holds for rounds of `mutation_bytes` in total, or
+  // an empty one at `deadline`. See ReplicationOptions::max_unfinished_write_bytes.
+  static Semaphore::Awaiter acquire_memory(CoordinatorContext& context, size_t mutation_bytes,
+                                           MonotonicTime deadline);
+  // The error for an empty permit.
+  static Error describe_memory_timeout(const CoordinatorContext& context);
+
   // Copies `mutation` to all replicas of `plan`, whose first must be this core. Replicas that are
-  // considered down are tried too, so that a returning node misses nothing.
-  // Errors, with nothing written: overloaded (max_unfinished_write_bytes).
-  static Result<Handle> start_round(CoordinatorContext& context, const ReplicaPlan& plan,
-                                    const Mutation& mutation, const MutationStamp& stamp,
-                                    MonotonicTime deadline);
+  // considered down are tried too, so that a returning node misses nothing. One whose queue is full
+  // gets the write again until the round is released, so the mutation must outlive the handle.
+  static Handle start_round(CoordinatorContext& context, const ReplicaPlan& plan,
+                            const Mutation& mutation, const MutationStamp& stamp,
+                            MonotonicTime deadline);
 
   // Completes once the consistency level is reached, no write is in flight, too many have failed or
   // the round's deadline has expired.
@@ -37,6 +44,8 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
     }
   }
   bool has_succeeded() const { return quorum_.is_reached(); }
+  // False if this core refused the write, and it was sent to no other replica.
+  bool may_be_applied() const { return may_be_applied_; }
   // Returns the error for the client. Requires !has_succeeded().
   Error describe_failure() const { return quorum_.describe_failure(/*is_write=*/true); }
   // An error of one of the replicas that count.
@@ -56,6 +65,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
     PlannedReplica target;
     bool is_in_flight = false;
     bool is_acknowledged = false;
+    bool awaits_resend = false;  // It stays in flight meanwhile.
     // Set if the write is in this core's log, from which catch-up can repeat it.
     std::optional<PendingWrites::Ticket> ticket;
   };
@@ -65,7 +75,9 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   ~WriteRound() = default;
 
   void send_to_replicas(const Mutation& mutation, const MutationStamp& stamp);
-  void send_to_peer(Attempt& attempt, const ReplicatedWrite& write);
+  void send_to_peer(Attempt& attempt);
+  // Returns false unless `error` is a full queue, and the owner is still waiting.
+  bool schedule_resend(Attempt& attempt, const Error& error);
   void mark_attempt_started(Attempt& attempt);
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
   // `error` is null for an acknowledgement. This may free the round.
@@ -75,19 +87,25 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   bool is_waiting_only_for_down_replicas() const;
   void abandon_unreachable_replicas();
   void cancel_remote_attempts();
-  void handle_deadline();
+  void cancel_attempt(Attempt& attempt);
+  void handle_timer();
   void release_round();
   void free_if_finished();
 
   CoordinatorContext& context_;
   const size_t charged_bytes_;
+  const MonotonicTime deadline_;
+  const SenderVersions versions_;
+  ReplicatedWrite write_;
   Quorum quorum_;
   absl::FixedArray<Attempt, 3> attempts_;
   size_t in_flight_count_ = 0;
   // The replica that decided the outcome, or one that did not answer.
   const Replica* awaited_replica_ = nullptr;
   Event has_outcome_;
-  Timer deadline_timer_;
+  Timer timer_;
+  Duration resend_delay_{};
+  bool may_be_applied_ = false;
   bool is_released_ = false;
 };
 

@@ -66,6 +66,7 @@ Task<> Connection::run_inbound(Socket socket, Preamble preamble) {
   const Acceptance acceptance{std::min(preamble.max_version, kProtocolVersion),
                               context_.instance_id};
   send_frame({FrameKind::accept}, [&](ByteBuffer& output) { serialize_into(output, acceptance); });
+  peer_.protocol_version_ = acceptance.version;
   peer_.attach_inbound(*this, preamble);
   co_await receive_frames();
   co_await fail_pending_calls();
@@ -210,6 +211,7 @@ void Connection::handle_acceptance(Bytes payload) {
     return close_for_protocol_error(fmt::format("protocol version {}", acceptance->version));
   }
   remote_instance_id_ = acceptance->instance_id;
+  peer_.protocol_version_ = acceptance->version;
   peer_.handle_established_connection();
 }
 

@@ -20,6 +20,8 @@ class Peer {
 
   const Endpoint& get_endpoint() const { return endpoint_; }
   Lane get_lane() const { return lane_; }
+  // That of the last handshake, or this node's own before the first.
+  uint16_t get_protocol_version() const { return protocol_version_; }
   // Call after Context::banned_addresses has changed.
   void refresh_ban() {
     is_banned_ = lane_ != Lane::control && (context_.bans_all_addresses ||
@@ -102,6 +104,7 @@ class Peer {
   const Endpoint endpoint_;
   const Lane lane_;
   bool is_banned_ = false;
+  uint16_t protocol_version_ = kProtocolVersion;
   // Both exist if the two sides connected at the same time. The unused one then expires as idle.
   Connection* outbound_ = nullptr;
   Connection* inbound_ = nullptr;

@@ -9,7 +9,7 @@
 // The internode byte format, which docs/internode-protocol.md specifies.
 namespace widecore::rpc {
 
-inline constexpr uint16_t kProtocolVersion = 1;
+inline constexpr uint16_t kProtocolVersion = 2;
 inline constexpr uint16_t kMinProtocolVersion = 1;
 inline constexpr size_t kPreambleSize = 128;
 inline constexpr size_t kFrameHeaderSize = 18;

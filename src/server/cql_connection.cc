@@ -31,6 +31,9 @@ constexpr size_t kMinCompressedSize = 1_KiB;
 constexpr size_t kMaxCompressedSize = 64_KiB;
 // Bounds the handshake, and the wait for the remainder of a frame or for a client to read.
 constexpr Duration kClientTimeout = 60s;
+// Each refusal for stale metadata starts a fetch, so a request is repeated if that takes too long.
+constexpr Duration kReplanInterval = 100ms;
+constexpr Duration kReplanTimeout = 2s;
 
 MonotonicTime get_client_deadline() { return get_cached_time() + kClientTimeout; }
 
@@ -304,6 +307,22 @@ Result<> CqlConnection::handle_register(int16_t stream, Bytes message) {
   return {};
 }
 
+template <typename Request>
+Task<Result<>> CqlConnection::replan_request(const Request& request, uint64_t refused_epoch,
+                                             cql::Response& response) {
+  const MonotonicTime deadline = get_cached_time() + kReplanTimeout;
+  while (true) {
+    co_await server_.cluster_.wait_for_epoch(refused_epoch + 1,
+                                             get_cached_time() + kReplanInterval);
+    refused_epoch = server_.cluster_.get_metadata()->get_epoch();
+    Result<> result = co_await server_.processor_.execute_request(session_, request, response);
+    if (result || result.error().code != ErrorCode::stale_metadata ||
+        get_cached_time() >= deadline) {
+      co_return result;
+    }
+  }
+}
+
 // `message` points into `state->body`.
 template <typename Request>
 DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<RequestState> state) {
@@ -316,12 +335,15 @@ DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<Request
   const auto is_read = [&] {
     return response.error_context.operation == protocol::OperationKind::read;
   };
+  const cluster::Epoch epoch = server_.cluster_.get_metadata()->get_epoch();
   if (result) {
     Task<Result<>> execution = server_.processor_.execute_request(session_, request, response);
     const size_t read_count = is_read() ? 1 : 0;
     unfinished_read_count_ += read_count;
     result = co_await execution;
     unfinished_read_count_ -= read_count;
+    if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
+      result = co_await replan_request(request, epoch, response);
   }
   if (result) [[likely]] {
     send_result(state->stream, response);

@@ -52,6 +52,10 @@ class CqlConnection {
 
   template <typename Request>
   DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
+  // Executes a request again that was refused with stale_metadata, and so has no visible effect.
+  template <typename Request>
+  Task<Result<>> replan_request(const Request& request, uint64_t refused_epoch,
+                                cql::Response& response);
   void send_result(int16_t stream, const cql::Response& response);
   void send_error(int16_t stream, const Error& error, const protocol::ErrorContext& context = {});
   // Schedules the send of a read's response, which may wait for the other reads of its batch.

@@ -121,8 +121,8 @@ struct Store::Components {
                       options.directory);
   }
 
-  Result<LogSequence> append_to_log(const Mutation& mutation, Bytes origin,
-                                    QueuedBatch::Completion completion);
+  // The reason why every write is refused, if there is one.
+  const std::optional<Error>& find_write_error() const;
   void prefetch_records(std::span<const LogRecord> records) const;
   void apply_record(const LogRecord& record);
   Task<Result<>> replay_log();
@@ -144,6 +144,7 @@ struct Store::Components {
   LiveTables live_tables;
   const std::unique_ptr<LsmTree> tree;
   CommitLog log;
+  Semaphore queue_wait_mutex{1};
   MemtableSet memtables;
   RowCache cache;
   ReadPath read_path;
@@ -161,16 +162,10 @@ struct Store::Components {
                                                 "Log writes that waited for memtable capacity.");
 };
 
-Result<LogSequence> Store::Components::append_to_log(const Mutation& mutation, Bytes origin,
-                                                     QueuedBatch::Completion completion) {
-  assert_ownership(mutation.key.token);
-  if (disk_space_error) [[unlikely]] {
-    return std::unexpected(*disk_space_error);
-  }
-  if (flusher.get_error() && memtables.is_full()) [[unlikely]] {
-    return std::unexpected(*flusher.get_error());
-  }
-  return log.append_record(mutation, origin, completion);
+const std::optional<Error>& Store::Components::find_write_error() const {
+  if (disk_space_error) return disk_space_error;
+  if (flusher.get_error() && memtables.is_full()) return flusher.get_error();
+  return log.get_spare_error();
 }
 
 // A write follows a chain of four cache misses. The chains of several writes advance together.
@@ -371,22 +366,29 @@ size_t Store::get_max_record_size() const { return components_.log.get_max_recor
 
 Result<LogSequence> Store::submit_write(const Mutation& mutation, Bytes origin,
                                         WriteListener* listener, uint64_t tag) {
-  Result<LogSequence> sequence = components_.append_to_log(mutation, origin, {listener, tag});
+  components_.assert_ownership(mutation.key.token);
+  const std::optional<Error>& error = components_.find_write_error();
+  Result<LogSequence> sequence =
+      error ? std::unexpected(*error)
+            : components_.log.append_record(mutation, origin, {listener, tag});
   components_.rejected_write_count.increment(!sequence);
   return sequence;
 }
 
+bool Store::has_queue_space() const { return components_.log.has_queue_space(); }
+
+Task<> Store::wait_for_queue_space(MonotonicTime deadline) {
+  if (has_queue_space()) co_return;
+  const Semaphore::Permit permit = co_await components_.queue_wait_mutex.acquire(1, deadline);
+  while (permit && !has_queue_space() && !components_.find_write_error()) {
+    if (!co_await components_.log.get_queue_progress().wait_until(deadline)) break;
+  }
+}
+
 Task<Result<>> Store::apply_mutation(Mutation mutation, Bytes origin) {
   WriteWaiter waiter;
-  while (true) {
-    Result<LogSequence> sequence = components_.append_to_log(mutation, origin, {&waiter, 0});
-    if (sequence) break;
-    if (sequence.error().code != ErrorCode::overloaded) {
-      components_.rejected_write_count.increment();
-      co_return std::unexpected(std::move(sequence.error()));
-    }
-    co_await components_.log.get_queue_progress().wait();
-  }
+  co_await wait_for_queue_space();
+  CO_RETURN_IF_ERROR(submit_write(mutation, origin, &waiter));
   co_await waiter.is_durable.wait();
   co_return {};
 }

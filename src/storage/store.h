@@ -62,6 +62,11 @@ class Store {
   // invalid_argument (the mutation does not fit a log segment).
   Result<LogSequence> submit_write(const Mutation& mutation, Bytes origin, WriteListener* listener,
                                    uint64_t tag = 0);
+  // If true, submit_write() does not fail with `overloaded`.
+  bool has_queue_space() const;
+  // Completes when the queue has space or writes fail for another reason, and at the latest at
+  // `deadline`. Waiters complete in order.
+  Task<> wait_for_queue_space(MonotonicTime deadline = kNoDeadline);
   // Like submit_write(), but waits for room in the queue, and completes when the write is durable
   // and visible. The bytes must stay valid until then.
   Task<Result<>> apply_mutation(Mutation mutation, Bytes origin = {});

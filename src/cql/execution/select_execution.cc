@@ -43,7 +43,8 @@ class SelectExecution {
         plan_(std::get<SelectPlan>(statement.plan->body)),
         replica_map_(statement.replica_maps[0].get()),
         can_skip_metadata_(statement.can_skip_metadata),
-        context_{arena_, get_wall_microseconds()} {}
+        context_{arena_, get_wall_microseconds()},
+        request_options_{.schema_epoch = statement.metadata_epoch} {}
 
   Result<> bind_request(std::span<const BindMarker> markers,
                         const protocol::QueryParameters& parameters, ByteBuffer& output);
@@ -147,7 +148,9 @@ Result<> SelectExecution::bind_deadline(ConsistencyLevel consistency) {
   Duration timeout = is_scan() ? services_.options.scan_timeout : services_.options.read_timeout;
   RETURN_IF_ERROR(evaluate_timeout(plan_.timeout, context_, timeout));
   const MonotonicTime now = get_cached_time();
-  request_options_ = {consistency, now + timeout, plan_.table->options.has_blocking_read_repair};
+  request_options_.consistency = consistency;
+  request_options_.deadline = now + timeout;
+  request_options_.has_blocking_read_repair = plan_.table->options.has_blocking_read_repair;
   page_deadline_ = now + timeout / 2;
   return {};
 }

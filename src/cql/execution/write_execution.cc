@@ -4,34 +4,25 @@
 
 #include "cql/execution/bound_modification.h"
 #include "cql/execution/bound_values.h"
+#include "cql/execution/mutation_set.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
-#include "runtime/synchronization.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::cql {
 namespace {
 
-using protocol::OperationKind;
-
-constexpr size_t kMaxConcurrentWrites = 256;
-// The versions of a partition that one call merges, which bounds the time between yields.
-constexpr size_t kMergeFanIn = 8;
-// The memory of a mutation besides its key and partition.
-constexpr size_t kMutationOverheadBytes = 64;
-
-// Collects the mutations of one request, and then applies them.
+// Evaluates the statements of one request into mutations, and then applies them.
 class WriteSet {
  public:
   WriteSet(ExecutionServices& services, ConsistencyLevel consistency,
-           std::optional<Timestamp> default_timestamp, replication::RequestTrace& trace)
+           std::optional<Timestamp> default_timestamp, Response& response)
       : services_(services),
-        trace_(trace),
         context_{arena_, get_wall_microseconds()},
         consistency_(consistency),
         start_time_(get_cached_time()),
         timeout_(services.options.write_timeout),
-        remaining_bytes_(services.options.max_write_bytes),
+        mutations_(services, arena_, response.trace, response.error_context.operation),
         default_timestamp_(default_timestamp
                                ? *default_timestamp
                                : services.write_clock.issue_timestamp(context_.now_microseconds)) {}
@@ -48,15 +39,15 @@ class WriteSet {
     return {};
   }
 
+  // Call with each statement before its modifications are added.
+  void record_epoch(const PreparedStatement& statement) {
+    schema_epoch_ = std::min(schema_epoch_, statement.metadata_epoch);
+  }
   // `plan` must not need current lists.
   Result<> add_blind_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
   Task<Result<>> add_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
 
-  // `operation` is the request's kind, and is set to the step that fails.
-  Task<Result<>> apply_mutations(OperationKind& operation) {
-    return mutations_.size() == 1 ? write_mutation(mutations_[0], trace_)
-                                  : apply_all_mutations(operation);
-  }
+  Task<Result<>> apply_mutations() { return mutations_.apply_mutations(get_request_options()); }
 
  private:
   // Sets the timeout, and returns the timestamp.
@@ -65,36 +56,25 @@ class WriteSet {
     ASSIGN_OR_RETURN(const Timestamp timestamp, apply_using_clause(plan.using_plan));
     return modification.bind_values(timestamp);
   }
-  Result<> add_mutation(const TableMutation& pending);
   Task<Result<ByteBuffer>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command);
-  Task<> merge_mutations();
-  Task<Result<>> apply_all_mutations(OperationKind& operation);
-  Task<Result<>> write_all_mutations();
 
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
             .deadline = start_time_ + timeout_,
-            .creation_time = get_statement_time(context_)};
-  }
-  Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestTrace& trace) {
-    trace.table_id = pending.mutation.key.table_id;
-    trace.token = pending.mutation.key.token;
-    replication::RequestOptions options = get_request_options();
-    options.trace = &trace;
-    return services_.coordinator.write(*pending.replica_map, pending.mutation, options);
+            .creation_time = get_statement_time(context_),
+            .schema_epoch = schema_epoch_};
   }
 
   ExecutionServices& services_;
-  replication::RequestTrace& trace_;
   ValueArena arena_;
   EvaluationContext context_;
   BoundValues bound_values_;
   ConsistencyLevel consistency_;
   const MonotonicTime start_time_;
   Duration timeout_;
-  size_t remaining_bytes_;
+  MutationSet mutations_;
   Timestamp default_timestamp_;
-  absl::InlinedVector<TableMutation, 1> mutations_;
+  uint64_t schema_epoch_ = UINT64_MAX;
 };
 
 PartitionKey make_partition_key(const ModificationPlan& plan, Bytes key) {
@@ -118,27 +98,15 @@ Result<Timestamp> WriteSet::apply_using_clause(const UsingPlan& using_plan) {
   return timestamp;
 }
 
-Result<> WriteSet::add_mutation(const TableMutation& pending) {
-  const Mutation& mutation = pending.mutation;
-  const size_t size =
-      kMutationOverheadBytes + mutation.key.bytes.size() + mutation.partition.size();
-  if (size > remaining_bytes_) {
-    return make_invalid_error("the write exceeds the size limit of {} bytes",
-                              services_.options.max_write_bytes);
-  }
-  remaining_bytes_ -= size;
-  if (!parse_partition(mutation.partition).is_empty()) mutations_.push_back(pending);
-  return {};
-}
-
 Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
                                        const ReplicaMap& replica_map) {
   BoundModification modification(plan, context_, services_.write_clock);
   RETURN_IF_ERROR(bind_modification(plan, modification));
-  ASSIGN_OR_RETURN(const Bytes partition, modification.encode_partition(remaining_bytes_));
+  ASSIGN_OR_RETURN(const Bytes partition,
+                   modification.encode_partition(mutations_.get_remaining_bytes()));
   for (const Bytes key : modification.get_partition_keys()) {
-    RETURN_IF_ERROR(
-        add_mutation({plan.table, &replica_map, {make_partition_key(plan, key), partition}}));
+    RETURN_IF_ERROR(mutations_.add_mutation(
+        {plan.table, &replica_map, {make_partition_key(plan, key), partition}}));
   }
   return {};
 }
@@ -155,8 +123,9 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
     command.key = make_partition_key(plan, key);
     CO_ASSIGN_OR_RETURN(const ByteBuffer current, co_await read_whole_slice(replica_map, command));
     CO_ASSIGN_OR_RETURN(const Bytes partition,
-                        modification.encode_partition(remaining_bytes_, current));
-    CO_RETURN_IF_ERROR(add_mutation({plan.table, &replica_map, {command.key, partition}}));
+                        modification.encode_partition(mutations_.get_remaining_bytes(), current));
+    CO_RETURN_IF_ERROR(
+        mutations_.add_mutation({plan.table, &replica_map, {command.key, partition}}));
   }
   co_return Result<>();
 }
@@ -182,75 +151,6 @@ Task<Result<ByteBuffer>> WriteSet::read_whole_slice(const ReplicaMap& replica_ma
                                services_.options.max_write_bytes);
 }
 
-// Leaves one mutation for each partition.
-Task<> WriteSet::merge_mutations() {
-  std::ranges::sort(mutations_, {},
-                    [](const TableMutation& pending) { return pending.mutation.key; });
-  for (size_t previous_count = 0; previous_count != mutations_.size();) {
-    previous_count = mutations_.size();
-    size_t merged_count = 0;
-    for (size_t index = 0; index < previous_count;) {
-      TableMutation merged = mutations_[index];
-      absl::InlinedVector<Bytes, kMergeFanIn> versions;
-      while (index < previous_count && versions.size() < kMergeFanIn &&
-             mutations_[index].mutation.key == merged.mutation.key) {
-        versions.push_back(mutations_[index++].mutation.partition);
-      }
-      if (versions.size() > 1) {
-        ByteBuffer partition;
-        merge_partitions(versions, partition);
-        merged.mutation.partition = arena_.store_buffer(std::move(partition));
-        co_await yield_if_needed();
-      }
-      mutations_[merged_count++] = merged;
-    }
-    mutations_.resize(merged_count);
-  }
-}
-
-Task<Result<>> WriteSet::apply_all_mutations(OperationKind& operation) {
-  co_await merge_mutations();
-  if (operation != OperationKind::logged_batch || mutations_.size() < 2) {
-    co_return co_await write_all_mutations();
-  }
-  consistency_ = BatchLog::raise_consistency(consistency_);
-  operation = OperationKind::batch_log;
-  CO_ASSIGN_OR_RETURN(BatchLog::Record record,
-                      co_await services_.batch_log.store_batch(mutations_, get_request_options()));
-  operation = OperationKind::logged_batch;
-  Result<> status = co_await write_all_mutations();
-  if (status) {
-    spawn(services_.batch_log.delete_record(std::move(record)));
-  } else {
-    // Only a timeout of type BATCH tells a client that the batch will be completed.
-    status.error().code = ErrorCode::timeout;
-  }
-  co_return status;
-}
-
-Task<Result<>> WriteSet::write_all_mutations() {
-  bool may_be_applied = false;
-  Result<> status;
-  for (std::span<const TableMutation> rest = mutations_; !rest.empty() && status;) {
-    std::vector<Task<Result<>>> writes;
-    std::vector<replication::RequestTrace> traces(std::min(rest.size(), kMaxConcurrentWrites));
-    for (; writes.size() < traces.size(); rest = rest.subspan(1)) {
-      writes.push_back(write_mutation(rest[0], traces[writes.size()]));
-    }
-    std::vector<Result<>> results = co_await when_all(std::move(writes));
-    trace_.add_concurrent_parts(traces);
-    for (Result<>& result : results) {
-      may_be_applied = may_be_applied || result || result.error().code != ErrorCode::unavailable;
-      if (!result && status) status = std::move(result);
-    }
-  }
-  // `unavailable` would promise that nothing was applied.
-  if (!status && status.error().code == ErrorCode::unavailable && may_be_applied) {
-    status.error().code = ErrorCode::replica_failure;
-  }
-  co_return status;
-}
-
 void store_void_result(Response& response) {
   response.body.clear();
   protocol::append_void_result(response.body);
@@ -263,7 +163,8 @@ Task<Result<>> execute_modification(ExecutionServices& services, StatementPointe
                                     Response& response) {
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
   const ReplicaMap& replica_map = *statement->replica_maps[0];
-  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response.trace);
+  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response);
+  writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
   if (plan.needs_current_lists) {
@@ -272,14 +173,15 @@ Task<Result<>> execute_modification(ExecutionServices& services, StatementPointe
     CO_RETURN_IF_ERROR(writes.add_blind_statement(plan, replica_map));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations(response.error_context.operation);
+  co_return co_await writes.apply_mutations();
 }
 
 Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
   const auto& plan = std::get<BatchPlan>(statement->plan->body);
-  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response.trace);
+  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response);
+  writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
   CO_RETURN_IF_ERROR(writes.set_defaults(plan.using_plan));
@@ -288,24 +190,25 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPoi
         co_await writes.add_statement(plan.modifications[index], *statement->replica_maps[index]));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations(response.error_context.operation);
+  co_return co_await writes.apply_mutations();
 }
 
 Task<Result<>> execute_batch_request(ExecutionServices& services,
                                      std::span<const StatementPointer> statements,
                                      const protocol::BatchRequest& request, Response& response) {
-  WriteSet writes(services, request.consistency, request.default_timestamp, response.trace);
+  WriteSet writes(services, request.consistency, request.default_timestamp, response);
   for (size_t index = 0; index < statements.size(); ++index) {
     const PreparedStatement& statement = *statements[index];
     const auto* plan = std::get_if<ModificationPlan>(&statement.plan->body);
     if (plan == nullptr) {
       co_return make_invalid_error("a batch may contain only INSERT, UPDATE and DELETE statements");
     }
+    writes.record_epoch(statement);
     CO_RETURN_IF_ERROR(writes.bind_values(statement.plan->markers, request.entries[index].values));
     CO_RETURN_IF_ERROR(co_await writes.add_statement(*plan, *statement.replica_maps[0]));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations(response.error_context.operation);
+  co_return co_await writes.apply_mutations();
 }
 
 }  // namespace widecore::cql

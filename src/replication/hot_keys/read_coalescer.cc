@@ -24,7 +24,8 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
                                                        RequestOptions options) {
   identity_.clear();
   append_read_command(identity_, command);
-  serialize_into(identity_, std::tie(options.consistency, options.has_blocking_read_repair));
+  serialize_into(identity_, std::tie(options.consistency, options.has_blocking_read_repair,
+                                     options.schema_epoch));
   const std::shared_ptr<Batch> open_batch = find_batch(execute_read);
 
   if (open_batch != nullptr) {

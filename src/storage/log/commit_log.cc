@@ -172,7 +172,7 @@ Result<> CommitLog::start_batch(size_t record_size) {
                       "grows with memory_per_core",
                       record_size, options_.segment_bytes);
   }
-  if (!queue_.empty() && queued_bytes_ + capacity > options_.max_queued_bytes) {
+  if (!has_queue_space()) {
     return make_error(ErrorCode::overloaded, "commit log queue is full: {} bytes are waiting",
                       queued_bytes_);
   }

@@ -15,7 +15,7 @@ struct CommitLogOptions {
   std::string directory;
   size_t segment_bytes = 0;
   size_t alignment = 0;
-  // The buffers of records that are not committed yet.
+  // The buffers of records that are not committed yet. One large record may exceed it.
   size_t max_queued_bytes = 0;
   // Released segments are deleted, instead of recycled, while the log has more than this.
   size_t max_recycled_segment_count = 0;
@@ -73,10 +73,16 @@ class CommitLog {
   // of segment creation while there is no spare segment.
   Result<LogSequence> append_record(const Mutation& mutation, Bytes origin,
                                     QueuedBatch::Completion completion);
+  // If true, no record is refused as `overloaded`. That does not depend on its size, so that small
+  // records cannot starve a large one.
+  bool has_queue_space() const {
+    return queue_.empty() || queued_bytes_ + batch_capacity_ <= options_.max_queued_bytes;
+  }
   // The limit of get_log_record_size().
   size_t get_max_record_size() const {
     return get_batch_size_limit(options_.segment_bytes) - kLogBatchHeaderSize;
   }
+  const std::optional<Error>& get_spare_error() const { return spare_error_; }
   LogSequence get_accepted_sequence() const { return next_sequence_ - 1; }
   // Notified when the queue becomes shorter, or the log starts to refuse records.
   ConditionVariable& get_queue_progress() { return queue_progress_; }

@@ -1,17 +1,11 @@
-#include "replication/partition_requests.h"
+#include "replication/partition_reads.h"
 
 #include "replication/forwarding.h"
 #include "replication/hot_keys/tie_breaker.h"
 #include "replication/read_repair.h"
-#include "replication/write_round.h"
 
 namespace widecore::replication {
 namespace {
-
-// A node that copies a range fences each source twice, and both sides close their connections.
-constexpr int kMaxWriteReconnectCount = 4;
-// In a topology change, all replicas of a range may do that to each other at once.
-constexpr int kMaxTransitionReconnectCount = 32;
 
 // Holds a typical result without growing.
 constexpr size_t kInitialResultCapacity = 4_KiB;
@@ -23,8 +17,6 @@ constexpr uint64_t kLocalLoadInterval = 32;
 // See read_during_handover(), which leaves most of a read's timeout to its second attempt.
 constexpr Duration kMaxStayingReplicaSilence = 10ms;
 constexpr int kStayingReadTimeoutDivisor = 8;
-constexpr Duration kFullQueueRetryDelay = 2ms;
-constexpr Duration kRepairedMutationTimeout = 1min;
 
 // Near saturation every replica is slow, and the reads of cold caches would only add to the load.
 Duration get_data_replica_timeout() {
@@ -122,7 +114,7 @@ size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& pla
 // A tracked read in which this core checks and `data_replica` reads. Returns nothing if either may
 // have a write that the other lacks, or if the replica fails or is slow.
 Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& context,
-                                                       NodeId local_node,
+                                                       const ReplicaPlan& full_plan,
                                                        PlannedReplica data_replica,
                                                        const ReadCommand& command,
                                                        const RequestOptions& options) {
@@ -131,8 +123,10 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
   ReplicaPlan plan{.replicas = {data_replica}};
   plan.quorum.add_group(1);
   plan.quorum.add_member(0, /*is_live=*/true);
-  const ReadRequest request{
-      .command = command, .mode = ReadMode::tracked_data, .coordinator = local_node};
+  const ReadRequest request{.command = command,
+                            .mode = ReadMode::tracked_data,
+                            .coordinator = full_plan.replicas[0].node,
+                            .versions = full_plan.versions};
   const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
     append_read_request(output, request);
   };
@@ -149,67 +143,6 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
   co_return std::move(*result);
 }
 
-// The topology changed during the write, so a node that gains its range may have copied it already.
-Task<Result<>> repeat_write(CoordinatorContext& context, Mutation mutation,
-                            RequestOptions options) {
-  const std::shared_ptr<const ReplicaMap> map =
-      context.directory.find_replica_map(mutation.key.table_id);
-  if (map == nullptr) co_return {};  // The table was dropped or truncated meanwhile.
-  Result<> outcome = co_await (context.directory.is_local_node_replica(*map, mutation.key.token)
-                                   ? coordinate_write(context, *map, mutation, options)
-                                   : forward_write(context, *map, mutation, options));
-  if (outcome) co_return outcome;
-  // Both `unavailable` and `rate_limited` would deny that the first attempt was applied.
-  if (outcome.error().code == ErrorCode::rate_limited) outcome.error().code = ErrorCode::timeout;
-  mark_outcome_unknown(outcome.error());
-  co_return outcome;
-}
-
-Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& replica_map,
-                             Mutation mutation, RequestOptions options) {
-  ReplicaPlan plan;
-  CO_RETURN_IF_ERROR(
-      context.plan_request(replica_map, mutation.key.token, options, Operation::write, plan));
-  const MutationStamp stamp{MutationSource::client, false, options.creation_time,
-                            context.get_purge_epoch(mutation.key)};
-  WriteRound::Handle round;
-  int reconnect_count = 0;
-  // A replica that acknowledged before a fence may have lost the write, so it is repeated.
-  for (std::optional<uint64_t> fence_count; fence_count != context.fence_count;) {
-    fence_count = context.fence_count;
-    Result<WriteRound::Handle> started =
-        WriteRound::start_round(context, plan, mutation, stamp, options.deadline);
-    if (!started) co_return context.report_failure(std::move(started.error()));
-    round = std::move(*started);
-    const LogSequence sequence = context.deliveries.get_last_submitted_sequence();
-    const MonotonicTime start_time = get_cached_time();
-    co_await round->wait_for_outcome();
-    round->record_wait(options.trace, start_time);
-    if (round->has_succeeded()) {
-      if (context.log_lag.record_completed_write(sequence, context.store.get_durable_sequence(),
-                                                 get_cached_time())) [[unlikely]] {
-        context.mark_behind();
-      }
-      continue;
-    }
-    Error failure = round->describe_failure();
-    // A timeout before the deadline means lost connections. A fence closes those of live replicas.
-    if (failure.code != ErrorCode::timeout || get_monotonic_time() >= options.deadline ||
-        ++reconnect_count > (replica_map.get_next_placement() ? kMaxTransitionReconnectCount
-                                                              : kMaxWriteReconnectCount)) {
-      co_return context.report_failure(std::move(failure));
-    }
-    fence_count.reset();
-  }
-  if (!context.directory.is_current(replica_map)) [[unlikely]] {
-    co_return co_await repeat_write(context, mutation, options);
-  }
-  if (context.write_throttle.is_bulk_load_active() && round->has_lagging_replica()) {
-    co_await round->wait_for_lagging_replicas(options.deadline);
-  }
-  co_return {};
-}
-
 Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context,
                                             const ReplicaMap& replica_map,
                                             const ReadCommand& command, RequestOptions options,
@@ -217,7 +150,7 @@ Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context,
   const PartitionKey& key = command.key;
   context.deliveries.prefetch_last_write(key);
   ReplicaPlan plan;
-  CO_RETURN_IF_ERROR(context.plan_request(replica_map, key.token, options, operation, plan));
+  CO_RETURN_IF_ERROR(context.plan_request(replica_map, key, options, operation, plan));
   const NodeId local_node = plan.replicas[0].node;
   ReadResult local_result;
   local_result.partition.reserve(kInitialResultCapacity);
@@ -243,8 +176,8 @@ Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context,
 
   if (is_tracked && !is_cached) {
     if (const size_t index = choose_data_replica(replica_map, plan, key)) {
-      std::optional<ReadResult> result = co_await read_from_data_replica(
-          context, local_node, plan.replicas[index], command, options);
+      std::optional<ReadResult> result =
+          co_await read_from_data_replica(context, plan, plan.replicas[index], command, options);
       if (result) {
         context.metrics.remote_tracked_reads.increment();
         co_return std::move(*result);
@@ -258,7 +191,7 @@ Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context,
     // The local view lacks nothing as long as this stays the partition's last write.
     const LogSequence last_write = context.deliveries.get_last_write(key);
     is_tracked &= last_write <= context.store.get_durable_sequence();
-    ReadRequest request{.command = command, .coordinator = local_node};
+    ReadRequest request{.command = command, .coordinator = local_node, .versions = plan.versions};
     const auto append_request = [&](ByteBuffer& output, NodeId receiver) {
       const bool is_check = is_tracked && receiver != local_node &&
                             context.deliveries.is_delivered(receiver, last_write);
@@ -350,31 +283,11 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   return read_from_replicas(context, replica_map, command, options, Operation::read);
 }
 
-Task<Result<>> execute_hot_write(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                 Mutation mutation, RequestOptions options) {
-  context.hot_keys.begin_write();
-  Result<> result = co_await execute_write(context, replica_map, mutation, options);
-  context.hot_keys.end_write();
-  co_return result;
-}
-
-template <typename T>
-Task<Result<T>> reject_request() {
+Task<Result<ReadResult>> reject_read() {
   co_return std::unexpected(Error{ErrorCode::rate_limited, std::string(kRateLimitMessage)});
 }
 
 }  // namespace
-
-Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                Mutation mutation, RequestOptions options) {
-  using enum HotKeyMonitor::Verdict;
-  const HotKeyMonitor::Verdict verdict =
-      context.hot_keys.classify_request(mutation.key, /*is_write=*/true);
-  if (verdict == ordinary) [[likely]]
-    return execute_write(context, replica_map, mutation, options);
-  if (verdict == rejected) return reject_request<void>();
-  return execute_hot_write(context, replica_map, mutation, options);
-}
 
 Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
                                          const ReadCommand& command, RequestOptions options) {
@@ -389,58 +302,8 @@ Task<Result<ReadResult>> admit_read(ReadCoalescer::ReadFunction read, Coordinato
       context.hot_keys.classify_request(command.key, /*is_write=*/false);
   if (verdict == ordinary) [[likely]]
     return read(context, replica_map, command, options);
-  if (verdict == rejected) return reject_request<ReadResult>();
+  if (verdict == rejected) return reject_read();
   return context.read_coalescer.read_coalesced(read, context, replica_map, command, options);
-}
-
-Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,
-                                            MutationStamp stamp) {
-  if (context.cluster.get_metadata() == nullptr) {
-    co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
-  }
-  const PartitionKey& key = mutation.key;
-  const std::shared_ptr<const ReplicaMap> map = context.directory.find_replica_map(key.table_id);
-  ReplicaPlan plan;
-  if (map != nullptr) {
-    // Whether the other replicas are alive does not matter here.
-    std::ignore = context.directory.plan_request(*map, key.token, ConsistencyLevel::one,
-                                                 Operation::write, plan);
-  }
-  if (plan.replicas.empty() || !plan.replicas[0].replica->is_local() ||
-      !context.local_replica.can_serve_reads(key)) {
-    // Streamed rows are too many to send on, and the other replicas have nearly all of them.
-    for (const PlannedReplica& replica : plan.replicas) {
-      if (replica.replica->is_local()) continue;
-      context.deliveries.mark_for_repair(replica.node, RepairCause::copied_range);
-    }
-    if (map == nullptr &&
-        key.table_id >= context.cluster.get_metadata()->get_schema().next_table_id) {
-      co_return make_error(ErrorCode::not_ready, "table id {} is not known yet", key.table_id);
-    }
-    const ReplicatedWrite write{mutation, {.stamp = stamp}};
-    CO_RETURN_IF_ERROR(co_await context.local_replica.submit_background_write(write));
-    co_await context.local_replica.wait_until_synced();
-    co_return {};
-  }
-
-  plan.quorum.reset(ConsistencyLevel::one);
-  plan.quorum.add_group(1);
-  plan.quorum.add_member(0, /*is_live=*/true);
-  for (size_t index = 1; index < plan.replicas.size(); ++index)
-    plan.replicas[index].group = Quorum::kNoGroup;
-  while (true) {
-    const MonotonicTime deadline = get_monotonic_time() + kRepairedMutationTimeout;
-    if (const auto round = WriteRound::start_round(context, plan, mutation, stamp, deadline)) {
-      co_await (*round)->wait_for_outcome();
-      if ((*round)->has_succeeded()) {
-        if ((*round)->has_lagging_replica()) co_await (*round)->wait_for_lagging_replicas(deadline);
-        co_return {};
-      }
-      const Error error = (*round)->get_failure_cause().value_or((*round)->describe_failure());
-      if (error.code != ErrorCode::overloaded) co_return std::unexpected(error);
-    }
-    co_await sleep_for(kFullQueueRetryDelay);
-  }
 }
 
 }  // namespace widecore::replication

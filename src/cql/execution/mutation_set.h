@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cql/execution/execution_services.h"
+#include "protocol/error.h"
+#include "replication/request_trace.h"
+
+namespace widecore::cluster {
+class ClusterMetadata;
+}
+
+namespace widecore::cql {
+
+// Collects the mutations of one request, and then applies them. The constructor's arguments must
+// outlive it.
+class MutationSet {
+ public:
+  // `operation` is the request's kind, and is set to the step that is running.
+  MutationSet(ExecutionServices& services, ValueArena& arena, replication::RequestTrace& trace,
+              protocol::OperationKind& operation);
+
+  size_t get_remaining_bytes() const { return remaining_bytes_; }
+  // The bytes of `pending` must be in the arena. Errors: invalid_argument (max_write_bytes).
+  Result<> add_mutation(const TableMutation& pending);
+
+  // If a table changes meanwhile, the mutations are converted to its new definition.
+  // Errors: timeout, replica_failure: any part may be applied. After any other, no part is visible.
+  //         stale_metadata: all tables were dropped or truncated, so the caller may plan again.
+  Task<Result<>> apply_mutations(replication::RequestOptions options);
+
+ private:
+  Task<> merge_mutations();
+  Task<Result<>> write_logged_batch();
+  Task<Result<>> write_all_mutations(replication::RequestOptions options);
+  Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestOptions options,
+                                replication::RequestTrace& trace);
+  bool is_table_retired(const TableMutation& pending) const;
+  Task<Result<>> convert_mutations();
+
+  ExecutionServices& services_;
+  ValueArena& arena_;
+  replication::RequestTrace& trace_;
+  protocol::OperationKind& operation_;
+  size_t remaining_bytes_ = services_.options.max_write_bytes;
+  replication::RequestOptions options_;
+  absl::InlinedVector<TableMutation, 1> mutations_;
+  // Owns the tables and the replica maps of converted mutations.
+  std::shared_ptr<const cluster::ClusterMetadata> converted_metadata_;
+  bool may_be_applied_ = false;
+};
+
+}  // namespace widecore::cql
