@@ -1,0 +1,49 @@
+# The fence against outdated metadata, and truthful errors
+
+## Problem
+
+Storage and replication knew no schema, so "a schema change needs no version check between replicas" looked like a
+simplification. It lost data in 19 of 19 trials: a node that was paused during `DROP` and `CREATE` sent QUORUM writes with the
+old table id, and the replicas acknowledged what their storage then discarded.
+
+Separately, `Overloaded` meant "unknown" inside the server and "not applied" to drivers. An unlogged batch of 200 list
+appends of 30 KB failed on an idle cluster, and the driver's retries tripled the elements of 130 partitions.
+
+## What a request carries
+
+| Option | Result |
+|---|---|
+| One epoch per connection, sent when it changes | Costs no bytes per request, but a hedge would claim an epoch newer than its plan. It needs a second check at completion, on a path without a coroutine to put it in. Not built. |
+| `TableSchema::version` | Changes with every `ALTER`, so adding a column would refuse requests. |
+| **The epochs of the plan's placement and schema** | Two varints. If both equal the replica's, the gate has nothing to look up, which is cheaper than the ring lookup that each read had before. Chosen. |
+
+The replica remembers in memory when each table last lost a column. After a restart it assumes that this happened at its
+first epoch, which costs a lagging sender one fetch and avoids a new metadata format.
+
+The batch log is fenced by the last removal in any table. Otherwise a stale coordinator's record is stored, and its replay
+skips the part for the old table id.
+
+**Wrong guess:** refuse every sender whose placement is two changes old, since barriers separate the stages. Joins extend a
+running transition without a barrier, and a test with three joining nodes saw a refusal. Only the end of a handover changes
+replicas, so only that moves the limit.
+
+## Planning again
+
+A refused write may already be in the stale coordinator's own log, and replay then spreads its live columns. Evaluating the
+statement again would append to a list twice, and give `now()` in a key a second row. So the mutation is converted, by
+column name, and sent again with the same timestamps. Only if all of a request's tables are gone is it planned from its
+text, because then nothing of it is visible.
+
+## Waiting for queue space
+
+| Option | Result |
+|---|---|
+| The replica stops reading the connection | Keeps order and needs no memory, but checks of reads share that connection. |
+| The replica queues the write | Is only a larger log queue, and a fence would have to wait for writes that are not accepted yet. |
+| **The coordinator sends it again** | The bytes are already charged there. The pending set needs no order within a stream. Chosen. |
+
+The coordinator waits for its own log first, because a write that bypasses it is replayed by both other replicas. It gives up
+after an eighth of the timeout if those suffice, so that a stalled disk delays one write and not all.
+
+The queue's limit used to include the new record, so a record above the limit was admitted only into an empty queue, which a
+busy core never has. It may now exceed the limit by one record.
