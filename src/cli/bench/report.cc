@@ -46,16 +46,23 @@ double compute_generator_utilization(const RunStatistics& statistics) {
 struct ServerCost {
   double cpu_us_per_operation;
   double disk_reads_per_lookup;
+  double sends_per_operation;
+  double receives_per_operation;
 };
 
 std::optional<ServerCost> compute_server_cost(const RunResult& run) {
   if (!run.metrics_before || !run.metrics_after) return std::nullopt;
   const SecondCounts totals = run.statistics.compute_totals();
-  return ServerCost{
-      (run.metrics_after->busy_seconds - run.metrics_before->busy_seconds) * 1e6 /
-          std::max<uint64_t>(totals.read_count + totals.write_count - totals.error_count, 1),
-      (run.metrics_after->lookup_disk_read_count - run.metrics_before->lookup_disk_read_count) /
-          std::max<uint64_t>(totals.read_count, 1)};
+  const auto get_increase = [&](double ServerMetrics::* metric) {
+    return (*run.metrics_after).*metric - (*run.metrics_before).*metric;
+  };
+  const double operation_count =
+      std::max<uint64_t>(totals.read_count + totals.write_count - totals.error_count, 1);
+  return ServerCost{get_increase(&ServerMetrics::busy_seconds) * 1e6 / operation_count,
+                    get_increase(&ServerMetrics::lookup_disk_read_count) /
+                        std::max<uint64_t>(totals.read_count, 1),
+                    get_increase(&ServerMetrics::send_count) / operation_count,
+                    get_increase(&ServerMetrics::receive_count) / operation_count};
 }
 
 Json describe_latency(const Histogram& histogram) {
@@ -92,6 +99,8 @@ Json describe_run(const RunResult& run) {
     json["rate_per_core"] = run.rate / run.metrics_after->core_count;
     json["cpu_us_per_operation"] = cost->cpu_us_per_operation;
     json["disk_reads_per_lookup"] = cost->disk_reads_per_lookup;
+    json["sends_per_operation"] = cost->sends_per_operation;
+    json["receives_per_operation"] = cost->receives_per_operation;
     json["backlog_bytes"] = {run.metrics_before->backlog_bytes, run.metrics_after->backlog_bytes};
     json["pending_records"] = {run.metrics_before->pending_record_count,
                                run.metrics_after->pending_record_count};
@@ -144,10 +153,12 @@ std::string format_run(const RunResult& run) {
                       get_quantile_ms(statistics.write_latency, 0.99), totals.error_count,
                       statistics.wrong_answer_count);
   if (const auto cost = compute_server_cost(run)) {
-    text += fmt::format(", {:.1f} us CPU/op, {:.2f} disk reads/lookup, backlog {:.0f} to {:.0f} MB",
-                        cost->cpu_us_per_operation, cost->disk_reads_per_lookup,
-                        run.metrics_before->backlog_bytes / 1e6,
-                        run.metrics_after->backlog_bytes / 1e6);
+    text += fmt::format(
+        ", {:.1f} us CPU/op, {:.2f} sends/op, {:.2f} receives/op, {:.2f} disk reads/lookup, "
+        "backlog {:.0f} to {:.0f} MB",
+        cost->cpu_us_per_operation, cost->sends_per_operation, cost->receives_per_operation,
+        cost->disk_reads_per_lookup, run.metrics_before->backlog_bytes / 1e6,
+        run.metrics_after->backlog_bytes / 1e6);
   }
   if (const std::string_view backlog = run.find_growing_backlog(); !backlog.empty()) {
     text += fmt::format(", the {} backlog grew", backlog);

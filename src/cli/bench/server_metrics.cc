@@ -19,6 +19,10 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
     ++metrics.core_count;
   } else if (name == "widecore_sstable_disk_reads_total") {
     metrics.lookup_disk_read_count += value;
+  } else if (name == "widecore_network_sends_total") {
+    metrics.send_count += value;
+  } else if (name == "widecore_network_receives_total") {
+    metrics.receive_count += value;
   } else if (name == "widecore_lsm_upper_bytes") {
     metrics.backlog_bytes += value;
   } else if (name == "widecore_catch_up_pending_records") {

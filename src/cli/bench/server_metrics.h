@@ -15,6 +15,8 @@ struct ServerMetrics {
   double core_count = 0;
   double busy_seconds = 0;
   double lookup_disk_read_count = 0;
+  double send_count = 0;
+  double receive_count = 0;
   double backlog_bytes = 0;
   double max_backlog_ratio = 0;     // Of any core. Above 1, lookups need extra disk reads.
   double max_lag_ratio = 0;         // Of any core. Above 1, compaction is behind.
