@@ -17,6 +17,7 @@
 #include "runtime/process.h"
 #include "server/admin/health.h"
 #include "server/backup/dropped_tables.h"
+#include "server/backup/restore_ledger.h"
 #include "server/certificate_reload.h"
 #include "server/core_redistribution.h"
 #include "server/cql_acceptor.h"
@@ -235,6 +236,7 @@ Task<Result<>> Node::start() {
   CO_RETURN_IF_ERROR(co_await join_ring());
   dropped_tables_ = std::make_unique<DroppedTableService>(*this);
   CO_RETURN_IF_ERROR(co_await dropped_tables_->start_service());
+  restore_ledger_ = std::make_unique<RestoreLedger>(*this);
   start_repair_scheduler();
   register_health_handler(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());

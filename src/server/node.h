@@ -36,6 +36,7 @@ namespace widecore::server {
 class CqlAcceptor;
 class CqlServer;
 class DroppedTableService;
+class RestoreLedger;
 struct CoreSecurity;
 
 // The services of one core, in the order of construction. Only that core may use them.
@@ -85,6 +86,7 @@ class Node {
   CoreServices& get_services();
   replication::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
   DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
+  RestoreLedger& get_restore_ledger() { return *restore_ledger_; }
   // Held while a snapshot is created or deleted.
   Semaphore& get_snapshot_mutex() { return snapshot_mutex_; }
 
@@ -112,6 +114,7 @@ class Node {
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<replication::RepairScheduler> repair_scheduler_;
   std::unique_ptr<DroppedTableService> dropped_tables_;
+  std::unique_ptr<RestoreLedger> restore_ledger_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
   Semaphore snapshot_mutex_{1};
   Event drain_completion_;

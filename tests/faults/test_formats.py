@@ -66,7 +66,9 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
         assert find_wrong_keys(session, range(100)) == [1, 2]
         assert select_rows(session, "LIST ROLES") == [("reader", False, False)]
         session.execute("TRUNCATE records")
-        cluster.nodes[0].run_admin_command("restore", "--name=backup")
+        [table] = cluster.nodes[0].run_admin_command("restore", "--name=backup")["tables"]
+        # A snapshot of version 1 does not record its ranges.
+        assert table["state"] == ("unknown" if archive == ARCHIVES[0] else "complete")
         assert find_wrong_keys(session, range(51)) == [1, 50]
         assert "ERROR" not in cluster.nodes[0].read_log()
 

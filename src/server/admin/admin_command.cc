@@ -24,6 +24,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_top_partitions_command(),
       make_snapshot_command(),
       make_restore_command(),
+      make_check_restore_command(),
       make_list_snapshots_command(),
       make_delete_snapshot_command(),
       make_reload_certificates_command(),

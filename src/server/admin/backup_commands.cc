@@ -1,6 +1,6 @@
 #include "runtime/clock.h"
 #include "runtime/unix_time.h"
-#include "server/admin/admin_command.h"
+#include "server/admin/backup_arguments.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/snapshot.h"
 #include "server/backup/snapshot_format.h"
@@ -9,15 +9,13 @@
 namespace widecore::server {
 namespace {
 
-using SnapshotOperation = Task<Result<SnapshotSummary>> (*)(Node&, SnapshotRequest);
-
-Task<Result<Json>> run_snapshot_operation(AdminCall& call, SnapshotOperation operation) {
+Task<Result<Json>> execute_snapshot(AdminCall& call) {
   // The default is the current Unix time, so that each call makes a new snapshot.
-  const auto default_name = std::to_string(get_wall_seconds());
-  SnapshotRequest request{call.arguments.emplace("name", default_name).first->second,
-                          [&](uint64_t count) { call.report_progress(format_byte_count(count)); }};
+  SnapshotRequest request{find_argument(call, "name").value_or(std::to_string(get_wall_seconds())),
+                          get_table_selection(call), find_argument(call, "base"),
+                          make_progress_listener(call)};
   CO_ASSIGN_OR_RETURN(const SnapshotSummary summary,
-                      co_await operation(call.node, std::move(request)));
+                      co_await create_snapshot(call.node, std::move(request)));
   co_return Json{{"directory", summary.directory}, {"byte_count", summary.byte_count}};
 }
 
@@ -27,7 +25,8 @@ std::string format_summary(const Json& result) {
 }
 
 Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
-  const std::string root = get_snapshots_directory(call.node.get_configuration().data_directory);
+  const std::string& data_directory = call.node.get_configuration().data_directory;
+  const std::string root = get_snapshots_directory(data_directory);
   CO_RETURN_IF_ERROR(co_await create_directories(root));
   CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, co_await list_directory(root));
   Json snapshots = Json::object();
@@ -37,9 +36,13 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
     if (!files) continue;
     uint64_t byte_count = 0;
     for (const DirectoryEntry& file : *files) byte_count += file.size_bytes;
-    CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
+    const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, entry.name);
+    const bool is_complete = snapshot && co_await check_data_files(*snapshot);
     snapshots[entry.name] = {{"state", is_complete ? "complete" : "incomplete"},
                              {"byte_count", byte_count}};
+    if (snapshot && snapshot->manifest.base_id) {
+      snapshots[entry.name]["base"] = snapshot->manifest.base_name;
+    }
   }
   const DroppedTableService& dropped_tables = call.node.get_dropped_tables();
   for (const DroppedTable& table : dropped_tables.get_tables()) {
@@ -53,13 +56,14 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
 }
 
 std::string format_snapshots(const Json& snapshots) {
-  std::vector<std::vector<std::string>> rows = {{"NAME", "STATE", "SIZE", "EXPIRES IN"}};
+  std::vector<std::vector<std::string>> rows = {{"NAME", "STATE", "SIZE", "EXPIRES IN", "BASE"}};
   for (const auto& [name, snapshot] : snapshots.items()) {
     rows.push_back({name, snapshot.at("state"),
                     format_byte_count(snapshot.value("byte_count", uint64_t{0})),
                     snapshot.contains("remaining_seconds")
                         ? fmt::format("{:.1f} h", snapshot.value("remaining_seconds", 0.0) / 3600)
-                        : "never"});
+                        : "never",
+                    snapshot.value("base", "")});
   }
   return format_table(rows);
 }
@@ -73,19 +77,15 @@ Task<Result<Json>> execute_delete_snapshot(AdminCall& call) {
 }  // namespace
 
 AdminCommand make_snapshot_command() {
-  return {.name = "snapshot",
-          .description = "Write this node's data to DATA_DIRECTORY/snapshots/NAME",
-          .parameters = {{"name", "Default: the current Unix time"}},
-          .execute = [](AdminCall& call) { return run_snapshot_operation(call, create_snapshot); },
-          .format_result = format_summary};
-}
-
-AdminCommand make_restore_command() {
-  return {.name = "restore",
-          .description = "Write the rows of DATA_DIRECTORY/snapshots/NAME to this cluster",
-          .parameters = {{"name", "The snapshot", AdminParameter::Kind::required}},
-          .execute = [](AdminCall& call) { return run_snapshot_operation(call, restore_snapshot); },
-          .format_result = format_summary};
+  return {
+      .name = "snapshot",
+      .description = "Write this node's data to DATA_DIRECTORY/snapshots/NAME",
+      .parameters = {{"name", "Use one name on all nodes. Default: the current Unix time"},
+                     get_keyspace_parameter(),
+                     get_table_parameter(),
+                     {"base", "Write only the partitions that differ from this earlier snapshot"}},
+      .execute = execute_snapshot,
+      .format_result = format_summary};
 }
 
 AdminCommand make_list_snapshots_command() {

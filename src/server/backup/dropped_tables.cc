@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "model/table_options.h"
+#include "replication/recovery/recovery_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
 #include "runtime/preemptible_serialization.h"
@@ -18,7 +19,7 @@
 namespace widecore::server {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCDROPPD", 1};
+constexpr RecordFormat kStateFormat{"WCDROPPD", 2};
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
 
@@ -44,6 +45,15 @@ DroppedTable describe_dropped_table(const KeyspaceSchema& keyspace,
 
 }  // namespace
 
+std::optional<uint64_t> find_intact_placement_epoch(Node& node) {
+  CoreServices& services = node.get_services();
+  const cluster::Topology& topology = services.cluster->get_metadata()->get_topology();
+  if (topology.is_moving_data() || services.recovery->get_status().is_recovering()) {
+    return std::nullopt;
+  }
+  return topology.placement_epoch;
+}
+
 std::string DroppedTableService::get_state_path() const {
   return node_.get_configuration().data_directory + "/dropped_tables";
 }
@@ -58,7 +68,10 @@ size_t DroppedTableService::count_pending_snapshots() const {
 }
 
 Task<Result<>> DroppedTableService::start_service() {
-  Result<State> state = co_await load_record_file<State>(kStateFormat, get_state_path());
+  const Result<ByteBuffer> contents = co_await read_whole_file(get_state_path());
+  Result<State> state =
+      contents ? unseal_extended_record<State>(kStateFormat, *contents, get_state_path())
+               : std::unexpected(contents.error());
   if (state) {
     state_ = std::move(*state);
   } else if (state.error().code == ErrorCode::corruption) {
@@ -67,9 +80,12 @@ Task<Result<>> DroppedTableService::start_service() {
     co_return std::unexpected(state.error());
   }
   cluster::ClusterService& cluster = *node_.get_services().cluster;
-  apply_schema(cluster.get_metadata()->get_schema());
+  apply_metadata(*cluster.get_metadata());
   cluster.add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
-    if (&old_metadata.get_schema() != &metadata.get_schema()) apply_schema(metadata.get_schema());
+    if (&old_metadata.get_schema() != &metadata.get_schema() ||
+        metadata.get_topology().placement_epoch != state_.placement_epoch) {
+      apply_metadata(metadata);
+    }
   });
   register_metric_function("widecore_pending_snapshots",
                            "Dropped or truncated tables whose snapshot is not written yet.",
@@ -79,7 +95,11 @@ Task<Result<>> DroppedTableService::start_service() {
   co_return Result<>();
 }
 
-void DroppedTableService::apply_schema(const Schema& schema) {
+void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadata) {
+  const Schema& schema = metadata.get_schema();
+  std::optional<uint64_t> intact_epoch = find_intact_placement_epoch(node_);
+  if (intact_epoch != state_.placement_epoch) intact_epoch.reset();
+  state_.placement_epoch = metadata.get_topology().placement_epoch;
   const std::vector<TableId> live_ids = list_table_ids(schema);
   const auto needs_snapshot = [&](const TableSchema& table) {
     return table.table_id < schema.next_table_id &&
@@ -92,6 +112,7 @@ void DroppedTableService::apply_schema(const Schema& schema) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!needs_snapshot(*table)) continue;
       state_.tables.push_back(describe_dropped_table(*keyspace, table));
+      state_.tables.back().intact_placement_epoch = intact_epoch;
       has_new_tables_.set();
     }
   }
@@ -154,12 +175,28 @@ Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id) {
   };
   if (find_table() == state_.tables.end()) co_return Result<>();
   const DroppedTable table = *find_table();
-  CO_RETURN_IF_ERROR(
-      co_await create_dropped_table_snapshot(node_, table.snapshot_name, *table.schema));
+  CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(node_, table));
   log_info("wrote snapshot {}, which is kept for dropped_table_retention_s={}", table.snapshot_name,
            node_.get_configuration().dropped_table_retention_s.count());
   find_table()->schema.reset();
   has_unpublished_change_.set();
+  co_return Result<>();
+}
+
+Task<Result<>> DroppedTableService::check_is_no_base(std::string name) {
+  const std::string& data_directory = node_.get_configuration().data_directory;
+  const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, name);
+  if (!snapshot) co_return Result<>();
+  const std::optional<SnapshotOrigin>& origin = snapshot->manifest.origin;
+  if (!origin) co_return Result<>();
+  CO_ASSIGN_OR_RETURN(const auto others, co_await load_all_snapshots(data_directory));
+  for (const Snapshot& other : others) {
+    if (other.manifest.base_id != origin->compute_snapshot_id()) continue;
+    co_return make_error(
+        ErrorCode::conflict,
+        "snapshot {} is the base of the incremental snapshot {}; delete that first", name,
+        other.directory);
+  }
   co_return Result<>();
 }
 
@@ -169,6 +206,7 @@ Task<Result<>> DroppedTableService::delete_snapshot(std::string name) {
   const Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
   if (is_present) {
+    CO_RETURN_IF_ERROR(co_await check_is_no_base(name));
     CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
     CO_RETURN_IF_ERROR(co_await sync_directory(get_parent_directory(directory)));
   }

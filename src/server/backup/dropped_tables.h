@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_metadata.h"
 #include "model/cell.h"
 #include "model/schema.h"
 #include "runtime/synchronization.h"
@@ -18,8 +19,14 @@ struct DroppedTable {
   WallSeconds drop_time = 0;  // When this node learned of it.
   // Has only this table. Present until the snapshot is written; the stores keep the data meanwhile.
   std::shared_ptr<const Schema> schema;
-  WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema)
+  // The result of find_intact_placement_epoch() at the drop.
+  std::optional<uint64_t> intact_placement_epoch;
+  WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema, intact_placement_epoch)
 };
+
+// Returns the epoch of the node's ranges, unless it lacks data of them or they are moving. Neither
+// recovery nor a topology change copies a dropped table. Core 0 only.
+std::optional<uint64_t> find_intact_placement_epoch(Node& node);
 
 // Tells the stores which tables to discard. It first writes each to a snapshot, which it deletes
 // after dropped_table_retention_s. A crash at any point loses no snapshot.
@@ -35,7 +42,7 @@ class DroppedTableService {
   size_t count_pending_snapshots() const;
   WallSeconds get_expiry_time(const DroppedTable& table) const;
   // Deletes any snapshot. For a dropped table whose snapshot is not written yet, it discards the
-  // data. Errors: invalid_argument, not_found, io_error.
+  // data. Errors: conflict: it is the base of another. invalid_argument, not_found, io_error.
   Task<Result<>> delete_snapshot(std::string name);
 
  private:
@@ -43,10 +50,12 @@ class DroppedTableService {
     // The last schema that was examined, from which the drops during a downtime follow.
     Schema schema;
     std::vector<DroppedTable> tables;
-    WIDECORE_FIELDS(schema, tables)
+    uint64_t placement_epoch = 0;  // When `schema` was last known to be current.
+    WIDECORE_FIELDS(schema, tables, placement_epoch)
   };
 
-  void apply_schema(const Schema& schema);
+  void apply_metadata(const cluster::ClusterMetadata& metadata);
+  Task<Result<>> check_is_no_base(std::string name);
   // Saves the state and passes it to the stores, after each change.
   Task<> run_publication_loop();
   Task<> run_snapshot_loop();

@@ -1,6 +1,9 @@
 #include "server/backup/partition_converter.h"
 
-#include "model/partition_writer.h"
+#include <algorithm>
+#include <ranges>
+
+#include "model/partition_transform.h"
 
 namespace widecore::server {
 namespace {
@@ -15,65 +18,86 @@ Liveness renew_liveness(Liveness liveness, WallSeconds now) {
   return liveness;
 }
 
+// Whether every stored value of `source` has the same meaning as a value of `target`. A user type
+// may have gained fields, unless `is_key`: the value is then part of a key or a cell path.
+bool is_type_compatible(const CqlType& source, const CqlType& target, bool is_key) {
+  const bool may_grow = source.kind == TypeKind::user_type && !is_key;
+  if (source.kind != target.kind || source.is_frozen != target.is_frozen ||
+      source.parameters.size() > target.parameters.size() ||
+      (source.parameters.size() < target.parameters.size() && !may_grow) ||
+      !std::ranges::equal(source.field_names,
+                          target.field_names | std::views::take(source.field_names.size()))) {
+    return false;
+  }
+  for (size_t index = 0; index < source.parameters.size(); ++index) {
+    const bool is_element_key =
+        index == 0 && (source.kind == TypeKind::set || source.kind == TypeKind::map);
+    if (!is_type_compatible(source.parameters[index], target.parameters[index],
+                            is_key || is_element_key)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Within one table, an id identifies a column also after a RENAME or an ALTER TYPE.
+const ColumnSchema* find_matching_column(const ColumnSchema& column, const TableSchema& target,
+                                         bool is_same_table) {
+  const auto same = std::ranges::find(target.columns, column.id, &ColumnSchema::id);
+  if (is_same_table && same != target.columns.end() &&
+      (column.is_primary_key() || same->name == column.name) && same->kind == column.kind &&
+      is_type_compatible(column.type, same->type, false)) {
+    return &*same;
+  }
+  const ColumnSchema* match = target.find_column(column.name);
+  const bool is_match = match != nullptr && match->kind == column.kind &&
+                        match->key_index == column.key_index &&
+                        match->is_descending == column.is_descending &&
+                        is_type_compatible(column.type, match->type, column.is_primary_key());
+  return is_match ? match : nullptr;
+}
+
 }  // namespace
 
 Result<PartitionConverter> PartitionConverter::create(const TableSchema& source,
-                                                      const TableSchema& target) {
+                                                      const TableSchema& target, bool is_same_table,
+                                                      bool skips_missing_columns) {
   if (source.partition_key_count != target.partition_key_count ||
       source.clustering_count != target.clustering_count) {
     return make_error(ErrorCode::invalid_argument,
-                      "table {}.{} has another primary key in the snapshot", source.keyspace,
-                      source.name);
+                      "table {}.{} has another primary key than the snapshot's", target.keyspace,
+                      target.name);
   }
   PartitionConverter converter;
-  for (ColumnSchema column : source.columns) {
-    const ColumnSchema* match = target.find_column(column.name);
-    if (match != nullptr) {
+  for (const ColumnSchema& column : source.columns) {
+    if (const ColumnSchema* match = find_matching_column(column, target, is_same_table)) {
       converter.target_ids_[column.id] = match->id;
-      column.id = match->id;
-    }
-    if (match == nullptr || *match != column) {
+    } else if (!column.is_primary_key() && (is_same_table || skips_missing_columns)) {
+      converter.skipped_columns_.push_back(column.name);
+    } else {
       return make_error(ErrorCode::invalid_argument,
-                        "table {}.{} lacks the column {} as the snapshot defines it",
-                        source.keyspace, source.name, column.name);
+                        "table {}.{} lacks the column {} {} as the snapshot defines it{}",
+                        target.keyspace, target.name, column.name, format_type(column.type),
+                        column.is_primary_key() ? "" : "; add it, or use --skip-missing-columns");
     }
   }
   return converter;
 }
 
-std::vector<Cell> PartitionConverter::convert_cells(CellCursor cursor, WallSeconds now) const {
-  std::vector<Cell> cells;
-  for (Cell cell; cursor.read_next(cell);) {
+ByteBuffer PartitionConverter::convert_partition(Bytes partition, WallSeconds now) const {
+  const auto convert_cell = [&](Cell& cell) {
     const auto target_id = target_ids_.find(cell.column_id);
-    if (target_id == target_ids_.end()) continue;
+    if (target_id == target_ids_.end()) return false;
     cell.column_id = target_id->second;
     // As a tombstone, an expired cell is also dead for a node whose clock is behind.
     if (!cell.is_live(now))
       cell = {cell.column_id, true, {cell.liveness.timestamp, now}, cell.path};
-    cells.push_back(cell);
-  }
-  return cells;
-}
-
-ByteBuffer PartitionConverter::convert_partition(Bytes partition, WallSeconds now) const {
-  const PartitionView view = parse_partition(partition);
-  ByteBuffer output;
-  std::vector<Cell> cells = convert_cells(CellCursor(view.header.static_cells), now);
-  append_header(output, renew_tombstone(view.header.tombstone, now), cells);
-  EntryWriter writer(output);
-  for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
-    const Tombstone range_tombstone = renew_tombstone(entry.get_range_tombstone(), now);
-    if (!entry.is_row()) {
-      writer.append_marker(entry.get_position(), range_tombstone);
-      continue;
-    }
-    const Row row = entry.get_row();
-    cells = convert_cells(row.get_cells(), now);
-    writer.append_row(entry.get_position(), renew_liveness(row.marker, now), cells,
-                      renew_tombstone(row.tombstone, now), range_tombstone);
-  }
-  writer.finish();
-  return output;
+    return true;
+  };
+  return transform_partition(
+      partition,
+      {convert_cell, [&](Tombstone tombstone) { return renew_tombstone(tombstone, now); },
+       [&](Liveness marker) { return renew_liveness(marker, now); }});
 }
 
 }  // namespace widecore::server

@@ -2,11 +2,10 @@
 
 #include "cluster/cluster_service.h"
 #include "cql/system/describe.h"
-#include "replication/coordinator.h"
 #include "replication/purge/purge_gate.h"
 #include "replication/recovery/recovery_service.h"
 #include "runtime/unix_time.h"
-#include "server/backup/partition_converter.h"
+#include "server/backup/dropped_tables.h"
 #include "server/backup/snapshot_format.h"
 #include "server/node.h"
 #include "storage/store.h"
@@ -14,82 +13,82 @@
 namespace widecore::server {
 namespace {
 
+using storage::LostSpanPolicy;
+
 constexpr size_t kRecordBytes = 128_KiB;
+constexpr size_t kIndexRecordEntryCount = 4096;
 // For each core. Faster writes to new files delay the commit log's syncs.
 constexpr int64_t kMaxBytesPerSecond = 16_MiB;
-// One sync of a whole file could occupy the disk for seconds.
-constexpr uint64_t kSyncStepBytes = 8_MiB;
-constexpr size_t kMutationBytes = 16_KiB;
-constexpr size_t kMaxConcurrentWrites = 64;
-constexpr uint64_t kProgressStepBytes = 64_MiB;
-constexpr Duration kWriteTimeout = 10s;
-constexpr Duration kRetryDelay = 100ms;
-constexpr int kMaxWriteAttempts = 10;
 // An automatic snapshot waits until the disk has this multiple of its table's size available.
 constexpr uint64_t kRequiredSpaceFactor = 3;
 
-std::vector<std::shared_ptr<const TableSchema>> list_tables(const Schema& schema) {
-  std::vector<std::shared_ptr<const TableSchema>> tables;
-  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
-    for (const auto& [name, table] : keyspace->tables) {
-      if (name != kBatchLogTableName) tables.push_back(table);
-    }
-  }
-  return tables;
-}
-
-// Sums the progress of all cores on core 0.
-class ProgressCounter {
+// Writes the data file and the index file of the current core.
+class CoreSnapshotWriter {
  public:
-  explicit ProgressCounter(const SnapshotRequest& request) : request_(request) {}
+  CoreSnapshotWriter(CoreServices& services, LostSpanPolicy policy, ProgressCounter& progress)
+      : services_(services), policy_(policy), progress_(progress) {}
 
-  Task<> add_bytes(uint64_t count) {
-    return run_on_core(0, [this, count] {
-      const uint64_t previous_step =
-          std::exchange(byte_count_, byte_count_ + count) / kProgressStepBytes;
-      if (byte_count_ / kProgressStepBytes > previous_step && request_.report_progress) {
-        request_.report_progress(byte_count_);
-      }
-    });
+  // Returns the sizes of the two files. `base` may be null.
+  Task<Result<std::pair<uint64_t, uint64_t>>> write_files(const Snapshot& snapshot,
+                                                          const Snapshot* base,
+                                                          const std::vector<TableId>& table_ids) {
+    CO_ASSIGN_OR_RETURN(data_file_, co_await data_file_.create(snapshot, get_core_id()));
+    CO_ASSIGN_OR_RETURN(index_file_, co_await index_file_.create(snapshot, get_core_id()));
+    if (base != nullptr) {
+      CO_ASSIGN_OR_RETURN(base_index_, co_await SnapshotIndexCursor::open(*base, get_core_id()));
+    }
+    for (const TableId table_id : table_ids) CO_RETURN_IF_ERROR(co_await write_table(table_id));
+    CO_RETURN_IF_ERROR(co_await data_file_.sync_data());
+    CO_RETURN_IF_ERROR(co_await index_file_.sync_data());
+    co_return std::pair(data_file_.get_offset(), index_file_.get_offset());
   }
-  uint64_t get_byte_count() const { return byte_count_; }
 
  private:
-  const SnapshotRequest& request_;
-  uint64_t byte_count_ = 0;
-};
-
-// Writes the current core's data, and returns the file's size.
-Task<Result<uint64_t>> write_data_file(CoreServices& services, const std::string& directory,
-                                       const std::vector<TableId>& table_ids,
-                                       storage::LostSpanPolicy policy, ProgressCounter& progress) {
-  CO_ASSIGN_OR_RETURN(
-      File file,
-      co_await open_file(get_snapshot_data_path(directory, get_core_id()), OpenMode::create));
-  for (const TableId table_id : table_ids) {
-    std::optional<replication::DataBoundary> start = replication::DataBoundary();
-    while (start) {
+  Task<Result<>> write_table(TableId table_id) {
+    SnapshotIndexRecord index{table_id};
+    SnapshotRecord record{table_id};
+    size_t record_bytes = 0;
+    for (std::optional start = replication::DataBoundary(); start;) {
       const MonotonicTime start_time = get_monotonic_time();
+      const uint64_t previous_size = data_file_.get_offset() + index_file_.get_offset();
       CO_ASSIGN_OR_RETURN(
           replication::DataChunk chunk,
-          co_await load_chunk(*services.store, *services.purge_gate,
-                              {.table_id = table_id, .start = *start}, kRecordBytes, policy));
+          co_await load_chunk(*services_.store, *services_.purge_gate,
+                              {.table_id = table_id, .start = *start}, kRecordBytes, policy_));
       start = std::move(chunk.cut);
-      const uint64_t previous_size = file.get_size();
-      CO_RETURN_IF_ERROR(
-          co_await append_snapshot_record(file, {table_id, std::move(chunk.partitions)}));
-      const uint64_t byte_count = file.get_size() - previous_size;
-      if (file.get_size() / kSyncStepBytes != previous_size / kSyncStepBytes) {
-        CO_RETURN_IF_ERROR(co_await file.sync_data());
+      for (const replication::ChunkPartition& partition : chunk.partitions) {
+        index.partition_hashes.emplace_back(partition.token, compute_partition_hash(partition));
       }
-      co_await progress.add_bytes(byte_count);
-      co_await sleep_until(start_time +
-                           Duration(1s) * static_cast<int64_t>(byte_count) / kMaxBytesPerSecond);
+      if (base_index_) {
+        CO_ASSIGN_OR_RETURN(chunk.partitions, co_await base_index_->filter_partitions(
+                                                  {table_id, std::move(chunk.partitions)}, false));
+      }
+      for (replication::ChunkPartition& partition : chunk.partitions) {
+        record_bytes += sizeof(Token) + partition.key.size() + partition.data.size();
+        record.partitions.push_back(std::move(partition));
+      }
+      if (record_bytes >= (start ? kRecordBytes / 4 : 1)) {
+        CO_RETURN_IF_ERROR(co_await data_file_.append_record(std::exchange(record, {table_id})));
+        record_bytes = 0;
+      }
+      if (index.partition_hashes.size() >= (start ? kIndexRecordEntryCount : 1)) {
+        CO_RETURN_IF_ERROR(co_await index_file_.append_record(std::exchange(index, {table_id})));
+      }
+      co_await progress_.add_bytes(data_file_.get_offset() + index_file_.get_offset() -
+                                   previous_size);
+      co_await sleep_until(start_time + Duration(1s) * static_cast<int64_t>(chunk.byte_count) /
+                                            kMaxBytesPerSecond);
     }
+    co_return Result<>();
   }
-  CO_RETURN_IF_ERROR(co_await file.sync_data());
-  co_return file.get_size();
-}
+
+  CoreServices& services_;
+  const LostSpanPolicy policy_;
+  ProgressCounter& progress_;
+  SnapshotFile<SnapshotRecord> data_file_;
+  SnapshotFile<SnapshotIndexRecord> index_file_;
+  std::optional<SnapshotIndexCursor> base_index_;
+};
 
 Result<std::string> format_schema_script(const Schema& schema) {
   ASSIGN_OR_RETURN(const cql::DescribeResult description,
@@ -101,7 +100,8 @@ Result<std::string> format_schema_script(const Schema& schema) {
 
 // A table that is dropped or truncated, or a range that moves or is lost, leaves holes in the
 // files.
-Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMetadata& original) {
+Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMetadata& original,
+                               const Schema& selected_schema) {
   const cluster::ClusterMetadata& current = *services.cluster->get_metadata();
   if (services.recovery->get_status().is_recovering()) {
     return make_error(ErrorCode::not_ready, "the node is recovering data");
@@ -109,39 +109,54 @@ Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMet
   if (current.get_topology().epoch != original.get_topology().epoch) {
     return make_error(ErrorCode::conflict, "the ring changed during the snapshot");
   }
-  for (const auto& table : list_tables(original.get_schema())) {
+  for (const auto& table : list_tables(selected_schema)) {
     const auto current_table = current.get_schema().find_table(table->keyspace, table->name);
     if (current_table != nullptr && current_table->table_id == table->table_id) continue;
-    return make_error(ErrorCode::conflict,
-                      "table {}.{} was dropped or truncated during the snapshot", table->keyspace,
-                      table->name);
+    return make_error(ErrorCode::conflict, "table {} was dropped or truncated during the snapshot",
+                      format_table_name(*table));
   }
   return {};
 }
 
-// Writes the tables of `schema`. `original` is the metadata that must still apply at the end, or
-// null to save whatever the node has.
-Task<Result<>> write_snapshot_files(Node& node, const std::string& directory, const Schema& schema,
-                                    const cluster::ClusterMetadata* original,
-                                    ProgressCounter& progress) {
-  // Password hashes do not belong in a backup.
-  SnapshotManifest manifest{schema};
-  manifest.schema.roles = std::make_shared<RoleMap>();
+// Writes everything but the manifest, and sets its file sizes.
+Task<Result<>> write_content_files(Node& node, Snapshot& snapshot, const Snapshot* base,
+                                   LostSpanPolicy policy, ProgressCounter& progress) {
+  SnapshotManifest& manifest = snapshot.manifest;
   std::vector<TableId> table_ids;
-  for (const auto& table : list_tables(schema)) table_ids.push_back(table->table_id);
-  const auto policy = original ? storage::LostSpanPolicy::fail : storage::LostSpanPolicy::ignore;
-
-  CO_RETURN_IF_ERROR(co_await create_directories(directory));
-  for (const Result<uint64_t>& size : co_await run_on_all_cores([&] {
-         return write_data_file(node.get_services(), directory, table_ids, policy, progress);
+  for (const auto& table : list_tables(manifest.schema)) table_ids.push_back(table->table_id);
+  CO_RETURN_IF_ERROR(co_await create_directories(snapshot.directory));
+  manifest.data_file_sizes.clear();
+  manifest.index_file_sizes.clear();
+  for (const auto& sizes :
+       co_await run_on_all_cores([&]() -> Task<Result<std::pair<uint64_t, uint64_t>>> {
+         CoreSnapshotWriter writer(node.get_services(), policy, progress);
+         co_return co_await writer.write_files(snapshot, base, table_ids);
        })) {
-    CO_RETURN_IF_ERROR(size);
-    manifest.data_file_sizes.push_back(*size);
+    CO_RETURN_IF_ERROR(sizes);
+    manifest.data_file_sizes.push_back(sizes->first);
+    manifest.index_file_sizes.push_back(sizes->second);
   }
-  if (original) CO_RETURN_IF_ERROR(check_data_was_stable(node.get_services(), *original));
   CO_ASSIGN_OR_RETURN(const std::string script, format_schema_script(manifest.schema));
-  CO_RETURN_IF_ERROR(co_await replace_file(directory + "/schema.cql", script));
-  co_return co_await write_snapshot_manifest(directory, manifest);
+  co_return co_await replace_file(snapshot.directory + "/schema.cql", script);
+}
+
+// Makes `manifest` refer to the snapshot `name`, and returns that snapshot.
+Task<Result<Snapshot>> attach_base(Node& node, std::string name, const SnapshotOrigin& origin,
+                                   SnapshotManifest& manifest) {
+  CO_ASSIGN_OR_RETURN(Snapshot base,
+                      co_await load_snapshot(node.get_configuration().data_directory, name));
+  const std::optional<SnapshotOrigin>& base_origin = base.manifest.origin;
+  if (!base_origin || base_origin->cluster_id != origin.cluster_id ||
+      base_origin->node_id != origin.node_id ||
+      base.manifest.index_file_sizes.size() != get_core_count()) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the base {} is from another node, core count or format version; take a "
+                         "full snapshot",
+                         name);
+  }
+  manifest.base_id = base_origin->compute_snapshot_id();
+  manifest.base_name = base_origin->name;
+  co_return base;
 }
 
 Task<Result<>> remove_if_failed(Result<> result, const std::string& directory) {
@@ -164,80 +179,6 @@ Task<Result<>> check_space_for_copy(Node& node, const std::string& directory, Ta
                        directory, space.available_bytes, required_bytes);
 }
 
-struct RestoreTarget {
-  std::string keyspace;
-  TableId table_id = 0;
-  PartitionConverter converter;
-};
-using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
-
-Result<RestoreTargets> match_tables(const Schema& snapshot_schema, const Schema& schema) {
-  RestoreTargets targets;
-  for (const auto& source : list_tables(snapshot_schema)) {
-    const auto target = schema.find_table(source->keyspace, source->name);
-    if (target == nullptr) {
-      return make_error(ErrorCode::invalid_argument,
-                        "table {}.{} does not exist; first run the snapshot's schema.cql",
-                        source->keyspace, source->name);
-    }
-    ASSIGN_OR_RETURN(PartitionConverter converter, PartitionConverter::create(*source, *target));
-    targets[source->table_id] = {target->keyspace, target->table_id, std::move(converter)};
-  }
-  return targets;
-}
-
-Task<Result<>> restore_partition(CoreServices& services, const RestoreTarget& target,
-                                 PartitionKey key, ByteBuffer partition, Semaphore& write_slots) {
-  const Semaphore::Permit permit = co_await write_slots.acquire();
-  for (int attempt = 1;; ++attempt) {
-    co_await yield_if_needed();
-    const auto replica_map = services.cluster->get_metadata()->find_replica_map(target.keyspace);
-    if (replica_map == nullptr) {
-      co_return make_error(ErrorCode::conflict, "keyspace {} was dropped", target.keyspace);
-    }
-    const WallSeconds now = get_wall_seconds();
-    const ByteBuffer converted = target.converter.convert_partition(partition, now);
-    Result<> result =
-        co_await services.coordinator->write(*replica_map, {key, converted},
-                                             {.consistency = ConsistencyLevel::all,
-                                              .deadline = get_monotonic_time() + kWriteTimeout,
-                                              .creation_time = now});
-    if (result || attempt == kMaxWriteAttempts) co_return result;
-    co_await sleep_for(attempt * kRetryDelay);
-  }
-}
-
-Task<Result<>> restore_data_file(CoreServices& services, std::string path, uint64_t expected_size,
-                                 const RestoreTargets& targets, ProgressCounter& progress) {
-  CO_ASSIGN_OR_RETURN(const File file, co_await open_file(path, OpenMode::read_only));
-  if (file.get_size() != expected_size) {
-    co_return make_error(ErrorCode::corruption, "{} has {} bytes, expected {}", path,
-                         file.get_size(), expected_size);
-  }
-  Semaphore write_slots(kMaxConcurrentWrites);
-  for (uint64_t offset = 0; offset < expected_size;) {
-    const uint64_t record_offset = offset;
-    CO_ASSIGN_OR_RETURN(const SnapshotRecord record, co_await read_snapshot_record(file, offset));
-    const auto target = targets.find(record.table_id);
-    if (target == targets.end()) {
-      co_return make_error(ErrorCode::corruption, "{} does not belong to its manifest", path);
-    }
-    std::vector<Task<Result<>>> writes;
-    for (const replication::ChunkPartition& partition : record.partitions) {
-      CO_RETURN_IF_ERROR(validate_partition(partition.data));
-      const PartitionKey key{target->second.table_id, compute_token(partition.key), partition.key};
-      for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
-        writes.push_back(
-            restore_partition(services, target->second, key, std::move(part), write_slots));
-      }
-      co_await yield_if_needed();
-    }
-    CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(writes)));
-    co_await progress.add_bytes(offset - record_offset);
-  }
-  co_return Result<>();
-}
-
 }  // namespace
 
 Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request) {
@@ -247,52 +188,59 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
       get_snapshot_directory(node.get_configuration().data_directory, request.name));
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
   if (is_present) co_return make_error(ErrorCode::already_exists, "{} already exists", directory);
-  const std::shared_ptr<const cluster::ClusterMetadata> metadata =
-      node.get_services().cluster->get_metadata();
-  CO_RETURN_IF_ERROR(check_data_was_stable(node.get_services(), *metadata));
-  ProgressCounter progress(request);
-  Result<> result = co_await write_snapshot_files(node, directory, metadata->get_schema(),
-                                                  metadata.get(), progress);
+  CoreServices& services = node.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  Snapshot snapshot{directory};
+  SnapshotManifest& manifest = snapshot.manifest;
+  CO_ASSIGN_OR_RETURN(manifest.schema,
+                      select_tables(metadata->get_schema(), request.selection, "the cluster"));
+  CO_RETURN_IF_ERROR(check_data_was_stable(services, *metadata, manifest.schema));
+  const SnapshotOrigin& origin = manifest.origin.emplace(
+      co_await describe_origin(*metadata, manifest.schema, request.name, get_wall_microseconds()));
+  std::optional<Snapshot> base;
+  if (request.base_name) {
+    CO_ASSIGN_OR_RETURN(base, co_await attach_base(node, *request.base_name, origin, manifest));
+  }
+
+  ProgressCounter progress(request.report_progress);
+  Result<> result = co_await write_content_files(node, snapshot, base ? &*base : nullptr,
+                                                 LostSpanPolicy::fail, progress);
+  if (result) result = check_data_was_stable(services, *metadata, manifest.schema);
+  if (result) result = co_await write_snapshot_manifest(snapshot);
   CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));
   co_return SnapshotSummary{directory, progress.get_byte_count()};
 }
 
-Task<Result<>> create_dropped_table_snapshot(Node& node, std::string name, Schema schema) {
-  CO_ASSIGN_OR_RETURN(const std::string directory,
-                      get_snapshot_directory(node.get_configuration().data_directory, name));
+Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string directory,
+      get_snapshot_directory(node.get_configuration().data_directory, table.snapshot_name));
   // After a crash, the stores may have discarded the data of a complete snapshot.
   CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
   if (is_complete) co_return Result<>();
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
-  CO_RETURN_IF_ERROR(co_await check_space_for_copy(node, get_parent_directory(directory),
-                                                   list_tables(schema).at(0)->table_id));
-  const SnapshotRequest request;
-  ProgressCounter progress(request);
-  Result<> result = co_await write_snapshot_files(node, directory, schema, nullptr, progress);
-  co_return co_await remove_if_failed(std::move(result), directory);
-}
+  CO_RETURN_IF_ERROR(
+      co_await check_space_for_copy(node, get_parent_directory(directory), table.table_id));
+  CoreServices& services = node.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  // The end of that second, so that it is later than every other snapshot of the table.
+  const int64_t drop_microseconds = (int64_t{table.drop_time} + 1) * 1'000'000 - 1;
+  Snapshot snapshot{directory, {*table.schema}};
+  SnapshotOrigin& origin = snapshot.manifest.origin.emplace(
+      co_await describe_origin(*metadata, *table.schema, table.snapshot_name, drop_microseconds));
 
-Task<Result<SnapshotSummary>> restore_snapshot(Node& node, SnapshotRequest request) {
-  CO_ASSIGN_OR_RETURN(
-      const std::string directory,
-      get_snapshot_directory(node.get_configuration().data_directory, request.name));
-  CO_ASSIGN_OR_RETURN(const SnapshotManifest manifest, co_await read_snapshot_manifest(directory));
-  CO_ASSIGN_OR_RETURN(
-      const RestoreTargets targets,
-      match_tables(manifest.schema, node.get_services().cluster->get_metadata()->get_schema()));
-  ProgressCounter progress(request);
-  const std::vector<uint64_t>& sizes = manifest.data_file_sizes;
-  for (const Result<>& result : co_await run_on_all_cores([&]() -> Task<Result<>> {
-         for (size_t index = get_core_id(); index < sizes.size(); index += get_core_count()) {
-           CO_RETURN_IF_ERROR(co_await restore_data_file(node.get_services(),
-                                                         get_snapshot_data_path(directory, index),
-                                                         sizes[index], targets, progress));
-         }
-         co_return Result<>();
-       })) {
-    CO_RETURN_IF_ERROR(result);
+  ProgressCounter progress;
+  Result<> result =
+      co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::fail, progress);
+  if (!result && result.error().code == ErrorCode::corruption) {
+    origin.is_intact = false;
+    result =
+        co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
   }
-  co_return SnapshotSummary{directory, progress.get_byte_count()};
+  if (table.intact_placement_epoch != find_intact_placement_epoch(node)) origin.is_intact = false;
+  if (!table.intact_placement_epoch) origin.is_intact = false;
+  if (result) result = co_await write_snapshot_manifest(snapshot);
+  co_return co_await remove_if_failed(std::move(result), directory);
 }
 
 }  // namespace widecore::server

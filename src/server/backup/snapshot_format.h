@@ -1,11 +1,14 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/sealed_record.h"
 #include "model/schema.h"
 #include "replication/repair/data_chunk.h"
 #include "runtime/file.h"
+#include "server/backup/snapshot_origin.h"
 
 // The files of a snapshot, which docs/backup.md specifies. They hold partitions and not SSTables,
 // so they fit any ring and any core count.
@@ -14,28 +17,114 @@ namespace widecore::server {
 struct SnapshotManifest {
   Schema schema;
   std::vector<uint64_t> data_file_sizes;  // By the core that wrote the file.
-  WIDECORE_FIELDS(schema, data_file_sizes)
+  // Format version 1 has none of the following.
+  std::optional<SnapshotOrigin> origin;
+  std::vector<uint64_t> index_file_sizes;
+  // The data files of an incremental snapshot omit what its base, or a base of that, has.
+  std::optional<uint64_t> base_id;
+  std::string base_name;
+  WIDECORE_FIELDS(schema, data_file_sizes, origin, index_file_sizes, base_id, base_name)
+};
+
+struct Snapshot {
+  std::string directory;
+  SnapshotManifest manifest;
 };
 
 struct SnapshotRecord {
+  static constexpr RecordFormat kFormat{"WCSNAPDT", 2};
+  static constexpr std::string_view kFileExtension = "data";
+  static constexpr auto kFileSizes = &SnapshotManifest::data_file_sizes;
+
   TableId table_id = 0;
   replication::ChunkData partitions;
-  WIDECORE_FIELDS(table_id, partitions)
+  uint64_t file_id = 0;  // Reveals a file of another snapshot or core.
+  WIDECORE_FIELDS(table_id, partitions, file_id)
 };
+
+// Lists the content of a snapshot, including what its bases supply.
+struct SnapshotIndexRecord {
+  static constexpr RecordFormat kFormat{"WCSNAPIX", 1};
+  static constexpr std::string_view kFileExtension = "index";
+  static constexpr auto kFileSizes = &SnapshotManifest::index_file_sizes;
+
+  TableId table_id = 0;
+  std::vector<std::pair<Token, uint64_t>> partition_hashes;
+  uint64_t file_id = 0;
+  WIDECORE_FIELDS(table_id, partition_hashes, file_id)
+};
+
+// Also accepts format version 1, if later versions only appended members.
+template <typename T>
+Result<T> unseal_extended_record(RecordFormat format, Bytes contents, std::string_view path) {
+  Result<T> value = unseal_record<T>(format, contents, path);
+  if (value || value.error().code != ErrorCode::unsupported_version) return value;
+  Result<T> old_value = unseal_record<T>({format.magic, 1}, contents, path);
+  return old_value ? std::move(old_value) : std::move(value);
+}
 
 std::string get_snapshots_directory(const std::string& data_directory);
 // Errors: invalid_argument: `name` is not 1 to 200 letters, digits, dashes and underscores.
 Result<std::string> get_snapshot_directory(const std::string& data_directory,
                                            std::string_view name);
-std::string get_snapshot_data_path(const std::string& directory, size_t file_index);
 
 // A snapshot is complete once it has a manifest.
 Task<Result<bool>> check_snapshot_is_complete(const std::string& directory);
-Task<Result<>> write_snapshot_manifest(std::string directory, const SnapshotManifest& manifest);
-Task<Result<SnapshotManifest>> read_snapshot_manifest(std::string directory);
+Task<Result<>> write_snapshot_manifest(const Snapshot& snapshot);
+// Errors: invalid_argument, not_found: it is absent or incomplete. Those of the manifest's file.
+Task<Result<Snapshot>> load_snapshot(std::string data_directory, std::string name);
+// Fails unless each data file has the size that the manifest lists.
+Task<Result<>> check_data_files(const Snapshot& snapshot);
+// Omits the snapshots that cannot be loaded.
+Task<Result<std::vector<Snapshot>>> load_all_snapshots(std::string data_directory);
 
-Task<Result<>> append_snapshot_record(File& file, const SnapshotRecord& record);
-// Reads the record at `offset`, and advances `offset` to the next. Errors: corruption, io_error.
-Task<Result<SnapshotRecord>> read_snapshot_record(const File& file, uint64_t& offset);
+// A sequence of SnapshotRecord or of SnapshotIndexRecord, ascending by table id and token.
+template <typename Record>
+class SnapshotFile {
+ public:
+  static Task<Result<SnapshotFile>> create(const Snapshot& snapshot, size_t file_index);
+  // Errors: not_found, corruption: the size differs from the manifest's.
+  static Task<Result<SnapshotFile>> open(const Snapshot& snapshot, size_t file_index);
+
+  Task<Result<>> append_record(Record record);
+  Task<Result<>> sync_data() { return file_.sync_data(); }
+
+  bool is_at_end() const { return offset_ >= file_.get_size(); }
+  // Errors: corruption, io_error.
+  Task<Result<Record>> read_next_record();
+  // The bytes that have been written or read.
+  uint64_t get_offset() const { return offset_; }
+
+ private:
+  static Task<Result<SnapshotFile>> open_in_mode(const Snapshot& snapshot, size_t file_index,
+                                                 OpenMode mode);
+
+  File file_;
+  uint64_t file_id_ = 0;
+  uint64_t offset_ = 0;
+};
+
+uint64_t compute_partition_hash(const replication::ChunkPartition& partition);
+
+// Looks up partitions in an index file, in the order of that file.
+class SnapshotIndexCursor {
+ public:
+  static Task<Result<SnapshotIndexCursor>> open(const Snapshot& snapshot, size_t file_index);
+
+  // Returns the elements of `record.partitions` that are in the index, or with `is_listed` false,
+  // the others. Errors: those of SnapshotFile.
+  Task<Result<replication::ChunkData>> filter_partitions(SnapshotRecord record, bool is_listed);
+
+ private:
+  using Position = std::pair<TableId, Token>;
+
+  Task<Result<>> load_hashes_at(Position position);
+
+  SnapshotFile<SnapshotIndexRecord> file_;
+  SnapshotIndexRecord record_;
+  size_t entry_index_ = 0;
+  std::optional<Position> position_;
+  std::set<uint64_t> hashes_;  // Of the entries at `position_`: a large partition has several.
+};
 
 }  // namespace widecore::server

@@ -1,0 +1,179 @@
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "cluster/cluster_service.h"
+#include "server/admin/backup_arguments.h"
+#include "server/backup/restore.h"
+#include "server/backup/restore_coverage.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr std::array kStateNames = {"unknown", "incomplete", "quorum", "complete"};
+constexpr size_t kMaxPrintedRangeCount = 100;
+
+Json describe_ranges(const std::vector<storage::TokenSpan>& ranges) {
+  Json pairs = Json::array();
+  for (const storage::TokenSpan span : ranges) pairs.push_back({span.first, span.last});
+  return pairs;
+}
+
+// Describes those of `tables` into which a restore has begun on any node.
+Task<Result<Json>> describe_coverage(Node& node, const TableList& tables) {
+  CO_ASSIGN_OR_RETURN(const ClusterReceipts collected,
+                      co_await node.get_restore_ledger().collect_receipts());
+  Json entries = Json::array();
+  bool is_complete = true;
+  for (const auto& table : tables) {
+    for (const RestoreCoverage& coverage : co_await compute_coverage(collected.receipts, *table)) {
+      is_complete &= coverage.state == RestoreCoverage::State::complete;
+      entries.push_back({{"table", format_table_name(*table)},
+                         {"state", kStateNames.at(std::to_underlying(coverage.state))},
+                         {"backup_name", coverage.backup_name},
+                         {"backup_time", coverage.backup_microseconds / 1'000'000},
+                         {"missing_ranges", describe_ranges(coverage.missing_ranges)},
+                         {"partial_ranges", describe_ranges(coverage.partial_ranges)},
+                         {"missing_nodes", coverage.missing_nodes},
+                         {"damaged_nodes", coverage.damaged_nodes}});
+    }
+  }
+  co_return Json{{"is_complete", is_complete},
+                 {"tables", std::move(entries)},
+                 {"unanswered_nodes", collected.unanswered_nodes}};
+}
+
+// Returns a line, or an empty string if there are no `names`.
+std::string format_names(std::string_view label, const Json& names) {
+  if (names.empty()) return "";
+  return fmt::format("{}: {}\n", label, fmt::join(names.get<std::vector<std::string>>(), ", "));
+}
+
+std::string format_ranges(std::string_view label, const Json& ranges) {
+  if (ranges.empty()) return "";
+  double fraction = 0;
+  std::string lines;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const Token first = ranges[index].at(0);
+    const Token last = ranges[index].at(1);
+    fraction += (static_cast<double>(last) - static_cast<double>(first)) / 0x1p64;
+    if (index < kMaxPrintedRangeCount) lines += fmt::format("    [{}, {}]\n", first, last);
+  }
+  if (ranges.size() > kMaxPrintedRangeCount) {
+    lines += fmt::format("    and {} more, which restore --json lists\n",
+                         ranges.size() - kMaxPrintedRangeCount);
+  }
+  return fmt::format("  {} ({:.1f}% of the ring):\n{}", label, 100 * fraction, lines);
+}
+
+std::string format_table_coverage(const Json& entry) {
+  const std::string table = entry.at("table");
+  const std::string state = entry.at("state");
+  if (state == "unknown") {
+    return fmt::format(
+        "{}: UNKNOWN; any token range may be missing. Snapshots of format version 1 do not record "
+        "their ranges, so restore the snapshot of every node.\n",
+        table);
+  }
+  const std::string time =
+      fmt::format("{:%F %T} UTC", fmt::gmtime(entry.at("backup_time").get<std::time_t>()));
+  if (state == "complete") return fmt::format("{}: complete, as of {}\n", table, time);
+  std::string text = fmt::format("{}: INCOMPLETE\n", table);
+  if (state == "quorum") {
+    text += fmt::format(
+        "  It has every QUORUM write before {}, but may lack writes of lower "
+        "consistency levels.\n",
+        time);
+  }
+  return text + format_ranges("Missing token ranges", entry.at("missing_ranges")) +
+         format_ranges("Token ranges from too few replicas, which may lack QUORUM writes",
+                       entry.at("partial_ranges")) +
+         format_names(fmt::format("  Restore the snapshot '{}' of these nodes",
+                                  entry.at("backup_name").get<std::string>()),
+                      entry.at("missing_nodes")) +
+         format_names("  These nodes were recovering or moving data at their snapshot",
+                      entry.at("damaged_nodes"));
+}
+
+std::string format_coverage(const Json& result) {
+  std::string text;
+  for (const Json& entry : result.at("tables")) text += format_table_coverage(entry);
+  return text + format_names("Not counted: any restores by these nodes, which did not answer",
+                             result.at("unanswered_nodes"));
+}
+
+Task<Result<Json>> execute_restore(AdminCall& call) {
+  RestoreRequest request{
+      call.arguments.at("name"), get_table_selection(call), find_argument(call, "into"),
+      call.arguments.contains("skip_missing_columns"), make_progress_listener(call)};
+  CO_ASSIGN_OR_RETURN(const RestoreSummary summary,
+                      co_await restore_snapshot(call.node, std::move(request)));
+  CO_ASSIGN_OR_RETURN(Json result, co_await describe_coverage(call.node, summary.targets));
+  if (!summary.skipped_tables.empty()) result["is_complete"] = false;
+  result.update({{"directory", summary.directory},
+                 {"byte_count", summary.byte_count},
+                 {"skipped_tables", summary.skipped_tables},
+                 {"skipped_columns", summary.skipped_columns}});
+  co_return result;
+}
+
+std::string format_restore(const Json& result) {
+  const std::string text = fmt::format("Read {} ({}).\n", result.at("directory").get<std::string>(),
+                                       format_byte_count(result.at("byte_count")));
+  if (!result.contains("tables")) {
+    return text + "Any token range may be missing: this node's version does not track restores.\n";
+  }
+  return text + format_coverage(result) +
+         format_names("NOT restored, because these tables were dropped",
+                      result.at("skipped_tables")) +
+         format_names("NOT restored, because these columns are missing",
+                      result.at("skipped_columns"));
+}
+
+Task<Result<Json>> execute_check_restore(AdminCall& call) {
+  const TableSelection selection = get_table_selection(call);
+  CO_ASSIGN_OR_RETURN(const Schema schema,
+                      select_tables(call.node.get_services().cluster->get_metadata()->get_schema(),
+                                    selection, "the cluster"));
+  const TableList tables = list_tables(schema);
+  CO_ASSIGN_OR_RETURN(Json result, co_await describe_coverage(call.node, tables));
+  const Json& entries = result.at("tables");
+  std::string report = format_coverage(result);
+  bool is_complete = result.at("is_complete") == true && !entries.empty();
+  for (const auto& table : tables) {
+    const std::string name = format_table_name(*table);
+    const auto is_its_entry = [&](const Json& entry) { return entry.at("table") == name; };
+    if (std::any_of(entries.begin(), entries.end(), is_its_entry)) continue;
+    report += fmt::format("{}: no restore since its creation or its last TRUNCATE\n", name);
+    is_complete = false;
+  }
+  if (is_complete) co_return result;
+  if (report.ends_with('\n')) report.pop_back();
+  co_return make_error(ErrorCode::not_ready, "the restore is incomplete\n{}", report);
+}
+
+}  // namespace
+
+AdminCommand make_restore_command() {
+  return {
+      .name = "restore",
+      .description = "Write the rows of DATA_DIRECTORY/snapshots/NAME to this cluster",
+      .parameters = {{"name", "The snapshot", AdminParameter::Kind::required},
+                     get_keyspace_parameter(),
+                     get_table_parameter(),
+                     {"into", "Write the only selected table to this existing one: KEYSPACE.TABLE"},
+                     {"skip_missing_columns", "Omit the columns that the target lacks",
+                      AdminParameter::Kind::flag}},
+      .execute = execute_restore,
+      .format_result = format_restore};
+}
+
+AdminCommand make_check_restore_command() {
+  return {.name = "check-restore",
+          .description = "Fail unless every range of the tables is restored from all its replicas",
+          .parameters = {get_keyspace_parameter(), get_table_parameter()},
+          .execute = execute_check_restore,
+          .format_result = format_coverage};
+}
+
+}  // namespace widecore::server

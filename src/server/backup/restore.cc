@@ -1,0 +1,278 @@
+#include "server/backup/restore.h"
+
+#include "cluster/cluster_service.h"
+#include "replication/coordinator.h"
+#include "runtime/unix_time.h"
+#include "server/backup/partition_converter.h"
+#include "server/backup/restore_ledger.h"
+#include "server/backup/snapshot_format.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr size_t kMutationBytes = 16_KiB;
+// For each core. It is a small part of a replica's commit log queue, which clients share. A larger
+// mutation is sent alone.
+constexpr size_t kMaxInFlightBytes = 256_KiB;
+constexpr size_t kMaxInFlightWriteCount = 64;
+constexpr Duration kWriteTimeout = 10s;
+constexpr Duration kRetryDelay = 100ms;
+// How long a write is retried while the replicas are busy, and after any other error.
+constexpr Duration kBusyRetryTimeout = 2min;
+constexpr Duration kFailureRetryTimeout = 5s;
+
+struct RestoreTarget {
+  std::shared_ptr<const TableSchema> table;
+  std::string source_keyspace;
+  PartitionConverter converter;
+};
+using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
+
+// For a snapshot without an origin, a table that still exists is the evidence.
+bool is_from_this_cluster(const SnapshotManifest& manifest,
+                          const cluster::ClusterMetadata& metadata) {
+  if (manifest.origin) return manifest.origin->cluster_id == metadata.get_topology().cluster_id;
+  return std::ranges::any_of(list_tables(manifest.schema), [&](const auto& source) {
+    const auto table = metadata.get_schema().find_table(source->keyspace, source->name);
+    return table != nullptr && table->uuid == source->uuid;
+  });
+}
+
+Result<std::shared_ptr<const TableSchema>> find_explicit_target(const Schema& schema,
+                                                                const TableList& sources,
+                                                                const std::string& name) {
+  if (sources.size() != 1 || name.contains(',')) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--into needs one target and one of the snapshot's tables, but {} are "
+                      "selected; use --table",
+                      sources.size());
+  }
+  const std::string qualified_name =
+      name.contains('.') ? name : fmt::format("{}.{}", sources[0]->keyspace, name);
+  ASSIGN_OR_RETURN(const Schema selected,
+                   select_tables(schema, {.tables = qualified_name}, "the cluster"));
+  return list_tables(selected).at(0);
+}
+
+Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
+                                    const cluster::ClusterMetadata& metadata,
+                                    const RestoreRequest& request, RestoreSummary& summary) {
+  const Schema& schema = metadata.get_schema();
+  ASSIGN_OR_RETURN(const Schema selected_schema,
+                   select_tables(manifest.schema, request.selection, "the snapshot"));
+  const TableList sources = list_tables(selected_schema);
+  const bool is_same_cluster = is_from_this_cluster(manifest, metadata);
+  RestoreTargets targets;
+  for (const auto& source : sources) {
+    auto target = schema.find_table(source->keyspace, source->name);
+    if (request.target_table) {
+      ASSIGN_OR_RETURN(target, find_explicit_target(schema, sources, *request.target_table));
+    }
+    if (target == nullptr) {
+      summary.skipped_tables.push_back(format_table_name(*source));
+      continue;
+    }
+    // Clusters that applied the same statements have equal table UUIDs.
+    const bool is_same_table = is_same_cluster && source->uuid == target->uuid;
+    ASSIGN_OR_RETURN(
+        PartitionConverter converter,
+        PartitionConverter::create(*source, *target, is_same_table, request.skips_missing_columns));
+    for (const std::string& column : converter.get_skipped_columns()) {
+      summary.skipped_columns.push_back(fmt::format("{}.{}", format_table_name(*target), column));
+    }
+    summary.targets.push_back(target);
+    targets[source->table_id] = {target, source->keyspace, std::move(converter)};
+  }
+  if (!summary.skipped_tables.empty() &&
+      (targets.empty() || request.selection.tables || !is_same_cluster)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "table {} does not exist; first run the snapshot's schema.cql, or select "
+                      "other tables with --table",
+                      summary.skipped_tables[0]);
+  }
+  return targets;
+}
+
+// Rows that were written to a table id or a column id that has since been replaced are gone.
+Result<> check_target_is_unchanged(CoreServices& services, const TableSchema& target) {
+  const auto current =
+      services.cluster->get_metadata()->get_schema().find_table(target.keyspace, target.name);
+  const auto has_column = [&](const ColumnSchema& column) {
+    return std::ranges::count(current->columns, column.id, &ColumnSchema::id) != 0;
+  };
+  if (current != nullptr && current->table_id == target.table_id &&
+      std::ranges::all_of(target.columns, has_column)) {
+    return {};
+  }
+  return make_error(ErrorCode::conflict,
+                    "table {} was dropped or truncated, or lost a column, during the restore",
+                    format_table_name(target));
+}
+
+// Returns `snapshot`, followed by its base, the base of that, and so on.
+Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory,
+                                               Snapshot snapshot) {
+  std::vector<Snapshot> chain = {std::move(snapshot)};
+  if (!chain[0].manifest.base_id) co_return chain;
+  // The directories may have been renamed.
+  CO_ASSIGN_OR_RETURN(std::vector<Snapshot> candidates,
+                      co_await load_all_snapshots(data_directory));
+  while (const std::optional<uint64_t> base_id = chain.back().manifest.base_id) {
+    const auto base = std::ranges::find_if(candidates, [&](const Snapshot& candidate) {
+      return candidate.manifest.origin &&
+             candidate.manifest.origin->compute_snapshot_id() == base_id;
+    });
+    if (base == candidates.end()) {
+      co_return make_error(ErrorCode::not_found,
+                           "{} is incremental, and its base is missing or has no valid manifest; "
+                           "copy the same node's snapshot '{}' into {}, under any name",
+                           chain.back().directory, chain.back().manifest.base_name,
+                           get_snapshots_directory(data_directory));
+    }
+    chain.push_back(std::move(*base));
+    candidates.erase(base);
+  }
+  co_return chain;
+}
+
+// Restores data files on the current core.
+class FileRestorer {
+ public:
+  FileRestorer(CoreServices& services, const RestoreTargets& targets, ProgressCounter& progress)
+      : services_(services), targets_(targets), progress_(progress) {}
+
+  // Of a base, it restores only what the index of `chain[0]` lists. The rest has been overwritten
+  // or deleted, possibly by a tombstone that has since been purged.
+  Task<Result<>> restore_files(const std::vector<Snapshot>& chain, size_t file_index) {
+    for (const Snapshot& snapshot : chain) {
+      std::optional<SnapshotIndexCursor> index;
+      if (&snapshot != &chain[0]) {
+        CO_ASSIGN_OR_RETURN(index, co_await SnapshotIndexCursor::open(chain[0], file_index));
+      }
+      CO_ASSIGN_OR_RETURN(auto file,
+                          co_await SnapshotFile<SnapshotRecord>::open(snapshot, file_index));
+      while (!file.is_at_end()) {
+        const uint64_t offset = file.get_offset();
+        CO_ASSIGN_OR_RETURN(SnapshotRecord record, co_await file.read_next_record());
+        co_await progress_.add_bytes(file.get_offset() - offset);
+        const auto target = targets_.find(record.table_id);
+        if (target == targets_.end()) continue;
+        replication::ChunkData partitions = std::move(record.partitions);
+        if (index) {
+          CO_ASSIGN_OR_RETURN(partitions, co_await index->filter_partitions(
+                                              {record.table_id, std::move(partitions)}, true));
+        }
+        CO_RETURN_IF_ERROR(co_await write_partitions(target->second, partitions));
+      }
+    }
+    co_return Result<>();
+  }
+
+ private:
+  Task<Result<>> write_partitions(const RestoreTarget& target,
+                                  const replication::ChunkData& partitions) {
+    std::vector<Task<Result<>>> writes;
+    for (const replication::ChunkPartition& partition : partitions) {
+      CO_RETURN_IF_ERROR(validate_partition(partition.data));
+      const PartitionKey key{target.table->table_id, compute_token(partition.key), partition.key};
+      for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
+        writes.push_back(write_mutation(target, key, std::move(part)));
+      }
+      co_await yield_if_needed();
+    }
+    co_return co_await when_all_succeed(std::move(writes));
+  }
+
+  // After one write has failed for good, the waiting ones fail with its error.
+  Task<Result<>> write_mutation(const RestoreTarget& target, PartitionKey key,
+                                ByteBuffer partition) {
+    const Semaphore::Permit permit = co_await in_flight_bytes_.acquire(std::clamp(
+        partition.size(), kMaxInFlightBytes / kMaxInFlightWriteCount, kMaxInFlightBytes));
+    const MonotonicTime start_time = get_monotonic_time();
+    while (status_) {
+      co_await yield_if_needed();
+      const Result<> result = co_await attempt_write(target, key, partition);
+      if (result) co_return result;
+      const ErrorCode code = result.error().code;
+      const bool is_busy = code == ErrorCode::overloaded || code == ErrorCode::rate_limited ||
+                           code == ErrorCode::timeout;
+      if (get_monotonic_time() - start_time <
+          (is_busy ? kBusyRetryTimeout : kFailureRetryTimeout)) {
+        co_await sleep_for(kRetryDelay);
+      } else if (status_) {
+        status_ = check_target_is_unchanged(services_, *target.table);
+        if (status_) status_ = result;
+      }
+    }
+    co_return status_;
+  }
+
+  Task<Result<>> attempt_write(const RestoreTarget& target, PartitionKey key, Bytes partition) {
+    const auto replica_map =
+        services_.cluster->get_metadata()->find_replica_map(target.table->keyspace);
+    if (replica_map == nullptr) co_return check_target_is_unchanged(services_, *target.table);
+    const WallSeconds now = get_wall_seconds();
+    const ByteBuffer converted = target.converter.convert_partition(partition, now);
+    co_return co_await services_.coordinator->write(
+        *replica_map, {key, converted},
+        {.consistency = ConsistencyLevel::all,
+         .deadline = get_monotonic_time() + kWriteTimeout,
+         .creation_time = now});
+  }
+
+  CoreServices& services_;
+  const RestoreTargets& targets_;
+  ProgressCounter& progress_;
+  Semaphore in_flight_bytes_{kMaxInFlightBytes};
+  Result<> status_;
+};
+
+RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTargets& targets,
+                            bool is_finished) {
+  RestoreReceipt receipt{manifest.origin};
+  for (const auto& [source_id, target] : targets) {
+    std::vector<std::string> absent_columns = target.converter.get_skipped_columns();
+    std::erase_if(absent_columns,
+                  [&](const auto& name) { return target.table->find_column(name); });
+    receipt.tables.push_back({target.source_keyspace, source_id, target.table->table_id,
+                              std::move(absent_columns), is_finished});
+  }
+  return receipt;
+}
+
+}  // namespace
+
+Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request) {
+  const std::string& data_directory = node.get_configuration().data_directory;
+  CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot(data_directory, request.name));
+  CO_ASSIGN_OR_RETURN(const auto chain, co_await load_chain(data_directory, std::move(snapshot)));
+  const SnapshotManifest& manifest = chain[0].manifest;
+  RestoreSummary summary{chain[0].directory};
+  CO_ASSIGN_OR_RETURN(
+      const RestoreTargets targets,
+      match_tables(manifest, *node.get_services().cluster->get_metadata(), request, summary));
+  for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
+
+  RestoreLedger& ledger = node.get_restore_ledger();
+  CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));
+  ProgressCounter progress(request.report_progress);
+  for (const Result<>& result : co_await run_on_all_cores([&]() -> Task<Result<>> {
+         FileRestorer restorer(node.get_services(), targets, progress);
+         for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
+              index += get_core_count()) {
+           CO_RETURN_IF_ERROR(co_await restorer.restore_files(chain, index));
+         }
+         co_return Result<>();
+       })) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  for (const auto& table : summary.targets) {
+    CO_RETURN_IF_ERROR(check_target_is_unchanged(node.get_services(), *table));
+  }
+  CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, true)));
+  summary.byte_count = progress.get_byte_count();
+  co_return summary;
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/result.h"
+#include "runtime/task.h"
+#include "server/backup/progress_counter.h"
+#include "server/backup/table_selection.h"
+
+namespace widecore::server {
+
+class Node;
+
+struct RestoreRequest {
+  std::string name;
+  TableSelection selection;                 // Of the snapshot's tables.
+  std::optional<std::string> target_table;  // For the only selected table, in place of its name.
+  bool skips_missing_columns = false;
+  ProgressListener report_progress;
+};
+
+struct RestoreSummary {
+  std::string directory;
+  uint64_t byte_count = 0;
+  TableList targets;
+  std::vector<std::string> skipped_tables;   // Dropped since the snapshot.
+  std::vector<std::string> skipped_columns;  // As KEYSPACE.TABLE.COLUMN.
+};
+
+// Writes the snapshot's rows to all of their replicas in this cluster, with their timestamps, and
+// records that in the node's RestoreLedger. It may be repeated. It runs on core 0 of a node that
+// serves, and uses all cores.
+// Errors: invalid_argument, not_found: a table or a file is missing or differs; nothing was
+// written.
+//         conflict: a table was changed meanwhile. Those of the files and of the coordinator.
+Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request);
+
+}  // namespace widecore::server

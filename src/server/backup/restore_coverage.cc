@@ -1,0 +1,164 @@
+#include "server/backup/restore_coverage.h"
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/scheduler.h"
+
+namespace widecore::server {
+namespace {
+
+using State = RestoreCoverage::State;
+using storage::TokenSpan;
+
+// One node's snapshot of a source table.
+struct Contribution {
+  const SnapshotOrigin* origin;
+  const KeyspacePlacement* placement;
+  bool is_restored;
+};
+
+// A restored snapshot that includes a part of the ring.
+struct Holder {
+  const SnapshotOrigin* origin;
+  const ReplicatedRange* range;
+};
+using HoldersByFirstToken = std::map<Token, std::vector<Holder>>;
+
+// The snapshots of a backup have one name. Those whose name no second node used, as with the
+// default name, together count as one backup.
+void erase_other_backups(std::vector<Contribution>& contributions, const std::string& name) {
+  std::map<std::string, std::set<NodeId>> nodes_by_name;
+  for (const Contribution& each : contributions) {
+    nodes_by_name[each.origin->name].insert(each.origin->node_id);
+  }
+  std::erase_if(contributions, [&](const Contribution& each) {
+    return each.origin->name != name &&
+           (nodes_by_name[name].size() > 1 || nodes_by_name[each.origin->name].size() > 1);
+  });
+}
+
+// Divides the ring at the ends of all ranges, which differ if it changed between the snapshots.
+Task<HoldersByFirstToken> divide_ring(const std::map<NodeId, Contribution>& restored) {
+  HoldersByFirstToken holders = {{kMinToken, {}}};
+  for (const auto& [node_id, contribution] : restored) {
+    for (const ReplicatedRange& range : contribution.placement->ranges) {
+      holders.try_emplace(range.span.first);
+      if (range.span.last != kMaxToken) holders.try_emplace(range.span.last + 1);
+    }
+    co_await yield_if_needed();
+  }
+  for (const auto& [node_id, contribution] : restored) {
+    for (const ReplicatedRange& range : contribution.placement->ranges) {
+      for (auto part = holders.find(range.span.first);
+           part != holders.end() && part->first <= range.span.last; ++part) {
+        part->second.push_back({contribution.origin, &range});
+      }
+    }
+    co_await yield_if_needed();
+  }
+  co_return holders;
+}
+
+// Each holder saw one set of replicas, which then had all earlier writes; the best set counts.
+State assess_range(const std::vector<Holder>& holders) {
+  State state = State::incomplete;
+  for (const Holder& viewpoint : holders) {
+    const std::vector<NodeId>& replicas = viewpoint.range->replicas;
+    size_t restored_count = 0;
+    size_t intact_count = 0;
+    for (const Holder& holder : holders) {
+      if (std::ranges::count(replicas, holder.origin->node_id) == 0) continue;
+      ++restored_count;
+      if (holder.origin->is_intact) ++intact_count;
+    }
+    const size_t majority = replicas.size() / 2 + 1;
+    if (intact_count + majority <= replicas.size()) continue;
+    state = std::max(state, restored_count == replicas.size() ? State::complete : State::quorum);
+  }
+  return state;
+}
+
+void append_range(std::vector<TokenSpan>& ranges, TokenSpan span) {
+  if (!ranges.empty() && ranges.back().last + 1 == span.first) {
+    ranges.back().last = span.last;
+  } else {
+    ranges.push_back(span);
+  }
+}
+
+Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributions) {
+  std::ranges::sort(contributions, {},
+                    [](const auto& each) { return each.origin->start_microseconds; });
+  const Contribution latest = contributions.back();
+  erase_other_backups(contributions, latest.origin->name);
+  std::map<NodeId, Contribution> restored;
+  for (const Contribution& each : contributions) {
+    const auto earlier = restored.find(each.origin->node_id);
+    if (each.is_restored) {
+      restored.insert_or_assign(each.origin->node_id, each);
+    } else if (earlier != restored.end() &&
+               earlier->second.origin->start_microseconds < each.origin->start_microseconds) {
+      restored.erase(earlier);  // The restore of a later snapshot of the node is unfinished.
+    }
+  }
+
+  RestoreCoverage coverage{.state = State::complete,
+                           .backup_name = latest.origin->name,
+                           .backup_microseconds = latest.origin->start_microseconds};
+  for (const auto& [id, address] : latest.origin->node_addresses) {
+    if (const auto entry = restored.find(id); entry != restored.end()) {
+      const SnapshotOrigin& origin = *entry->second.origin;
+      coverage.backup_microseconds =
+          std::min(coverage.backup_microseconds, origin.start_microseconds);
+      if (!origin.is_intact) coverage.damaged_nodes.push_back(format_ip_address(address));
+    } else if (std::ranges::binary_search(latest.placement->replica_nodes, id)) {
+      coverage.missing_nodes.push_back(format_ip_address(address));
+    }
+  }
+  const HoldersByFirstToken parts = co_await divide_ring(restored);
+  for (auto part = parts.begin(); part != parts.end(); ++part) {
+    const auto next = std::next(part);
+    const State state = assess_range(part->second);
+    coverage.state = std::min(coverage.state, state);
+    if (state == State::incomplete) {
+      append_range(part->second.empty() ? coverage.missing_ranges : coverage.partial_ranges,
+                   {part->first, next == parts.end() ? kMaxToken : next->first - 1});
+    }
+    co_await yield_if_needed();
+  }
+  co_return coverage;
+}
+
+}  // namespace
+
+Task<std::vector<RestoreCoverage>> compute_coverage(std::span<const RestoreReceipt> receipts,
+                                                    const TableSchema& target) {
+  const auto has_column = [&](const std::string& name) {
+    return target.find_column(name) != nullptr;
+  };
+  std::map<std::pair<Uuid, TableId>, std::vector<Contribution>> contributions_by_source;
+  bool has_unknown_source = false;
+  for (const RestoreReceipt& receipt : receipts) {
+    for (const RestoredTable& table : receipt.tables) {
+      if (table.target_id != target.table_id) continue;
+      const std::optional<SnapshotOrigin>& origin = receipt.origin;
+      if (!origin || !origin->placements.contains(table.source_keyspace)) {
+        has_unknown_source = true;
+        continue;
+      }
+      // A column that has been added since needs another restore.
+      contributions_by_source[{origin->cluster_id, table.source_id}].push_back(
+          {&*origin, &origin->placements.at(table.source_keyspace),
+           table.is_finished && std::ranges::none_of(table.absent_columns, has_column)});
+    }
+    co_await yield_if_needed();
+  }
+  std::vector<RestoreCoverage> coverages(has_unknown_source ? 1 : 0);
+  for (auto& [source, contributions] : contributions_by_source) {
+    coverages.push_back(co_await assess_latest_backup(std::move(contributions)));
+  }
+  co_return coverages;
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,110 @@
+#include "server/backup/restore_ledger.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/logging.h"
+#include "cluster/cluster_service.h"
+#include "rpc/rpc_service.h"
+#include "runtime/record_file.h"
+#include "server/backup/table_selection.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+using Receipts = std::vector<RestoreReceipt>;
+
+constexpr RecordFormat kFormat{"WCRESTOR", 1};
+constexpr Duration kQueryTimeout = 10s;
+
+struct ReceiptQuery {
+  static constexpr rpc::Verb kVerb{242, rpc::Lane::bulk, SchedulingClass::scan};
+  using Response = Receipts;
+  WIDECORE_FIELDS()
+};
+
+uint64_t get_snapshot_id(const RestoreReceipt& receipt) {
+  return receipt.origin ? receipt.origin->compute_snapshot_id() : 0;
+}
+
+void merge_receipt(Receipts& receipts, RestoreReceipt receipt) {
+  const auto existing = std::ranges::find(receipts, get_snapshot_id(receipt), get_snapshot_id);
+  if (existing == receipts.end()) return receipts.push_back(std::move(receipt));
+  for (RestoredTable& table : receipt.tables) {
+    const auto earlier = std::ranges::find_if(existing->tables, [&](const RestoredTable& other) {
+      return other.source_id == table.source_id && other.target_id == table.target_id;
+    });
+    if (earlier == existing->tables.end()) {
+      existing->tables.push_back(std::move(table));
+    } else if (table.is_finished) {
+      *earlier = std::move(table);
+    }
+  }
+}
+
+void erase_dropped_targets(Receipts& receipts, const Schema& schema) {
+  std::set<TableId> live_ids;
+  for (const auto& table : list_tables(schema)) live_ids.insert(table->table_id);
+  for (RestoreReceipt& receipt : receipts) {
+    std::erase_if(receipt.tables,
+                  [&](const auto& table) { return !live_ids.contains(table.target_id); });
+  }
+  std::erase_if(receipts, [](const RestoreReceipt& receipt) { return receipt.tables.empty(); });
+}
+
+}  // namespace
+
+RestoreLedger::RestoreLedger(Node& node) : node_(node) {
+  node.get_services().rpc->register_call_handler<ReceiptQuery>(
+      [this](rpc::Endpoint, ReceiptQuery) { return load_receipts(); });
+}
+
+std::string RestoreLedger::get_path() const {
+  return node_.get_configuration().data_directory + "/restores";
+}
+
+Task<Result<Receipts>> RestoreLedger::load_receipts() {
+  Result<Receipts> receipts = co_await load_record_file<Receipts>(kFormat, get_path());
+  if (!receipts && receipts.error().code == ErrorCode::corruption) {
+    log_warning("{}; this node's earlier restores count as missing", receipts.error().message);
+  } else if (receipts || receipts.error().code != ErrorCode::not_found) {
+    co_return receipts;
+  }
+  co_return Receipts();
+}
+
+Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
+  const Semaphore::Permit permit = co_await update_mutex_.acquire();
+  CO_ASSIGN_OR_RETURN(Receipts receipts, co_await load_receipts());
+  merge_receipt(receipts, std::move(receipt));
+  erase_dropped_targets(receipts, node_.get_services().cluster->get_metadata()->get_schema());
+  co_return co_await save_record_file(kFormat, get_path(), receipts);
+}
+
+Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
+  ClusterReceipts collected;
+  CO_ASSIGN_OR_RETURN(collected.receipts, co_await load_receipts());
+  CoreServices& services = node_.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  std::vector<IpAddress> addresses;
+  std::vector<Task<Result<Receipts>>> queries;
+  for (const cluster::NodeInfo& peer : metadata->get_nodes()) {
+    if (peer.id == metadata->get_local_node_id() || !peer.is_participant()) continue;
+    addresses.push_back(peer.address.ip);
+    queries.push_back(services.rpc->call({peer.address, 0}, ReceiptQuery(),
+                                         get_monotonic_time() + kQueryTimeout));
+  }
+  auto address = addresses.begin();
+  for (Result<Receipts>& response : co_await when_all(std::move(queries))) {
+    if (response) {
+      std::ranges::move(*response, std::back_inserter(collected.receipts));
+    } else {
+      collected.unanswered_nodes.push_back(format_ip_address(*address));
+    }
+    ++address;
+  }
+  co_return collected;
+}
+
+}  // namespace widecore::server

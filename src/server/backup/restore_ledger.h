@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/synchronization.h"
+#include "server/backup/snapshot_origin.h"
+
+namespace widecore::server {
+
+class Node;
+
+struct RestoredTable {
+  std::string source_keyspace;
+  TableId source_id = 0;
+  TableId target_id = 0;  // A DROP or TRUNCATE of the target therefore voids the entry.
+  std::vector<std::string> absent_columns;  // Not restored, as the target had no such name.
+  bool is_finished = false;
+  WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished)
+};
+
+// The tables that a node has begun to restore from one snapshot.
+struct RestoreReceipt {
+  std::optional<SnapshotOrigin> origin;  // Absent for all snapshots of format version 1.
+  std::vector<RestoredTable> tables;
+  WIDECORE_FIELDS(origin, tables)
+};
+
+struct ClusterReceipts {
+  std::vector<RestoreReceipt> receipts;
+  std::vector<std::string> unanswered_nodes;  // Their restores are unknown.
+};
+
+// Records this node's restores durably, and collects those of all nodes, since any node may restore
+// any part of a backup. A lost receipt makes a table look incomplete, never complete.
+// Ownership: core 0, until the process ends.
+class RestoreLedger {
+ public:
+  // Starts answering the other nodes.
+  explicit RestoreLedger(Node& node);
+
+  // Errors of both: those of the file.
+  Task<Result<>> record_receipt(RestoreReceipt receipt);
+  Task<Result<ClusterReceipts>> collect_receipts();
+
+ private:
+  std::string get_path() const;
+  Task<Result<std::vector<RestoreReceipt>>> load_receipts();
+
+  Node& node_;
+  Semaphore update_mutex_{1};
+};
+
+}  // namespace widecore::server

@@ -1,0 +1,42 @@
+#include "server/backup/snapshot_origin.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "replication/repair/repair_types.h"
+#include "runtime/scheduler.h"
+
+namespace widecore::server {
+
+uint64_t SnapshotOrigin::compute_snapshot_id() const {
+  return compute_hash(serialize(std::tie(name, cluster_id, node_id, start_microseconds)));
+}
+
+Task<SnapshotOrigin> describe_origin(const cluster::ClusterMetadata& metadata, const Schema& schema,
+                                     std::string name, int64_t start_microseconds) {
+  const cluster::Topology& topology = metadata.get_topology();
+  const NodeId local_id = metadata.get_local_node_id();
+  SnapshotOrigin origin{std::move(name), topology.cluster_id, local_id, start_microseconds,
+                        topology.is_active(local_id)};
+  for (const cluster::NodeInfo& node : topology.nodes)
+    origin.node_addresses[node.id] = node.address.ip;
+  const auto ring = std::make_shared<const TokenRing>(metadata.get_ring());
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    co_await yield_if_needed();
+    const auto replica_map = topology.place_replicas(ring, *keyspace);
+    KeyspacePlacement& placement = origin.placements[keyspace_name];
+    for (const storage::TokenSpan span :
+         replication::split_at_node_ranges({}, *replica_map, local_id)) {
+      const std::span<const NodeId> replicas = replica_map->get_replicas(span.last);
+      if (std::ranges::count(replicas, local_id) == 0) continue;  // It is still being gained.
+      placement.ranges.push_back({span, {replicas.begin(), replicas.end()}});
+    }
+    const std::vector<double> ownership = replica_map->compute_ownership();
+    for (size_t id = 0; id < ownership.size(); ++id) {
+      if (ownership[id] > 0) placement.replica_nodes.push_back(static_cast<NodeId>(id));
+    }
+  }
+  co_return origin;
+}
+
+}  // namespace widecore::server

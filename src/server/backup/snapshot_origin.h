@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_metadata.h"
+#include "storage/sstable/token_span.h"
+
+namespace widecore::server {
+
+struct ReplicatedRange {
+  storage::TokenSpan span;
+  std::vector<NodeId> replicas;
+  WIDECORE_FIELDS(span, replicas)
+};
+
+struct KeyspacePlacement {
+  std::vector<ReplicatedRange> ranges;  // Those of which the snapshot's node was a replica.
+  std::vector<NodeId> replica_nodes;    // The replicas of any range of the ring.
+  WIDECORE_FIELDS(ranges, replica_nodes)
+};
+
+// Which part of which cluster's data a snapshot holds.
+struct SnapshotOrigin {
+  std::string name;  // At its creation; the directory may have been renamed.
+  Uuid cluster_id;
+  NodeId node_id = 0;
+  // The snapshot has the writes that were durable on the node at this time.
+  int64_t start_microseconds = 0;
+  // False if it may lack some of them, because the node had lost data or its ranges were moving.
+  bool is_intact = true;
+  std::map<NodeId, IpAddress> node_addresses;
+  NameMap<KeyspacePlacement> placements;  // By keyspace.
+  WIDECORE_FIELDS(name, cluster_id, node_id, start_microseconds, is_intact, node_addresses,
+                  placements)
+
+  uint64_t compute_snapshot_id() const;
+};
+
+// Describes the local node's part of the keyspaces of `schema`, which need not exist any more.
+Task<SnapshotOrigin> describe_origin(const cluster::ClusterMetadata& metadata, const Schema& schema,
+                                     std::string name, int64_t start_microseconds);
+
+}  // namespace widecore::server

@@ -1,0 +1,74 @@
+#include "server/backup/table_selection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "server/setting_values.h"
+
+namespace widecore::server {
+namespace {
+
+// Returns names of the form KEYSPACE.TABLE.
+Result<std::set<std::string>> parse_table_names(const std::string& text,
+                                                const std::optional<std::string>& keyspace) {
+  std::vector<std::string> names;
+  RETURN_IF_ERROR(parse_value(text, names));
+  for (std::string& name : names) {
+    if (keyspace && !name.contains('.')) name = fmt::format("{}.{}", *keyspace, name);
+  }
+  const auto is_qualified = [](const std::string& name) { return name.contains('.'); };
+  if (names.empty() || !std::ranges::all_of(names, is_qualified)) {
+    return make_error(ErrorCode::invalid_argument, "expected KEYSPACE.TABLE, not '{}'", text);
+  }
+  return std::set(names.begin(), names.end());
+}
+
+}  // namespace
+
+TableList list_tables(const Schema& schema) {
+  TableList tables;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (name != kBatchLogTableName) tables.push_back(table);
+    }
+  }
+  std::ranges::sort(tables, {}, [](const auto& table) { return table->table_id; });
+  return tables;
+}
+
+Result<Schema> select_tables(const Schema& schema, const TableSelection& selection,
+                             std::string_view schema_description) {
+  Schema selected = schema;
+  selected.roles = std::make_shared<RoleMap>();
+  if (!selection.is_explicit()) return selected;
+  if (selection.keyspace && schema.find_keyspace(*selection.keyspace) == nullptr) {
+    return make_error(ErrorCode::not_found, "{} has no keyspace '{}'", schema_description,
+                      *selection.keyspace);
+  }
+  std::set<std::string> names;
+  if (selection.tables) {
+    ASSIGN_OR_RETURN(names, parse_table_names(*selection.tables, selection.keyspace));
+  }
+  selected.keyspaces.clear();
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    if (selection.keyspace && *selection.keyspace != keyspace_name) continue;
+    KeyspaceSchema copy = *keyspace;
+    std::erase_if(copy.tables, [&](const auto& entry) {
+      return entry.first == kBatchLogTableName ||
+             (selection.tables && names.erase(format_table_name(*entry.second)) == 0);
+    });
+    if (selection.tables && copy.tables.empty()) continue;
+    selected.keyspaces[keyspace_name] = std::make_shared<KeyspaceSchema>(std::move(copy));
+  }
+  if (names.empty()) return selected;
+  return make_error(ErrorCode::not_found, "{} has no table {}", schema_description,
+                    fmt::join(names, ", "));
+}
+
+std::string format_table_name(const TableSchema& table) {
+  return fmt::format("{}.{}", table.keyspace, table.name);
+}
+
+}  // namespace widecore::server
