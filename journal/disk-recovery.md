@@ -53,3 +53,19 @@ restarted, it refuses reads until it has pulled from the marked nodes, which ref
 A copy of the disk from before the first round has no such state until its rebuild starts, and a restarted peer
 pulled a deleted row from it. The simulation found it at its 252nd seed once a rolled-back node could restart while
 other replicas were down.
+
+## A witness with a full disk
+
+A witness answered a fence only after it had saved the peer's new boot. With 0 free bytes it was up but never heard, so
+no restarted node served. The save is not needed for the fence: it only lets the witness confirm its cursors, and unconfirmed
+cursors cause a longer replay. It now runs in the background, and the fence waits for it for at most 200 ms.
+
+| Further option | Outcome |
+|---|---|
+| Skip any witness that is up but times out | Rejected: behind one broken link it may hold the only copy of a rolled-back write. A witness with a stalled log says so itself instead. |
+| Skip a witness on `io_error` | Rejected: the witness also relays the errors of the requester's own disk. |
+| A preallocated reserve for each state file (added) | A full node starts and votes, and a table can be dropped when all disks are full. Another writer can take the freed space, so nothing relies on it for safety. |
+
+Wrong guesses: that a reserve of the right size is allocated (`mkfs.ext4 -d` and `cp --sparse` make it a hole), and that the
+fence was the only wait. In 12 of 150 simulated seeds the full node restarted too, could not store its replay, and so refused
+the pull for which a healthy node waited.

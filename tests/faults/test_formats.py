@@ -82,7 +82,8 @@ def test_node_refuses_state_files_of_an_unknown_version(tmp_path: Path) -> None:
         node = cluster.nodes[0]
         cluster.run_cluster_command("stop")
         names = ["sharding", "purge_state", "recovery_state", "dropped_tables", "metadata/*"]
-        for path in [path for name in names for path in node.data_directory.glob(name)]:
+        paths = [path for name in names for path in node.data_directory.glob(name)]
+        for path in [path for path in paths if path.suffix != ".reserve"]:
             original = path.read_bytes()
             magic = re.match(rb"[A-Z]+", original)
             assert magic, path
