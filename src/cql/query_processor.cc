@@ -67,6 +67,8 @@ void QueryProcessor::connect_cores(std::vector<QueryProcessor*> processors_by_co
   processors_by_core_ = std::move(processors_by_core);
 }
 
+BatchLog& QueryProcessor::get_batch_log() { return services_->batch_log; }
+
 // This and the EXECUTE overload are not coroutines, which saves a frame for each.
 Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
                                                  const protocol::QueryParameters& parameters,

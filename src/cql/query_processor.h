@@ -18,6 +18,7 @@ class Coordinator;
 
 namespace widecore::cql {
 
+class BatchLog;
 struct ExecutionServices;
 struct PreparedStatement;
 class StatementRegistry;
@@ -33,6 +34,7 @@ class QueryProcessor {
   // Call once on each core, before the first request, with the node's instances by core id. PREPARE
   // then makes a statement known to all of them.
   void connect_cores(std::vector<QueryProcessor*> processors_by_core);
+  BatchLog& get_batch_log();
 
   // Each stores a RESULT body in `response.body`, and sets `response.error_context` also on
   // success. The task must be awaited at once. The arguments, and the bytes that `request` points

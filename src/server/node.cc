@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "cql/execution/batch_log.h"
 #include "cql/query_processor.h"
 #include "protocol/handshake.h"
 #include "replication/catch_up/catch_up_service.h"
@@ -237,9 +238,10 @@ Task<Result<>> Node::start() {
   dropped_tables_ = std::make_unique<DroppedTableService>(*this);
   CO_RETURN_IF_ERROR(co_await dropped_tables_->start_service());
   restore_ledger_ = std::make_unique<RestoreLedger>(*this);
-  start_repair_scheduler();
+  create_repair_scheduler();
   register_health_handler(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());
+  repair_scheduler_->start_schedule();
   spawn(drain_after_removal());
   co_return Result<>();
 }
@@ -366,7 +368,7 @@ Task<> Node::drain_after_removal() {
   co_await drain();
 }
 
-void Node::start_repair_scheduler() {
+void Node::create_repair_scheduler() {
   CoreServices& services = get_services();
   repair_scheduler_ = std::make_unique<replication::RepairScheduler>(
       *services.rpc, *services.cluster, collect_services(&CoreServices::repair), *services.purge,
@@ -374,7 +376,6 @@ void Node::start_repair_scheduler() {
           .state_path = get_repair_state_path(configuration_.data_directory),
           .interval = configuration_.repair_interval_s,
           .max_bytes_per_second = configuration_.repair_bytes_per_second.bytes});
-  repair_scheduler_->start_schedule();
 }
 
 Task<Result<>> Node::start_serving_clients() {
@@ -383,6 +384,7 @@ Task<Result<>> Node::start_serving_clients() {
   co_await run_on_all_cores([this] { create_client_services(get_services(), configuration_); });
   co_await run_on_all_cores([this] {
     get_services().query_processor->connect_cores(collect_services(&CoreServices::query_processor));
+    get_services().query_processor->get_batch_log().start_replay(*services_by_core_[0].purge);
   });
   cql_acceptor_ = std::make_unique<CqlAcceptor>(collect_services(&CoreServices::cql_server),
                                                 configuration_.max_connections);

@@ -99,7 +99,7 @@ class Node {
   Task<Result<>> create_purge_service();
   Task<Result<>> create_recovery_service();
   Task<Result<>> join_cluster();
-  void start_repair_scheduler();
+  void create_repair_scheduler();
   Task<Result<>> join_ring();
   Task<> drain_after_removal();
   // Refuses further CQL requests, and waits for the running ones. Idempotent.

@@ -1,6 +1,8 @@
 #include "cql/execution/batch_log.h"
 
 #include <algorithm>
+#include <limits>
+#include <set>
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
@@ -10,6 +12,7 @@
 #include "model/key_codec.h"
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
+#include "replication/purge/purge_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/unix_time.h"
 
@@ -35,6 +38,34 @@ void append_number_component(ByteBuffer& position, int64_t number) {
   store_big_endian(bytes, number);
   append_key_component(position, {TypeKind::bigint}, /*is_descending=*/false,
                        {bytes, sizeof(bytes)});
+}
+
+// Adds the rows from `first_time` until `end_time`, in microseconds, to `ranges`.
+void append_time_range(ByteBuffer& ranges, int64_t first_time,
+                       int64_t end_time = std::numeric_limits<int64_t>::max()) {
+  ByteBuffer start;
+  ByteBuffer end;
+  append_number_component(start, first_time);
+  append_number_component(end, end_time);
+  append_range(ranges, {start, end});
+}
+
+std::string make_bucket_key(int bucket) { return std::string(1, static_cast<char>(bucket)); }
+
+std::vector<std::shared_ptr<const TableSchema>> list_batch_logs(const Schema& schema) {
+  std::vector<std::shared_ptr<const TableSchema>> tables;
+  for (const auto& [name, keyspace] : schema.keyspaces) {
+    const auto table = keyspace->tables.find(kBatchLogTableName);
+    if (table != keyspace->tables.end()) tables.push_back(table->second);
+  }
+  return tables;
+}
+
+// ALL is unavailable in a keyspace that has fewer nodes than its replication factor.
+ConsistencyLevel choose_level_for_all(size_t replica_count) {
+  constexpr ConsistencyLevel kLevels[] = {ConsistencyLevel::one, ConsistencyLevel::two,
+                                          ConsistencyLevel::three};
+  return replica_count <= std::size(kLevels) ? kLevels[replica_count - 1] : ConsistencyLevel::all;
 }
 
 // The cell and the tombstone of a row have one timestamp, so the tombstone always wins.
@@ -68,7 +99,11 @@ struct BatchLog::StoredBatch {
 
 BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
                    const QueryOptions& options)
-    : cluster_(cluster), coordinator_(coordinator), write_timeout_(options.write_timeout) {
+    : cluster_(cluster), coordinator_(coordinator), write_timeout_(options.write_timeout) {}
+
+void BatchLog::start_replay(replication::PurgeService& purge) {
+  purge_ = &purge;
+  if (get_core_id() == 0) purge.set_settle_function(std::bind_front(&BatchLog::settle_batches, this));
   spawn(SchedulingClass::catch_up, replay_periodically());
 }
 
@@ -97,44 +132,62 @@ Task<Result<std::shared_ptr<const TableSchema>>> BatchLog::ensure_table(std::str
                        keyspace, status ? "the keyspace was dropped" : status.error().message);
 }
 
-Task<Result<>> BatchLog::write_row(const Record& record, Bytes partition,
+Task<Result<>> BatchLog::write_row(const RowKey& row, Bytes partition,
                                    replication::RequestOptions options) {
-  const auto replica_map = cluster_.get_metadata()->find_replica_map(record.keyspace);
-  if (replica_map == nullptr)
-    co_return make_invalid_error("keyspace {} was dropped", record.keyspace);
-  const PartitionKey key{record.table_id, compute_token(record.bucket_key), record.bucket_key};
+  const auto replica_map = cluster_.get_metadata()->find_replica_map(row.keyspace);
+  if (replica_map == nullptr) co_return make_invalid_error("keyspace {} was dropped", row.keyspace);
+  const PartitionKey key{row.table_id, compute_token(row.bucket_key), row.bucket_key};
   co_return co_await coordinator_.write(*replica_map, {key, partition}, options);
 }
 
 Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutation> mutations,
                                                      replication::RequestOptions options) {
-  const TableMutation& most_replicated =
-      *std::ranges::max_element(mutations, {}, [](const TableMutation& item) {
-        return item.replica_map->get_settings().get_total_factor();
-      });
-  CO_ASSIGN_OR_RETURN(const auto table, co_await ensure_table(most_replicated.table->keyspace));
   StoredBatch batch{.creation_time = options.creation_time};
+  // The first row decides whether the batch is applied, so it must be the most durable.
+  std::set<std::pair<uint32_t, std::string_view>, std::greater<>> keyspaces_by_factor;
   for (const TableMutation& item : mutations) {
     batch.mutations.push_back({item.table->keyspace, item.table->name, item.mutation.key.table_id,
                                item.mutation.key.bytes, item.mutation.partition});
+    keyspaces_by_factor.emplace(item.replica_map->get_settings().get_total_factor(),
+                                item.table->keyspace);
+  }
+  std::vector<std::shared_ptr<const TableSchema>> tables;
+  for (const auto& [factor, keyspace] : keyspaces_by_factor) {
+    CO_ASSIGN_OR_RETURN(tables.emplace_back(), co_await ensure_table(std::string(keyspace)));
+  }
+  // A purge round that began before the table existed has not fenced its replicas.
+  if (get_monotonic_time() >= options.deadline) {
+    co_return make_error(ErrorCode::timeout, "the batch timed out before it was stored");
   }
   ByteBuffer position;
-  append_number_component(position, get_wall_microseconds());
+  append_number_component(
+      position, std::max(get_wall_microseconds(), to_microseconds(options.creation_time * 1s)));
   append_number_component(position, static_cast<int64_t>(get_random()()));
   position.push_back(kRowSuffix);
-  Record record{table->keyspace, table->table_id,
-                std::string(1, static_cast<char>(get_random().draw_below(kBucketCount))),
-                std::string(position.view())};
   const ByteBuffer value = serialize(batch);
-  Cell cell{.column_id = table->columns.back().id, .liveness = {kRowTimestamp}, .value = value};
-  CO_RETURN_IF_ERROR(co_await write_row(record, encode_row(position, {&cell, 1}, {}), options));
+  Record record;
+  for (const auto& table : tables) {
+    record.push_back({table->keyspace, table->table_id,
+                      make_bucket_key(static_cast<int>(get_random().draw_below(kBucketCount))),
+                      std::string(position.view())});
+    Cell cell{.column_id = table->columns.back().id, .liveness = {kRowTimestamp}, .value = value};
+    Result<> status =
+        co_await write_row(record.back(), encode_row(position, {&cell, 1}, {}), options);
+    // The earlier rows will be replayed.
+    if (!status && record.size() > 1) status.error().code = ErrorCode::timeout;
+    CO_RETURN_IF_ERROR(std::move(status));
+    options.schema_epoch = 0;  // The batch now precedes any later schema change.
+  }
   co_return record;
 }
 
 Task<Result<>> BatchLog::delete_record(Record record) {
-  const replication::RequestOptions options = make_background_options();
-  co_return co_await write_row(
-      record, encode_row(record.position, {}, {kRowTimestamp, options.creation_time}), options);
+  for (const RowKey& row : record) {
+    const replication::RequestOptions options = make_background_options();
+    CO_RETURN_IF_ERROR(co_await write_row(
+        row, encode_row(row.position, {}, {kRowTimestamp, options.creation_time}), options));
+  }
+  co_return Result<>();
 }
 
 Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSeconds creation_time) {
@@ -149,50 +202,58 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
                           stored.partition};
   replication::RequestOptions options = make_background_options();
   options.creation_time = creation_time;
+  options.is_replay = true;
   const Result<> status = co_await coordinator_.write(*replica_map, mutation, options);
   if (status || status.error().code != ErrorCode::replica_failure) co_return status;
 
-  // The replicas may refuse the mutation as older than their purge fence. It is still safe as a new
-  // one while no later tombstone can have been purged, if every replica gets it.
-  options = make_background_options();
-  if (int64_t{options.creation_time} - creation_time < table->options.gc_grace_seconds) {
+  // A node of an earlier release may have led a round past the batch. Within gc_grace_seconds that
+  // round has purged no later tombstone, so the mutation may pass its fence, but no further one.
+  CO_ASSIGN_OR_RETURN(
+      const replication::RangePurgeState state,
+      co_await run_on_core(0, [&] { return purge_->fetch_range_state(mutation.key.token); }));
+  if (state.min_replay_time <= creation_time) co_return status;
+  if (int64_t{state.min_replay_time} - creation_time <= table->options.gc_grace_seconds) {
+    options.deadline = get_monotonic_time() + write_timeout_;
+    options.creation_time = state.min_replay_time;
+    // The mutation's own tombstones already count as repaired.
     options.consistency = ConsistencyLevel::all;
     co_return co_await coordinator_.write(*replica_map, mutation, options);
   }
-  if (std::chrono::seconds(int64_t{options.creation_time} - creation_time) < 24h) co_return status;
   log_warning("discarding a mutation of table {}.{} from a logged batch of time {}: {}",
               stored.keyspace, stored.table, creation_time, status.error().message);
   discarded_mutation_count_.increment();
   co_return Result<>();
 }
 
-Task<Result<>> BatchLog::replay_batch(Record record, Bytes encoded_batch) {
+Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch) {
   CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(encoded_batch));
   for (const StoredMutation& mutation : batch.mutations) {
     CO_RETURN_IF_ERROR(co_await replay_mutation(mutation, batch.creation_time));
   }
   replayed_batch_count_.increment();
-  co_return co_await delete_record(std::move(record));
+  co_return co_await delete_record(Record(1, row));
 }
 
 // The read repairs the row to a quorum first, so a replay that has begun is always completed.
-Task<Result<>> BatchLog::replay_bucket(Record record, const ReplicaMap& replica_map, Bytes ranges) {
-  ReadCommand command{.key = {record.table_id, compute_token(record.bucket_key), record.bucket_key},
+Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
+                                       ConsistencyLevel read_consistency) {
+  ReadCommand command{.key = {row.table_id, compute_token(row.bucket_key), row.bucket_key},
                       .slice = {.ranges = ranges},
                       .now = get_wall_seconds(),
                       .bypass_cache = true};
   Result<> status;
   ByteBuffer unread_ranges;
   while (true) {
-    CO_ASSIGN_OR_RETURN(
-        const ReadResult result,
-        co_await coordinator_.read(replica_map, command, make_background_options()));
+    replication::RequestOptions options = make_background_options();
+    options.consistency = read_consistency;
+    CO_ASSIGN_OR_RETURN(const ReadResult result,
+                        co_await coordinator_.read(replica_map, command, options));
     for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
          entry.advance()) {
       Cell cell;
       if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
-      record.position = entry.get_position();
-      if (Result<> outcome = co_await replay_batch(record, cell.value); !outcome) status = outcome;
+      row.position = entry.get_position();
+      if (Result<> outcome = co_await replay_batch(row, cell.value); !outcome) status = outcome;
     }
     if (!result.has_more) co_return status;
     unread_ranges.clear();
@@ -202,27 +263,20 @@ Task<Result<>> BatchLog::replay_bucket(Record record, const ReplicaMap& replica_
   }
 }
 
-Task<Result<>> BatchLog::replay_table(const TableSchema& table, int64_t first_time,
-                                      int64_t end_time) {
-  ByteBuffer start;
-  ByteBuffer end;
-  ByteBuffer ranges;
-  append_number_component(start, first_time);
-  append_number_component(end, end_time);
-  append_range(ranges, {start, end});
+Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer ranges) {
   Result<> status;
   for (int bucket = 0; bucket < kBucketCount; ++bucket) {
     const auto metadata = cluster_.get_metadata();
     const auto replica_map = metadata->find_replica_map(table.keyspace);
     if (replica_map == nullptr) break;
-    Record record{table.keyspace, table.table_id, std::string(1, static_cast<char>(bucket))};
-    const Token token = compute_token(record.bucket_key);
+    RowKey row{table.keyspace, table.table_id, make_bucket_key(bucket)};
+    const Token token = compute_token(row.bucket_key);
     const NodeId node = metadata->get_local_node_id();
     if (std::ranges::count(replica_map->get_replicas(token), node) == 0 ||
         metadata->get_owning_core(node, token) != get_core_id()) {
       continue;
     }
-    if (Result<> outcome = co_await replay_bucket(std::move(record), *replica_map, ranges);
+    if (Result<> outcome = co_await replay_bucket(std::move(row), *replica_map, ranges, ConsistencyLevel::quorum);
         !outcome) {
       status = outcome;
     }
@@ -233,24 +287,69 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, int64_t first_ti
 
 Task<> BatchLog::replay_periodically() {
   cluster::Epoch topology_epoch = 0;
+  int64_t pass_time = 0;
   for (int pass_count = 0;; ++pass_count) {
     co_await sleep_for(kReplayInterval);
     const auto metadata = cluster_.get_metadata();
     const bool has_new_buckets = std::exchange(topology_epoch, metadata->get_topology().epoch) !=
                                  metadata->get_topology().epoch;
-    if (has_new_buckets || pass_count % kPassesPerFullPass == 0) replayed_times_.clear();
-    for (const auto& [name, keyspace] : metadata->get_schema().keyspaces) {
-      const auto table = keyspace->tables.find(kBatchLogTableName);
-      if (table == keyspace->tables.end()) continue;
-      int64_t& replayed_time = replayed_times_[table->second->table_id];
-      const int64_t end_time = get_wall_microseconds() - to_microseconds(kReplayDelay);
-      if (const Result<> status = co_await replay_table(*table->second, replayed_time, end_time)) {
+    const int64_t previous_time = std::exchange(pass_time, get_wall_microseconds());
+    if (has_new_buckets || pass_time < previous_time || pass_count % kPassesPerFullPass == 0) {
+      replayed_times_.clear();
+    }
+    for (const auto& table : list_batch_logs(metadata->get_schema())) {
+      int64_t& replayed_time = replayed_times_[table->table_id];
+      const int64_t now = get_wall_microseconds();
+      const int64_t end_time = now - to_microseconds(kReplayDelay);
+      ByteBuffer ranges;
+      if (replayed_time < end_time) append_time_range(ranges, replayed_time, end_time);
+      // These rows are from a coordinator whose clock is ahead.
+      append_time_range(ranges, now + to_microseconds(kArrivalMargin));
+      if (const Result<> status = co_await replay_table(*table, std::move(ranges))) {
         replayed_time = end_time - to_microseconds(kArrivalMargin);
       } else {
-        log_debug("replay of the batch log of keyspace {}: {}", name, status.error().message);
+        log_debug("replay of the batch log of keyspace {}: {}", table->keyspace,
+                  status.error().message);
       }
     }
   }
+}
+
+// A row that only one replica has may still be replayed, so every replica is fenced and then read.
+Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
+  CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
+  const auto metadata = cluster_.get_metadata();
+  const cluster::Epoch topology_epoch = metadata->get_topology().epoch;
+  const auto tables = list_batch_logs(metadata->get_schema());
+  std::set<NodeId> nodes;
+  for (const auto& table : tables) {
+    const auto replica_map = metadata->find_replica_map(table->keyspace);
+    for (int bucket = 0; bucket < kBucketCount; ++bucket) {
+      const auto replicas = replica_map->get_replicas(compute_token(make_bucket_key(bucket)));
+      nodes.insert(replicas.begin(), replicas.end());
+    }
+    co_await yield_if_needed();
+  }
+  CO_ASSIGN_OR_RETURN(time, co_await purge_->fence_writes(std::move(nodes), time, topology_epoch));
+
+  // Later rows are replayed too, because their coordinator's clock may be ahead.
+  ByteBuffer ranges;
+  append_time_range(ranges, to_microseconds(settled_time_ * 1s));
+  for (const auto& table : tables) {
+    const auto replica_map = metadata->find_replica_map(table->keyspace);
+    for (int bucket = 0; bucket < kBucketCount; ++bucket) {
+      RowKey row{table->keyspace, table->table_id, make_bucket_key(bucket)};
+      const size_t replica_count = replica_map->get_replicas(compute_token(row.bucket_key)).size();
+      if (replica_count == 0) continue;
+      CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), *replica_map, ranges,
+                                                choose_level_for_all(replica_count)));
+    }
+  }
+  if (cluster_.get_metadata()->get_topology().epoch != topology_epoch) {
+    co_return make_error(ErrorCode::conflict, "the topology changed while batch logs were read");
+  }
+  settled_time_ = time;
+  co_return time;
 }
 
 }  // namespace widecore::cql

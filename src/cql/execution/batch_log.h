@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "cql/query_options.h"
 #include "model/mutation.h"
@@ -18,6 +19,7 @@ class ClusterService;
 }
 namespace widecore::replication {
 class Coordinator;
+class PurgeService;
 }
 
 namespace widecore::cql {
@@ -30,21 +32,27 @@ struct TableMutation {
 
 // Makes a batch over several partitions atomic. The batch is first stored as one row of a hidden
 // table of its keyspace, and the row is deleted once all mutations are applied. The replicas of a
-// row that remains apply its mutations again. journal/logged-batches.md explains the design.
+// row that remains apply its mutations again, and no purge horizon passes it meanwhile.
+// journal/logged-batches.md explains the design.
 // Ownership: one core, until the process ends.
 class BatchLog {
  public:
-  // Identifies a stored batch.
-  struct Record {
+  // Identifies a row of a keyspace's batch log.
+  struct RowKey {
     std::string keyspace;
     TableId table_id = 0;
     std::string bucket_key;
     std::string position;
   };
+  // A stored batch has a row in each of its keyspaces, so that dropping one leaves the others whole.
+  using Record = std::vector<RowKey>;
 
-  // Starts replaying the rows that this core replicates.
   BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
            const QueryOptions& options);
+
+  // Starts replaying the rows that this core replicates. The instance on core 0 also completes all
+  // batches for the rounds of `purge`.
+  void start_replay(replication::PurgeService& purge);
 
   // Returns the level for the record and the mutations of a batch. It is at least a quorum, so
   // that no single failure loses a part of the batch.
@@ -63,20 +71,25 @@ class BatchLog {
   struct StoredBatch;
 
   Task<Result<std::shared_ptr<const TableSchema>>> ensure_table(std::string keyspace);
-  Task<Result<>> write_row(const Record& record, Bytes partition,
+  Task<Result<>> write_row(const RowKey& row, Bytes partition,
                            replication::RequestOptions options);
   replication::RequestOptions make_background_options() const;
 
   Task<> replay_periodically();
-  // Replays the rows of this core's buckets that were stored from `first_time` until `end_time`.
-  Task<Result<>> replay_table(const TableSchema& table, int64_t first_time, int64_t end_time);
-  Task<Result<>> replay_bucket(Record record, const ReplicaMap& replica_map, Bytes ranges);
-  Task<Result<>> replay_batch(Record record, Bytes encoded_batch);
+  // Replays the rows of this core's buckets that lie in the clustering `ranges`.
+  Task<Result<>> replay_table(const TableSchema& table, ByteBuffer ranges);
+  // See PurgeService::set_settle_function().
+  Task<Result<WallSeconds>> settle_batches(WallSeconds time);
+  Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
+                               ConsistencyLevel read_consistency);
+  Task<Result<>> replay_batch(RowKey row, Bytes encoded_batch);
   Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time);
 
   cluster::ClusterService& cluster_;
   replication::Coordinator& coordinator_;
   const Duration write_timeout_;
+  replication::PurgeService* purge_ = nullptr;  // It is used on core 0.
+  WallSeconds settled_time_ = 0;                // The last result of settle_batches().
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
   Counter& replayed_batch_count_ =
@@ -84,7 +97,7 @@ class BatchLog {
                        "Logged batches that were completed from the batch log.");
   Counter& discarded_mutation_count_ = register_counter(
       "widecore_cql_discarded_batch_mutations_total",
-      "Mutations of logged batches that were not applied within gc_grace_seconds.");
+      "Mutations of logged batches that were dropped because a purge horizon had passed them.");
 };
 
 }  // namespace widecore::cql

@@ -103,15 +103,10 @@ Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last
     co_return make_error(ErrorCode::invalid_argument, "tokens {} to {} are not in one ring range",
                          first_token, last_token);
   }
-  CO_ASSIGN_OR_RETURN(const auto probes, co_await probe_replicas(round));
-  // The slowest clock decides, so one that runs fast cannot make the replicas refuse writes.
-  WallSeconds slowest_time = get_wall_seconds();
-  for (const auto& [node, probe] : probes) {
-    slowest_time = std::min(slowest_time, probe.wall_time);
-    round.process_ids[node] = probe.process_id;
-  }
-  round.min_write_time = subtract_saturating(slowest_time, options_.margin);
+  CO_ASSIGN_OR_RETURN(round.probes, co_await probe_replicas(round));
+  round.min_write_time = choose_fence_time(round.probes);
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, {}));
+  round.min_replay_time = co_await settle_batches(round.min_write_time);
   co_return round;
 }
 
@@ -125,25 +120,71 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
 
   co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
   state.min_copy_epoch = state.epoch;
-  state.min_replay_time = round.min_write_time;
+  state.min_replay_time = round.min_replay_time;
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
   // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
-  state.horizon = {subtract_saturating(round.min_write_time, options_.margin),
+  state.horizon = {subtract_saturating(round.min_replay_time, options_.margin),
                    round.metadata->get_schema().next_table_id};
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
   completed_rounds_.increment();
   co_return Result<>();
 }
 
+Task<WallSeconds> PurgeService::settle_batches(WallSeconds time) {
+  const uint64_t attempt_count = settle_attempt_count_;
+  const Semaphore::Permit lock = co_await settle_mutex_.acquire();
+  // Concurrent rounds share one attempt.
+  if (settle_batches_ && settled_time_ < time && attempt_count == settle_attempt_count_) {
+    if (const Result<WallSeconds> settled_time = co_await settle_batches_(time)) {
+      settled_time_ = std::max(settled_time_, *settled_time);
+    } else {
+      failed_settle_count_.increment();
+      log_info("the purge horizon is held back, because a logged batch may be unfinished: {}",
+               settled_time.error().message);
+    }
+    ++settle_attempt_count_;
+  }
+  co_return std::min(time, settled_time_);
+}
+
+Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, WallSeconds time,
+                                                     cluster::Epoch topology_epoch) {
+  for (const NodeId node : nodes) {
+    if (!cores_[0].cluster->is_node_up(node)) {
+      co_return make_error(ErrorCode::unavailable, "node {} is down", node);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const Probes probes, co_await probe_nodes(std::move(nodes), {}));
+  time = std::min(time, choose_fence_time(probes));
+  CO_RETURN_IF_ERROR(
+      co_await raise_nodes(probes, {.topology_epoch = topology_epoch, .min_write_time = time}));
+  co_return time;
+}
+
+Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
+  const auto metadata = get_metadata();
+  RangePurgeState range_state;
+  for (const NodeId node : list_replicas(*metadata, metadata->get_schema(), token)) {
+    CO_ASSIGN_OR_RETURN(const PurgeState state, co_await fetch_state(node));
+    range_state.raise_to(state.get_range_state(token));
+  }
+  co_return range_state;
+}
+
 Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
+  CO_ASSIGN_OR_RETURN(PurgeState state, co_await fetch_state(node));
+  co_return co_await merge_state(std::move(state));
+}
+
+Task<Result<PurgeState>> PurgeService::fetch_state(NodeId node) {
   CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state,
                       co_await call_node(node, PurgeStateRequest()));
   if (!state || !cores_[0].gate->is_state_known()) {
     co_return make_error(ErrorCode::not_ready, "node {} or this node is recovering its purge state",
                          node);
   }
-  co_return co_await merge_state(std::move(*state));
+  co_return std::move(*state);
 }
 
 template <typename Request>
@@ -184,35 +225,58 @@ Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(
   co_return cores_[0].gate->is_state_known() ? std::optional(get_state()) : std::nullopt;
 }
 
-Task<Result<std::map<NodeId, PurgeProbeResponse>>> PurgeService::probe_replicas(
-    const PurgeRound& round) {
-  std::map<NodeId, PurgeProbeResponse> probes;
-  for (const NodeId node :
-       list_replicas(*round.metadata, round.metadata->get_schema(), round.first_token)) {
-    CO_ASSIGN_OR_RETURN(
-        probes[node],
-        co_await call_node(node, PurgeProbeRequest{round.first_token, round.last_token}));
+Task<Result<PurgeService::Probes>> PurgeService::probe_nodes(std::set<NodeId> nodes,
+                                                             PurgeProbeRequest request) {
+  std::vector<Task<Result<PurgeProbeResponse>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) calls.push_back(call_node(node, request));
+  Probes probes;
+  auto node = nodes.begin();
+  for (auto& outcome : co_await when_all(std::move(calls))) {
+    CO_ASSIGN_OR_RETURN(probes[*node], std::move(outcome));
+    ++node;
   }
   co_return probes;
+}
+
+Task<Result<PurgeService::Probes>> PurgeService::probe_replicas(const PurgeRound& round) {
+  return probe_nodes(
+      list_replicas(*round.metadata, round.metadata->get_schema(), round.first_token),
+      {round.first_token, round.last_token});
+}
+
+// The slowest clock decides, so one that runs fast cannot make the replicas refuse writes.
+WallSeconds PurgeService::choose_fence_time(const Probes& probes) {
+  WallSeconds slowest_time = get_wall_seconds();
+  for (const auto& [node, probe] : probes) slowest_time = std::min(slowest_time, probe.wall_time);
+  return subtract_saturating(slowest_time, options_.margin);
+}
+
+Task<Result<>> PurgeService::raise_nodes(const Probes& probes, PurgeRaiseRequest request) {
+  std::vector<Task<Result<std::monostate>>> calls;
+  calls.reserve(probes.size());
+  for (const auto& [node, probe] : probes) {
+    request.process_id = probe.process_id;
+    calls.push_back(call_node(node, request));
+  }
+  for (auto& outcome : co_await when_all(std::move(calls))) CO_RETURN_IF_ERROR(outcome);
+  co_return Result<>();
 }
 
 Task<Result<>> PurgeService::raise_replicas(const PurgeRound& round, RangePurgeState range_state) {
   const Schema& schema = round.metadata->get_schema();
   const bool has_same_replicas =
       std::ranges::all_of(list_replicas(*get_metadata(), schema, round.first_token),
-                          [&](NodeId node) { return round.process_ids.contains(node); });
+                          [&](NodeId node) { return round.probes.contains(node); });
   if (!has_same_replicas) {
     co_return make_error(ErrorCode::conflict, "the replicas changed during the purge round");
   }
-  std::vector<Task<Result<std::monostate>>> calls;
-  calls.reserve(round.process_ids.size());
-  for (const auto& [node, process_id] : round.process_ids) {
-    calls.push_back(call_node(
-        node, PurgeRaiseRequest{process_id, round.metadata->get_topology().epoch, round.first_token,
-                                round.last_token, round.min_write_time, range_state}));
-  }
-  for (auto& outcome : co_await when_all(std::move(calls))) CO_RETURN_IF_ERROR(outcome);
-  co_return Result<>();
+  co_return co_await raise_nodes(round.probes,
+                                 {.topology_epoch = round.metadata->get_topology().epoch,
+                                  .first_token = round.first_token,
+                                  .last_token = round.last_token,
+                                  .min_write_time = round.min_write_time,
+                                  .range_state = range_state});
 }
 
 Task<Result<>> PurgeService::merge_state(PurgeState addition) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,8 +34,10 @@ struct PurgeRound {
   // Its schema lists the tables to repair.
   std::shared_ptr<const cluster::ClusterMetadata> metadata;
   WallSeconds min_write_time = 0;
-  // The process that answered for each replica of any keyspace. If one restarts, the round fails.
-  std::map<NodeId, uint64_t> process_ids;
+  // At most min_write_time. Every logged batch from before it was complete when the round began.
+  WallSeconds min_replay_time = 0;
+  // The answer of each replica of any keyspace. If its process restarts, the round fails.
+  std::map<NodeId, PurgeProbeResponse> probes;
 };
 
 // Advances the purge horizon of token ranges, and takes part in the rounds of other nodes, as
@@ -59,6 +63,21 @@ class PurgeService {
   // Errors: as begin_round(). conflict: a replica has restarted, or the replicas have changed.
   Task<Result<>> complete_round(PurgeRound round);
 
+  // `settle_batches(time)` returns a time, at most `time`, before which no logged batch is
+  // unfinished or can still be stored. Until it is set, and while it fails, no horizon advances.
+  using SettleFunction = std::function<Task<Result<WallSeconds>>(WallSeconds time)>;
+  void set_settle_function(SettleFunction settle_batches) {
+    settle_batches_ = std::move(settle_batches);
+  }
+  // Makes `nodes` refuse the client writes that were made before the returned time, which is `time`
+  // unless one of their clocks is slow. The writes that they admitted earlier are then visible.
+  // Errors: unavailable: a node is down. conflict: the topology epoch is not `topology_epoch`.
+  //         Those of a call.
+  Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
+                                         cluster::Epoch topology_epoch);
+  // Returns the greatest state that a replica has of `token`. Errors: as learn_from_peer().
+  Task<Result<RangePurgeState>> fetch_range_state(Token token);
+
   // Durably merges the state of `node` into this node's. A node that has lost data of a range, or
   // is new to it, calls this for each source before it pulls the range. If has_fenced_range() then
   // holds, it must discard what it has of the range and not merge it, because the tombstones that
@@ -76,8 +95,17 @@ class PurgeService {
   Task<Result<std::monostate>> handle_request(PurgeRaiseRequest request);
   Task<Result<std::optional<PurgeState>>> handle_request(PurgeStateRequest request);
 
-  Task<Result<std::map<NodeId, PurgeProbeResponse>>> probe_replicas(const PurgeRound& round);
+  using Probes = std::map<NodeId, PurgeProbeResponse>;
+  Task<Result<Probes>> probe_nodes(std::set<NodeId> nodes, PurgeProbeRequest request);
+  Task<Result<Probes>> probe_replicas(const PurgeRound& round);
+  // The time before which the probed nodes may refuse client writes.
+  WallSeconds choose_fence_time(const Probes& probes);
+  // Sets the request's process_id for each node.
+  Task<Result<>> raise_nodes(const Probes& probes, PurgeRaiseRequest request);
   Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
+  // Returns the latest time, up to `time`, before which all logged batches are known to be settled.
+  Task<WallSeconds> settle_batches(WallSeconds time);
+  Task<Result<PurgeState>> fetch_state(NodeId node);
   Task<Result<>> merge_state(PurgeState addition);
   Task<> recover_state();
   double measure_horizon_age() const;
@@ -87,6 +115,13 @@ class PurgeService {
   const PurgeOptions options_;
   const uint64_t process_id_ = get_random()();
   Semaphore state_mutex_{1};
+  SettleFunction settle_batches_;
+  Semaphore settle_mutex_{1};
+  uint64_t settle_attempt_count_ = 0;
+  WallSeconds settled_time_ = 0;
+  Counter& failed_settle_count_ = register_counter(
+      "widecore_purge_batch_delays_total",
+      "Times that the purge horizon was held back because a logged batch might be unfinished.");
   Counter& completed_rounds_ = register_counter("widecore_purge_rounds_total",
                                                 "Purge rounds that this node led to completion.");
 };

@@ -1,0 +1,254 @@
+// Logged batches that stay unfinished while purge rounds run.
+#include <map>
+#include <set>
+
+#include "replication/purge/purge_service.h"
+#include "replication/repair/repair_scheduler.h"
+#include "storage/store.h"
+#include "unit/cql/query_fixture.h"
+
+namespace widecore::cql {
+namespace {
+
+using protocol::OperationKind;
+
+constexpr int kNodeCount = 5;
+constexpr int kPartitionCount = 100;
+constexpr int kBatchCount = 12;
+constexpr std::chrono::seconds kMargin = 2s;
+
+// Five nodes with three replicas. Batch b writes row b of each partition.
+class BatchPurgeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (auto& machine : machines_) machine = &simulation_.add_machine();
+    for (int index = 0; index < kNodeCount; ++index) {
+      machines_[index]->start_process([this, index]() -> Task<> {
+        server::Configuration configuration{.seeds = {"machine1", "machine2", "machine3"},
+                                            .listen_address = machines_[index]->get_address()};
+        configuration.purge_margin_s = kMargin;
+        nodes_[index] = new server::Node(configuration);
+        EXPECT_OK(co_await nodes_[index]->start());
+      });
+    }
+    simulation_.run_for(60s);
+    create_keyspace("k");
+    ASSERT_OK(execute_query(format_batch(0)));
+  }
+
+  void create_keyspace(std::string_view name) {
+    ASSERT_OK(execute_query(fmt::format(
+        "CREATE KEYSPACE {} WITH replication = {{'class': 'SimpleStrategy', "
+        "'replication_factor': 3}}",
+        name)));
+    create_table(fmt::format("{}.t", name));
+  }
+  void create_table(std::string_view name) {
+    ASSERT_OK(execute_query(fmt::format(
+        "CREATE TABLE {} (p int, b int, v int, PRIMARY KEY (p, b)) WITH gc_grace_seconds = 0",
+        name)));
+  }
+
+  static std::string format_batch(int batch_id, std::vector<std::string> tables = {"k.t"}) {
+    std::string text = "BEGIN BATCH";
+    for (const std::string& table : tables) {
+      for (int key = 0; key < kPartitionCount; ++key) {
+        text += fmt::format(" INSERT INTO {} (p, b, v) VALUES ({}, {}, 1)", table, key, batch_id);
+      }
+    }
+    return text + " APPLY BATCH";
+  }
+
+  Result<> execute_query(const std::string& text, int node = 0) {
+    Session session;
+    const protocol::QueryRequest request{text, {.consistency = ConsistencyLevel::quorum}};
+    return simulation_.run_task(*machines_[node], [&] {
+      return nodes_[node]->get_services().query_processor->execute_request(session, request,
+                                                                           response_);
+    });
+  }
+  int count_rows(std::string_view condition, std::string_view table = "k.t") {
+    EXPECT_OK(execute_query(
+        fmt::format("SELECT count(*) FROM {} WHERE {} ALLOW FILTERING", table, condition)));
+    return std::stoi(decode_page(response_.body).rows.at(0));
+  }
+
+  // Stops two nodes, which leaves some partitions without a quorum. Returns the ids of the batches
+  // that then time out with the promise that they will be completed.
+  std::vector<int> leave_batches_unfinished(const std::vector<std::string>& tables = {"k.t"},
+                                            int coordinator = 0) {
+    machines_[3]->kill_process();
+    machines_[4]->kill_process();
+    simulation_.run_for(20s);
+    std::vector<int> batch_ids;
+    for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+      EXPECT_FALSE(execute_query(format_batch(batch_id, tables), coordinator));
+      if (response_.error_context.operation == OperationKind::logged_batch) {
+        batch_ids.push_back(batch_id);
+      }
+    }
+    EXPECT_FALSE(batch_ids.empty());
+    return batch_ids;
+  }
+  // Returns the partitions that have a quorum, and so were deleted.
+  std::vector<int> delete_even_partitions() {
+    std::vector<int> keys;
+    for (int key = 0; key < kPartitionCount; key += 2) {
+      if (execute_query(fmt::format("DELETE FROM k.t WHERE p = {}", key))) keys.push_back(key);
+    }
+    EXPECT_FALSE(keys.empty());
+    return keys;
+  }
+
+  // Purges what the running nodes can purge. Returns whether all ranges were repaired.
+  bool repair_and_compact() {
+    simulation_.run_for(3 * kMargin);
+    const auto summary = simulation_.run_task(
+        *machines_[0], [&] { return nodes_[0]->get_repair_scheduler().synchronize_ring({}); });
+    for (int index = 0; index < kNodeCount; ++index) {
+      if (!machines_[index]->is_running()) continue;
+      storage::Store& store = *simulation_.run_task(
+          *machines_[index], [&] { return nodes_[index]->get_services().store.get(); });
+      EXPECT_OK(simulation_.run_task(*machines_[index], [&] { return store.flush_memtables(); }));
+      EXPECT_OK(simulation_.run_task(*machines_[index], [&] { return store.compact_sstables(); }));
+    }
+    return summary.has_value();
+  }
+  void restart_stopped_nodes(Duration delay = 30s) {
+    for (SimulatedMachine* machine : machines_) {
+      if (!machine->is_running()) machine->restart_process();
+    }
+    simulation_.run_for(delay);
+  }
+  // Makes node 0 lead rounds without regard to batches, as nodes of earlier releases do.
+  void ignore_batches_in_rounds() {
+    simulation_.run_task(*machines_[0], [&] {
+      nodes_[0]->get_services().purge->set_settle_function(
+          [](WallSeconds time) -> Task<Result<WallSeconds>> { co_return time; });
+    });
+  }
+  double get_metric(std::string_view name, int node = 0) {
+    return simulation_.run_task(*machines_[node], [&] { return get_metric_value(name); });
+  }
+  void expect_row_counts(const std::vector<int>& batch_ids, size_t expected_count,
+                         std::string_view table = "k.t") {
+    for (const int batch_id : batch_ids) {
+      EXPECT_EQ(count_rows(fmt::format("b = {}", batch_id), table), expected_count) << batch_id;
+    }
+  }
+
+  Simulation simulation_{1};
+  std::array<SimulatedMachine*, kNodeCount> machines_{};
+  std::array<server::Node*, kNodeCount> nodes_{};
+  Response response_;
+};
+
+TEST_F(BatchPurgeTest, BatchesCompleteAfterAnOutageAndResurrectNothing) {
+  const std::vector<int> batch_ids = leave_batches_unfinished();
+  const std::vector<int> deleted_keys = delete_even_partitions();
+  EXPECT_FALSE(repair_and_compact());
+  restart_stopped_nodes();
+  EXPECT_TRUE(repair_and_compact());
+  expect_row_counts(batch_ids, kPartitionCount - deleted_keys.size());
+  for (const int key : deleted_keys) EXPECT_EQ(count_rows(fmt::format("p = {}", key)), 0);
+  EXPECT_LT(get_metric("widecore_purge_horizon_age_seconds"), 30);
+}
+
+// The batches are applied nowhere when the ranges of the other nodes have their rounds.
+TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
+  for (int index = 0; index < 4; ++index) {
+    simulation_.partition_machines(*machines_[4], *machines_[index]);
+  }
+  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    machines_[4]->spawn_task([this, batch_id]() -> Task<> {
+      Session session;
+      Response response;
+      const std::string text = format_batch(batch_id);
+      const protocol::QueryRequest request{text, {.consistency = ConsistencyLevel::quorum}};
+      EXPECT_FALSE(co_await nodes_[4]->get_services().query_processor->execute_request(
+          session, request, response));
+    });
+  }
+  simulation_.run_for(20s);
+  machines_[4]->cut_power();
+  for (int index = 0; index < 4; ++index) {
+    simulation_.unblock_link(*machines_[4], *machines_[index]);
+    simulation_.unblock_link(*machines_[index], *machines_[4]);
+  }
+  const std::vector<int> deleted_keys = delete_even_partitions();
+  EXPECT_FALSE(repair_and_compact());
+  restart_stopped_nodes();
+  EXPECT_TRUE(repair_and_compact());
+  std::set<size_t> counts;
+  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    counts.insert(count_rows(fmt::format("b = {}", batch_id)));
+  }
+  counts.erase(0);
+  EXPECT_EQ(counts, std::set{kPartitionCount - deleted_keys.size()});
+  for (const int key : deleted_keys) EXPECT_EQ(count_rows(fmt::format("p = {}", key)), 0);
+}
+
+TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
+  create_table("k.truncated");
+  create_table("k.dropped");
+  const std::vector<int> batch_ids = leave_batches_unfinished({"k.truncated", "k.dropped", "k.t"});
+  // These may time out, because some ranges have no quorum.
+  for (const char* text : {"DROP TABLE k.dropped", "ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v int"}) {
+    std::ignore = execute_query(text);
+  }
+  EXPECT_FALSE(repair_and_compact());
+  restart_stopped_nodes(0s);
+  // TRUNCATE is refused until all replicas are up.
+  for (int attempt = 1; !execute_query("TRUNCATE k.truncated"); ++attempt) {
+    ASSERT_LT(attempt, 1000);
+    simulation_.run_for(20ms);
+  }
+  simulation_.run_for(30s);
+  EXPECT_TRUE(repair_and_compact());
+  expect_row_counts(batch_ids, kPartitionCount);
+  expect_row_counts(batch_ids, 0, "k.truncated");
+  EXPECT_EQ(count_rows("v = 1"), 0);
+}
+
+TEST_F(BatchPurgeTest, DroppedKeyspaceLeavesTheOtherOneWhole) {
+  create_keyspace("a");
+  ASSERT_OK(execute_query(format_batch(0, {"a.t", "k.t"})));
+  const std::vector<int> batch_ids = leave_batches_unfinished({"a.t", "k.t"});
+  std::ignore = execute_query("DROP KEYSPACE a");
+  restart_stopped_nodes();
+  expect_row_counts(batch_ids, kPartitionCount);
+}
+
+TEST_F(BatchPurgeTest, BatchOfACoordinatorWithAFastClockIsCompletedSoon) {
+  machines_[1]->set_clock_skew(10h);
+  const std::vector<int> batch_ids = leave_batches_unfinished({"k.t"}, 1);
+  machines_[1]->set_clock_skew(0s);
+  restart_stopped_nodes();
+  expect_row_counts(batch_ids, kPartitionCount);
+}
+
+TEST_F(BatchPurgeTest, BatchPassesTheFenceOfAnEarlierReleaseWithinTheGracePeriod) {
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 3600"));
+  ignore_batches_in_rounds();
+  const std::vector<int> batch_ids = leave_batches_unfinished();
+  EXPECT_FALSE(repair_and_compact());
+  restart_stopped_nodes();
+  expect_row_counts(batch_ids, kPartitionCount);
+}
+
+TEST_F(BatchPurgeTest, BatchThatAnEarlierReleasePurgedPastResurrectsNothing) {
+  ignore_batches_in_rounds();
+  leave_batches_unfinished();
+  const std::vector<int> deleted_keys = delete_even_partitions();
+  EXPECT_FALSE(repair_and_compact());
+  restart_stopped_nodes();
+  for (const int key : deleted_keys) EXPECT_EQ(count_rows(fmt::format("p = {}", key)), 0);
+  double discarded_count = 0;
+  for (int node = 0; node < kNodeCount; ++node) {
+    discarded_count += get_metric("widecore_cql_discarded_batch_mutations_total", node);
+  }
+  EXPECT_GT(discarded_count, 0);
+}
+
+}  // namespace
+}  // namespace widecore::cql
