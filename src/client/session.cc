@@ -1,7 +1,6 @@
 #include "client/session.h"
 
 #include "protocol/routing.h"
-#include "runtime/unix_time.h"
 
 namespace widecore::client {
 namespace {
@@ -80,8 +79,7 @@ Duration Session::get_hedge_delay() const {
 
 int64_t Session::get_timestamp(const RequestOptions& options) {
   if (options.timestamp) return *options.timestamp;
-  last_timestamp_ = std::max(last_timestamp_ + 1, get_wall_microseconds());
-  return last_timestamp_;
+  return write_clock_.issue_timestamp(write_clock_.read_time());
 }
 
 protocol::QueryParameters Session::create_parameters(std::span<const Value> values,

@@ -6,6 +6,7 @@
 
 #include "client/result_set.h"
 #include "client/router.h"
+#include "model/write_clock.h"
 #include "protocol/request.h"
 
 namespace widecore::client {
@@ -84,7 +85,7 @@ class Session {
 
   const SessionOptions options_;
   Router router_;
-  int64_t last_timestamp_ = 0;
+  WriteClock write_clock_;
   // Of reads. Unlike a mean, it does not grow with the latency of one slow node.
   Duration median_latency_ = 250us;
 };

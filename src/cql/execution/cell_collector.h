@@ -5,19 +5,9 @@
 #include "cql/plan/modification_plan.h"
 #include "cql/value/cell_path.h"
 #include "model/partition_format.h"
+#include "model/write_clock.h"
 
 namespace widecore::cql {
-
-// Issues the coordinator's write timestamps, which strictly increase on one core.
-class WriteClock {
- public:
-  Timestamp issue_timestamp(int64_t now_microseconds) {
-    return last_timestamp_ = std::max(last_timestamp_ + 1, now_microseconds);
-  }
-
- private:
-  Timestamp last_timestamp_ = 0;
-};
 
 // The times that one statement writes.
 struct WriteTimes {

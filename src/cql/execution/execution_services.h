@@ -3,6 +3,7 @@
 #include "cql/execution/batch_log.h"
 #include "cql/execution/cell_collector.h"
 #include "cql/execution/long_job_runner.h"
+#include "cql/execution/pause_detector.h"
 #include "cql/query_options.h"
 #include "model/schema.h"
 
@@ -15,8 +16,14 @@ struct ExecutionServices {
   const QueryOptions options;
   const Schema system_schema;
   WriteClock write_clock;
+  PauseDetector pause_detector;
   LongJobRunner long_jobs;
   BatchLog batch_log{cluster, coordinator, options};
+
+  // Returns the time of a write request in microseconds. Call it once, at the start of the request.
+  int64_t read_write_time(std::optional<Timestamp> client_timestamp) {
+    return pause_detector.get_request_time(write_clock.read_time(), client_timestamp);
+  }
 };
 
 inline WallSeconds get_statement_time(const EvaluationContext& context) {

@@ -7,7 +7,6 @@
 #include "cql/execution/mutation_set.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
-#include "runtime/unix_time.h"
 
 namespace widecore::cql {
 namespace {
@@ -18,7 +17,7 @@ class WriteSet {
   WriteSet(ExecutionServices& services, ConsistencyLevel consistency,
            std::optional<Timestamp> default_timestamp, Response& response)
       : services_(services),
-        context_{arena_, get_wall_microseconds()},
+        context_{arena_, services.read_write_time(default_timestamp)},
         consistency_(consistency),
         start_time_(get_cached_time()),
         timeout_(services.options.write_timeout),

@@ -201,7 +201,7 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
   if (get_metadata() && get_metadata()->get_topology().transition) {
     co_return make_error(ErrorCode::conflict, "a topology change is in progress");
   }
-  co_return PurgeProbeResponse{process_id_, get_wall_seconds(),
+  co_return PurgeProbeResponse{process_id_, clock_.get_seconds(),
                                get_state().get_max_epoch(request.first_token, request.last_token)};
 }
 
@@ -247,7 +247,7 @@ Task<Result<PurgeService::Probes>> PurgeService::probe_replicas(const PurgeRound
 
 // The slowest clock decides, so one that runs fast cannot make the replicas refuse writes.
 WallSeconds PurgeService::choose_fence_time(const Probes& probes) {
-  WallSeconds slowest_time = get_wall_seconds();
+  WallSeconds slowest_time = clock_.get_seconds();
   for (const auto& [node, probe] : probes) slowest_time = std::min(slowest_time, probe.wall_time);
   return subtract_saturating(slowest_time, options_.margin);
 }

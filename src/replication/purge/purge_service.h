@@ -11,6 +11,7 @@
 #include "replication/purge/purge_gate.h"
 #include "replication/purge/purge_messages.h"
 #include "rpc/rpc_service.h"
+#include "runtime/confirmed_clock.h"
 
 namespace widecore::replication {
 
@@ -84,6 +85,8 @@ class PurgeService {
   // it lost may no longer exist anywhere. Errors: those of the call and of the filesystem.
   Task<Result<>> learn_from_peer(NodeId node);
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
+  // The clock that bounds this node's fences and horizons.
+  ConfirmedClock& get_clock() { return clock_; }
 
  private:
   const std::shared_ptr<const cluster::ClusterMetadata>& get_metadata() const {
@@ -114,6 +117,7 @@ class PurgeService {
   const std::vector<PurgeCore> cores_;
   const PurgeOptions options_;
   const uint64_t process_id_ = get_random()();
+  ConfirmedClock clock_;
   Semaphore state_mutex_{1};
   SettleFunction settle_batches_;
   Semaphore settle_mutex_{1};

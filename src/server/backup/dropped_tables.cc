@@ -149,7 +149,7 @@ Task<> DroppedTableService::run_snapshot_loop() {
     for (DroppedTable& entry : std::vector(state_.tables)) {
       const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
-      if (get_expiry_time(table) <= get_wall_seconds()) {
+      if (get_expiry_time(table) <= clock_.get_seconds()) {
         result = co_await delete_snapshot(table.snapshot_name);
       } else if (table.schema) {
         result = co_await write_pending_snapshot(table.table_id);

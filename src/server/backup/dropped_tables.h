@@ -6,6 +6,7 @@
 #include "cluster/cluster_metadata.h"
 #include "model/cell.h"
 #include "model/schema.h"
+#include "runtime/confirmed_clock.h"
 #include "runtime/synchronization.h"
 
 namespace widecore::server {
@@ -63,6 +64,7 @@ class DroppedTableService {
   std::string get_state_path() const;
 
   Node& node_;
+  ConfirmedClock clock_;
   State state_;
   Event has_unpublished_change_;
   Event has_new_tables_;

@@ -26,7 +26,7 @@ class PurgeFixture : public testing::Test {
   std::vector<std::string> select_values(std::string_view key, size_t node = 0,
                                          ConsistencyLevel consistency = ConsistencyLevel::all);
 
-  // Steps the wall clock of every node.
+  // Steps the wall clock of every node, and makes the nodes trust that this time has passed.
   void advance_clocks(Duration step);
   void set_clock_error(size_t node, Duration error);
   // Starts the nodes that are not running, and waits until they are recovered and known to be up.
