@@ -31,8 +31,27 @@ coordinator with a slow clock.
   twice, so the level is raised to a quorum instead. The record needs a quorum anyway.
 - A record that reached one replica may be found later. The blocking read repair copies it to a
   quorum before the first mutation is replayed, so a replay that has begun always ends.
-- A replayed mutation keeps its creation time, so that the purge fence can refuse it. If it is
-  refused within `gc_grace_seconds`, no later tombstone has been purged yet, and it is written as a
-  new mutation at `ALL`; at a lower level its own tombstones would count as repaired when they are
-  not. After that period, and at least a day, it is discarded with a warning: resurrecting deleted
-  rows would be worse.
+- A replayed mutation keeps its creation time, and is admitted like a catch-up replay.
+- A batch has a row in each of its keyspaces. With a single row, dropping that keyspace left the
+  batch partial in the others.
+
+## Batches and purging
+
+The first version replayed a mutation as a client's write, so any purge round on one of its replicas
+fenced it, even a round that failed. It was then rewritten as a new write within `gc_grace_seconds`,
+and discarded after that and a day. With `gc_grace_seconds = 0`, two of five nodes down and a repair,
+31 of 31 timed-out batches stayed partial.
+
+| Option | Outcome |
+|---|---|
+| Replay as a new write | Resurrects rows whose later tombstones were purged. |
+| Hold the horizon at the oldest record that a quorum of each bucket has | Tolerates a dead node. But a record that only that node has surfaces later, and cannot be told from one whose mutations were partly applied, unless its abort is agreed by a further protocol. Not built. |
+| Hold the horizon at the oldest record of all replicas | The record's time is its coordinator's, so a fast clock defeats it. Not built. |
+| Fence all replicas of the batch logs, read them at `ALL`, and replay every record before the round's repair (chosen) | Needs no new message or file, so replicas of earlier releases take part. One dead node delays purging everywhere, which costs disk space only. |
+
+- The leader first fetches the newest metadata, or a leader that was paused could miss a new batch log.
+- The fallback for rounds of earlier releases asks the replicas for their fence. It used to infer the
+  fence from any replica failure, so a disk that was full for a day could discard a mutation.
+- One gap remains: the replicas of a batch log that was created after the last round have not been
+  fenced together. A batch from a coordinator whose clock is behind by more than `purge_margin_s` may
+  then be stored although some of its ranges refuse it. It takes the same fallback.

@@ -103,7 +103,8 @@ BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& c
 
 void BatchLog::start_replay(replication::PurgeService& purge) {
   purge_ = &purge;
-  if (get_core_id() == 0) purge.set_settle_function(std::bind_front(&BatchLog::settle_batches, this));
+  if (get_core_id() == 0)
+    purge.set_settle_function(std::bind_front(&BatchLog::settle_batches, this));
   spawn(SchedulingClass::catch_up, replay_periodically());
 }
 
@@ -208,9 +209,9 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
 
   // A node of an earlier release may have led a round past the batch. Within gc_grace_seconds that
   // round has purged no later tombstone, so the mutation may pass its fence, but no further one.
-  CO_ASSIGN_OR_RETURN(
-      const replication::RangePurgeState state,
-      co_await run_on_core(0, [&] { return purge_->fetch_range_state(mutation.key.token); }));
+  CO_ASSIGN_OR_RETURN(const replication::RangePurgeState state, co_await run_on_core(0, [&] {
+                        return purge_->fetch_range_state(mutation.key.token);
+                      }));
   if (state.min_replay_time <= creation_time) co_return status;
   if (int64_t{state.min_replay_time} - creation_time <= table->options.gc_grace_seconds) {
     options.deadline = get_monotonic_time() + write_timeout_;
@@ -276,7 +277,8 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
         metadata->get_owning_core(node, token) != get_core_id()) {
       continue;
     }
-    if (Result<> outcome = co_await replay_bucket(std::move(row), *replica_map, ranges, ConsistencyLevel::quorum);
+    if (Result<> outcome =
+            co_await replay_bucket(std::move(row), *replica_map, ranges, ConsistencyLevel::quorum);
         !outcome) {
       status = outcome;
     }

@@ -20,7 +20,7 @@ class ClusterService;
 namespace widecore::replication {
 class Coordinator;
 class PurgeService;
-}
+}  // namespace widecore::replication
 
 namespace widecore::cql {
 
@@ -44,7 +44,8 @@ class BatchLog {
     std::string bucket_key;
     std::string position;
   };
-  // A stored batch has a row in each of its keyspaces, so that dropping one leaves the others whole.
+  // A stored batch has a row in each of its keyspaces, so that dropping one leaves the others
+  // whole.
   using Record = std::vector<RowKey>;
 
   BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
@@ -71,8 +72,7 @@ class BatchLog {
   struct StoredBatch;
 
   Task<Result<std::shared_ptr<const TableSchema>>> ensure_table(std::string keyspace);
-  Task<Result<>> write_row(const RowKey& row, Bytes partition,
-                           replication::RequestOptions options);
+  Task<Result<>> write_row(const RowKey& row, Bytes partition, replication::RequestOptions options);
   replication::RequestOptions make_background_options() const;
 
   Task<> replay_periodically();

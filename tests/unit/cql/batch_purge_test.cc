@@ -37,10 +37,10 @@ class BatchPurgeTest : public testing::Test {
   }
 
   void create_keyspace(std::string_view name) {
-    ASSERT_OK(execute_query(fmt::format(
-        "CREATE KEYSPACE {} WITH replication = {{'class': 'SimpleStrategy', "
-        "'replication_factor': 3}}",
-        name)));
+    ASSERT_OK(execute_query(
+        fmt::format("CREATE KEYSPACE {} WITH replication = {{'class': 'SimpleStrategy', "
+                    "'replication_factor': 3}}",
+                    name)));
     create_table(fmt::format("{}.t", name));
   }
   void create_table(std::string_view name) {
@@ -193,7 +193,8 @@ TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
   create_table("k.dropped");
   const std::vector<int> batch_ids = leave_batches_unfinished({"k.truncated", "k.dropped", "k.t"});
   // These may time out, because some ranges have no quorum.
-  for (const char* text : {"DROP TABLE k.dropped", "ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v int"}) {
+  for (const char* text :
+       {"DROP TABLE k.dropped", "ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v int"}) {
     std::ignore = execute_query(text);
   }
   EXPECT_FALSE(repair_and_compact());

@@ -141,21 +141,24 @@ TEST_F(ClockStepTest, SlowClientClockDoesNotShortenATtl) {
 TEST(ConfirmedClockTest, AcceptsOnlyAForwardStepThatLasts) {
   Simulation simulation{1};
   SimulatedMachine& machine = simulation.add_machine();
-  simulation.run_task(machine, [&]() -> Task<> {
-    ConfirmedClock clock;
-    const auto get_lag = [&] { return get_wall_seconds() - clock.get_seconds(); };
-    machine.set_clock_skew(-1h);
-    EXPECT_EQ(get_lag(), 0U);
-    machine.set_clock_skew(0s);
-    EXPECT_EQ(get_lag(), 0U);
-    machine.set_clock_skew(1h);
-    for (int hour = 0; hour < 72; ++hour) {
-      if (hour < 24) EXPECT_GE(get_lag(), 3600U);
-      clock.get_seconds();
-      co_await sleep_for(1h);
-    }
-    EXPECT_EQ(get_lag(), 0U);
-  }, 100h);
+  simulation.run_task(
+      machine,
+      [&]() -> Task<> {
+        ConfirmedClock clock;
+        const auto get_lag = [&] { return get_wall_seconds() - clock.get_seconds(); };
+        machine.set_clock_skew(-1h);
+        EXPECT_EQ(get_lag(), 0U);
+        machine.set_clock_skew(0s);
+        EXPECT_EQ(get_lag(), 0U);
+        machine.set_clock_skew(1h);
+        for (int hour = 0; hour < 72; ++hour) {
+          if (hour < 24) EXPECT_GE(get_lag(), 3600U);
+          clock.get_seconds();
+          co_await sleep_for(1h);
+        }
+        EXPECT_EQ(get_lag(), 0U);
+      },
+      100h);
 }
 
 }  // namespace
