@@ -1,9 +1,9 @@
-// Logged batches that stay unfinished while purge rounds run.
-#include <map>
+// Logged batches and other writes that stay unfinished while purge rounds run.
 #include <set>
 
 #include "replication/purge/purge_service.h"
 #include "replication/repair/repair_scheduler.h"
+#include "runtime/unix_time.h"
 #include "storage/store.h"
 #include "unit/cql/query_fixture.h"
 
@@ -101,11 +101,11 @@ class BatchPurgeTest : public testing::Test {
   }
 
   // Purges what the running nodes can purge. Returns whether all ranges were repaired.
-  bool repair_and_compact() {
+  bool repair_and_compact(int compacted_node_count = kNodeCount) {
     simulation_.run_for(3 * kMargin);
     const auto summary = simulation_.run_task(
         *machines_[0], [&] { return nodes_[0]->get_repair_scheduler().synchronize_ring({}); });
-    for (int index = 0; index < kNodeCount; ++index) {
+    for (int index = 0; index < compacted_node_count; ++index) {
       if (!machines_[index]->is_running()) continue;
       storage::Store& store = *simulation_.run_task(
           *machines_[index], [&] { return nodes_[index]->get_services().store.get(); });
@@ -249,6 +249,31 @@ TEST_F(BatchPurgeTest, BatchThatAnEarlierReleasePurgedPastResurrectsNothing) {
     discarded_count += get_metric("widecore_cql_discarded_batch_mutations_total", node);
   }
   EXPECT_GT(discarded_count, 0);
+}
+
+TEST_F(BatchPurgeTest, WriteThatWaitedAtAPausedNodePastThePurgeResurrectsNothing) {
+  // Without a batch log, the ranges of the other nodes are purged.
+  ASSERT_OK(execute_query("DROP KEYSPACE k"));
+  create_keyspace("k");
+  machines_[4]->pause_process();
+  const Timestamp timestamp = simulation_.run_task(*machines_[0], get_wall_microseconds);
+  simulation_.run_for(20s);
+  const std::vector<int> deleted_keys = delete_even_partitions();
+  EXPECT_FALSE(repair_and_compact(4));
+  machines_[4]->resume_process();
+  for (const int key : deleted_keys) {
+    machines_[4]->spawn_task([=, this]() -> Task<> {
+      Session session;
+      Response response;
+      const std::string text = fmt::format("INSERT INTO k.t (p, b) VALUES ({}, 0)", key);
+      const protocol::QueryRequest request{
+          text, {.consistency = ConsistencyLevel::quorum, .default_timestamp = timestamp}};
+      std::ignore = co_await nodes_[4]->get_services().query_processor->execute_request(
+          session, request, response);
+    });
+  }
+  simulation_.run_for(30s);
+  EXPECT_EQ(count_rows("b = 0"), 0);
 }
 
 }  // namespace
