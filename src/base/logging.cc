@@ -1,6 +1,7 @@
 #include "base/logging.h"
 
 #include <array>
+#include <atomic>
 #include <cstdio>
 
 namespace widecore {
@@ -11,7 +12,7 @@ void write_to_standard_error(LogLevel level, std::string message) {
 }
 
 LogSink log_sink = write_to_standard_error;
-LogLevel min_log_level = LogLevel::info;
+std::atomic<LogLevel> min_log_level = LogLevel::info;
 
 }  // namespace
 
@@ -24,7 +25,7 @@ std::string_view get_log_level_name(LogLevel level) {
 }
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args args) {
-  if (level < min_log_level) return;
+  if (level < min_log_level.load(std::memory_order_relaxed)) return;
   std::string line;
   for (const uint8_t byte : fmt::vformat(format, args)) {
     if (byte < 0x20 || byte == 0x7f) {

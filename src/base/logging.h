@@ -15,7 +15,7 @@ enum class LogLevel : uint8_t { debug, info, warning, error };
 // characters in `message` are already escaped, so it is one line.
 using LogSink = void (*)(LogLevel level, std::string message);
 
-// Both settings are process-wide: change them only while no other thread logs. The defaults are
+// Both settings are process-wide: change the sink only while no other thread logs. The defaults are
 // `info` and a sink that writes to standard error.
 void set_log_sink(LogSink sink);
 void set_min_log_level(LogLevel level);

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "server/configuration.h"
+#include "server/configuration_reload.h"
 #include "server/node.h"
 
 namespace widecore::cli {
@@ -13,7 +14,7 @@ struct ServerArguments {
   bool prints_configuration = false;
 };
 
-Result<int> run_server(const ServerArguments& arguments) {
+Result<server::Configuration> load_configuration(const ServerArguments& arguments) {
   server::Configuration configuration;
   if (arguments.configuration_path) {
     ASSIGN_OR_RETURN(configuration, server::load_configuration_file(*arguments.configuration_path));
@@ -22,14 +23,23 @@ Result<int> run_server(const ServerArguments& arguments) {
     RETURN_IF_ERROR(server::apply_setting(configuration, name, text));
   }
   RETURN_IF_ERROR(server::validate_configuration(configuration));
+  return configuration;
+}
+
+Result<int> run_server(const ServerArguments& arguments) {
+  ASSIGN_OR_RETURN(const server::Configuration configuration, load_configuration(arguments));
   if (arguments.prints_configuration) {
     fmt::print("{}", server::format_configuration(configuration));
     return EXIT_SUCCESS;
   }
-  const RuntimeOptions options = server::make_runtime_options(configuration, get_available_cpus());
+  RuntimeOptions options = server::make_runtime_options(configuration, get_available_cpus());
+  Event reload_request;
+  options.handle_hangup_signal = [&] { reload_request.set(); };
   set_min_log_level(configuration.log_level);
   return run_runtime(options, [&]() -> Task<int> {
     server::Node node(configuration);
+    spawn(server::serve_reload_requests(node, reload_request,
+                                        [&] { return load_configuration(arguments); }));
     co_await node.run_until_terminated();
     co_return EXIT_FAILURE;
   });

@@ -28,6 +28,8 @@ struct RuntimeOptions {
   Duration stall_threshold = 0us;
   // Delivers SIGTERM and SIGINT to wait_for_termination_signal().
   bool handles_signals = false;
+  // With `handles_signals`, it is called on core 0 for each SIGHUP, also before the main task.
+  std::function<void()> handle_hangup_signal;
 };
 
 // Starts one thread with an io_uring event loop for each core, runs `main_task` on core 0, and

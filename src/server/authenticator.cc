@@ -37,7 +37,7 @@ Task<Result<Role>> Authenticator::authenticate_role(std::shared_ptr<const Schema
                                               : nullptr;
   const bool can_login = role != nullptr && role->can_login && !role->password_hash.empty();
   // An unknown name takes as long as a wrong password.
-  const std::string& hash = (can_login ? *role : built_in_role_).password_hash;
+  const std::string hash = (can_login ? *role : built_in_role_).password_hash;
   password.resize(std::min(password.size(), security::kMaxPasswordSize + 1));
   const std::string fingerprint = security::compute_mac(fingerprint_key_, hash + password);
   if (can_login && is_verified(name, fingerprint)) co_return *role;

@@ -19,6 +19,9 @@ class Authenticator {
   // `built_in_role_hash` is the password hash of kBuiltInRoleName.
   explicit Authenticator(std::string built_in_role_hash);
 
+  // Applies to later logins.
+  void set_built_in_role_hash(std::string hash) { built_in_role_.password_hash = std::move(hash); }
+
   // Returns the role as which the credentials log in. `schema` is null while the node starts.
   // Errors: unauthorized. overloaded: too many other passwords await verification.
   Task<Result<Role>> authenticate_role(std::shared_ptr<const Schema> schema, std::string name,
@@ -27,7 +30,7 @@ class Authenticator {
  private:
   bool is_verified(const std::string& name, Bytes fingerprint) const;
 
-  const Role built_in_role_;
+  Role built_in_role_;
   const std::string fingerprint_key_;
   // By role name: a MAC of the hash and the password that last matched it.
   std::map<std::string, std::string> verified_fingerprints_;

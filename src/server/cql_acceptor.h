@@ -24,13 +24,15 @@ class CqlAcceptor {
 
   void start_accepting(Listener listener, CoreSelection selection);
   void close_listeners();
+  // Open connections beyond `count` remain.
+  void set_max_connection_count(size_t count) { max_connection_count_ = count; }
 
  private:
   Task<> accept_connections(Listener& listener, CoreSelection selection);
   Task<> serve_on_core(CoreId core, AcceptedConnection connection);
 
   const std::vector<CqlServer*> servers_;
-  const size_t max_connection_count_;
+  size_t max_connection_count_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::vector<size_t> connection_counts_;  // By core.
   Counter& refused_connections_;

@@ -53,7 +53,8 @@ class CqlServer {
   // Sends `event` to the connections that registered for its type.
   void publish_event(const protocol::ServerEvent& event);
 
-  const OverloadDetector& get_overload_detector() const { return overload_detector_; }
+  OverloadDetector& get_overload_detector() { return overload_detector_; }
+  SlowRequestLog& get_slow_request_log() { return slow_requests_; }
 
   // Answers all further requests with IsBootstrapping, which every driver retries on another node,
   // and waits for those in flight.

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/assert.h"
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "cql/execution/batch_log.h"
@@ -154,13 +155,17 @@ Task<Result<>> repair_with_marked_peer(CoreServices& services, uint64_t bytes_pe
   co_return Result<>();
 }
 
+void set_peer_repair_rate(CoreServices& services, uint64_t bytes_per_second) {
+  services.coordinator->set_repair_function(
+      std::bind_front(repair_with_marked_peer, std::ref(services), bytes_per_second));
+}
+
 void create_repair_service(CoreServices& services, const Configuration& configuration) {
   const size_t chunk_bytes = std::min(get_memory_share(kRepairChunkMemoryFraction), 256_KiB);
   services.repair = std::make_unique<replication::RepairService>(
       *services.rpc, *services.cluster, *services.store, *services.coordinator,
       replication::RepairOptions{.chunk_bytes = static_cast<uint32_t>(chunk_bytes)});
-  services.coordinator->set_repair_function(std::bind_front(
-      repair_with_marked_peer, std::ref(services), configuration.repair_bytes_per_second.bytes));
+  set_peer_repair_rate(services, configuration.repair_bytes_per_second.bytes);
 }
 
 // Builds the services that need the cluster's metadata.
@@ -399,6 +404,35 @@ Task<Result<>> Node::start_serving_clients() {
   co_await get_services().cluster->announce_liveness(cluster::Liveness::serving);
   state_ = NodeState::serving;
   co_return Result<>();
+}
+
+bool is_setting_reloadable(std::string_view name) {
+  constexpr std::string_view kNames[] = {
+      "drain_timeout_ms",          "dropped_table_retention_s", "log_level",
+      "max_connections",           "max_queue_delay_ms",        "repair_bytes_per_second",
+      "slow_request_threshold_ms", "streaming_bytes_per_second"};
+  return std::ranges::count(kNames, name) != 0;
+}
+
+Task<> Node::apply_reloadable_settings(const Configuration& configuration) {
+  for (const Setting& setting : get_settings()) {
+    if (!is_setting_reloadable(setting.name)) continue;
+    const Result<> assigned =
+        setting.assign_value(configuration_, setting.format_value(configuration));
+    WIDECORE_ASSERT(assigned, "setting={}", setting.name);
+  }
+  set_min_log_level(configuration.log_level);
+  cql_acceptor_->set_max_connection_count(configuration.max_connections);
+  repair_scheduler_->set_max_rate(configuration.repair_bytes_per_second.bytes);
+  co_await run_on_all_cores([&] {
+    CoreServices& services = get_services();
+    services.cql_server->get_overload_detector().set_max_queue_delay(
+        configuration.max_queue_delay_ms);
+    services.cql_server->get_slow_request_log().set_threshold(
+        configuration.slow_request_threshold_ms);
+    services.stream_source->set_busy_rate(configuration.streaming_bytes_per_second.bytes);
+    set_peer_repair_rate(services, configuration.repair_bytes_per_second.bytes);
+  });
 }
 
 Task<> Node::drain_requests() {

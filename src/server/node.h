@@ -60,6 +60,7 @@ struct CoreServices {
 enum class NodeState : uint8_t { starting, serving, draining, drained };
 
 std::string_view get_node_state_name(NodeState state);
+bool is_setting_reloadable(std::string_view name);
 
 // A database node on all cores of the current process, real or simulated. The runtime determines
 // its cores and memory, so it ignores those settings.
@@ -81,6 +82,9 @@ class Node {
 
   NodeState get_state() const { return state_; }
   const Configuration& get_configuration() const { return configuration_; }
+  // Adopts the settings of `configuration` for which is_setting_reloadable() is true. The state
+  // must not be `starting`.
+  Task<> apply_reloadable_settings(const Configuration& configuration);
   // The services of the calling core, which may be any. They exist once the state is not
   // `starting`.
   CoreServices& get_services();
@@ -109,7 +113,7 @@ class Node {
   template <typename Service>
   std::vector<Service*> collect_services(std::unique_ptr<Service> CoreServices::* member) const;
 
-  const Configuration configuration_;
+  Configuration configuration_;
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<replication::RepairScheduler> repair_scheduler_;

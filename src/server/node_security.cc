@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMinClusterSecretSize = 16;
 constexpr Duration kHandshakeTimeout = 10s;
 
+}  // namespace
+
 Result<SecurityMaterial> read_secrets(const Configuration& configuration) {
   SecurityMaterial material;
   if (!configuration.superuser_password_file.empty()) {
@@ -28,8 +30,6 @@ Result<SecurityMaterial> read_secrets(const Configuration& configuration) {
   }
   return material;
 }
-
-}  // namespace
 
 Task<Result<security::TlsCredentials>> load_node_tls_credentials(
     const Configuration& configuration) {

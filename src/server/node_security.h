@@ -16,7 +16,9 @@ struct SecurityMaterial {
   security::TlsCredentials tls_credentials;
 };
 
-// Errors: invalid_configuration.
+// Errors of all three: invalid_configuration.
+// Blocks, and leaves `tls_credentials` empty.
+Result<SecurityMaterial> read_secrets(const Configuration& configuration);
 Task<Result<SecurityMaterial>> load_security_material(const Configuration& configuration);
 // Also fails if clients or peers with the same authorities would not verify the certificate.
 Task<Result<security::TlsCredentials>> load_node_tls_credentials(

@@ -52,6 +52,8 @@ class OverloadDetector {
       : max_queue_delay_(max_queue_delay),
         count_queued_requests_(std::move(count_queued_requests)) {}
 
+  void set_max_queue_delay(Duration delay) { max_queue_delay_ = delay; }
+
   // Call once for each request, with the time for which it has waited. Returns false to reject it.
   bool admit_request(Duration delay, MonotonicTime now) {
     if (delay > kCongestionDelay) [[unlikely]] {
@@ -104,7 +106,7 @@ class OverloadDetector {
   void record_congestion(Duration delay, MonotonicTime now);
   void start_window(MonotonicTime now, Duration previous_mean_delay);
 
-  const Duration max_queue_delay_;
+  Duration max_queue_delay_;
   const std::function<size_t()> count_queued_requests_;
   // A busy core exceeds this target now and then without being overloaded.
   Shedding hot_key_shedding_{400us, 1.0 / 4};

@@ -16,13 +16,18 @@ double to_milliseconds(Duration duration) { return to_seconds(duration) * 1000; 
 }  // namespace
 
 SlowRequestLog::SlowRequestLog(const cluster::ClusterService& cluster, Duration threshold)
-    : cluster_(cluster), threshold_(threshold == Duration::zero() ? Duration::max() : threshold) {
+    : cluster_(cluster) {
+  set_threshold(threshold);
   for (size_t index = 0; index < counters_.size(); ++index) {
     counters_[index] =
         &register_counter("widecore_cql_slow_requests_total",
                           "Reads and writes above slow_request_threshold_ms, by what took longest.",
                           {{"cause", kCauseNames[index]}});
   }
+}
+
+void SlowRequestLog::set_threshold(Duration threshold) {
+  threshold_ = threshold == Duration::zero() ? Duration::max() : threshold;
 }
 
 void SlowRequestLog::record_request(const SlowRequest& request) {

@@ -28,6 +28,7 @@ class SlowRequestLog {
   // A `threshold` of zero disables it.
   SlowRequestLog(const cluster::ClusterService& cluster, Duration threshold);
 
+  void set_threshold(Duration threshold);
   bool is_slow(Duration latency) const { return latency >= threshold_; }
   void record_request(const SlowRequest& request);
 
@@ -35,7 +36,7 @@ class SlowRequestLog {
   static constexpr std::array kCauseNames = {"queue", "disk", "peer", "other"};
 
   const cluster::ClusterService& cluster_;
-  const Duration threshold_;
+  Duration threshold_{};
   std::array<Counter*, kCauseNames.size()> counters_{};
   MonotonicTime next_line_time_;
   uint64_t omitted_count_ = 0;

@@ -104,6 +104,7 @@ def test_drop_and_truncate_are_undone_from_their_snapshots(cluster: LocalCluster
             node.run_admin_command("restore", f"--name={name}")
     assert select_rows(session, SELECT_ALL) == expected_rows
     assert find_wrong_keys(session, range(1000)) == []
+    cluster.nodes[1].run_admin_command("check-restore")
 
     node = cluster.nodes[0]
     listing = run_widecore("admin", "--host", node.address, "list-snapshots").stdout

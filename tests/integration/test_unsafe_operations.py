@@ -2,6 +2,7 @@
 
 import base64
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -21,6 +22,7 @@ from harness.cluster import (
     create_keyspace,
     run_cluster,
     run_widecore,
+    wait_until,
 )
 from harness.frames import CQL_PORT
 
@@ -117,6 +119,10 @@ def test_unverifiable_certificate_is_refused_at_reload_and_start(tmp_path: Path)
         shutil.copy(tmp_path / "ca.key", tmp_path / "node.key")
         assert "mismatch" in run_admin(node, "reload-certificates").stderr
         assert ssl.get_server_certificate((node.address, CQL_PORT)) == original
+        issue_certificate(tmp_path, [node.address])
+        node.send_signal(signal.SIGHUP)
+        wait_until(lambda: "reloaded the configuration" in node.read_log(), "SIGHUP is handled")
+        assert ssl.get_server_certificate((node.address, CQL_PORT)) != original
 
         node.kill_process()
         for expected_reason, options in cases:

@@ -46,6 +46,8 @@ class RepairScheduler {
 
   // Starts automatic repair. Call it once the node has cluster metadata.
   void start_schedule();
+  // Applies from the next range on.
+  void set_max_rate(uint64_t bytes_per_second) { options_.max_bytes_per_second = bytes_per_second; }
 
   // It continues after a range that fails. Errors: that of the first such range.
   Task<Result<RepairSummary>> synchronize_ring(RingRepairRequest request);
@@ -67,7 +69,7 @@ class RepairScheduler {
   cluster::ClusterService& cluster_;
   const std::vector<RepairService*> services_;
   PurgeService& purge_;
-  const RepairSchedulerOptions options_;
+  RepairSchedulerOptions options_;
   RepairTimes repair_times_;
   Semaphore state_mutex_{1};
   Counter& repaired_span_count_ =

@@ -16,6 +16,8 @@ class StreamSource {
   // `busy_bytes_per_second`, unless that is 0.
   StreamSource(const RecoveryCore& core, uint64_t busy_bytes_per_second);
 
+  void set_busy_rate(uint64_t bytes_per_second) { busy_bytes_per_second_ = bytes_per_second; }
+
  private:
   struct Stream {
     storage::SpanExport span_export;
@@ -34,7 +36,7 @@ class StreamSource {
   void close_idle_streams();
 
   const RecoveryCore core_;
-  const uint64_t busy_bytes_per_second_;
+  uint64_t busy_bytes_per_second_;
   MonotonicTime next_transfer_time_;
   std::map<uint64_t, std::shared_ptr<Stream>> streams_;
   Timer idle_timer_{[this] { close_idle_streams(); }};

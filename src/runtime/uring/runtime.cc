@@ -18,30 +18,39 @@ namespace {
 
 constexpr uint32_t kMaxCoreCount = 256;
 
-// Blocks SIGTERM and SIGINT in the calling thread and in those that it starts, and makes them
-// readable from a descriptor.
-class TerminationSignals {
+// Blocks SIGTERM, SIGINT and SIGHUP in the calling thread and in those that it starts, and makes
+// them readable from a descriptor.
+class ProcessSignals {
  public:
-  TerminationSignals() {
+  ProcessSignals() {
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, SIGTERM);
     sigaddset(&signals, SIGINT);
+    sigaddset(&signals, SIGHUP);
     pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
     descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   }
-  ~TerminationSignals() {
+  ~ProcessSignals() {
     signalfd_siginfo information{};
     while (read(descriptor_.get(), &information, sizeof(information)) > 0) {
     }
     pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
   }
 
-  Task<> forward_signal(IoRing& ring) const {
-    co_await RingRequest(ring, [this](io_uring_sqe* entry) {
-      io_uring_prep_poll_add(entry, descriptor_.get(), POLLIN);
-    });
-    get_current_core().termination_signal.set();
+  Task<> forward_signals(IoRing& ring, const RuntimeOptions& options) const {
+    signalfd_siginfo information{};
+    while (true) {
+      if (read(descriptor_.get(), &information, sizeof(information)) <= 0) {
+        co_await RingRequest(ring, [this](io_uring_sqe* entry) {
+          io_uring_prep_poll_add(entry, descriptor_.get(), POLLIN);
+        });
+      } else if (information.ssi_signo != SIGHUP) {
+        co_return get_current_core().termination_signal.set();
+      } else if (options.handle_hangup_signal) {
+        options.handle_hangup_signal();
+      }
+    }
   }
 
  private:
@@ -126,7 +135,7 @@ void stop_worker_threads(RuntimeContext& context) {
 }
 
 Result<> run_cores(RuntimeContext& context, const std::function<Task<int>()>& main_task,
-                   const std::optional<TerminationSignals>& signals) {
+                   const std::optional<ProcessSignals>& signals) {
   std::vector<Result<>> results(context.options.core_count);
   std::barrier all_cores(context.options.core_count);
   run_core_threads(context.options, [&](CoreId core) {
@@ -134,7 +143,8 @@ Result<> run_cores(RuntimeContext& context, const std::function<Task<int>()>& ma
     results[core] = backend->initialize();
     all_cores.arrive_and_wait();
     if (std::ranges::all_of(results, &Result<>::has_value)) {
-      if (core == 0 && signals) spawn(signals->forward_signal(backend->get_ring()));
+      if (core == 0 && signals)
+        spawn(signals->forward_signals(backend->get_ring(), context.options));
       if (core == 0) spawn(run_main_task(main_task));
       backend->run_loop();
     }
@@ -153,7 +163,7 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
   raise_resource_limits();
   RETURN_IF_ERROR(validate_options(options));
   set_log_sink(UringBackend::write_log_message);
-  std::optional<TerminationSignals> signals;
+  std::optional<ProcessSignals> signals;
   if (options.handles_signals) signals.emplace();
 
   RuntimeOptions resolved_options = options;
