@@ -4,6 +4,9 @@ It needs root, and a new --directory, in which it leaves the history and the log
 """
 
 import argparse
+import multiprocessing
+import os
+import shutil
 import subprocess
 import sys
 import time
@@ -20,8 +23,11 @@ from faults.injection import block_links, enter_private_namespaces, kill_nodes, 
 from harness.cluster import BINARY, ClusterOptions, LocalCluster, wait_until
 
 MAX_NODE_COUNT = 9
-# Longer than any TTL of the recorder.
-EXPIRY_DELAY_S = 10
+CORES_PER_NODE = 2
+# Longer than any TTL of the recorder, and than the batch log needs to complete a batch.
+SETTLING_DELAY_S = 30
+# The operations per second and host that one CPU sustains, the recorder included.
+HOST_RATE_PER_CPU = 1000
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,9 +39,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--recorder-flag", action="append", default=[], metavar="FLAG")
     add("--old-binary", type=Path, default=BINARY, help="runs until the schedule 'upgrade'")
     add("--backup", action="store_true", help="take a backup under load, and check its restore")
+    add("--concurrent", action="store_true", help="run each schedule on a cluster of its own")
     add("--memory-per-core", default="128M")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a server setting")
     arguments = parser.parse_args()
+    if arguments.concurrent:
+        return arguments
     if "topology" in arguments.schedules[:-1]:
         parser.error("topology must be the last schedule, because it removes seeds")
     if {"datacenters", "topology"} <= set(arguments.schedules):
@@ -43,15 +52,17 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def start_cluster(arguments: argparse.Namespace) -> Context:
+def start_cluster(arguments: argparse.Namespace, first_cpu_index: int) -> Context:
     history_directory = arguments.directory / "history"
     history_directory.mkdir(parents=True)
     datacenter_count = 2 if "datacenters" in arguments.schedules else 1
     options = ClusterOptions(node_count=3 * datacenter_count)
     cluster = LocalCluster(arguments.directory.resolve(), slot=1, options=options)
+    cpus = sorted(os.sched_getaffinity(0))
     subprocess.run(
         [
-            *(arguments.old_binary, "cluster", "start", "--cores-per-node=2"),
+            *(arguments.old_binary, "cluster", "start", f"--cores-per-node={CORES_PER_NODE}"),
+            f"--cpus={','.join(map(str, cpus[first_cpu_index:] + cpus[:first_cpu_index]))}",
             *(f"--nodes={len(cluster.nodes)}", f"--datacenters={datacenter_count}"),
             f"--directory={cluster.directory}",
             f"--memory-per-core={arguments.memory_per_core}",
@@ -66,7 +77,10 @@ def start_cluster(arguments: argparse.Namespace) -> Context:
     command = [str(arguments.recorder), f"-history={history_directory}", *arguments.recorder_flag]
     if remote_nodes:
         command.append("-local-levels")
-    return Context(cluster, history_directory, command, members, remote_nodes, old_binaries)
+    context = Context(cluster, history_directory, command, members, remote_nodes, old_binaries)
+    if arguments.old_binary != BINARY:
+        context.upgrade_time_us = sys.maxsize
+    return context
 
 
 def inject_faults(context: Context, schedules: list[str]) -> None:
@@ -104,9 +118,9 @@ def read_restored_backup(context: Context, backup_time_us: int) -> None:
     context.run_recorder("read-backup", context.members[:1], f"-backup-time={backup_time_us}")
 
 
-def run_audit(arguments: argparse.Namespace) -> int:
+def run_audit(arguments: argparse.Namespace, first_cpu_index: int = 0) -> int:
     enter_private_namespaces()
-    context = start_cluster(arguments)
+    context = start_cluster(arguments, first_cpu_index)
     command = context.recorder_command
     hosts = [f"{context.cluster.address_prefix}{index + 1}" for index in range(MAX_NODE_COUNT)]
     for node in context.remote_nodes:
@@ -126,7 +140,7 @@ def run_audit(arguments: argparse.Namespace) -> int:
                 traffic.terminate()
         assert traffic.returncode == 0, f"the recorder exited with status {traffic.returncode}"
         print(time.strftime("%T"), "the traffic has stopped", flush=True)
-        time.sleep(EXPIRY_DELAY_S)
+        time.sleep(SETTLING_DELAY_S)
         wait_for_catch_up(context)
         print(time.strftime("%T"), "catch-up has ended", flush=True)
         replicas = context.members + context.remote_nodes
@@ -136,8 +150,47 @@ def run_audit(arguments: argparse.Namespace) -> int:
             read_restored_backup(context, backup_time_us)
     finally:
         kill_nodes([node for node in context.cluster.nodes if node.is_running()])
-        exit_status = subprocess.run([*command, "check"], check=False).returncode
-    return exit_status
+        check = [*command, f"-upgrade-time={context.upgrade_time_us}", "check"]
+        exit_status = subprocess.run(check, check=False).returncode
+        print(f"{len(context.violations)} violations outside the recorder's history")
+    if exit_status != 0 or context.violations:
+        return 1
+    for node in context.cluster.nodes:
+        shutil.rmtree(node.data_directory, ignore_errors=True)
+    return 0
 
 
-sys.exit(run_audit(parse_arguments()))
+def run_one_of_several(arguments: argparse.Namespace, index: int) -> None:
+    """Runs in a child process. Only the first schedule takes the backup."""
+    name, run_count = arguments.schedules[index], len(arguments.schedules)
+    cpu_count = len(os.sched_getaffinity(0))
+    with (arguments.directory / f"{name}.log").open("w") as log:
+        for stream in (sys.stdout, sys.stderr):
+            os.dup2(log.fileno(), stream.fileno())
+    arguments.schedules, arguments.directory = [name], arguments.directory / name
+    arguments.old_binary = arguments.old_binary if name == "upgrade" else BINARY
+    arguments.backup &= index == 0
+    arguments.recorder_flag.insert(0, f"-rate={HOST_RATE_PER_CPU * cpu_count // run_count}")
+    arguments.set.insert(0, "idle_poll_us=0")
+    sys.exit(run_audit(arguments, first_cpu_index=index * cpu_count // run_count))
+
+
+def run_concurrently(arguments: argparse.Namespace) -> int:
+    arguments.directory.mkdir(parents=True)
+    processes = [
+        multiprocessing.get_context("fork").Process(
+            target=run_one_of_several, args=(arguments, index), name=name
+        )
+        for index, name in enumerate(arguments.schedules)
+    ]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+        result = "FAILED" if process.exitcode else "passed"
+        print(f"{process.name} {result}; see {arguments.directory / process.name}.log", flush=True)
+    return int(any(process.exitcode for process in processes))
+
+
+parsed_arguments = parse_arguments()
+sys.exit((run_concurrently if parsed_arguments.concurrent else run_audit)(parsed_arguments))

@@ -29,6 +29,10 @@ class Context:
     remote_nodes: list[Node]
     # The nodes that run another binary than the one under test.
     old_binaries: dict[Node, Path] = field(default_factory=dict)
+    # Until then, a node of an older release was running.
+    upgrade_time_us: int = 0
+    # Found by the checks that are not the recorder's.
+    violations: list[str] = field(default_factory=list)
     next_cold_key: int = 1 << 32
 
     def run_recorder(self, step: str, nodes: Sequence[Node], *flags: str) -> None:
@@ -57,6 +61,16 @@ class Context:
         """Each of `nodes` must by itself have every acknowledged write of `keys`."""
         with block_links(list_links_between(nodes, self.cluster.nodes), "widecore_own_copies"):
             self.access_cold_keys("read-cold-replica", keys, *nodes)
+
+    def check_quorum_requests(self, *nodes: Node) -> None:
+        """Quorum writes and reads must succeed through each of `nodes` within 100 attempts."""
+        for node in nodes:
+            self.access_cold_keys("read-cold", self.write_cold_keys(50, node), *nodes)
+
+    def add_violations(self, violations: Sequence[str]) -> None:
+        for violation in violations:
+            print("  violated:", violation)
+        self.violations += violations
 
     def draw_members(self) -> list[Node]:
         nodes = random.sample(self.members, len(self.members))

@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from audit.backlogs import BACKLOG_FAULTS
 from audit.context import FAILURE_DETECTION_S, Context, retry_admin_command, sleep_between
-from audit.statements import change_schema_during, send_logged_batches_during
+from audit.full_disks import FULL_DISK_FAULTS
+from audit.missed_changes import MISSED_CHANGE_FAULTS, miss_changes_while_paused
+from audit.statements import change_schema_during, send_appends_during
 from faults.injection import (
     block_links,
     copy_data_directory,
@@ -159,6 +161,12 @@ def upgrade_one_node(context: Context) -> None:
     context.start_node(node)
 
 
+def finish_upgrade(context: Context) -> None:
+    """The faults that follow check all promises of the binary under test."""
+    upgrade_one_node(context)
+    context.upgrade_time_us = time.time_ns() // 1000
+
+
 def upgrade_with_backlog(context: Context) -> None:
     """The new binary must recover and replay a log that the old one has retained and repacked."""
     node = next(iter(context.old_binaries), context.members[0])
@@ -270,8 +278,13 @@ def change_schema(context: Context) -> None:
     change_schema_during(context, interrupt_nodes)
 
 
-def send_logged_batches(context: Context) -> None:
-    send_logged_batches_during(context, interrupt_nodes)
+def send_appends(context: Context) -> None:
+    def inject_faults(context: Context) -> None:
+        pause_nodes(context)
+        block_single_links(context)
+        interrupt_nodes(context)
+
+    send_appends_during(context, inject_faults)
 
 
 def partition_datacenters(context: Context) -> None:
@@ -302,7 +315,10 @@ SCHEDULES: dict[str, list[Fault]] = {
     "processes": PROCESS_FAULTS,
     "disks": [empty_disk, roll_back_disk, roll_back_disk_during_replay, corrupt_files],
     "backlogs": BACKLOG_FAULTS,
-    "requests": [overload_nodes, change_schema, send_logged_batches],
+    "requests": [overload_nodes, change_schema, send_appends],
+    # Twice, because the result depends on which node leads the metadata log.
+    "schemas": MISSED_CHANGE_FAULTS * 2,
+    "full-disks": FULL_DISK_FAULTS,
     "datacenters": [partition_datacenters],
     "topology": [
         decommission_without_one_node,
@@ -315,6 +331,7 @@ SCHEDULES: dict[str, list[Fault]] = {
         *MIXED_VERSION_FAULTS,
         upgrade_with_backlog,
         *MIXED_VERSION_FAULTS,
-        upgrade_one_node,
+        finish_upgrade,
+        miss_changes_while_paused,
     ],
 }

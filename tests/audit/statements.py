@@ -1,4 +1,4 @@
-"""Schema changes and logged batches, which the recorder does not send."""
+"""Schema changes, list appends and large or invalid batches, which the recorder does not send."""
 
 import itertools
 import random
@@ -7,16 +7,12 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from cassandra import ConsistencyLevel
-from cassandra.query import SimpleStatement
-
 from audit.context import Context
-from faults.client import OUTCOMES_BY_ERROR_CODE, complete_handshake
+from faults.appends import AppendLoad
+from faults.client import classify_response, complete_handshake
 from faults.history import Outcome
 from harness.cluster import Node, select_rows, wait_until
-from harness.frames import Opcode, RawConnection, make_query_frame
-
-PARTS_PER_BATCH = 4
+from harness.frames import RawConnection, make_query_frame
 
 
 def execute_statement(node: Node, text: str) -> Outcome:
@@ -28,9 +24,7 @@ def execute_statement(node: Node, text: str) -> Outcome:
             response = connection.exchange_frame(make_query_frame(text, level="QUORUM"))
     except OSError:
         return outcome
-    if response.opcode == Opcode.RESULT:
-        return Outcome.OK
-    return OUTCOMES_BY_ERROR_CODE.get(response.get_error_code(), Outcome.UNKNOWN)
+    return classify_response(response)[0]
 
 
 def record_statements_during(
@@ -90,27 +84,9 @@ def change_schema_during(context: Context, inject_faults: Callable[[Context], No
     context.cluster.close_sessions()
 
 
-def send_logged_batches_during(context: Context, inject_faults: Callable[[Context], None]) -> None:
-    def format_batch(number: int) -> str:
-        inserts = (
-            f"INSERT INTO audit.batch_parts (number, part) VALUES ({number}, {part});"
-            for part in range(PARTS_PER_BATCH)
-        )
-        return f"BEGIN BATCH {' '.join(inserts)} APPLY BATCH"
-
-    definition = (
-        "CREATE TABLE audit.batch_parts (number int, part int, PRIMARY KEY ((number, part)))"
-    )
-    assert execute_statement(context.members[0], definition) == Outcome.OK
-    outcomes = record_statements_during(context, inject_faults, format_batch, interval_s=0.003)
-    session = context.cluster.open_session()
-    query = SimpleStatement(
-        "SELECT number FROM audit.batch_parts", consistency_level=ConsistencyLevel.ALL
-    )
-
-    def count_parts() -> Counter[int]:
-        return Counter(number for (number,) in select_rows(session, query))
-
-    wait_until(lambda: set(count_parts().values()) == {PARTS_PER_BATCH}, "no batch is partial")
-    check_applied_statements(outcomes, set(count_parts()))
+def send_appends_during(context: Context, inject_faults: Callable[[Context], None]) -> None:
+    with AppendLoad(context.cluster.open_session(), context.members) as load:
+        inject_faults(context)
+    print("  outcomes", dict(load.count_outcomes()))
+    context.add_violations(load.wait_for_violations())
     context.cluster.close_sessions()

@@ -16,6 +16,8 @@ from faults.history import Kind, Operation, Outcome, Row
 
 class Promise(StrEnum):
     WRITTEN_VALUES = "a read returns only values that a client wrote"
+    REFUSALS = "no part of a refused write is visible"
+    NON_EMPTY_PAGES = "a page has a row or is the last"
     FRESH_READS = "a quorum read returns the last quorum write, or a newer one"
     MONOTONIC_READS = "a quorum read is not older than an earlier quorum read"
     CONVERGENCE = "replicas are identical after healing and repair"
@@ -49,6 +51,8 @@ def check_outcomes(history: Sequence[Operation]) -> Iterator[Violation]:
     for operation in history:
         if operation.outcome == Outcome.UNEXPECTED:
             yield Violation(Promise.EXPLICIT_ERRORS, operation.error, operation)
+        if operation.has_empty_page:
+            yield Violation(Promise.NON_EMPTY_PAGES, "a page has only a paging state", operation)
         if operation.kind == Kind.OUTAGE or not operation.has_quorum_result():
             continue
         for outage in outages:
@@ -113,10 +117,13 @@ class Register:
     def __init__(self) -> None:
         self.reads: list[tuple[Operation, Row | None]] = []
         self._writes: dict[int, Operation] = {}  # By timestamp; those that may have been applied.
+        self._refused_writes: dict[int, Operation] = {}  # By timestamp.
         self._delete_timestamps: list[int] = []
 
     def add_write(self, write: Operation) -> None:
-        if write.outcome != Outcome.REFUSED:
+        if write.outcome == Outcome.REFUSED:
+            self._refused_writes[write.timestamp] = write
+        else:
             self._writes[write.timestamp] = write
             if write.kind == Kind.DELETE:
                 bisect.insort(self._delete_timestamps, write.timestamp)
@@ -127,7 +134,10 @@ class Register:
             if write.has_quorum_result():
                 write_floor.raise_at(write.end, write.timestamp)
         for read, row in sorted(self.reads, key=lambda pair: pair[0].end):
-            if row is not None and not self._was_written(row, read):
+            if row is not None and row.timestamp in self._refused_writes:
+                detail = f"got {row} after {self._refused_writes[row.timestamp]}"
+                yield Violation(Promise.REFUSALS, detail, read)
+            elif row is not None and not self._was_written(row, read):
                 yield Violation(Promise.WRITTEN_VALUES, f"nobody wrote {row}", read)
             elif read.has_quorum_result() or read.kind == Kind.REPLICA_READ:
                 acknowledged = write_floor.get_before(read.start)

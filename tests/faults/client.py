@@ -7,19 +7,32 @@ import time
 from pathlib import Path
 
 from faults.history import FEATURE_COUNT, Kind, Operation, Outcome, Row
-from harness.frames import Frame, Opcode, RawConnection, make_query_frame
+from harness.frames import Frame, Opcode, RawConnection, encode_string, make_query_frame
 
 TABLE = "faults.features"
 OUTCOMES_BY_ERROR_CODE = {
     0x1000: Outcome.REFUSED,  # Unavailable
+    0x1001: Outcome.REFUSED,  # Overloaded
     0x1002: Outcome.REFUSED,  # IsBootstrapping
-    0x1001: Outcome.UNKNOWN,  # Overloaded
     0x1100: Outcome.UNKNOWN,  # WriteTimeout
     0x1200: Outcome.UNKNOWN,  # ReadTimeout
     0x1300: Outcome.UNKNOWN,  # ReadFailure
     0x1500: Outcome.UNKNOWN,  # WriteFailure
-    0x2300: Outcome.UNKNOWN,  # A rate limit, for a client that did not negotiate its own code.
+    0x2300: Outcome.REFUSED,  # A rate limit, for a client that did not negotiate its own code.
 }
+WRITE_TIMEOUT_CODE = 0x1100
+GLOBAL_TABLE_FLAG, MORE_PAGES_FLAG = 0x01, 0x02
+
+
+def classify_response(response: Frame) -> tuple[Outcome, str]:
+    """Returns the outcome of a valid request, and the code and message of its error."""
+    if response.opcode == Opcode.RESULT:
+        return Outcome.OK, ""
+    code = response.get_error_code()
+    error = f"{code:#06x} {response.body[6 : 6 + int.from_bytes(response.body[4:6])].decode()}"
+    if code == WRITE_TIMEOUT_CODE and response.body.endswith(encode_string("BATCH")):
+        return Outcome.DEFERRED, error
+    return OUTCOMES_BY_ERROR_CODE.get(code, Outcome.UNEXPECTED), error
 
 
 def complete_handshake(connection: RawConnection) -> None:
@@ -61,20 +74,22 @@ def format_statement(operation: Operation) -> str:
     return f"SELECT {columns} FROM {TABLE} WHERE {condition} LIMIT {operation.limit}"
 
 
-def decode_rows(response: Frame) -> list[Row]:
+def decode_page(response: Frame) -> tuple[list[Row], bytes]:
+    """Returns the rows, and the paging state, which is empty on the last page."""
     body = io.BytesIO(response.body)
 
     def read_sized(length_size: int) -> bytes:
         return body.read(max(0, int.from_bytes(body.read(length_size), signed=True)))
 
     kind, flags, column_count = struct.unpack(">iii", body.read(12))
-    assert (kind, flags, column_count) == (2, 1, 3), response  # Rows of one table, unpaged.
+    assert (kind, flags & ~MORE_PAGES_FLAG, column_count) == (2, GLOBAL_TABLE_FLAG, 3), response
+    paging_state = read_sized(4) if flags & MORE_PAGES_FLAG else b""
     read_sized(2)  # Keyspace.
     read_sized(2)  # Table.
     for _ in range(column_count):
         read_sized(2)  # Name.
         body.read(2)  # Type.
-    return [
+    rows = [
         Row(
             int.from_bytes(read_sized(4)),
             read_sized(4).decode(errors="replace"),
@@ -82,6 +97,29 @@ def decode_rows(response: Frame) -> list[Row]:
         )
         for _ in range(int.from_bytes(body.read(4)))
     ]
+    return rows, paging_state
+
+
+def exchange_pages(connection: RawConnection, operation: Operation) -> tuple[Outcome, str]:
+    """Fills in the rows of a read that succeeds. Returns the class of the last response."""
+    text, rows, paging_state = format_statement(operation), [], b""
+    while True:
+        response = connection.exchange_frame(
+            make_query_frame(
+                text,
+                level=operation.level,
+                page_size=operation.page_size,
+                paging_state=paging_state,
+            )
+        )
+        if response.opcode != Opcode.RESULT or operation.is_write():
+            return classify_response(response)
+        page_rows, paging_state = decode_page(response)
+        rows += page_rows
+        if not paging_state:
+            operation.rows = rows
+            return classify_response(response)
+        operation.has_empty_page |= not page_rows
 
 
 class NodeClient:
@@ -96,28 +134,17 @@ class NodeClient:
         """Fills in the host, the times and the reply of `operation`."""
         operation.host = self.host
         operation.outcome = Outcome.REFUSED
-        request = make_query_frame(format_statement(operation), level=operation.level)
         operation.start = time.monotonic()
         try:
             if self._connection is None:
                 self._connection = RawConnection(self.host, timeout_s=self._timeout_s)
                 complete_handshake(self._connection)
             operation.outcome = Outcome.UNKNOWN
-            response = self._connection.exchange_frame(request)
+            operation.outcome, operation.error = exchange_pages(self._connection, operation)
         except OSError as error:
             operation.error = repr(error)
             self.close()
-            return
-        finally:
-            operation.end = time.monotonic()
-        if response.opcode == Opcode.RESULT:
-            operation.outcome = Outcome.OK
-            operation.rows = [] if operation.is_write() else decode_rows(response)
-        else:
-            code = response.get_error_code()
-            message = response.body[6 : 6 + int.from_bytes(response.body[4:6])].decode()
-            operation.outcome = OUTCOMES_BY_ERROR_CODE.get(code, Outcome.UNEXPECTED)
-            operation.error = f"{code:#06x} {message}"
+        operation.end = time.monotonic()
 
     def close(self) -> None:
         if self._connection is not None:

@@ -24,8 +24,10 @@ class Outcome(StrEnum):
     OK = "ok"
     # The server states that it applied nothing.
     REFUSED = "refused"
-    # A timeout, a replica failure, an overload or a lost connection: a write may have been applied.
+    # A timeout, a replica failure or a lost connection: a write may have been applied.
     UNKNOWN = "unknown"
+    # A write timeout of type BATCH: the server states that it will apply all parts.
+    DEFERRED = "deferred"
     # An error that no fault may cause, such as an internal error.
     UNEXPECTED = "unexpected"
 
@@ -49,6 +51,8 @@ class Operation:
     timestamp: int = 0  # Of a put or a delete; unique in a history.
     value: str = ""
     limit: int = FEATURE_COUNT
+    page_size: int = 0  # 0: unpaged.
+    has_empty_page: bool = False  # A page had a paging state and no row.
     start: float = 0
     end: float = 0
     outcome: Outcome = Outcome.OK

@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -116,18 +116,23 @@ def mount_small_filesystem(mount_point: Path, size_bytes: int) -> Iterator[None]
 
 
 @contextmanager
-def fill_filesystem(directory: Path) -> Iterator[None]:
+def fill_filesystem(directory: Path) -> Iterator[Callable[[], None]]:
+    """Yields a function that also allocates the space that was freed since."""
     filler = directory / "filler"
-    with filler.open("wb") as file:
-        size, step = 0, 1 << 30
-        while step >= 4096:
-            try:
-                os.posix_fallocate(file.fileno(), size, step)
-                size += step
-            except OSError as error:
-                assert error.errno == errno.ENOSPC
-                step //= 2
+
+    def allocate_free_space() -> None:
+        with filler.open("ab") as file:
+            size, step = file.tell(), 1 << 30
+            while step >= 4096:
+                try:
+                    os.posix_fallocate(file.fileno(), size, step)
+                    size += step
+                except OSError as error:
+                    assert error.errno == errno.ENOSPC
+                    step //= 2
+
+    allocate_free_space()
     try:
-        yield
+        yield allocate_free_space
     finally:
         filler.unlink(missing_ok=True)

@@ -15,6 +15,7 @@ from cassandra.cluster import NoHostAvailable, ResponseFuture, Session
 from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage, TruncateError
 from cassandra.query import BatchStatement, BatchType, SimpleStatement, Statement
 
+from faults.final_scan import scan_at_all
 from harness.cluster import LocalCluster, Node, create_keyspace, select_rows
 
 CREATE_TABLE = "CREATE TABLE {table} (key int PRIMARY KEY, value text)"
@@ -105,8 +106,9 @@ class ChangedTable:
             yield request, self._stale_session.execute_async(self._make_statement(request))
 
     def find_violations(self) -> list[str]:
-        scan = SimpleStatement(self._scan_text, consistency_level=ConsistencyLevel.ALL)
-        violations = find_violations(self.requests, dict(select_rows(self._session, scan)))
+        violations = find_violations(
+            self.requests, dict(scan_at_all(self._session, self._scan_text))
+        )
         return [f"{self.change}: {violation}" for violation in violations]
 
     def _make_statement(self, request: Request) -> Statement:
@@ -172,12 +174,13 @@ class StaleCoordinator:
         return self.finish_requests()
 
     def send_requests_until_successful(self, timeout_s: float = 120) -> None:
-        """Does not pause between rounds, because the node may be stale only for milliseconds."""
+        """Repeats after 1 ms, because the node may be stale only for milliseconds."""
         deadline, successful_round_count = time.monotonic() + timeout_s, 0
         while successful_round_count < 10:
             errors = self.send_requests()
             successful_round_count += not errors
             assert time.monotonic() < deadline, f"requests fail after {timeout_s} s: {errors}"
+            time.sleep(0.001)
 
     def find_violations(self) -> list[str]:
         """Needs all nodes."""

@@ -78,9 +78,14 @@ INVALID_HISTORIES = {
     ),
     "value from the future": (Promise.WRITTEN_VALUES, [make_read(0, NEW), NEW]),
     "refused write is applied": (
-        Promise.WRITTEN_VALUES,
+        Promise.REFUSALS,
         [replace(NEW, outcome=Outcome.REFUSED), make_read(4, NEW)],
     ),
+    "refused delete is applied": (
+        Promise.FRESH_READS,
+        [OLD, replace(DELETE, outcome=Outcome.REFUSED), make_read(4)],
+    ),
+    "empty page": (Promise.NON_EMPTY_PAGES, [OLD, replace(make_read(4, OLD), has_empty_page=True)]),
     "rows out of order": (
         Promise.WRITTEN_VALUES,
         [OLD, SECOND_FEATURE, make_read(4, SECOND_FEATURE, OLD)],

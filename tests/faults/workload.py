@@ -80,6 +80,7 @@ class Workload:
                 self._new_users.append(operation.user)
         elif operation.kind == Kind.READ:
             operation.limit = generator.choice([1, 2, FEATURE_COUNT])
+            operation.page_size = generator.choice([0, 0, 2, 5000])
             if self._new_users and generator.random() < 0.3:
                 operation.user = generator.choice(self._new_users)
         return operation

@@ -11,6 +11,8 @@ from typing import Self
 CQL_PORT = 9042
 CONSISTENCY_CODES = {"ONE": 1, "QUORUM": 4, "ALL": 5}
 VALUES_FLAG = 0x01
+PAGE_SIZE_FLAG = 0x04
+PAGING_STATE_FLAG = 0x08
 HEADER = struct.Struct(">BBhBI")
 
 
@@ -60,14 +62,30 @@ def make_startup_frame(**options: str) -> Frame:
     return Frame(Opcode.STARTUP, body)
 
 
+def encode_bytes(value: bytes) -> bytes:
+    return len(value).to_bytes(4) + value
+
+
+def encode_values(values: Sequence[bytes]) -> bytes:
+    return len(values).to_bytes(2) + b"".join(map(encode_bytes, values))
+
+
 def make_query_frame(
-    text: str, stream: int = 0, level: str = "ONE", values: Sequence[bytes] = ()
+    text: str,
+    stream: int = 0,
+    level: str = "ONE",
+    values: Sequence[bytes] = (),
+    page_size: int = 0,
+    paging_state: bytes = b"",
 ) -> Frame:
-    body = struct.pack(">i", len(text.encode())) + text.encode()
-    body += struct.pack(">HB", CONSISTENCY_CODES[level], VALUES_FLAG if values else 0)
-    if values:
-        body += len(values).to_bytes(2) + b"".join(len(each).to_bytes(4) + each for each in values)
-    return Frame(Opcode.QUERY, body, stream)
+    parameters = {
+        VALUES_FLAG: encode_values(values) if values else b"",
+        PAGE_SIZE_FLAG: page_size.to_bytes(4) if page_size else b"",
+        PAGING_STATE_FLAG: encode_bytes(paging_state) if paging_state else b"",
+    }
+    flags = sum(flag for flag, encoded in parameters.items() if encoded)
+    body = encode_bytes(text.encode()) + struct.pack(">HB", CONSISTENCY_CODES[level], flags)
+    return Frame(Opcode.QUERY, body + b"".join(parameters.values()), stream)
 
 
 class RawConnection:

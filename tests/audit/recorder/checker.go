@@ -14,15 +14,18 @@ import (
 type Promise string
 
 const (
-	promiseWrittenValues  Promise = "a read returns only values that were written and not refused"
-	promiseResultShape    Promise = "rows are in order and match the query"
-	promiseFreshReads     Promise = "a read sees each earlier write whose replicas overlap its own"
-	promiseMonotonicReads Promise = "a quorum read is not older than an earlier quorum read"
-	promiseExpiry         Promise = "an expired row does not return"
-	promiseAtomicBatches  Promise = "a batch on one partition is visible as a whole"
-	promiseConvergence    Promise = "replicas become identical"
-	promiseNoDowngrade    Promise = "too few replicas give an error"
-	promiseExplicitErrors Promise = "a fault gives an availability error"
+	promiseWrittenValues   Promise = "a read returns only values that were written"
+	promiseRefusals        Promise = "no part of a refused write is visible"
+	promiseBatchCompletion Promise = "a batch that timed out with write type BATCH is completed"
+	promiseNonEmptyPages   Promise = "a page has a row or is the last"
+	promiseResultShape     Promise = "rows are in order and match the query"
+	promiseFreshReads      Promise = "a read sees each earlier write whose replicas overlap its own"
+	promiseMonotonicReads  Promise = "a quorum read is not older than an earlier quorum read"
+	promiseExpiry          Promise = "an expired row does not return"
+	promiseAtomicBatches   Promise = "a batch on one partition is visible as a whole"
+	promiseConvergence     Promise = "replicas become identical"
+	promiseNoDowngrade     Promise = "too few replicas give an error"
+	promiseExplicitErrors  Promise = "a fault gives an availability error"
 )
 
 // Servers round expiry times to seconds, and their clocks differ from the client's.
@@ -45,6 +48,8 @@ type Register struct {
 	removals []*Operation
 	// The highest timestamps of completed writes at ALL, quorum writes and quorum reads.
 	allWriteBound, quorumWriteBound, readBound int64
+	// The highest timestamp of a deferred write.
+	deferredWriteBound int64
 }
 
 // findObservedTimestamp returns the least timestamp from `bound` on that explains `row`, or -1.
@@ -111,6 +116,8 @@ func (checker *KeyChecker) checkReturnedRow(read *Operation, row *Row) {
 	put := checker.putsByTimestamp[row.Timestamp]
 	if row.HasWrongValue || put == nil || put.Start > read.End || row.Index < put.FirstRow || row.Index > put.LastRow {
 		checker.addViolation(promiseWrittenValues, read, "row %+v has no matching write", *row)
+	} else if put.Outcome == outcomeRefused {
+		checker.addViolation(promiseRefusals, read, "row %+v after error %s", *row, put.Error)
 	} else if put.TTLSeconds > 0 && put.Outcome == outcomeOK && put.End+int64(put.TTLSeconds)*1e6+expiryToleranceUs < read.Start {
 		checker.addViolation(promiseExpiry, read, "row %+v of write %+v", *row, *put)
 	}
@@ -138,6 +145,10 @@ func (checker *KeyChecker) checkRead(read *Operation) (observations []Observatio
 			checker.addViolation(promiseFreshReads, read, "row %d has timestamp %d after the write of %d", index, timestamp, writeBound)
 		} else if observed < 0 {
 			checker.addViolation(promiseMonotonicReads, read, "row %d has timestamp %d after a read of %d", index, timestamp, readBound)
+		}
+		if read.Kind == kindReplicaRead && register.deferredWriteBound > writeBound &&
+			register.findObservedTimestamp(read, row, register.deferredWriteBound) < 0 {
+			checker.addViolation(promiseBatchCompletion, read, "row %d has timestamp %d after the batch of %d", index, timestamp, register.deferredWriteBound)
 		}
 	})
 	if !matchesQuery {
@@ -169,14 +180,20 @@ func (checker *KeyChecker) raiseBounds(operation *Operation, observations []Obse
 func (checker *KeyChecker) indexWrites(operations []*Operation) {
 	slices.SortFunc(operations, func(first, second *Operation) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
 	for _, write := range operations {
-		if !write.isWrite() || write.Outcome == outcomeRefused {
-			continue
-		}
 		if write.Kind == kindPut {
 			checker.putsByTimestamp[write.Timestamp] = write
 		}
-		for index := write.FirstRow; (write.Kind == kindDelete || write.TTLSeconds > 0) && index <= write.LastRow; index++ {
-			checker.registers[index].removals = append(checker.registers[index].removals, write)
+		if !write.isWrite() || write.Outcome == outcomeRefused {
+			continue
+		}
+		for index := write.FirstRow; index <= write.LastRow; index++ {
+			register := &checker.registers[index]
+			if write.Kind == kindDelete || write.TTLSeconds > 0 {
+				register.removals = append(register.removals, write)
+			}
+			if write.Outcome == outcomeDeferred {
+				register.deferredWriteBound = write.Timestamp
+			}
 		}
 	}
 }
@@ -186,6 +203,9 @@ func (checker *KeyChecker) checkOutcomes(operations []*Operation, isolations []I
 	for _, operation := range operations {
 		if operation.Outcome == outcomeUnexpected {
 			checker.addViolation(promiseExplicitErrors, operation, "%s", operation.Error)
+		}
+		if operation.HasEmptyPage {
+			checker.addViolation(promiseNonEmptyPages, operation, "a page has a paging state and no row")
 		}
 		if operation.Outcome != outcomeOK {
 			continue

@@ -12,6 +12,7 @@ func TestCheckerFindsEachViolation(test *testing.T) {
 	makeRead := func(rows ...Row) Operation { return Operation{Kind: kindRead, LastRow: narrowRowCount - 1, Rows: rows} }
 	first, second := makeWrite(kindPut, 1, outcomeOK), makeWrite(kindPut, 2, outcomeOK)
 	unknown, deletion := makeWrite(kindPut, 2, outcomeUnknown), makeWrite(kindDelete, 2, outcomeOK)
+	deferred := makeWrite(kindPut, 2, outcomeDeferred)
 	oldRow, newRow := Row{Timestamp: 1}, Row{Timestamp: 2}
 	batch := Operation{Kind: kindPut, Timestamp: 1, FirstRow: firstAtomicRow, LastRow: 15, Outcome: outcomeUnknown}
 	twoRows := Operation{Kind: kindPut, Timestamp: 1, LastRow: 1}
@@ -33,7 +34,11 @@ func TestCheckerFindsEachViolation(test *testing.T) {
 		"skipped by LIMIT":     {promiseFreshReads, []Operation{twoRows, {Kind: kindRead, LastRow: 3, Limit: 1, Rows: secondRow}}},
 		"skipped by GROUP BY":  {promiseFreshReads, []Operation{twoRows, {Kind: kindRead, LastRow: 3, IsGrouped: true, Rows: secondRow}}},
 		"reverted read":        {promiseMonotonicReads, []Operation{first, unknown, makeRead(newRow), makeRead(oldRow)}},
-		"refused write":        {promiseWrittenValues, []Operation{makeWrite(kindPut, 1, outcomeRefused), makeRead(oldRow)}},
+		"refused write":        {promiseRefusals, []Operation{makeWrite(kindPut, 1, outcomeRefused), makeRead(oldRow)}},
+		"refused deletion":     {promiseFreshReads, []Operation{first, makeWrite(kindDelete, 2, outcomeRefused), makeRead()}},
+		"late batch":           {"", []Operation{first, deferred, makeRead(oldRow), {Kind: kindReplicaRead, Rows: []Row{newRow}}}},
+		"incomplete batch":     {promiseBatchCompletion, []Operation{first, deferred, {Kind: kindReplicaRead, Rows: []Row{oldRow}}}},
+		"empty page":           {promiseNonEmptyPages, []Operation{{Kind: kindRead, HasEmptyPage: true, Outcome: outcomeUnknown}}},
 		"future write":         {promiseWrittenValues, []Operation{makeRead(oldRow), first}},
 		"wrong value":          {promiseWrittenValues, []Operation{first, makeRead(Row{0, 1, true})}},
 		"repeated row":         {promiseResultShape, []Operation{first, makeRead(oldRow, oldRow)}},
@@ -64,6 +69,24 @@ func TestCheckerFindsEachViolation(test *testing.T) {
 		}
 		if !slices.Equal(actual, expected) {
 			test.Errorf("%s: violations are %q, expected %q", name, actual, expected)
+		}
+	}
+}
+
+func TestErrorsAreClassifiedByTheirPromise(test *testing.T) {
+	makeTimeout := func(writeType string) ServerError {
+		return ServerError{code: 0x1100, details: Decoder(Encoder{}.addShort(levelQuorum).addInt(1).addInt(2).addString(writeType))}
+	}
+	for expected, serverErrors := range map[Outcome][]ServerError{
+		outcomeRefused:    {{code: 0x1000}, {code: 0x1001}, {code: 0x1002}, {code: 0x2300}, {code: unpreparedCode}},
+		outcomeUnknown:    {makeTimeout("BATCH_LOG"), makeTimeout("UNLOGGED_BATCH"), {code: 0x1500}},
+		outcomeDeferred:   {makeTimeout("BATCH")},
+		outcomeUnexpected: {{code: 0x0000}, {code: 0x2200}},
+	} {
+		for _, serverError := range serverErrors {
+			if actual := classifyError(serverError); actual != expected {
+				test.Errorf("error %v has outcome %s, expected %s", serverError, actual, expected)
+			}
 		}
 	}
 }

@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	selectPrefix     = "SELECT key, feature, version, value FROM audit.rows WHERE "
-	sliceCondition   = "key = ? AND (feature, version) >= (?, ?) AND (feature, version) <= (?, ?)"
-	insertRow        = "INSERT INTO audit.rows (key, feature, version, value) VALUES (?, ?, ?, ?) USING TTL ?"
-	deletePrefix     = "DELETE FROM audit.rows WHERE "
-	selectTokenSpan  = "SELECT key, feature, version, value, writetime(value) FROM audit.rows WHERE token(key) >= ? AND token(key) <= ?"
+	selectPrefix    = "SELECT key, feature, version, value FROM audit.rows WHERE "
+	sliceCondition  = "key = ? AND (feature, version) >= (?, ?) AND (feature, version) <= (?, ?)"
+	insertRow       = "INSERT INTO audit.rows (key, feature, version, value) VALUES (?, ?, ?, ?) USING TTL ?"
+	deletePrefix    = "DELETE FROM audit.rows WHERE "
+	selectTokenSpan = "SELECT key, feature, version, value, writetime(value) FROM audit.rows WHERE token(key) >= ? AND token(key) <= ?"
+	// No row has this version, so the scan uses up its timeout without a result.
+	selectNoRow      = selectPrefix + "token(key) >= ? AND version = -1 ALLOW FILTERING USING TIMEOUT 20ms"
 	reversedClause   = " ORDER BY feature DESC, version DESC"
 	groupedClause    = " GROUP BY feature"
 	unpreparedCode   = 0x2500
@@ -40,7 +42,7 @@ func encodeLevel(level uint16) uint16 {
 }
 
 func listStatements() []string {
-	statements := []string{insertRow, selectTokenSpan}
+	statements := []string{insertRow, selectTokenSpan, selectNoRow}
 	for _, condition := range conditions {
 		statements = append(statements, deletePrefix+condition)
 		for _, clause := range []string{"", reversedClause, groupedClause} {
@@ -97,14 +99,14 @@ func classifyError(err error) Outcome {
 		return outcomeUnknown
 	}
 	switch serverError.code {
-	case 0x1000, 0x1002, 0x2300, unpreparedCode: // 0x1000: Unavailable; 0x1002: IsBootstrapping; 0x2300: rate limit.
+	case 0x1000, 0x1001, 0x1002, 0x2300, unpreparedCode: // Unavailable, Overloaded, IsBootstrapping, rate limit.
 		return outcomeRefused
-	case 0x1001: // Overloaded
-		if serverError.message == "the core is overloaded" {
-			return outcomeRefused
+	case 0x1100: // WriteTimeout
+		if serverError.getWriteType() == "BATCH" {
+			return outcomeDeferred
 		}
 		return outcomeUnknown
-	case 0x1100, 0x1200, 0x1300, 0x1500: // Timeouts and failures.
+	case 0x1200, 0x1300, 0x1500: // ReadTimeout and failures.
 		return outcomeUnknown
 	}
 	return outcomeUnexpected
@@ -181,24 +183,35 @@ const (
 	pagingStateFlag  = 0x08
 	timestampFlag    = 0x20
 	morePagesFlag    = 0x02
+	loggedBatch      = 0
 	unloggedBatch    = 1
 	preparedEntry    = 1
 )
 
-func sendWrite(connection *Connection, operation *Operation) error {
-	bindRow := func(index int32) []any {
-		value := computeValue(operation.Key, index, operation.Timestamp)
-		return []any{operation.Key, index / versionCount, index % versionCount, value, operation.TTLSeconds}
-	}
-	if operation.Kind == kindPut && operation.FirstRow != operation.LastRow {
-		body := Encoder{unloggedBatch}.addShort(uint16(operation.LastRow - operation.FirstRow + 1))
-		for index := operation.FirstRow; index <= operation.LastRow; index++ {
-			body = append(body, preparedEntry).addString(connection.statementIDs[insertRow]).addValues(bindRow(index)...)
+func bindRow(put *Operation, index int32) []any {
+	return []any{put.Key, index / versionCount, index % versionCount, computeValue(put.Key, index, put.Timestamp), put.TTLSeconds}
+}
+
+// sendBatch sends `puts`, which must have the same level and timestamp.
+func sendBatch(connection *Connection, batchType byte, puts ...*Operation) error {
+	var entries Encoder
+	var entryCount uint16
+	for _, put := range puts {
+		for index := put.FirstRow; index <= put.LastRow; index++ {
+			entries = append(entries, preparedEntry).addString(connection.statementIDs[insertRow]).addValues(bindRow(put, index)...)
+			entryCount++
 		}
-		_, err := connection.sendRequest(opcodeBatch, append(body.addShort(encodeLevel(operation.Level)), timestampFlag).addLong(operation.Timestamp))
-		return err
 	}
-	statement, values := insertRow, bindRow(operation.FirstRow)
+	body := append(Encoder{batchType}.addShort(entryCount), entries...)
+	_, err := connection.sendRequest(opcodeBatch, append(body.addShort(encodeLevel(puts[0].Level)), timestampFlag).addLong(puts[0].Timestamp))
+	return err
+}
+
+func sendWrite(connection *Connection, operation *Operation) error {
+	if operation.Kind == kindPut && operation.FirstRow != operation.LastRow {
+		return sendBatch(connection, unloggedBatch, operation)
+	}
+	statement, values := insertRow, bindRow(operation, operation.FirstRow)
 	if operation.Kind == kindDelete {
 		statement, values = bindCondition(operation)
 		statement = deletePrefix + statement
@@ -226,7 +239,12 @@ func readPages(connection *Connection, operation *Operation, statement string, v
 		if pageFlags&morePagesFlag != 0 {
 			pagingState = page.readBytes()
 		}
-		for range page.readInt() {
+		rowCount := page.readInt()
+		if rowCount == 0 && pageFlags&morePagesFlag != 0 {
+			operation.HasEmptyPage = true
+			return errors.New("a page has a paging state and no row")
+		}
+		for range rowCount {
 			key := page.readIntegerValue()
 			index := int32(page.readIntegerValue()*versionCount + page.readIntegerValue())
 			value, timestamp := page.readBytes(), int64(0)

@@ -79,6 +79,14 @@ func (body *Decoder) readIntegerValue() (value int64) {
 type ServerError struct {
 	code    int32
 	message string
+	details Decoder // The fields after the message.
+}
+
+// getWriteType needs a write timeout.
+func (err ServerError) getWriteType() string {
+	const levelAndCountsSize = 10
+	err.details.readRaw(levelAndCountsSize)
+	return err.details.readString()
 }
 
 func (err ServerError) Error() string { return fmt.Sprintf("%#04x %s", err.code, err.message) }
@@ -197,7 +205,8 @@ func (connection *Connection) sendRequest(opcode byte, body Encoder) (Response, 
 	select {
 	case response := <-receiver:
 		if response.opcode == opcodeError {
-			return response, ServerError{response.body.readInt(), response.body.readString()}
+			code, message := response.body.readInt(), response.body.readString()
+			return response, ServerError{code, message, response.body}
 		}
 		return response, nil
 	case <-connection.closed:

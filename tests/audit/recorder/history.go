@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 )
@@ -45,6 +46,7 @@ const (
 	outcomeOK         Outcome = "ok"
 	outcomeRefused    Outcome = "refused"    // Nothing was applied.
 	outcomeUnknown    Outcome = "unknown"    // A write may be applied at any later time.
+	outcomeDeferred   Outcome = "deferred"   // A timeout of type BATCH: the write will be completed.
 	outcomeUnexpected Outcome = "unexpected" // No fault may cause this error.
 )
 
@@ -74,14 +76,26 @@ type Operation struct {
 	PageSize   int32
 	IsReversed bool
 	IsGrouped  bool
-	Start, End int64
-	Outcome    Outcome
-	Error      string
-	Rows       []Row
+	// The operation is one part of a batch on several partitions.
+	IsBatchPart bool
+	// A page had a paging state and no row.
+	HasEmptyPage bool
+	Start, End   int64
+	Outcome      Outcome
+	Error        string
+	Rows         []Row
 }
 
 func (operation *Operation) isWrite() bool {
 	return operation.Kind == kindPut || operation.Kind == kindDelete
+}
+
+// relaxForOldNodes drops what nodes up to commit 83755f4 did not promise.
+func (operation *Operation) relaxForOldNodes() {
+	operation.HasEmptyPage = false
+	if operation.Outcome == outcomeRefused && (operation.IsBatchPart || strings.HasPrefix(operation.Error, "0x1001")) {
+		operation.Outcome = outcomeUnknown
+	}
 }
 
 func getTime() int64 { return time.Now().UnixMicro() }

@@ -85,7 +85,7 @@ func formatOperation(operation *Operation) string {
 	return fmt.Sprintf("%s %+v", time.UnixMicro(operation.Start).Format("15:04:05.000000"), *operation)
 }
 
-func checkHistory(directory string) {
+func checkHistory(directory string, upgradeTime int64) {
 	const maxExampleCount = 3
 	history, isolations := loadHistory(directory), loadIsolations(directory)
 	numberPattern := regexp.MustCompile(`\b([0-9][0-9.:/]*|[0-9a-f]{32})\b`)
@@ -93,6 +93,11 @@ func checkHistory(directory string) {
 	var violations []Violation
 	counts := map[string]int{}
 	runInParallel(listSortedKeys(history), runtime.NumCPU(), func(key int64) {
+		for _, operation := range history[key] {
+			if operation.Start < upgradeTime {
+				operation.relaxForOldNodes()
+			}
+		}
 		found := findViolations(history[key], isolations)
 		var labels []string
 		for _, operation := range history[key] {
@@ -147,12 +152,13 @@ func main() {
 	flag.Int64Var(&options.backupTime, "backup-time", 0, "the start of the first snapshot, in Unix microseconds")
 	flag.BoolVar(&usesLocalLevels, "local-levels", false, "send LOCAL_ONE and LOCAL_QUORUM; all traffic must go to one datacenter")
 	flag.Int64Var(&expiryToleranceUs, "expiry-tolerance-us", expiryToleranceUs, "must exceed 1 s plus the difference between any two clocks")
+	upgradeTime := flag.Int64("upgrade-time", 0, "until when a node of commit 83755f4 or earlier ran, in Unix microseconds")
 	printedKey := flag.Int64("key", 0, "the key to print")
 	flag.Parse()
 	step, hosts := flag.Arg(0), flag.Args()[min(1, flag.NArg()):]
 	switch {
 	case step == "check":
-		checkHistory(options.directory)
+		checkHistory(options.directory, *upgradeTime)
 	case step == "print":
 		for _, operation := range loadHistory(options.directory)[*printedKey] {
 			fmt.Println(formatOperation(operation))

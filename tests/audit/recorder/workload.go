@@ -22,6 +22,8 @@ const (
 	keysPerScan          = 30
 	// Older writes also arrive later, since timestamps lag real time by up to this.
 	maxTimestampLagMs = 20
+	// Within each millisecond, the timestamps from this on are for batches on several partitions.
+	firstBatchMicrosecond = 800
 )
 
 type Workload struct {
@@ -32,6 +34,7 @@ type Workload struct {
 	recentKeys      [1 << 20]atomic.Int64 // Indexed by the write count.
 	// Make the timestamps of a key unique.
 	timestampCounters [1 << 12]atomic.Int64
+	batchCount        atomic.Int64
 }
 
 // computeToken is Cassandra's variant of Murmur3, which sign-extends the bytes of the tail.
@@ -92,7 +95,11 @@ func (workload *Workload) drawKey(isWrite bool) int64 {
 
 func (workload *Workload) drawTimestamp(key int64) int64 {
 	counter := workload.timestampCounters[key%int64(len(workload.timestampCounters))].Add(1)
-	return (getTime()/1000-1-rand.Int64N(maxTimestampLagMs))*1000 + counter%1000
+	return (getTime()/1000-1-rand.Int64N(maxTimestampLagMs))*1000 + counter%firstBatchMicrosecond
+}
+
+func (workload *Workload) drawBatchTimestamp() int64 {
+	return (getTime()/1000-1)*1000 + firstBatchMicrosecond + workload.batchCount.Add(1)%(1000-firstBatchMicrosecond)
 }
 
 func drawRows(operation *Operation) {
@@ -170,6 +177,46 @@ func (workload *Workload) scanTokenSpan(client *NodeClient) {
 	}
 }
 
+// scanWithoutMatch records a filtered scan as a read of no rows of the hot key.
+func (workload *Workload) scanWithoutMatch(client *NodeClient) {
+	scan := Operation{Kind: kindRead, Level: levelQuorum, Key: hotKey, LastRow: -1, PageSize: defaultPageSize}
+	if client.recordRequest(&scan, func(connection *Connection) error {
+		return readPages(connection, &scan, selectNoRow, []any{int64(rand.Uint64())}, func(_ int64, row Row) {
+			scan.Rows = append(scan.Rows, row)
+		})
+	}) {
+		workload.history.appendOperation(&scan)
+	}
+}
+
+// writePartitions records a batch on the distinct `keys` as one put of each.
+func (workload *Workload) writePartitions(client *NodeClient, batchType byte, keys []int64) {
+	batch := Operation{Kind: kindPut, Level: levelQuorum, Timestamp: workload.drawBatchTimestamp(), IsBatchPart: true}
+	var puts []*Operation
+	for _, key := range keys {
+		put := batch
+		put.Key = key
+		drawRows(&put)
+		puts = append(puts, &put)
+	}
+	if client.recordRequest(&batch, func(connection *Connection) error { return sendBatch(connection, batchType, puts...) }) {
+		for _, put := range puts {
+			batch.Key, batch.FirstRow, batch.LastRow = put.Key, put.FirstRow, put.LastRow
+			workload.history.appendOperation(&batch)
+		}
+	}
+}
+
+// drawBatchKeys includes the hot key during its phase, so that the rate limit meets batches.
+func (workload *Workload) drawBatchKeys() (keys []int64) {
+	for keyCount := 2 + rand.IntN(5); len(keys) < keyCount; {
+		if key := workload.drawKey(len(keys) > 0); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // runWorker starts its requests at multiples of `interval`, so that those of all workers form bursts.
 func (workload *Workload) runWorker(runContext context.Context, client *NodeClient, interval time.Duration) {
 	for runContext.Err() == nil {
@@ -181,7 +228,11 @@ func (workload *Workload) runWorker(runContext context.Context, client *NodeClie
 			workload.scanTokenSpan(client)
 			continue
 		}
-		if operation := workload.drawOperation(); client.executeOperation(operation) {
+		if choice := rand.Float64(); choice < 0.00005 {
+			workload.scanWithoutMatch(client)
+		} else if choice < 0.01 {
+			workload.writePartitions(client, []byte{loggedBatch, unloggedBatch}[rand.IntN(2)], workload.drawBatchKeys())
+		} else if operation := workload.drawOperation(); client.executeOperation(operation) {
 			workload.history.appendOperation(operation)
 			if operation.isWrite() && operation.Outcome != outcomeRefused {
 				workload.recentKeys[workload.writeCount.Add(1)%int64(len(workload.recentKeys))].Store(operation.Key)
