@@ -6,6 +6,30 @@ The fault tests and the simulation were written beside the server, and share its
 below was made by a model that wrote none of them, with its own client, recorder and checker, and by
 reading the changed code. The newest comes first, and its tools are in `tests/audit`.
 
+## The fifth check
+
+The fourth check passed `83755f4`, which loses acknowledged writes. Its checks had these gaps:
+
+- Schema changes only added tables and columns, so stale metadata was harmless.
+- A full disk was combined with neither a schema change nor a restart.
+- The checkers took `Overloaded` and, in Python, the rate limit for "may be applied", as the documents then said. Drivers
+  retry on `Overloaded`. No unlogged batch had several partitions, no write was large, and every write was idempotent.
+- The recorder followed paging states through empty pages, as few drivers do.
+
+Results of the new checks on `83755f4`, in one run of each schedule with 30,000 keys:
+
+| Schedule | Violations |
+|---|---|
+| `schemas` | Lost writes or dropped data in reads, after a partition and a pause. None after a restart |
+| `full-disks` | Every kind of request through the full node, after every kind of change. After both peers restarted, quorum reads failed for 30 s, when the check gave up |
+| `requests` | Visible parts of 4,840 rate-limited batches, 98 `Overloaded` ones and 18 `Invalid` ones. All 4,624 timeouts of type `BATCH` were completed |
+| Each of these | Empty pages with a paging state |
+
+Wrong guesses: 200 appends of 30 KB succeed on nodes of two cores, because each core's share fits into its log queue, so the
+test uses one core. `TRUNCATE` failed while a replica was away, yet took effect, so the check of stale coordinators starts once
+a quorum read observes a change, not only once it is acknowledged. A refused deletion that is applied is reported as a lost write,
+because a read cannot name the deletion that it saw.
+
 ## The fourth check
 
 CI found a stale `QUORUM` read that the third check and 100,000 seeds had missed: while a replica was suspended, a copy
