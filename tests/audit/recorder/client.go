@@ -182,6 +182,7 @@ const (
 	pageSizeFlag     = 0x04
 	pagingStateFlag  = 0x08
 	timestampFlag    = 0x20
+	noMetadataFlag   = 0x04
 	morePagesFlag    = 0x02
 	loggedBatch      = 0
 	unloggedBatch    = 1
@@ -221,6 +222,16 @@ func sendWrite(connection *Connection, operation *Operation) error {
 	return err
 }
 
+// skipColumnSpecifications needs one table and native types. A node may send them despite skipMetadataFlag.
+func skipColumnSpecifications(page *Decoder, columnCount int32) {
+	page.readString() // The keyspace.
+	page.readString() // The table.
+	for range columnCount {
+		page.readString() // The name.
+		page.readRaw(2)   // The type.
+	}
+}
+
 func readPages(connection *Connection, operation *Operation, statement string, values []any, addRow func(int64, Row)) error {
 	var pagingState []byte
 	for flags := byte(valuesFlag | skipMetadataFlag | pageSizeFlag); ; flags |= pagingStateFlag {
@@ -238,6 +249,9 @@ func readPages(connection *Connection, operation *Operation, statement string, v
 		pageFlags, columnCount := page.readInt(), page.readInt()
 		if pageFlags&morePagesFlag != 0 {
 			pagingState = page.readBytes()
+		}
+		if pageFlags&noMetadataFlag == 0 {
+			skipColumnSpecifications(page, columnCount)
 		}
 		rowCount := page.readInt()
 		if rowCount == 0 && pageFlags&morePagesFlag != 0 {
