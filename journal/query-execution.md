@@ -85,6 +85,14 @@ known differences were collected from the same seeds, so new seeds may show furt
 
 The stock drivers found one more: the Rust driver sends `CQL_VERSION` 4.0.0, which was refused.
 
+## Empty pages
+
+A page used to end after half of its timeout even without a row, so that a selective scan could run for
+any time. The protocol allows that, but the Java driver lost rows, Python's `one()` returned None and gocql
+reported "not found". A page now needs a row to end early. The cost is that a gap between two rows must be
+scanned within one timeout. A page that has a row still runs for half of the timeout, which shortens the gap
+that is left for the next one.
+
 ## Work that held a core
 
 - **Large statements and schema listings** could not yield: the parser is recursive, and a coroutine for

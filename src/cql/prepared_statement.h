@@ -17,6 +17,9 @@ struct PreparedStatement {
   uint64_t metadata_epoch = 0;
   std::string id;  // Empty unless a client has prepared the statement.
   StatementIdKind id_kind = StatementIdKind::stable;
+  // Set only if the statement is compiled again after a schema change, without the client.
+  std::string text;
+  std::string session_keyspace;
   // Whether all clients that have `id` have the current result columns.
   bool can_skip_metadata = false;
 };

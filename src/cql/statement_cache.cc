@@ -16,7 +16,7 @@ StatementCache::StatementCache(size_t capacity_bytes) : capacity_bytes_(capacity
   index_.reserve(capacity_bytes / (2 * sizeof(StatementPlan)));
 }
 
-StatementPointer* StatementCache::find_statement(Bytes id) {
+const StatementPointer* StatementCache::find_statement(Bytes id) {
   if (id.size() != MD5_DIGEST_LENGTH) return nullptr;
   const auto entry = index_.find(make_key(id));
   if (entry == index_.end()) return nullptr;

@@ -14,8 +14,8 @@ class StatementCache {
  public:
   explicit StatementCache(size_t capacity_bytes);
 
-  // Returns nullptr if `id` is unknown. The caller may assign a statement with the same plan.
-  StatementPointer* find_statement(Bytes id);
+  // Returns nullptr if `id` is unknown.
+  const StatementPointer* find_statement(Bytes id);
   // Replaces a statement with the same id.
   // Errors: invalid_argument: the statement exceeds an eighth of the capacity.
   Result<> insert_statement(Bytes id, StatementPointer statement);

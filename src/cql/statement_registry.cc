@@ -33,6 +33,30 @@ bool has_current_user_types(const StatementPlan& plan, const Schema& schema) {
          (select == nullptr || std::ranges::all_of(select->outputs, is_current, &Term::type));
 }
 
+// scylla-driver adopts the marker types of a repeated PREPARE, and then cannot encode a value that
+// lacks a new field. So a statement with such markers stays prepared while its id is unchanged.
+bool needs_recompilation(const PreparedStatement& statement, std::string_view text) {
+  return text.size() <= kMaxInlineTextSize &&
+         std::ranges::any_of(statement.plan->markers, [](const BindMarker& marker) {
+           return marker.type.contains_kind(TypeKind::user_type);
+         });
+}
+
+Result<PreparedStatement> compile_with_id(std::string_view text, std::string_view keyspace,
+                                          std::optional<StatementIdKind> id_kind,
+                                          const Schema& schema, const Schema& system_schema) {
+  ASSIGN_OR_RETURN(StatementPlan plan, compile_statement(text, keyspace, schema, system_schema));
+  PreparedStatement statement{.plan = std::make_shared<StatementPlan>(std::move(plan))};
+  if (!id_kind) return statement;
+  statement.id_kind = *id_kind;
+  statement.id = compute_statement_id(*id_kind, *statement.plan, text, keyspace, schema);
+  if (needs_recompilation(statement, text) && schema.type_history != nullptr) {
+    statement.text = text;
+    statement.session_keyspace = keyspace;
+  }
+  return statement;
+}
+
 }  // namespace
 
 StatementPointer StatementRegistry::attach_placement(PreparedStatement statement) const {
@@ -53,36 +77,38 @@ Task<Result<StatementPointer>> StatementRegistry::compile_text(
     std::string_view text, std::string keyspace, std::optional<StatementIdKind> id_kind) {
   while (true) {
     const auto metadata = services_.cluster.get_metadata();
-    const Schema& schema = metadata->get_schema();
-    PreparedStatement compiled{.id_kind = id_kind.value_or(StatementIdKind::stable)};
-    CO_ASSIGN_OR_RETURN(
-        StatementPlan plan,
-        co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
-          auto result = compile_statement(text, keyspace, schema, services_.system_schema);
-          if (result && id_kind) {
-            compiled.id = compute_statement_id(*id_kind, *result, text, keyspace, schema);
-          }
-          return result;
-        }));
-    compiled.plan = std::make_shared<StatementPlan>(std::move(plan));
+    CO_ASSIGN_OR_RETURN(PreparedStatement compiled,
+                        co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
+                          return compile_with_id(text, keyspace, id_kind, metadata->get_schema(),
+                                                 services_.system_schema);
+                        }));
     // A table may have changed during the compilation.
     if (auto statement = attach_placement(std::move(compiled))) co_return statement;
   }
 }
 
+StatementPointer StatementRegistry::refresh_statement(const PreparedStatement& statement) const {
+  const Schema& schema = services_.cluster.get_metadata()->get_schema();
+  StatementPointer current = attach_placement(statement);
+  if (current != nullptr && has_current_user_types(*current->plan, schema)) return current;
+  // Without a type history, an equal id does not imply compatible types.
+  if (statement.text.empty() || schema.type_history == nullptr) return nullptr;
+  Result<PreparedStatement> compiled =
+      compile_with_id(statement.text, statement.session_keyspace, statement.id_kind, schema,
+                      services_.system_schema);
+  if (!compiled || compiled->id != statement.id) return nullptr;
+  return attach_placement(std::move(*compiled));
+}
+
 StatementPointer StatementRegistry::find_statement(Bytes id) {
-  StatementPointer* const cached = cache_.find_statement(id);
+  const StatementPointer* const cached = cache_.find_statement(id);
   if (cached == nullptr) return nullptr;
-  if ((*cached)->metadata_epoch != services_.cluster.get_metadata()->get_epoch()) [[unlikely]] {
-    StatementPointer current = attach_placement(**cached);
-    if (current == nullptr ||
-        !has_current_user_types(*current->plan, services_.cluster.get_metadata()->get_schema())) {
-      cache_.erase_statement(id);
-      return nullptr;
-    }
-    *cached = std::move(current);
-  }
-  return *cached;
+  if ((*cached)->metadata_epoch == services_.cluster.get_metadata()->get_epoch()) [[likely]]
+    return *cached;
+  StatementPointer current = refresh_statement(**cached);
+  if (current != nullptr && cache_.insert_statement(id, current)) return current;
+  cache_.erase_statement(id);
+  return nullptr;
 }
 
 }  // namespace widecore::cql

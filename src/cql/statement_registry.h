@@ -18,12 +18,14 @@ class StatementRegistry {
   Task<Result<StatementPointer>> compile_text(std::string_view text, std::string keyspace,
                                               std::optional<StatementIdKind> id_kind = {});
 
-  // Returns nullptr if `id` is unknown, or if a table of the statement was changed or dropped.
+  // Returns nullptr if `id` is unknown, or if a schema change has invalidated the statement.
   // Any statement that it returns for `id` gives bound values the meaning that the client intended.
   StatementPointer find_statement(Bytes id);
   StatementCache& get_cache() { return cache_; }
 
  private:
+  // Returns `statement` for the current metadata, or nullptr if the client must prepare it again.
+  StatementPointer refresh_statement(const PreparedStatement& statement) const;
   // Returns nullptr if a table of `statement` is no longer current.
   StatementPointer attach_placement(PreparedStatement statement) const;
 

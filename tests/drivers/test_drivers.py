@@ -1,48 +1,11 @@
-"""Unchanged stock drivers and Feast. scripts/build_drivers.sh builds the client programs.
-
-Each program connects to the address in its argument and prepares two statements. For each key on
-its standard input it writes ten rows, reads them in pages, and prints them or "error ...".
-"""
+"""Unchanged stock drivers and Feast."""
 
 import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 
+from drivers.client_program import BUILD, CLIENTS, SHARD_AWARE_CLIENTS, ClientProgram, run_client
 from harness.cluster import REPOSITORY_ROOT, LocalCluster, create_keyspace, wait_until
-
-SOURCES = Path(__file__).parent
-BUILD = REPOSITORY_ROOT / "build/drivers"
-SHARD_AWARE_CLIENTS: dict[str, list[str | Path]] = {
-    "scylla-driver": [sys.executable, SOURCES / "python/client.py"],
-    "gocql": [BUILD / "go-client"],
-    "rust": [BUILD / "rust/debug/client"],
-}
-CLIENTS: dict[str, list[str | Path]] = {
-    **SHARD_AWARE_CLIENTS,
-    "java": ["java", "-cp", BUILD / "java/*", SOURCES / "java/Client.java"],
-    "cassandra-driver": [BUILD / "python/bin/python", SOURCES / "python/client.py"],
-}
-EXPECTED_ROWS = "".join(f"{index}=v{index};" for index in range(10))
-
-
-class ClientProgram:
-    def __init__(self, process: subprocess.Popen[str]) -> None:
-        self._process = process
-        self._key = 0
-
-    def run_scenario(self, key_count: int) -> list[str]:
-        """Returns the errors. Wrong rows fail the test."""
-        assert self._process.stdin and self._process.stdout
-        lines = []
-        for _ in range(key_count):
-            self._key += 1
-            print(self._key, file=self._process.stdin, flush=True)
-            lines.append(self._process.stdout.readline().strip())
-        errors = [line for line in lines if line != EXPECTED_ROWS]
-        assert all(line.startswith("error") for line in errors), errors
-        return errors
 
 
 def count_requests(cluster: LocalCluster, **labels: str) -> float:
@@ -63,11 +26,7 @@ def test_driver_pages_and_survives_changes(cluster: LocalCluster, name: str) -> 
     session = cluster.open_session(coordinator=cluster.nodes[2])
     create_keyspace(session, "drivers")
     session.execute("CREATE TABLE rows (p int, c int, v text, PRIMARY KEY (p, c))")
-    command = [*CLIENTS[name], cluster.nodes[0].address]
-    with subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-    ) as process:
-        client = ClientProgram(process)
+    with run_client(name, cluster.nodes[0]) as client:
         assert client.run_scenario(10) == []
         if name in SHARD_AWARE_CLIENTS:
             # Drivers open their connections to the other cores in the background.

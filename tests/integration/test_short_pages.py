@@ -67,7 +67,8 @@ def test_page_with_a_paging_state_has_a_row(sparse_session: Session, query: str)
     timeout_us = 100
     while True:
         statement = SimpleStatement(f"{query} USING TIMEOUT {timeout_us}us")
-        rows, paging_state = [], None
+        rows: list[tuple[object, ...]] = []
+        paging_state = None
         with contextlib.suppress(ReadTimeout):
             while True:
                 page = sparse_session.execute(statement, paging_state=paging_state)

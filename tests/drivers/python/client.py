@@ -1,20 +1,47 @@
-"""The scenario of test_drivers.py, for both scylla-driver and cassandra-driver."""
+"""The commands of client_program.py, for both scylla-driver and cassandra-driver."""
 
+import functools
 import sys
+from types import SimpleNamespace
 
 from cassandra import ConsistencyLevel
 from cassandra.cluster import Cluster
+from cassandra.query import PreparedStatement
 
 session = Cluster([sys.argv[1]]).connect("drivers", wait_for_all_pools=True)
-insert = session.prepare("INSERT INTO rows (p, c, v) VALUES (?, ?, ?)")
-select = session.prepare("SELECT c, v FROM rows WHERE p = ?")
-insert.consistency_level = select.consistency_level = ConsistencyLevel.QUORUM
-select.fetch_size = 3
+
+
+@functools.cache
+def prepare_statement(text: str) -> PreparedStatement:
+    statement = session.prepare(text)
+    statement.consistency_level = ConsistencyLevel.QUORUM
+    statement.fetch_size = 3
+    return statement
+
+
+def write_and_read(key: int) -> str:
+    insert = prepare_statement("INSERT INTO rows (p, c, v) VALUES (?, ?, ?)")
+    for index in range(10):
+        session.execute(insert, (key, index, f"v{index}"))
+    rows = session.execute(prepare_statement("SELECT c, v FROM rows WHERE p = ?"), (key,))
+    return "".join(f"{row.c}={row.v};" for row in rows)
+
+
+def run_statement(command: str, argument: str, text: str) -> str:
+    statement = prepare_statement(text)
+    if command == "read":
+        row = session.execute(statement).one()
+        value = None if row is None else getattr(row, argument)
+        return "null" if value is None else str(getattr(value, "x", value))
+    number = int(argument)
+    # Unlike a tuple, an object may lack fields.
+    session.execute(statement, [number if command == "bigint" else SimpleNamespace(x=number)])
+    return "ok"
+
+
 for line in sys.stdin:
     try:
-        for index in range(10):
-            session.execute(insert, (int(line), index, f"v{index}"))
-        rows = session.execute(select, (int(line),))
-        print("".join(f"{row.c}={row.v};" for row in rows), flush=True)
+        words = line.strip().split(" ", 2)
+        print(write_and_read(int(line)) if len(words) == 1 else run_statement(*words), flush=True)
     except Exception as error:
         print(f"error {error!r}", flush=True)

@@ -111,6 +111,15 @@ TEST_F(StatementIdTest, ExactIdChangesWithAnyMetadata) {
   EXPECT_TRUE(keeps_id("SELECT * FROM t", {"TRUNCATE t"}));
 }
 
+TEST_F(StatementIdTest, UserTypeMarkerStaysPreparedAfterANewField) {
+  const std::string id = prepare_statement("UPDATE t SET points = [?] WHERE k = 1").statement_id;
+  execute_statements({"ALTER TYPE point ADD z int"});
+  const std::string field = encode_integer(4) + encode_integer(7);
+  const std::string old_value = field + field;
+  EXPECT_OK(send_request(protocol::ExecuteRequest{id, {.values = {Value(old_value)}}}));
+  EXPECT_EQ(select_rows("SELECT points FROM t"), "[{'x': 7, 'y': 7, 'z': null}]");
+}
+
 TEST_F(StatementIdTest, ResultWithAUserTypeHasMetadata) {
   const std::string id = prepare_statement("SELECT points FROM t").statement_id;
   const auto body = send_request(protocol::ExecuteRequest{id, {.skip_metadata = true}});
