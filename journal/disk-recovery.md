@@ -69,3 +69,26 @@ cursors cause a longer replay. It now runs in the background, and the fence wait
 Wrong guesses: that a reserve of the right size is allocated (`mkfs.ext4 -d` and `cp --sparse` make it a hole), and that the
 fence was the only wait. In 12 of 150 simulated seeds the full node restarted too, could not store its replay, and so refused
 the pull for which a healthy node waited.
+
+## The holder returns
+
+A rollback cannot be noticed while every witness of the lost writes is unreachable. But when one returned, quorum reads
+*with that node* still gave the old value until its next periodic observation, up to 1.3 s later: its cursor counted the
+write as delivered to a process that no longer existed.
+
+| Option | Outcome |
+|---|---|
+| Observe sooner | Shortens the window, and does not close it. |
+| A boot id in each check and its answer | Bytes on the hot path, and no protection from or for nodes of the first protocol version. |
+| Hold a new connection until the peer is observed | Writes would wait for the observation, and for ever if the peer cannot save it. |
+| Revoke the cursor when a connection shows a new instance id (chosen) | The handshake already has the id, and the cached cursor becomes 0, so a check costs what it did. The first reads on a new connection are classic. |
+
+Wrong guess: that the cursor was the only cause. Three more paths gave the old value in the same scenario.
+
+- The returning node forwarded its reads, because it was rejoining, to two replicas that both lacked the write.
+- Those two also answered a hedge before its own disk did.
+- It replayed the write to the third replica, with a watermark that the rolled-back node had it. That replica then
+  answered checks wrongly for as long as the link between the other two was broken. Watermarks now name a boot.
+
+The first test on real processes passed without the fix: the old disk was copied before its cursors were saved, so its
+reads were classic. With a paused holder it always passed, because the overdue observation runs at once.

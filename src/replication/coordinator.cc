@@ -32,7 +32,7 @@ Task<Result<ReadResult>> relay_read(CoordinatorContext& context, const ReplicaMa
   return run_on_core(core, [=, &owner = *context.contexts_by_core[core], &replica_map, &command] {
     if (!is_replica) return forward_read(owner, replica_map, command, options);
     return owner.may_be_stale() &&
-                   should_forward_read(owner, replica_map, token, options.consistency)
+                   should_forward_read(owner, replica_map, command.key, options.consistency)
                ? read_from_other_replicas(owner, replica_map, command, options)
                : coordinate_read(owner, replica_map, command, options);
   });

@@ -137,7 +137,9 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
                   append_request, options.deadline);
   co_await round;
   round.record_wait(options.trace);
-  if (!round.is_complete() || round.get_first_answer().empty()) co_return std::nullopt;
+  if (!round.is_complete() || round.has_unverified_answer() || round.get_first_answer().empty()) {
+co_return std::nullopt;
+}
   Result<ReadResult> result = deserialize<ReadResult>(round.get_first_answer());
   if (!result) co_return std::nullopt;
   co_return std::move(*result);
@@ -217,6 +219,8 @@ Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context,
     const AnswerSummary answers(round, plan);
     if (answers.has_check) {
       if (answers.has_mismatch || context.deliveries.get_last_write(key) != last_write) continue;
+      // A checker that has just told this node of a rollback counts it as verified.
+      if (round.has_unverified_answer() || !context.local_replica.can_serve_reads(key)) continue;
       context.metrics.local_tracked_reads.increment();
     } else {
       context.metrics.classic_reads.increment();

@@ -125,7 +125,7 @@ Task<> ReadBatcher::check_reads(const Batch& batch) {
   });
   ReadRound round(context_, batch.plan, settings, append_request, batch.deadline);
   round.add_known_answer(0);
-  CheckMask mask = co_await round ? ~CheckMask{0} : 0;
+  CheckMask mask = co_await round && !round.has_unverified_answer() ? ~CheckMask{0} : 0;
 
   absl::InlinedVector<NodeId, 2> checkers;
   for (size_t index = 1; index < batch.plan.replicas.size(); ++index) {
@@ -141,7 +141,8 @@ Task<> ReadBatcher::check_reads(const Batch& batch) {
       return deliveries.is_delivered(checker, read->last_write);
     };
     const bool is_confirmed = (mask & 1) != 0 && std::ranges::all_of(checkers, has_last_write) &&
-                              deliveries.get_last_write(read->command.key) == read->last_write;
+                              deliveries.get_last_write(read->command.key) == read->last_write &&
+ context_.local_replica.can_serve_reads(read->command.key);
     mask >>= 1;
     failure_ratio_ += ((is_confirmed ? 0 : 1) - failure_ratio_) * kCheckedReadWeight;
     context_.metrics.unconfirmed_reads.increment(is_confirmed ? 0 : 1);

@@ -155,8 +155,11 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
   if (settings_.data_replica_timeout && &attempt == attempts_.data()) {
     attempt.target->replica->disk.record_answer(now, has_data_replica_timed_out_);
   }
+  has_unverified_answer_ |= !attempt.target->replica->is_local() &&
+                            !context_.deliveries.has_acknowledged_writes(
+                                attempt.target->node, attempt.start_time);
   quorum_.record_answer(attempt.group);
-  if (quorum_.is_reached()) finish_round(now);
+  if (quorum_.is_reached()) finish_after_local_answer(now);
 }
 
 void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
@@ -170,6 +173,7 @@ void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
     record_failure(attempt, error);
     abandon_down_replicas(error);
   }
+  if (quorum_.is_reached()) return finish_after_local_answer(get_monotonic_time());
   start_required_attempts(get_monotonic_time());
 }
 
@@ -273,6 +277,19 @@ bool ReadRound::is_waiting_for_silent_replica(MonotonicTime now) const {
     return attempt.state == State::in_flight &&
            latency.get_silence(now) >= std::max(kSilenceThreshold, 2 * latency.get_average());
   });
+}
+
+// This node may be the only one that still has a write which an unverified replica acknowledged.
+void ReadRound::finish_after_local_answer(MonotonicTime now) {
+  Attempt& first = attempts_[0];
+  if (has_unverified_answer_ && first.target->replica->is_local() && first.group != Quorum::kNoGroup) [[unlikely]] {
+    for (const Attempt& attempt : attempts_) {
+      context_.deliveries.get_peer_verification().require_verification(attempt.target->node);
+    }
+    if (first.state == State::unused) return start_attempt(first, now);
+    if (first.state == State::in_flight) return;
+  }
+  finish_round(now);
 }
 
 void ReadRound::finish_round(MonotonicTime now) {

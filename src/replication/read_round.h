@@ -34,6 +34,9 @@ class ReadRound {
   void add_known_answer(size_t replica_index);
 
   bool is_complete() const { return quorum_.is_reached(); }
+  // True if an answer may be from a process that has lost writes which this node counts as
+  // delivered: see PeerVerification. The round has then also waited for the local replica.
+  bool has_unverified_answer() const { return has_unverified_answer_; }
   // Returns null unless the replica answered.
   const ByteBuffer* find_answer(size_t replica_index) const {
     const Attempt& attempt = attempts_[replica_index];
@@ -100,6 +103,8 @@ class ReadRound {
   // Otherwise arms the timer for another try.
   bool try_spend_hedge(MonotonicTime now);
   bool is_waiting_for_silent_replica(MonotonicTime now) const;
+  // Requires a reached quorum.
+  void finish_after_local_answer(MonotonicTime now);
   void finish_round(MonotonicTime now);
 
   CoordinatorContext& context_;
@@ -116,6 +121,7 @@ class ReadRound {
   const Replica* awaited_replica_ = nullptr;
   Waiter waiter_;
   bool has_data_replica_timed_out_ = false;
+  bool has_unverified_answer_ = false;
   bool is_finished_ = false;
 };
 

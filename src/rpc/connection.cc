@@ -212,7 +212,7 @@ void Connection::handle_acceptance(Bytes payload) {
   }
   remote_instance_id_ = acceptance->instance_id;
   peer_.protocol_version_ = acceptance->version;
-  peer_.handle_established_connection();
+  peer_.handle_established_connection(acceptance->instance_id);
 }
 
 void Connection::close_for_protocol_error(std::string_view description) {

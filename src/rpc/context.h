@@ -46,6 +46,10 @@ struct RpcOptions {
 // Runs inline in the connection's reader and must not block. `payload` is valid during the call.
 using RawHandler = std::function<void(const Responder& responder, Bytes payload)>;
 
+// Runs inline when a connection is established, before any frame of it is handled. `instance_id`
+// changes when the process of `endpoint` restarts.
+using ConnectionListener = std::function<void(const Endpoint& endpoint, uint64_t instance_id)>;
+
 // The state that all peers and connections of one core share.
 struct Context {
   explicit Context(RpcOptions rpc_options) : options(std::move(rpc_options)) {}
@@ -57,6 +61,7 @@ struct Context {
   bool bans_all_addresses = false;
   uint64_t last_connection_id = 0;
   std::array<RawHandler, 256> handlers;
+  ConnectionListener connection_listener;
 
   Gauge& connection_count = register_gauge("widecore_rpc_connections", "Internode connections.");
   Counter& sent_frames = register_counter("widecore_rpc_sent_frames_total", "Frames sent.");

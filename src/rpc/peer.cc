@@ -48,14 +48,15 @@ void Peer::attach_inbound(Connection& connection, const Preamble& preamble) {
   }
   inbound_ = &connection;
   inbound_remote_id_ = preamble.connection_id;
-  handle_established_connection();
+  handle_established_connection(preamble.instance_id);
 }
 
-void Peer::handle_established_connection() {
+void Peer::handle_established_connection(uint64_t instance_id) {
   reconnect_delay_ = {};
   reconnect_time_ = {};
   has_connect_timed_out_ = has_silence_timed_out_ = false;
   select_active_connection();
+  if (context_.connection_listener) context_.connection_listener(endpoint_, instance_id);
 }
 
 void Peer::detach_connection(const Connection& connection, const Error& reason) {

@@ -96,7 +96,7 @@ class Peer {
   }
   Task<> run_outbound_connection();
   void attach_inbound(Connection& connection, const Preamble& preamble);
-  void handle_established_connection();
+  void handle_established_connection(uint64_t instance_id);
   void detach_connection(const Connection& connection, const Error& reason);
   void select_active_connection();
 

@@ -79,6 +79,10 @@ class RpcService {
   // Bans every address until set_banned_addresses(). Call it before any peer is used.
   void ban_all_addresses() { context_.bans_all_addresses = true; }
 
+  void set_connection_listener(ConnectionListener listener) {
+    context_.connection_listener = std::move(listener);
+  }
+
   // A tree lookup: hot paths keep the reference.
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
   // Discards what is in transit to and from all cores of a node on one lane.

@@ -250,6 +250,7 @@ void CatchUpService::forget_removed_peers() {
     if (node.state != cluster::MemberState::removed) continue;
     deliveries_.get_pending_writes().drop_backlogs(node.id);
     deliveries_.get_repair_marks().erase(node.id);
+    deliveries_.get_peer_verification().skip_verification(node.id);
     confirm_cursor(node.id, storage::kRetainNothing);
   }
 }

@@ -33,6 +33,7 @@ class CatchUpService {
   void require_confirmations() { requires_confirmations_ = true; }
   // `peer` has the records below its cursor.
   LogSequence get_cursor(NodeId peer) const { return deliveries_.get_cursor(peer); }
+  PeerVerification& get_peer_verification() { return deliveries_.get_peer_verification(); }
   CursorSnapshot capture_cursors() const;
   // Call once it would be detected if `peer` lost a record that it had at the time of `snapshot`.
   void confirm_snapshot(NodeId peer, const CursorSnapshot& snapshot);

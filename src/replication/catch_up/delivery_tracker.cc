@@ -12,10 +12,26 @@ constexpr Duration kMaxReportDeferral = 8ms;
 // Even, and greater than the reserved ids.
 StreamId draw_stream_id() { return (get_random()() | uint64_t{1} << 63) & ~uint64_t{1}; }
 
+// In place of a stream id, it marks an entry whose value tells which boot of the peer the next entry
+// describes. Protocol version 1 sends none, and ignores it.
+constexpr StreamId kBootEntry = kNoStream;
+
+uint32_t get_boot_tag(uint64_t boot_id) { return static_cast<uint32_t>(boot_id); }
+
+void append_report_entry(ByteBuffer& output, StreamId stream_id, NodeId peer, uint64_t value) {
+  append_little_endian(output, stream_id);
+  append_varint(output, peer);
+  append_varint(output, value);
+}
+
 }  // namespace
 
 DeliveryTracker::DeliveryTracker(rpc::RpcService& rpc, const storage::Store& store)
     : store_(store),
+      peer_verification_([this](NodeId peer) {
+        refresh_known_cursor(peer);
+        schedule_reports();
+      }),
       own_stream_id_(draw_stream_id()),
       last_submitted_sequence_(store.get_durable_sequence()),
       last_writes_(kLastWriteSlotCount, static_cast<uint32_t>(last_submitted_sequence_)),
@@ -52,7 +68,8 @@ void DeliveryTracker::mark_for_repair(NodeId peer, RepairCause cause) {
 
 LogSequence DeliveryTracker::refresh_known_cursor(NodeId peer) {
   if (peer >= known_cursors_.size()) known_cursors_.resize(peer + 1);
-  return known_cursors_[peer] = needs_repair(peer) ? 0 : get_cursor(peer);
+  const bool is_cursor_valid = peer_verification_.require_verification(peer) && !needs_repair(peer);
+  return known_cursors_[peer] = is_cursor_valid ? get_cursor(peer) : 0;
 }
 
 void DeliveryTracker::renew_streams() {
@@ -67,7 +84,8 @@ void DeliveryTracker::renew_streams() {
   own_stream_id_ = draw_stream_id();
 }
 
-LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) const {
+LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) {
+  if (!peer_verification_.require_verification(peer)) return 0;
   const bool is_replay_stream = stream_id % 2 == 1;
   if (is_replay_stream) return has_dropped_writes(peer) ? 0 : get_cursor(peer);
   if (interrupted_peers_.contains(peer)) return 0;
@@ -94,9 +112,9 @@ void DeliveryTracker::send_report(Replica& receiver) {
   }
   receiver.peer->send_deferred_message(kWatermarkVerb, kMaxReportDeferral, [&](ByteBuffer& output) {
     for (const PromisedWatermark& promise : promises) {
-      append_little_endian(output, promise.stream_id);
-      append_varint(output, promise.peer);
-      append_varint(output, promise.reported_watermark);
+      append_report_entry(output, kBootEntry, promise.peer,
+                          get_boot_tag(peer_verification_.get_boot_id(promise.peer)));
+      append_report_entry(output, promise.stream_id, promise.peer, promise.reported_watermark);
     }
   });
   std::erase_if(promises, [](const PromisedWatermark& promise) {
@@ -104,12 +122,21 @@ void DeliveryTracker::send_report(Replica& receiver) {
   });
 }
 
+// A sender that was unreachable while the peer restarted reports what an earlier process had. If no
+// boot is known here, the first observation of a restarted peer makes all records pending again.
 void DeliveryTracker::handle_report(Bytes payload) {
+  bool is_other_boot = false;
   for (ByteReader reader(payload); !reader.is_at_end();) {
     const auto stream_id = reader.read_little_endian<StreamId>();
     const auto peer = static_cast<NodeId>(reader.read_varint());
-    const LogSequence watermark = reader.read_varint();
-    if (!reader.has_failed()) pending_writes_.apply_watermark(stream_id, peer, watermark);
+    const uint64_t value = reader.read_varint();
+    if (reader.has_failed()) break;
+    if (stream_id == kBootEntry) {
+      const uint64_t boot_id = peer_verification_.get_boot_id(peer);
+      is_other_boot = boot_id != PeerVerification::kUnknownBoot && get_boot_tag(boot_id) != value;
+    } else if (!std::exchange(is_other_boot, false)) {
+      pending_writes_.apply_watermark(stream_id, peer, value);
+    }
   }
   schedule_reports();
 }

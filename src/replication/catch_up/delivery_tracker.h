@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "replication/catch_up/peer_verification.h"
 #include "replication/catch_up/pending_writes.h"
 #include "replication/replica_directory.h"
 #include "storage/store.h"
@@ -23,6 +24,7 @@ class DeliveryTracker {
   DeliveryTracker(rpc::RpcService& rpc, const storage::Store& store);
 
   PendingWrites& get_pending_writes() { return pending_writes_; }
+  PeerVerification& get_peer_verification() { return peer_verification_; }
 
   // A watermark of the own stream covers the writes that this core coordinated. One of the replay
   // stream covers all of its log.
@@ -63,7 +65,8 @@ class DeliveryTracker {
   void prefetch_last_write(const PartitionKey& key) const {
     __builtin_prefetch(&last_writes_[get_slot_index(key)]);
   }
-  // True if `peer` has synced all that it should have of this core's data up to `sequence`.
+  // True if `peer` is verified, and has synced all that it should have of this core's data up to
+  // `sequence`. The process that answers a later request may be another: see ReadRound.
   bool is_delivered(NodeId peer, LogSequence sequence) {
     return (peer < known_cursors_.size() && sequence < known_cursors_[peer]) ||
            sequence < refresh_known_cursor(peer);
@@ -81,6 +84,10 @@ class DeliveryTracker {
   bool has_dropped_writes(NodeId peer) const {
     return needs_repair(peer) && peers_with_drops_.contains(peer);
   }
+  // False if what `peer` answers to a request from `time` may lack a write that it once acknowledged.
+  bool has_acknowledged_writes(NodeId peer, MonotonicTime time) const {
+    return peer_verification_.is_verified_since(peer, time) && !has_dropped_writes(peer);
+  }
   // The value changes with each mark_for_repair(), so a repair can tell whether it is outdated.
   std::map<NodeId, uint64_t>& get_repair_marks() { return repair_marks_; }
 
@@ -96,19 +103,20 @@ class DeliveryTracker {
     return ((static_cast<uint64_t>(key.token) >> 16) + key.table_id) % kLastWriteSlotCount;
   }
 
-  LogSequence get_watermark(StreamId stream_id, NodeId peer) const;
+  LogSequence get_watermark(StreamId stream_id, NodeId peer);
   void send_reports();
   void send_report(Replica& receiver);
   void handle_report(Bytes payload);
 
   const storage::Store& store_;
   PendingWrites pending_writes_;
+  PeerVerification peer_verification_;
   StreamId own_stream_id_;
   LogSequence unrecovered_sequence_ = 0;
   LogSequence last_submitted_sequence_;
   // The low 32 bits of a sequence, by partition hash. A value that wraps around only appears newer.
   std::vector<uint32_t> last_writes_;
-  // Lower bounds of the cursors, by node id; 0 for a peer that needs a repair.
+  // Lower bounds of the cursors, by node id; 0 for a peer that is unverified or needs a repair.
   std::vector<LogSequence> known_cursors_;
   std::map<NodeId, uint64_t> repair_marks_;
   std::set<NodeId> peers_with_drops_;   // Valid for the peers in `repair_marks_`.

@@ -404,7 +404,17 @@ class BacklogSender {
   // Logs them again, which makes them pending for their new owners, even if those are down.
   Task<Result<>> readdress_moved_writes(Bytes moved_writes) {
     if (moved_writes.empty()) co_return {};
-    CO_RETURN_IF_ERROR(co_await store_replayed_writes(context_, moved_writes));
+    const Result<uint32_t> stored = co_await store_replayed_writes(context_, moved_writes);
+    if (stored) co_return {};
+    if (stored.error().code != ErrorCode::disk_full && stored.error().code != ErrorCode::io_error) {
+      co_return std::unexpected(stored.error());
+    }
+    // The peer may be waiting for the rest of the replay, so a local disk must not delay that.
+    for (ByteReader reader(moved_writes); !reader.is_at_end();) {
+      for (const NodeId owner : read_replicated_write(reader).metadata.peers) {
+        context_.deliveries.mark_for_repair(owner, RepairCause::copied_range);
+      }
+    }
     co_return {};
   }
 

@@ -124,6 +124,8 @@ void PendingWrites::rewind_records(NodeId peer_id, ReplayCause cause, LogSequenc
                                    LogSequence last) {
   Peer& peer = get_peer(peer_id);
   ++peer.rewind_count;
+  // They would also cover the writes that arrive later.
+  for (const std::unique_ptr<Stream>& stream : peer.streams) stream->watermark = 0;
   if (first > last) return;
   (cause == ReplayCause::peer_restart ? peer.restart_backlog : peer.unknown_backlog)
       .add_range(first, last);

@@ -19,7 +19,7 @@ Task<const ByteBuffer*> break_tie(CoordinatorContext& context, const ReplicaPlan
       third.replicas.push_back(target);
     }
   }
-  if (third.replicas.empty()) co_return nullptr;
+  if (third.replicas.empty() || round.has_unverified_answer()) co_return nullptr;
   third.quorum.add_group(1);
   third.quorum.add_member(0, /*is_live=*/true);
 
@@ -29,7 +29,7 @@ Task<const ByteBuffer*> break_tie(CoordinatorContext& context, const ReplicaPlan
   };
   ReadRound third_round(context, third, {.verb = kReadVerb, .is_expedited = true}, append_request,
                         std::min(deadline, get_cached_time() + kTimeout));
-  if (!co_await third_round) co_return nullptr;
+  if (!co_await third_round || third_round.has_unverified_answer()) co_return nullptr;
   for (size_t index = 0; index < plan.replicas.size(); ++index) {
     const ByteBuffer* answer = round.find_answer(index);
     if (answer != nullptr && answer->view() == third_round.get_first_answer()) co_return answer;

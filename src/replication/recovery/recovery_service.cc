@@ -7,6 +7,12 @@ constexpr Duration kVerificationTimeout = 3s;
 
 }  // namespace
 
+Task<Result<>> RecoveryService::load_state() {
+  CO_RETURN_IF_ERROR(co_await context_.load_state());
+  co_await peer_verifier_.enable_verification();
+  co_return Result<>();
+}
+
 Task<Result<>> RecoveryService::start_service() {
   RecoveryState& state = context_.state;
   const auto metadata = context_.get_metadata();
@@ -24,7 +30,11 @@ Task<Result<>> RecoveryService::start_service() {
   witness_.start();
   verifier_.start();
   rebuilder_.start();
-  co_await verifier_.get_first_round_completion().wait_for(kVerificationTimeout);
+  co_await peer_verifier_.start();
+  const MonotonicTime deadline = get_monotonic_time() + kVerificationTimeout;
+  co_await verifier_.get_first_round_completion().wait_until(deadline);
+  // A peer may serve without writes that only this node has, until it is told.
+  co_await peer_verifier_.wait_for_first_attempts(deadline);
   co_return Result<>();
 }
 

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/recovery/peer_verifier.h"
 #include "replication/recovery/range_rebuilder.h"
 #include "replication/recovery/witness.h"
 
@@ -27,9 +28,9 @@ class RecoveryService {
 
   // Records a new boot. Call it before the node accepts any write.
   // Errors: unsupported_version, and those of the filesystem.
-  Task<Result<>> load_state() { return context_.load_state(); }
+  Task<Result<>> load_state();
   // Call once the node has cluster metadata. It waits, for a bounded time, until the reachable
-  // witnesses have been heard. Errors: those of the filesystem.
+  // witnesses have been heard and verified. Errors: those of the filesystem.
   Task<Result<>> start_service();
   // See Witness::prepare_stop().
   Task<> prepare_stop() { return witness_.prepare_stop(); }
@@ -44,6 +45,7 @@ class RecoveryService {
  private:
   RecoveryContext context_;
   Witness witness_{context_};
+  PeerVerifier peer_verifier_{context_, witness_};
   DiskVerifier verifier_{context_};
   RangeRebuilder rebuilder_{context_, verifier_};
 };

@@ -88,6 +88,17 @@ Task<> Witness::exchange_final_observations() {
   }
 }
 
+Task<Result<>> Witness::observe_and_replay(NodeId peer) {
+  CO_RETURN_IF_ERROR(co_await record_observation(peer, co_await capture_cursors()));
+  co_return co_await wait_for_restart_replay(peer, get_monotonic_time() + kReplayWaitTimeout);
+}
+
+Task<Result<>> Witness::wait_for_restart_replay(NodeId peer, MonotonicTime deadline) {
+  return wait_on_all_cores(
+      [peer](const CatchUpService& catch_up) { return catch_up.is_restart_replay_complete(peer); },
+      deadline);
+}
+
 Task<> Witness::observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors,
                                       LogPositions progress) {
   PeerState& state = peers_[peer];
@@ -115,15 +126,28 @@ Task<Result<DiskPosition>> Witness::request_position(NodeId peer) {
                             kObservationTimeout);
 }
 
+Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors) {
+  CO_RETURN_IF_ERROR(co_await record_observation(peer, std::move(cursors)));
+  co_await peers_[peer].confirmation.wait_until(get_monotonic_time() + kSaveTimeout);
+  co_return Result<>();
+}
+
 // The peer had every write below `cursors` when it reported its position. So while its disk
 // includes that position, it needs no earlier write again.
-Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors) {
+Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cursors> cursors) {
   PeerState& state = peers_[peer];
-  Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+  const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
   const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
   CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await request_position(peer));
   const bool has_restarted =
       last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
+  if (!last_position || has_restarted) {
+    co_await context_.run_on_cores([&](const RecoveryCore& core) {
+      PeerVerification& verification = core.coordinator->get_catch_up().get_peer_verification();
+      verification.set_boot_id(peer, position.boot_id);
+      verification.require_verification(peer);
+    });
+  }
   if (has_restarted) {
     state.idle_progress.clear();
     state.rewound_positions.clear();
@@ -134,8 +158,6 @@ Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors>
   context_.state.witnessed_positions[peer] = position;
   state.unconfirmed_cursors = std::move(cursors);
   if (!std::exchange(state.is_confirming, true)) state.confirmation.spawn(save_and_confirm(peer));
-  permit.release();
-  co_await state.confirmation.wait_until(get_monotonic_time() + kSaveTimeout);
   co_return Result<>();
 }
 
@@ -226,10 +248,7 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     co_await track_log_wait(rewind_cursors(request.node));
     state.has_requested_replay = true;
   }
-  const auto is_replayed = [&](const CatchUpService& catch_up) {
-    return catch_up.is_restart_replay_complete(request.node);
-  };
-  CO_RETURN_IF_ERROR(co_await wait_on_all_cores(is_replayed, deadline));
+  CO_RETURN_IF_ERROR(co_await wait_for_restart_replay(request.node, deadline));
   const bool needs_pull =
       co_await holds_on_any_core(&CatchUpService::has_dropped_writes, request.node);
   // Pulls need a verified disk, and the verification needs space for a replay.

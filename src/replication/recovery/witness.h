@@ -20,6 +20,9 @@ class Witness {
   // Call before a planned stop. It exchanges observations with the peers that are up and saves the
   // cursors, so that the next start replays only later writes. It waits for a bounded time.
   Task<> prepare_stop();
+  // Completes when `peer` has noticed any loss of what this node has witnessed, and has been sent
+  // the later writes if it has restarted. Errors: those of the call. not_ready: the replay is long.
+  Task<Result<>> observe_and_replay(NodeId peer);
 
  private:
   struct Cursors {
@@ -51,6 +54,8 @@ class Witness {
   Task<Result<DiskPosition>> request_position(NodeId peer);
   // `cursors` are from before the call. The observation is saved in the background if that is slow.
   Task<Result<>> observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors);
+  // Like observe_peer(), without waiting for the save.
+  Task<Result<>> record_observation(NodeId peer, std::shared_ptr<const Cursors> cursors);
   Task<> save_and_confirm(NodeId peer);
   Task<std::shared_ptr<const Cursors>> capture_cursors();
   // Covers the records after PeerState::rewound_positions. The caller holds `observation_mutex`.
@@ -69,6 +74,7 @@ class Witness {
   Task<Result<>> wait_on_all_cores(std::function<bool(const CatchUpService&)> is_delivered,
                                    MonotonicTime deadline);
   Task<bool> is_disk_full();
+  Task<Result<>> wait_for_restart_replay(NodeId peer, MonotonicTime deadline);
   Task<bool> holds_on_any_core(bool (CatchUpService::*predicate)(NodeId) const, NodeId peer);
 
   RecoveryContext& context_;
