@@ -230,8 +230,8 @@ Task<Result<>> forward_write(CoordinatorContext& context, const ReplicaMap& repl
   co_return {};
 }
 
-bool should_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map, const PartitionKey& key,
-                         ConsistencyLevel consistency) {
+bool should_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                         const PartitionKey& key, ConsistencyLevel consistency) {
   const Token token = key.token;
   ReplicaPlan plan;
   if (!context.directory.plan_request(replica_map, token, consistency, Operation::read, plan))
@@ -240,11 +240,13 @@ bool should_forward_read(CoordinatorContext& context, const ReplicaMap& replica_
   // This node may be the only one that still has a write which an unverified replica acknowledged.
   const auto is_unverified = [&](const PlannedReplica& target) {
     return target.group != Quorum::kNoGroup &&
-           (!context.deliveries.get_peer_verification().require_verification(target.node) || context.deliveries.has_dropped_writes(target.node));
+           (!context.deliveries.get_peer_verification().require_verification(target.node) ||
+            context.deliveries.has_dropped_writes(target.node));
   };
-  if (context.local_replica.can_serve_reads(key) && std::ranges::any_of(plan.replicas, is_unverified)) {
-return false;
-}
+  if (context.local_replica.can_serve_reads(key) &&
+      std::ranges::any_of(plan.replicas, is_unverified)) {
+    return false;
+  }
   const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
   int connected_count = 0;
   bool has_current_replica = false;

@@ -9,8 +9,8 @@ namespace widecore::replication {
 void register_forwarding_handler(CoordinatorContext& context);
 
 // Whether a replica that may be stale should let another one coordinate a read.
-bool should_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map, const PartitionKey& key,
-                         ConsistencyLevel consistency);
+bool should_forward_read(CoordinatorContext& context, const ReplicaMap& replica_map,
+                         const PartitionKey& key, ConsistencyLevel consistency);
 
 // The contracts are those of Coordinator. A slow replica is hedged with another one.
 Task<Result<>> forward_write(CoordinatorContext& context, const ReplicaMap& replica_map,

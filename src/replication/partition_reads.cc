@@ -138,8 +138,8 @@ Task<std::optional<ReadResult>> read_from_data_replica(CoordinatorContext& conte
   co_await round;
   round.record_wait(options.trace);
   if (!round.is_complete() || round.has_unverified_answer() || round.get_first_answer().empty()) {
-co_return std::nullopt;
-}
+    co_return std::nullopt;
+  }
   Result<ReadResult> result = deserialize<ReadResult>(round.get_first_answer());
   if (!result) co_return std::nullopt;
   co_return std::move(*result);

@@ -142,7 +142,7 @@ Task<> ReadBatcher::check_reads(const Batch& batch) {
     };
     const bool is_confirmed = (mask & 1) != 0 && std::ranges::all_of(checkers, has_last_write) &&
                               deliveries.get_last_write(read->command.key) == read->last_write &&
- context_.local_replica.can_serve_reads(read->command.key);
+                              context_.local_replica.can_serve_reads(read->command.key);
     mask >>= 1;
     failure_ratio_ += ((is_confirmed ? 0 : 1) - failure_ratio_) * kCheckedReadWeight;
     context_.metrics.unconfirmed_reads.increment(is_confirmed ? 0 : 1);

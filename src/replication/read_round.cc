@@ -155,9 +155,9 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
   if (settings_.data_replica_timeout && &attempt == attempts_.data()) {
     attempt.target->replica->disk.record_answer(now, has_data_replica_timed_out_);
   }
-  has_unverified_answer_ |= !attempt.target->replica->is_local() &&
-                            !context_.deliveries.has_acknowledged_writes(
-                                attempt.target->node, attempt.start_time);
+  has_unverified_answer_ |=
+      !attempt.target->replica->is_local() &&
+      !context_.deliveries.has_acknowledged_writes(attempt.target->node, attempt.start_time);
   quorum_.record_answer(attempt.group);
   if (quorum_.is_reached()) finish_after_local_answer(now);
 }
@@ -282,7 +282,8 @@ bool ReadRound::is_waiting_for_silent_replica(MonotonicTime now) const {
 // This node may be the only one that still has a write which an unverified replica acknowledged.
 void ReadRound::finish_after_local_answer(MonotonicTime now) {
   Attempt& first = attempts_[0];
-  if (has_unverified_answer_ && first.target->replica->is_local() && first.group != Quorum::kNoGroup) [[unlikely]] {
+  if (has_unverified_answer_ && first.target->replica->is_local() &&
+      first.group != Quorum::kNoGroup) [[unlikely]] {
     for (const Attempt& attempt : attempts_) {
       context_.deliveries.get_peer_verification().require_verification(attempt.target->node);
     }

@@ -111,8 +111,13 @@ Result<> RequestGate::check_range(TableId table_id, Token first, Token last,
   for (Token token = first;; ++token) {
     if (!directory_.is_local_node_replica(*map, token) &&
         (next == nullptr || !directory_.is_local_node_replica(*next, token))) {
-      return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
-                        token, table_id);
+      std::string reason =
+          fmt::format("the node is no replica of token {} of table id {}", token, table_id);
+      // A joint quorum of the handover may need this node, so the sender must plan again.
+      if (versions.placement < cluster_.get_metadata()->get_topology().placement_epoch) {
+        return refuse_request(versions, std::move(reason));
+      }
+      return std::unexpected(Error{ErrorCode::not_ready, std::move(reason)});
     }
     if (token < last) token = map->get_ring().find_range_end(token);
     if (token >= last) return {};

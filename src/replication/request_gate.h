@@ -21,7 +21,8 @@ class RequestGate {
   // Also stale_metadata if ranges have moved, and the sender's placement is older than the
   // handover, during which requests have a quorum in the old and in the new replicas.
   Result<> check_write(TableId table_id, const SenderVersions& versions);
-  // Also not_ready unless this node is a replica of all tokens of the inclusive range.
+  // Also refuses an inclusive range unless this node is a replica of all its tokens: with
+  // stale_metadata if the sender's placement is older, and otherwise with not_ready.
   Result<> check_read(TableId table_id, Token first, Token last, const SenderVersions& versions) {
     return is_current(versions) ? Result<>() : check_range(table_id, first, last, versions);
   }

@@ -12,8 +12,8 @@ constexpr Duration kMaxReportDeferral = 8ms;
 // Even, and greater than the reserved ids.
 StreamId draw_stream_id() { return (get_random()() | uint64_t{1} << 63) & ~uint64_t{1}; }
 
-// In place of a stream id, it marks an entry whose value tells which boot of the peer the next entry
-// describes. Protocol version 1 sends none, and ignores it.
+// In place of a stream id, it marks an entry whose value tells which boot of the peer the next
+// entry describes. Protocol version 1 sends none, and ignores it.
 constexpr StreamId kBootEntry = kNoStream;
 
 uint32_t get_boot_tag(uint64_t boot_id) { return static_cast<uint32_t>(boot_id); }

@@ -84,7 +84,8 @@ class DeliveryTracker {
   bool has_dropped_writes(NodeId peer) const {
     return needs_repair(peer) && peers_with_drops_.contains(peer);
   }
-  // False if what `peer` answers to a request from `time` may lack a write that it once acknowledged.
+  // False if what `peer` answers to a request from `time` may lack a write that it once
+  // acknowledged.
   bool has_acknowledged_writes(NodeId peer, MonotonicTime time) const {
     return peer_verification_.is_verified_since(peer, time) && !has_dropped_writes(peer);
   }

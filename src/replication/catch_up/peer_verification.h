@@ -10,8 +10,8 @@
 
 namespace widecore::replication {
 
-// A cursor describes the process of the peer that acknowledged the records. A later process may have
-// started from an old disk while this node was unreachable. This class tells whether a peer is
+// A cursor describes the process of the peer that acknowledged the records. A later process may
+// have started from an old disk while this node was unreachable. This class tells whether a peer is
 // *verified*: its present process has compared its disk with what this node has witnessed, and has
 // been sent the writes that it may have lost. One instance per core; PeerVerifier does the I/O.
 class PeerVerification {

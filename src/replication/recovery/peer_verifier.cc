@@ -26,10 +26,12 @@ Task<> PeerVerifier::enable_verification() {
         std::bind_front(&PeerVerification::record_connection, &verification));
     // Until a connection shows it, nothing else tells that a peer may have restarted.
     core.cluster->add_liveness_listener(
-        [&verification, cluster = core.cluster](NodeId peer, cluster::Liveness /*old_liveness*/, cluster::Liveness liveness) {
-          if (liveness == cluster::Liveness::down && peer != cluster->get_metadata()->get_local_node_id()) {
-  verification.revoke_verification(peer);
-}
+        [&verification, cluster = core.cluster](NodeId peer, cluster::Liveness /*old_liveness*/,
+                                                cluster::Liveness liveness) {
+          if (liveness == cluster::Liveness::down &&
+              peer != cluster->get_metadata()->get_local_node_id()) {
+            verification.revoke_verification(peer);
+          }
         });
   });
 }

@@ -16,7 +16,8 @@ class PeerVerifier {
   Task<> enable_verification();
   // Call once the node has cluster metadata.
   Task<> start();
-  // Completes when one attempt has ended for each neighbor that was up at start(), or at `deadline`.
+  // Completes when one attempt has ended for each neighbor that was up at start(), or at
+  // `deadline`.
   Task<> wait_for_first_attempts(MonotonicTime deadline);
 
  private:

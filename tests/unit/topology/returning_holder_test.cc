@@ -67,7 +67,8 @@ class ReturningHolderTest : public TopologyFixture,
   }
 
  private:
-  void read_repeatedly(const std::vector<size_t>& coordinators, Duration duration, Duration period) {
+  void read_repeatedly(const std::vector<size_t>& coordinators, Duration duration,
+                       Duration period) {
     for (Duration elapsed{}; elapsed < duration; elapsed += period) {
       for (const size_t index : coordinators) {
         if (!is_serving(index)) continue;

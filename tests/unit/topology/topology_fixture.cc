@@ -99,11 +99,18 @@ Result<std::string> TopologyFixture::read_partition(size_t index, int key,
   const ReadCommand command{.key = {table_id_, compute_token(key_bytes), key_bytes},
                             .bypass_cache = bypasses_cache};
   return run_on_node(index, 0, [&](CoreServices& node) -> Task<Result<std::string>> {
-    const auto map = node.cluster->get_metadata()->find_replica_map("ks");
-    CO_ASSIGN_OR_RETURN(
-        const ReadResult result,
-        co_await node.coordinator->read(*map, command, make_request_options(consistency)));
-    co_return std::string(result.partition.view());
+    const RequestOptions options = make_request_options(consistency);
+    // Like a CQL connection, it plans a read again that was refused for its metadata.
+    while (true) {
+      const auto metadata = node.cluster->get_metadata();
+      const auto map = metadata->find_replica_map("ks");
+      const Result<ReadResult> result = co_await node.coordinator->read(*map, command, options);
+      if (result) co_return std::string(result->partition.view());
+      if (result.error().code != ErrorCode::stale_metadata ||
+          !co_await node.cluster->wait_for_epoch(metadata->get_epoch() + 1, options.deadline)) {
+        co_return std::unexpected(result.error());
+      }
+    }
   });
 }
 
