@@ -35,3 +35,11 @@ Encoding took 29 ns and runs once per request, so it was left generic.
 - A tuple omits trailing nulls. Otherwise `ALTER TYPE ADD` would give an existing row a second key.
 - A collection starts with a tag byte. Otherwise one without elements would equal the empty value.
 - Ordering a decimal needs its base-10 digits, a quadratic conversion, hence the 2,048-byte limit.
+
+## Vectors
+
+The obvious representation is a `dimension` member of `CqlType`, and serialization allows appending one. It was rejected
+before it was built: a schema's version and a table's UUID are hashes of the serialized change, so during an upgrade old and
+new nodes would derive different versions from every `CREATE TABLE`, with or without vectors. The dimension is therefore kept as
+digits in `name`, which types other than user types left empty. Type equality and assignability already compared that member.
+Presenting a vector to old nodes as a blob fails too, because they strip its dimension when they resolve the type.

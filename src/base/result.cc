@@ -48,6 +48,8 @@ std::string_view get_error_code_name(ErrorCode code) {
       return "conflict";
     case ErrorCode::stale_metadata:
       return "stale_metadata";
+    case ErrorCode::function_failure:
+      return "function_failure";
   }
   return "unknown";
 }

@@ -34,6 +34,7 @@ enum class ErrorCode : uint8_t {
   replica_failure,
   conflict,        // A precondition changed concurrently; the caller may retry.
   stale_metadata,  // The request was planned with metadata that a later change has invalidated.
+  function_failure,  // A CQL function or operator has refused its arguments.
 };
 
 // Returns the enumerator's name.

@@ -45,6 +45,9 @@ void LogClient::start() {
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   co_await try_start_type_history(get_monotonic_time() + RaftDriver::kRequestTimeout);
+  if (defines_type_kind(change, TypeKind::vector)) {
+    CO_RETURN_IF_ERROR(co_await check_vector_support());
+  }
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
   CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
                       co_await decide_or_extend<AlterKeyspace>(change, deadline));
@@ -182,6 +185,29 @@ Task<> LogClient::try_start_type_history(MonotonicTime deadline) {
   const AdmissionCommand command{.type_history_change_count = state.schema->change_count};
   static_cast<void>(
       co_await call_leader(ProposalRequest{.command = encode_command(command)}, deadline));
+}
+
+// Vectors and the type history are new in the same version. A history shows that the nodes which
+// are now down have been upgraded.
+Task<Result<>> LogClient::check_vector_support() {
+  CO_RETURN_IF_ERROR(
+      co_await apply_committed_entries(get_monotonic_time() + options_.metadata_timeout));
+  const bool has_history = replica_.get_state().schema->type_history != nullptr;
+  const auto check_support = [&](SocketAddress address) -> Task<Result<>> {
+    if (co_await transport_.call(address, TypeHistorySupportRequest(), RaftDriver::kRequestTimeout))
+      co_return Result<>();
+    co_return make_error(ErrorCode::invalid_argument,
+                         "vector types need an upgrade of all nodes, but {} is unreachable or runs "
+                         "an older version",
+                         format_socket_address(address));
+  };
+  std::vector<Task<Result<>>> checks;
+  for (const NodeInfo& node : replica_.get_topology().nodes) {
+    if (node.is_participant() && (!has_history || failure_detector_.is_node_up(node.id))) {
+      checks.push_back(check_support(node.address));
+    }
+  }
+  co_return co_await when_all_succeed(std::move(checks));
 }
 
 Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {

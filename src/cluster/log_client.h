@@ -47,6 +47,8 @@ class LogClient {
   // Starts the type history anew on all nodes, if the local node has none and all can record it.
   // The histories of all nodes are then equal, whatever changes an older version has applied.
   Task<> try_start_type_history(MonotonicTime deadline);
+  // Errors: invalid_argument: a node may run a version that cannot interpret a vector type.
+  Task<Result<>> check_vector_support();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline);

@@ -1,6 +1,7 @@
 #include "model/cql_type.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "model/cql_text.h"
 
@@ -26,7 +27,7 @@ constexpr TypeName kTypeNames[] = {
     {"uuid", TypeKind::uuid},         {"varchar", TypeKind::text},
     {"varint", TypeKind::varint},     {"list", TypeKind::list},
     {"map", TypeKind::map},           {"set", TypeKind::set},
-    {"tuple", TypeKind::tuple},
+    {"tuple", TypeKind::tuple}, {"vector", TypeKind::vector},
 };
 
 std::string format_unfrozen_type(const CqlType& type) {
@@ -39,6 +40,7 @@ std::string format_unfrozen_type(const CqlType& type) {
     text += &parameter == type.parameters.data() ? "<" : ", ";
     text += format_type(parameter);
   }
+  if (type.kind == TypeKind::vector) text += ", " + type.name;
   return text + '>';
 }
 
@@ -56,6 +58,12 @@ std::optional<size_t> CqlType::find_field(std::string_view field_name) const {
   return field - field_names.begin();
 }
 
+size_t CqlType::get_dimension() const {
+  size_t dimension = 0;
+  std::from_chars(name.data(), name.data() + name.size(), dimension);
+  return dimension;
+}
+
 CqlType make_list_type(CqlType element, bool is_frozen) {
   return {TypeKind::list, is_frozen, {std::move(element)}};
 }
@@ -70,6 +78,12 @@ CqlType make_map_type(CqlType key, CqlType value, bool is_frozen) {
 
 CqlType make_tuple_type(std::vector<CqlType> fields) {
   return {TypeKind::tuple, true, std::move(fields)};
+}
+
+CqlType make_vector_type(CqlType element, size_t dimension) {
+  return {.kind = TypeKind::vector,
+          .parameters = {std::move(element)},
+          .name = std::to_string(dimension)};
 }
 
 std::optional<TypeKind> find_native_type(std::string_view name) {

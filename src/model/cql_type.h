@@ -37,6 +37,7 @@ enum class TypeKind : uint8_t {
   set = 0x22,
   user_type = 0x30,
   tuple = 0x31,
+  vector = 0x32,  // Has no id; the protocol sends it as a custom type.
 };
 
 // A CQL type, as a value. The parser returns user types with only their name; resolve_type() in
@@ -46,9 +47,10 @@ struct CqlType {
   // Set for collections and user types that are stored as one cell. In a resolved type it is also
   // set for every tuple, and for everything that is nested in a frozen type.
   bool is_frozen = false;
-  // list, set: the element. map: the key and the value. tuple, user_type: the fields.
+  // list, set, vector: the element. map: the key and the value. tuple, user_type: the fields.
   std::vector<CqlType> parameters;
-  // Only for user_type.
+  // Only for user_type, except that `name` has the digits of a vector's dimension. Another member
+  // would change the bytes of every type, from which nodes of all versions derive schema versions.
   std::string keyspace;
   std::string name;
   std::vector<std::string> field_names;
@@ -63,6 +65,8 @@ struct CqlType {
   // Whether this type is, or has a nested type, of `nested_kind`.
   bool contains_kind(TypeKind nested_kind) const;
   std::optional<size_t> find_field(std::string_view field_name) const;
+  // The number of elements of a vector.
+  size_t get_dimension() const;
 
   bool operator==(const CqlType&) const = default;
 };
@@ -71,6 +75,7 @@ CqlType make_list_type(CqlType element, bool is_frozen);
 CqlType make_set_type(CqlType element, bool is_frozen);
 CqlType make_map_type(CqlType key, CqlType value, bool is_frozen);
 CqlType make_tuple_type(std::vector<CqlType> fields);
+CqlType make_vector_type(CqlType element, size_t dimension);
 
 // Returns the size of every non-empty value of `kind`, or 0 if the size varies.
 constexpr size_t get_fixed_size(TypeKind kind) {

@@ -77,6 +77,11 @@ std::unexpected<Error> make_value_error(const CqlType& type, Bytes value, Defect
 }
 
 Result<void> validate_elements(const CqlType& type, Bytes value) {
+  if (type.kind == TypeKind::vector) {
+    const size_t size = type.get_dimension() * get_fixed_size(type.parameters[0].kind);
+    if (value.size() == size) return {};
+    return make_value_error(type, value, fmt::format("expected {} bytes", size));
+  }
   ByteReader reader(value);
   size_t count = type.parameters.size();
   if (type.is_collection()) count *= reader.read_big_endian<uint32_t>();

@@ -10,6 +10,7 @@
 // Operations on CQL values in the wire form of protocol v4. A list or set is an int32 count and its
 // elements, a map an int32 count and alternating keys and values, a tuple or user type its fields,
 // of which the last may be absent. An element or field is an int32 size (-1: null) and its bytes.
+// A vector is its fixed-size elements without sizes.
 namespace widecore {
 
 constexpr int64_t kNanosecondsPerDay = 86'400'000'000'000;

@@ -67,7 +67,9 @@ void order_fixed_value(TypeKind kind, std::span<char> value) {
 }
 
 void restore_fixed_value(TypeKind kind, std::span<char> value) {
-  if (kind == TypeKind::uuid || kind == TypeKind::timeuuid) {
+  if (get_key_order(kind) == KeyOrder::signed_integer) {
+    value[0] ^= kSignBit;
+  } else if (kind == TypeKind::uuid || kind == TypeKind::timeuuid) {
     convert_uuid(kind, value, restore_uuid_high_bits);
   } else if (kind == TypeKind::float32 || kind == TypeKind::float64) {
     if ((value[0] & kSignBit) == 0) return invert_bytes(value);
@@ -162,9 +164,20 @@ void restore_composite(ByteBuffer& output, const CqlType& type, Bytes ordered) {
   store_big_endian(output.data() + count_offset, count);
 }
 
+// Converts each element of a vector in place.
+void convert_vector(const CqlType& type, std::span<char> value,
+                    void (*convert_element)(TypeKind, std::span<char>)) {
+  const TypeKind kind = type.parameters[0].kind;
+  const size_t size = get_fixed_size(kind);
+  for (size_t offset = 0; offset < value.size(); offset += size) {
+    convert_element(kind, value.subspan(offset, size));
+  }
+}
+
 void restore_transformed_value(ByteBuffer& output, const CqlType& type, size_t start) {
   const std::span<char> value(output.data() + start, output.size() - start);
   if (get_fixed_size(type.kind) != 0) return restore_fixed_value(type.kind, value);
+  if (type.kind == TypeKind::vector) return convert_vector(type, value, restore_fixed_value);
   ByteBuffer ordered(Bytes(value.data(), value.size()));
   output.resize(start);
   if (type.kind == TypeKind::varint) return output.append(ordered.view().substr(sizeof(uint16_t)));
@@ -205,6 +218,9 @@ void append_key_component(ByteBuffer& output, const CqlType& type, bool is_desce
     append_ordered_varint(ordered, value);
   } else if (type.kind == TypeKind::decimal) {
     append_ordered_decimal(ordered, value);
+  } else if (type.kind == TypeKind::vector) {
+    ordered.append(value);
+    convert_vector(type, {ordered.data(), ordered.size()}, order_fixed_value);
   } else {
     append_ordered_composite(ordered, type, value);
   }

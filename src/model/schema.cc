@@ -8,6 +8,21 @@ namespace {
 // User types are expanded in place, so a few definitions could describe a huge type.
 constexpr int kMaxTypeDepth = 32;
 constexpr int kMaxTypeNodeCount = 1024;
+constexpr size_t kMaxVectorDimension = 65535;
+
+Result<CqlType> resolve_vector_type(const CqlType& type) {
+  using enum TypeKind;
+  const TypeKind kind = type.parameters.size() == 1 ? type.parameters[0].kind : vector;
+  const size_t dimension = type.get_dimension();
+  if ((kind != float32 && kind != float64 && kind != int32 && kind != bigint) || dimension == 0 ||
+      dimension > kMaxVectorDimension) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{:.200} is not supported: a vector has 1 to {} elements of type float, "
+                      "double, int or bigint",
+                      format_type(type), kMaxVectorDimension);
+  }
+  return make_vector_type({kind}, dimension);
+}
 
 class TypeResolver {
  public:
@@ -23,6 +38,7 @@ class TypeResolver {
       return make_error(ErrorCode::invalid_argument, "widecore does not support counters");
     }
     if (type.is_native()) return CqlType{type.kind};
+    if (type.kind == TypeKind::vector) return resolve_vector_type(type);
     ASSIGN_OR_RETURN(const CqlType* definition, find_definition(type));
     CqlType resolved{
         .kind = type.kind,

@@ -112,6 +112,9 @@ using SchemaChange =
     std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
                  TruncateTable, CreateType, AlterType, DropType, RoleChange>;
 
+// Whether `change` defines a column or field with a nested type of `kind`, not counting user types.
+bool defines_type_kind(const SchemaChange& change, TypeKind kind);
+
 // Returns `schema` with `change` applied. The result depends only on the arguments.
 // Errors: already_exists: the object to create exists.
 //         not_found: the object to alter, drop or truncate does not exist.

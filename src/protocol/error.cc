@@ -1,5 +1,9 @@
 #include "protocol/error.h"
 
+#include <fmt/format.h>
+
+#include <ranges>
+
 #include "protocol/frame.h"
 #include "protocol/notation.h"
 
@@ -17,6 +21,7 @@ enum class WireCode : int32_t {
   write_timeout = 0x1100,
   read_timeout = 0x1200,
   read_failure = 0x1300,
+  function_failure = 0x1400,
   write_failure = 0x1500,
   syntax_error = 0x2000,
   unauthorized = 0x2100,
@@ -43,6 +48,8 @@ WireCode get_wire_code(ErrorCode code, const ErrorContext& context) {
       return WireCode::invalid;
     case ErrorCode::invalid_configuration:
       return WireCode::configuration_error;
+    case ErrorCode::function_failure:
+      return WireCode::function_failure;
     case ErrorCode::syntax_error:
       return WireCode::syntax_error;
     case ErrorCode::protocol_error:
@@ -100,6 +107,7 @@ ErrorCode get_error_code(WireCode code) {
     case WireCode::syntax_error:
       return ErrorCode::syntax_error;
     case WireCode::invalid:
+    case WireCode::function_failure:
       return ErrorCode::invalid_argument;
     case WireCode::configuration_error:
       return ErrorCode::invalid_configuration;
@@ -162,7 +170,27 @@ void append_replica_details(ByteBuffer& output, WireCode code, const ReplicaCoun
   }
 }
 
+// `message` is from make_function_failure().
+void append_function_signature(ByteBuffer& output, std::string_view message) {
+  const size_t name_size = message.find('(');
+  const std::string_view types = message.substr(0, message.find(')')).substr(name_size + 1);
+  std::vector<std::string> argument_types;
+  for (const auto type : std::views::split(types, std::string_view(", "))) {
+    argument_types.emplace_back(type.begin(), type.end());
+  }
+  append_string(output, "system");
+  append_string(output, message.substr(0, name_size));
+  append_string_list(output, argument_types);
+}
+
 }  // namespace
+
+std::unexpected<Error> make_function_failure(std::string_view name,
+                                             std::span<const std::string> argument_types,
+                                             std::string_view reason) {
+  return make_error(ErrorCode::function_failure, "{}({}) failed: {}", name,
+                    fmt::join(argument_types, ", "), reason);
+}
 
 void append_error_frame(ByteBuffer& output, int16_t stream, const Error& error,
                         const ErrorContext& context) {
@@ -181,6 +209,9 @@ void append_error_frame(ByteBuffer& output, int16_t stream, const Error& error,
     case WireCode::read_failure:
     case WireCode::write_failure:
       append_replica_details(output, code, error.replicas, context);
+      break;
+    case WireCode::function_failure:
+      append_function_signature(output, error.message);
       break;
     case WireCode::already_exists:
       append_string(output, context.keyspace);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "base/bytes.h"
@@ -33,6 +34,12 @@ struct ErrorContext {
   std::string table;                      // For already_exists; empty for a keyspace.
   Bytes statement_id;                     // For unprepared.
 };
+
+// Returns a function_failure, whose message begins with the signature that the ERROR message
+// reports. `argument_types` are names of native types.
+std::unexpected<Error> make_function_failure(std::string_view name,
+                                             std::span<const std::string> argument_types,
+                                             std::string_view reason);
 
 // Appends a whole frame. The wire code follows from `error.code` and `context.operation`.
 void append_error_frame(ByteBuffer& output, int16_t stream, const Error& error,

@@ -9,6 +9,7 @@ from differential.schemas import Table, join_names
 
 # Server error, protocol error (for its own paging state), read failure and write failure.
 INTERNAL_ERRORS = (0x0000, 0x000A, 0x1300, 0x1500)
+FUNCTION_FAILURE = 0x1400
 INVALID_ERROR = 0x2200
 
 
@@ -45,7 +46,7 @@ class Difference:
 
 def has_internal_error(difference: Difference) -> bool:
     is_internal = difference.expected.error_code in INTERNAL_ERRORS
-    return is_internal and difference.actual.error_code in (None, INVALID_ERROR)
+    return is_internal and difference.actual.error_code in (None, INVALID_ERROR, FUNCTION_FAILURE)
 
 
 def has_other_routing(difference: Difference) -> bool:
@@ -85,8 +86,12 @@ def has_blob_for_tinyint(difference: Difference) -> bool:
 
 
 def has_overflow(difference: Difference) -> bool:
-    is_refused = difference.is_refused_only_by_widecore("the result exceeds the range of")
-    return is_refused and difference.has_syntax(r"\b(sum|cast)\(")
+    return (
+        difference.expected.error_code is None
+        and difference.actual.error_code in (INVALID_ERROR, FUNCTION_FAILURE)
+        and "the result exceeds the range of" in difference.actual.message
+        and difference.has_syntax(r"\b(sum|cast)\(| AS result")
+    )
 
 
 def has_empty_literal(difference: Difference) -> bool:
@@ -99,7 +104,7 @@ def has_spurious_refusal(difference: Difference) -> bool:
     if Unset.UNSET not in difference.request.values:
         patterns.append("unset value")
     is_known = re.search("|".join(patterns), difference.expected.message) is not None
-    return is_known and difference.actual.error_code is None
+    return is_known and difference.actual.error_code in (None, FUNCTION_FAILURE)
 
 
 def has_empty_key_token(difference: Difference) -> bool:

@@ -114,3 +114,80 @@ SELECT (timestamp)'2024-01-01 10:00+18:30' AS a FROM lists WHERE p = 1 -- error 
 CREATE KEYSPACE repeated WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1, 'replication_factor': 2} -- error 0x2000
 CREATE TABLE x (p int PRIMARY KEY) WITH caching = {'keys': 'ALL', 'keys': 'NONE'} -- error 0x2000
 UPDATE t SET u.x = 1, u.x = 2 WHERE p = 1 AND k = 2 -- error 0x2000
+CREATE TABLE features (p int PRIMARY KEY, v vector<float, 3>, b bigint, s text, d decimal, n varint, f double) -- ok
+INSERT INTO features (p, v, b, d, n) VALUES (1, [1, 2.5, 3], 4, 7.50, -7) -- ok
+SELECT JSON v FROM features -- [json] d; 0x7b2276223a205b312e302c20322e352c20332e305d7d
+INSERT INTO features (p, v) VALUES (2, [1, 2]) -- error 0x2200
+INSERT INTO features (p, v) VALUES (2, [1, 2, null]) -- error 0x2200
+INSERT INTO features (p, v) VALUES (2, []) -- error 0x2200
+INSERT INTO features (p, v) VALUES (2, [1, 2, blob_as_float(0x)]) -- error 0x2200
+INSERT INTO features JSON '{"p": 3, "v": [1, "2", 3e2]}' -- ok
+INSERT INTO features JSON '{"p": 4, "v": "[1, 2, 3]"}' -- ok
+INSERT INTO features JSON '{"p": 5, "v": [1, 2]}' -- error 0x2200
+UPDATE features SET v[0] = 1 WHERE p = 1 -- error 0x2200
+UPDATE features SET v = v + [1] WHERE p = 1 -- error 0x2200
+SELECT v[0] FROM features -- error 0x2200
+SELECT p FROM features WHERE v = [1, 2.5, 3] ALLOW FILTERING -- p 9; 0x00000001
+SELECT p FROM features WHERE v > [1, 2.2, 3] ALLOW FILTERING -- p 9; 0x00000001
+SELECT p FROM features WHERE v CONTAINS 1 ALLOW FILTERING -- error 0x2200
+SELECT min(v), max(v), count(v) FROM features -- system.min(v) FloatType , 3), system.max(v) FloatType , 3), system.count(v) 2; 0x3f8000004000000040400000 0x3f8000004020000040400000 0x0000000000000003
+SELECT collection_count(v) FROM features -- error 0x2200
+SELECT cast(v AS text) FROM features -- error 0x2200
+SELECT (vector<float, 2>)[1, 2] FROM features WHERE p = 1 -- (vector<float, 2>)[1, 2] FloatType , 2); 0x3f80000040000000
+CREATE TABLE a (p int PRIMARY KEY, v vector<float, 0>) -- error 0x2200
+CREATE TABLE a (p int PRIMARY KEY, v vector<float, -1>) -- error 0x2200
+CREATE TABLE a3 (p int PRIMARY KEY, v frozen<vector<float, 2>>) -- ok
+CREATE TABLE a4 (p vector<float, 2>, c vector<float, 2>, l list<vector<float,2>>, s set<vector<float,1>>, i vector<int,2>, u frozen<tuple<vector<double,1>>>, PRIMARY KEY (p, c)) -- ok
+INSERT INTO a4 (p, c, l, s, i) VALUES ([1,2], [-1,2], [[1,2],[3,4]], {[1],[-1],[-2]}, [1,2]) -- ok
+INSERT INTO a4 (p, c) VALUES ([1,2], [1,2]) -- ok
+INSERT INTO a4 (p, c) VALUES ([1,2], [-2,2]) -- ok
+SELECT c, l, s, i, token(p) FROM a4 -- c FloatType , 2), l 20<FloatType , 2)>, s 22<FloatType , 1)>, i Int32Type , 2), system.token(p) 2; 0xc000000040000000 null null null 0x6bad6a8f690b118f; 0xbf80000040000000 0x00000002000000083f80000040000000000000084040000040800000 0x0000000300000004c000000000000004bf800000000000043f800000 0x0000000100000002 0x6bad6a8f690b118f; 0x3f80000040000000 null null null 0x6bad6a8f690b118f
+UPDATE features SET b = CAST(1 AS bigint) WHERE p = 1 -- ok
+UPDATE features SET b = CAST((int)1 AS bigint) WHERE p = 1 -- ok
+UPDATE features SET b = CAST(1.9 AS bigint) WHERE p = 1 -- ok
+UPDATE features SET b = CAST(1 AS int) WHERE p = 1 -- error 0x2200
+UPDATE features SET s = CAST(1 AS text) WHERE p = 1 -- ok
+UPDATE features SET s = CAST(1.50 AS text) WHERE p = 1 -- ok
+SELECT b, s FROM features WHERE p = 1 -- b 2, s d; 0x0000000000000001 0x312e35
+UPDATE features SET s = CAST(true AS text) WHERE p = 1 -- ok
+UPDATE features SET s = CAST('a' AS text) WHERE p = 1 -- ok
+UPDATE features SET s = CAST(00000000-0001-11e2-8080-808080808080 AS text) WHERE p = 1 -- ok
+UPDATE features SET b = CAST('1' AS bigint) WHERE p = 1 -- error 0x2200
+SELECT p FROM features WHERE p = CAST(1.5 AS int) -- p 9; 0x00000001
+SELECT p FROM features WHERE p = CAST((bigint)1 AS int) -- p 9; 0x00000001
+SELECT to_json((varint)-7 / (varint)2), to_json((varint)-7 % (varint)2), to_json((varint)7 % (varint)-2) FROM features WHERE p = 1 -- system.to_json((varint)-7 / (varint)2) d, system.to_json((varint)-7 % (varint)2) d, system.to_json((varint)7 % (varint)-2) d; 0x2d33 0x2d31 0x31
+SELECT to_json((decimal)1 / (decimal)3) AS a, to_json((decimal)7.50 / (decimal)2.5) AS b, to_json((decimal)1000 / (decimal)0.1) AS c, to_json((decimal)0.00 / (decimal)3) AS d, to_json((decimal)-2e-40 / (decimal)3) AS e, to_json((decimal)2e40 / (decimal)3) AS f FROM features WHERE p = 1 -- a d, b d, c d, d d, e d, f d; 0x302e3333333333333333333333333333333333333333333333333333333333333333 0x33 0x31452b34 0x30 0x2d362e36363636363636363636363636363636363636363636363636363636363637452d3431 0x363636363636363636363636363636363636363636363636363636363636363636363636363636362e3636363636363636363636363636363636363636363636363636363636363637
+SELECT to_json((decimal)7.50 % (decimal)2) AS a, to_json((decimal)-7 % (decimal)2.50) AS b, to_json((decimal)1e3 % (decimal)7) AS c, to_json((decimal)1e3 % (decimal)0.25) AS d, to_json((decimal)5 % (decimal)1e3) AS e, to_json((decimal)5 % (decimal)7.00) AS f FROM features WHERE p = 1 -- a d, b d, c d, d d, e d, f d; 0x312e3530 0x2d322e3030 0x36 0x30452b31 0x35 0x35
+SELECT p / 0 FROM features -- error 0x1400
+SELECT p % 0 FROM features -- error 0x1400
+SELECT (varint)1 / (varint)0 FROM features -- error 0x1400
+SELECT (decimal)1 / (decimal)0 FROM features -- error 0x1400
+SELECT (decimal)1 % (decimal)0 FROM features -- error 0x1400
+SELECT f / 0 FROM features WHERE p = 1 -- f / 0 7; null
+SELECT p FROM features WHERE p = 1 / 0 -- error 0x1400
+SELECT (date)'2024-01-01' + 1h FROM features -- error 0x1400
+SELECT (timestamp)0 + 1ns FROM features -- error 0x1400
+SELECT (decimal)1 + (double)NaN FROM features -- error 0x1400
+SELECT blob_as_int(0x01) FROM features -- error 0x2200
+UPDATE features SET b = from_json('x') WHERE p = 1 -- error 0x1400
+UPDATE features SET b = from_json('"x"') WHERE p = 1 -- error 0x1400
+UPDATE features SET b = from_json('[]') WHERE p = 1 -- error 0x1400
+UPDATE features SET v = from_json('[1]') WHERE p = 1 -- error 0x1400
+INSERT INTO features JSON 'x' -- error 0x2200
+SELECT (timestamp)'2024-07-01 10:00:00 Europe/Paris' AS a, (timestamp)'2024-01-01 10:00 America/New_York' AS b FROM features WHERE p = 1 -- a b, b b; 0x000001906d4ed000 0x0000018cc589ed80
+SELECT (timestamp)'2024-01-01 10:00:00Asia/Tokyo' AS a FROM features WHERE p = 1 -- error 0x2200
+SELECT (timestamp)'2024-01-01 Asia/Tokyo' AS a FROM features WHERE p = 1 -- a b; 0x0000018cc0639180
+SELECT (timestamp)'2024-01-01 asia/tokyo' AS a FROM features WHERE p = 1 -- error 0x2200
+SELECT (timestamp)'2024-03-31 02:30 Europe/Paris' AS a, (timestamp)'2024-10-27 02:30 Europe/Paris' AS b, (timestamp)'2100-07-01 Europe/Paris' AS c, (timestamp)'1800-01-01 Europe/Paris' AS d FROM features WHERE p = 1 -- a b, b b, c b, d b; 0x0000018e9220b1c0 0x00000192cb613b40 0x000003bed0750700 0xfffffb1ef12b7c98
+SELECT (timestamp)'2024-01-01 10:00 PST' AS a, (timestamp)'2024-01-01 10:00 PDT' AS a, (timestamp)'2024-01-01 10:00 MST' AS a, (timestamp)'2024-01-01 10:00 MDT' AS a, (timestamp)'2024-01-01 10:00 CST' AS a, (timestamp)'2024-01-01 10:00 CDT' AS a, (timestamp)'2024-01-01 10:00 EST' AS a, (timestamp)'2024-01-01 10:00 EDT' AS a, (timestamp)'2024-01-01 10:00 CET' AS a, (timestamp)'2024-01-01 10:00 CEST' AS a, (timestamp)'2024-01-01 10:00 EET' AS a, (timestamp)'2024-01-01 10:00 EEST' AS a, (timestamp)'2024-01-01 10:00 JST' AS a, (timestamp)'2024-01-01 10:00 KST' AS a, (timestamp)'2024-01-01 10:00 AEST' AS a, (timestamp)'2024-01-01 10:00 AEDT' AS a, (timestamp)'2024-01-01 10:00 NZST' AS a, (timestamp)'2024-01-01 10:00 Zulu' AS a, (timestamp)'2024-01-01 10:00 US/Pacific' AS a FROM features WHERE p = 1 -- a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b; 0x0000018cc62eb900 0x0000018cc62eb900 0x0000018cc5f7ca80 0x0000018cc5f7ca80 0x0000018cc5c0dc00 0x0000018cc5c0dc00 0x0000018cc589ed80 0x0000018cc589ed80 0x0000018cc4405680 0x0000018cc4405680 0x0000018cc4096800 0x0000018cc4096800 0x0000018cc288e280 0x0000018cc288e280 0x0000018cc21b0580 0x0000018cc21b0580 0x0000018cc1ad2880 0x0000018cc4774500 0x0000018cc62eb900
+SELECT (timestamp)'2024-07-01 10:00 PST' AS a, (timestamp)'2024-07-01 10:00 PDT' AS a, (timestamp)'2024-07-01 10:00 MST' AS a, (timestamp)'2024-07-01 10:00 MDT' AS a, (timestamp)'2024-07-01 10:00 CST' AS a, (timestamp)'2024-07-01 10:00 CDT' AS a, (timestamp)'2024-07-01 10:00 EST' AS a, (timestamp)'2024-07-01 10:00 EDT' AS a, (timestamp)'2024-07-01 10:00 CET' AS a, (timestamp)'2024-07-01 10:00 CEST' AS a, (timestamp)'2024-07-01 10:00 EET' AS a, (timestamp)'2024-07-01 10:00 EEST' AS a, (timestamp)'2024-07-01 10:00 JST' AS a, (timestamp)'2024-07-01 10:00 KST' AS a, (timestamp)'2024-07-01 10:00 AEST' AS a, (timestamp)'2024-07-01 10:00 AEDT' AS a, (timestamp)'2024-07-01 10:00 NZST' AS a, (timestamp)'2024-07-01 10:00 Zulu' AS a, (timestamp)'2024-07-01 10:00 US/Pacific' AS a FROM features WHERE p = 1 -- a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b; 0x000001906f3d3280 0x000001906f3d3280 0x000001906f064400 0x000001906f064400 0x000001906ecf5580 0x000001906ecf5580 0x000001906e986700 0x000001906e986700 0x000001906d4ed000 0x000001906d4ed000 0x000001906d17e180 0x000001906d17e180 0x000001906bce4a80 0x000001906bce4a80 0x000001906b975c00 0x000001906b975c00 0x000001906b297f00 0x000001906dbcad00 0x000001906f3d3280
+SELECT (timestamp)'2024-01-01 Europe/../UTC' AS a FROM features -- error 0x2200
+SELECT (timestamp)'2024-01-01 Europe' AS a FROM features -- error 0x2200
+CREATE KEYSPACE "Quoted" WITH replication = {'class': 'NetworkTopologyStrategy'} -- ok
+USE "Quoted" -- ok
+CREATE TABLE "MyTable" (p int PRIMARY KEY) -- ok
+CREATE TABLE "select" (p int PRIMARY KEY) -- ok
+CREATE TYPE "MyType" (p int) -- ok
+DESCRIBE TABLES -- keyspace_name d, type d, name d; 0x2251756f74656422 0x7461626c65 0x224d795461626c6522; 0x2251756f74656422 0x7461626c65 0x2273656c65637422
+DESCRIBE TYPES -- keyspace_name d, type d, name d; 0x2251756f74656422 0x74797065 0x224d795479706522
+DROP KEYSPACE "Quoted" -- ok

@@ -20,6 +20,8 @@ from differential.schemas import (
 SHORT_TTL_S = 1
 TTL_STEP_S = 1000
 SLICE_OPERATORS = ["<", "<=", ">", ">="]
+# Cassandra converts a fixed-size integer to a decimal through a double.
+OPERAND_TYPE_GROUPS = [["tinyint", "int", "bigint", "varint"], ["varint", "decimal"]]
 CAST_TARGETS = ["text", "tinyint", "int", "bigint", "float", "double", "decimal"]
 
 
@@ -122,7 +124,10 @@ class StatementGenerator:
         # Cassandra does not check a scalar literal against a tuple type.
         if self._draw_bool(0.002) and not column.type.parameters:
             return self._random.choice(NATIVE_LITERALS[self._random.choice(list(NATIVE_LITERALS))])
-        return self._format_term(column.type, column.draw_literal(self._random), null_probability)
+        literal = column.draw_literal(self._random)
+        if column.type.name in ("tinyint", "int", "bigint") and self._draw_bool(0.05):
+            return f"CAST((varint){literal} AS {column.type})"
+        return self._format_term(column.type, literal, null_probability)
 
     def _draw_value(self, type_: Type, null_probability: float = 0.002) -> str:
         return self._draw_term(Column("", type_), null_probability)
@@ -238,6 +243,10 @@ class StatementGenerator:
         if not type_.parameters:
             targets = [item for item in CAST_TARGETS if item != type_.name]
             selectors.append(f"cast({name} AS {self._random.choice(targets)})")
+        for operand_types in (names for names in OPERAND_TYPE_GROUPS if type_.name in names):
+            operand_type = self._random.choice(operand_types)
+            operand = f"({operand_type}){self._random.choice(NATIVE_LITERALS[operand_type])}"
+            selectors += [f"{name} {operator} {operand} AS result" for operator in "+*/%"]
         return self._random.choice(selectors)
 
     def _draw_modification(self) -> str:
@@ -305,14 +314,19 @@ class StatementGenerator:
         if not type_.is_multi_cell() or self._draw_bool(0.3):
             return f"{name} = {self._draw_assigned_value(column)}"
         count = self._random.choice([1, 1, 1, 2] if type_.name == "point" else [1, 1, 2, 3])
-        return ", ".join(self._draw_element_change(column) for _ in range(count))
+        # In a new row, Cassandra counts an element that the statement has added and then removed.
+        may_start_with_addition = type_.name != "list" or count < 3
+        return ", ".join(
+            self._draw_element_change(column, may_add=may_start_with_addition or index > 0)
+            for index in range(count)
+        )
 
-    def _draw_element_change(self, column: Column) -> str:
+    def _draw_element_change(self, column: Column, may_add: bool) -> str:
         name, type_ = column.name, column.type
         if type_.name == "point" or (type_.name != "set" and self._draw_bool(0.25)):
             element, element_type = self._draw_element(column)
             return f"{element} = {self._draw_value(element_type, 0.1)}"
-        if self._draw_bool(0.3):
+        if self._draw_bool(0.3) or not may_add:
             removed_type = Type("set", type_.parameters[:1]) if type_.name == "map" else type_
             return f"{name} = {name} - {self._draw_value(removed_type, 0.05)}"
         added = self._draw_term(column, 0.05)

@@ -1,6 +1,7 @@
 """Statements whose right answer differs from Cassandra's, or which would exhaust it."""
 
 import json
+import re
 from collections.abc import Iterator
 
 import pytest
@@ -9,6 +10,7 @@ from differential.client import Request, WireClient
 from differential.comparison import open_keyspace
 from harness.cluster import LocalCluster
 
+FUNCTION_FAILURE = 0x1400
 SYNTAX_ERROR = 0x2000
 INVALID_ERROR = 0x2200
 
@@ -19,7 +21,7 @@ def client(shared_cluster: LocalCluster) -> Iterator[WireClient]:
         connection.execute_text("CREATE TYPE point (x int, y text)")
         connection.execute_text(
             "CREATE TABLE t (p int PRIMARY KEY, xs list<int>, m map<int, int>, u point, "
-            "n varint, i int, d double, s text, b blob, at timestamp, tod time)"
+            "n varint, e decimal, i int, d double, s text, b blob, at timestamp, tod time)"
         )
         yield connection
 
@@ -125,7 +127,9 @@ def test_overflow_is_refused(
 ) -> None:
     assert select_value(client, template.format(last_value)) == last_value
     text = f"SELECT {template.format(next_value)} FROM system.local"
-    assert_refused(client, text, "exceeds the range")
+    is_operation = not re.match("cast|to_|collection_", template)
+    code = FUNCTION_FAILURE if is_operation else INVALID_ERROR
+    assert_refused(client, text, "exceeds the range", code)
 
 
 def test_average_survives_an_overflowing_sum(client: WireClient) -> None:
@@ -139,6 +143,7 @@ def test_average_survives_an_overflowing_sum(client: WireClient) -> None:
         '"xs": [""]',
         '"m": {"": 1}',
         '"u": {"x": ""}',
+        '"e": "1e+-5"',
         '"d": "0x10"',
         '"d": "1e999"',
         '"d": "nan(1)"',
@@ -157,7 +162,6 @@ def test_malformed_json_is_refused(client: WireClient, members: str) -> None:
     [
         ("UPDATE t SET at = '' WHERE p = 6", "not a valid value"),
         ("UPDATE t SET d = 1e999 WHERE p = 6", "not a valid value"),
-        ("""SELECT (decimal)from_json('"1e+-5"') FROM t""", "not a valid value"),
         ("UPDATE t SET tod = blob_as_time(0xffffffffffffffff) WHERE p = 6", "nanoseconds"),
         ("UPDATE t SET u = {x: 1, x: 2} WHERE p = 6", "x is repeated"),
         ("ALTER TABLE t DROP tod USING TIMESTAMP 500", "USING TIMESTAMP"),
@@ -213,8 +217,8 @@ def test_large_types_do_not_multiply_a_statement(client: WireClient) -> None:
     client.execute_text(f"CREATE TYPE big ({', '.join(f'f{i} int' for i in range(1000))})")
     client.execute_text("CREATE TABLE bigs (p int PRIMARY KEY, xs frozen<list<big>>)")
     elements = f"[{','.join(['{}'] * 50_000)}]"
-    for term in (elements, f"from_json('{elements}')"):
-        assert_refused(client, f"UPDATE bigs SET xs = {term} WHERE p = 1", "limit of")
+    assert_refused(client, f"UPDATE bigs SET xs = {elements} WHERE p = 1", "limit of")
+    assert_refused(client, f"""INSERT INTO bigs JSON '{{"p": 1, "xs": {elements}}}'""", "limit of")
 
 
 def test_long_column_name_is_valid_text(client: WireClient) -> None:

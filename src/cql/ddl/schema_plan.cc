@@ -8,6 +8,8 @@ namespace widecore::cql {
 namespace {
 
 constexpr size_t kMaxSchemaChangeSize = 256_KiB;
+// For a replication map without a factor, unless there are fewer nodes.
+constexpr uint32_t kDefaultReplicationFactor = 3;
 constexpr std::string_view kStrategyPackage = "org.apache.cassandra.locator.";
 constexpr std::string_view kSimpleStrategy = "SimpleStrategy";
 constexpr std::string_view kNetworkTopologyStrategy = "NetworkTopologyStrategy";
@@ -54,15 +56,38 @@ Result<void> set_factor(ReplicationSettings& settings, const std::string& key, u
   return {};
 }
 
+Result<> set_default_factors(ReplicationSettings& settings, const NameMap<uint32_t>& node_counts,
+                             const ReplicationSettings* current, Warnings& warnings) {
+  if (current != nullptr) {
+    if (current->strategy != settings.strategy) {
+      return make_replication_error("a change of 'class' needs 'replication_factor'");
+    }
+    settings = *current;
+    return {};
+  }
+  for (const auto& [datacenter, node_count] : node_counts) {
+    uint32_t& factor = settings.strategy == ReplicationStrategy::simple
+                           ? settings.replication_factor
+                           : settings.datacenter_factors[datacenter];
+    factor = std::min(factor + node_count, kDefaultReplicationFactor);
+  }
+  warnings.push_back(fmt::format("no replication factor is given; the keyspace has {} replicas",
+                                 settings.get_total_factor()));
+  return {};
+}
+
+// `current` has the settings that an ALTER KEYSPACE replaces, and is otherwise null.
 Result<ReplicationSettings> parse_replication(const OptionValue& value,
-                                              const NameMap<uint32_t>& node_counts) {
+                                              const NameMap<uint32_t>& node_counts,
+                                              const ReplicationSettings* current,
+                                              Warnings& warnings) {
   const auto* entries = std::get_if<NameMap<std::string>>(&value);
   if (entries == nullptr) {
     return make_error(ErrorCode::syntax_error, "keyspace option replication needs a map");
   }
   ReplicationSettings settings;
   ASSIGN_OR_RETURN(settings.strategy, parse_strategy(*entries));
-  if (entries->size() == 1) return make_replication_error("'replication_factor' is missing");
+  if (entries->size() == 1) RETURN_IF_ERROR(set_default_factors(settings, node_counts, current, warnings));
   for (const auto& [key, text] : *entries) {
     if (key == "class") continue;
     const auto factor = parse_option_number<uint16_t>(text);
@@ -96,11 +121,11 @@ void warn_of_missing_nodes(const ReplicationSettings& settings,
 }
 
 Result<std::optional<ReplicationSettings>> parse_keyspace_options(
-    const NameMap<OptionValue>& options, const NameMap<uint32_t>& node_counts, Warnings& warnings) {
+    const NameMap<OptionValue>& options, const NameMap<uint32_t>& node_counts, const ReplicationSettings* current, Warnings& warnings) {
   std::optional<ReplicationSettings> settings;
   for (const auto& [name, value] : options) {
     if (name == "replication") {
-      ASSIGN_OR_RETURN(settings, parse_replication(value, node_counts));
+      ASSIGN_OR_RETURN(settings, parse_replication(value, node_counts, current, warnings));
       warn_of_missing_nodes(*settings, node_counts, warnings);
     } else if (name == "durable_writes") {
       if (value == OptionValue("true")) continue;
@@ -141,7 +166,7 @@ SchemaEvent make_event(QualifiedName target) {
 
 Result<SchemaPlan> plan_schema_statement(SchemaStatement statement,
                                          std::string_view current_keyspace,
-                                         const NameMap<uint32_t>& node_counts) {
+                                         const NameMap<uint32_t>& node_counts, const Schema& schema) {
   const QualifiedName target = get_statement_target(statement, current_keyspace);
   if (target.keyspace.empty()) {
     return make_error(
@@ -151,8 +176,12 @@ Result<SchemaPlan> plan_schema_statement(SchemaStatement statement,
   }
   SchemaPlan plan{.change = std::move(statement.change)};
   Warnings& warnings = plan.result.warnings;
+  const KeyspaceSchema* altered = std::holds_alternative<AlterKeyspace>(plan.change)
+                                      ? schema.find_keyspace(target.keyspace)
+                                      : nullptr;
   ASSIGN_OR_RETURN(const auto replication,
-                   parse_keyspace_options(statement.keyspace_options, node_counts, warnings));
+                   parse_keyspace_options(statement.keyspace_options, node_counts,
+                                          altered != nullptr ? &altered->replication : nullptr, warnings));
   if (std::holds_alternative<CreateKeyspace>(plan.change) && !replication) {
     return make_replication_error("CREATE KEYSPACE needs this option");
   }

@@ -27,12 +27,13 @@ struct SchemaPlan {
   std::optional<ErrorCode> ignored_error;
 };
 
-// `node_counts` has the number of nodes of each datacenter.
+// `node_counts` has the number of nodes of each datacenter. `schema` supplies the factors
+// that an ALTER KEYSPACE omits.
 // Errors: invalid_argument: no keyspace is given or in use, or the change is too large.
 //         invalid_configuration, syntax_error: bad keyspace options.
 Result<SchemaPlan> plan_schema_statement(SchemaStatement statement,
                                          std::string_view current_keyspace,
-                                         const NameMap<uint32_t>& node_counts);
+                                         const NameMap<uint32_t>& node_counts, const Schema& schema = {});
 
 // Returns what the client is told, given the `outcome` of applying plan.change.
 Result<SchemaStatementResult> complete_schema_plan(SchemaPlan plan, Result<void> outcome);

@@ -27,6 +27,16 @@ std::vector<CqlType> parse_type_parameters(ParseCursor& cursor, int depth, size_
   return parameters;
 }
 
+// resolve_type() checks the element type and the dimension.
+CqlType parse_vector_type(ParseCursor& cursor, int depth) {
+  CqlType type = make_vector_type(parse_nested_type(cursor, depth + 1), 0);
+  cursor.expect_syntax(",");
+  if (cursor.peek_lexeme().kind != LexemeKind::integer) cursor.fail_expecting("a dimension");
+  type.name = cursor.consume_lexeme().text;
+  cursor.expect_syntax(">");
+  return type;
+}
+
 CqlType parse_nested_type(ParseCursor& cursor, int depth) {
   if (!cursor.check_depth(depth)) return {};
   const auto parse_parameterized_type = [&](TypeKind kind, size_t min_count, size_t max_count) {
@@ -46,7 +56,7 @@ CqlType parse_nested_type(ParseCursor& cursor, int depth) {
     type.is_frozen = true;
     return type;
   }
-  if (cursor.is_at("vector <")) cursor.refuse_feature("vector types");
+  if (cursor.accept_syntax("vector <")) return parse_vector_type(cursor, depth);
   if (cursor.peek_lexeme().kind == LexemeKind::string) cursor.refuse_feature("custom types");
   if (cursor.peek_lexeme().kind == LexemeKind::word && !cursor.is_at(".", 1)) {
     if (const auto kind = find_native_type(decode_lexeme(cursor.peek_lexeme()))) {

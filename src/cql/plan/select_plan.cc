@@ -10,12 +10,32 @@
 namespace widecore::cql {
 namespace {
 
+// Returns Cassandra's Java class of a duration, a vector or the element of a vector.
+std::string format_type_class(const CqlType& type) {
+  const std::string package = "org.apache.cassandra.db.marshal.";
+  switch (type.kind) {
+    case TypeKind::vector:
+      return fmt::format("{}VectorType({} , {})", package, format_type_class(type.parameters[0]),
+                         type.get_dimension());
+    case TypeKind::float32:
+      return package + "FloatType";
+    case TypeKind::float64:
+      return package + "DoubleType";
+    case TypeKind::int32:
+      return package + "Int32Type";
+    case TypeKind::bigint:
+      return package + "LongType";
+    default:
+      return package + "DurationType";
+  }
+}
+
 // Appends the protocol's [option].
 void append_type_option(ByteBuffer& output, const CqlType& type) {
-  if (type.kind == TypeKind::duration) {
-    // Its id is new in protocol v5; in v4 it is a custom type.
+  if (type.kind == TypeKind::duration || type.kind == TypeKind::vector) {
+    // Protocol v4 has no ids for these, so they are custom types.
     protocol::append_short(output, 0);
-    return protocol::append_string(output, "org.apache.cassandra.db.marshal.DurationType");
+    return protocol::append_string(output, format_type_class(type));
   }
   protocol::append_short(output, static_cast<uint16_t>(type.kind));
   const bool is_user_type = type.kind == TypeKind::user_type;

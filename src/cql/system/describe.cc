@@ -150,7 +150,7 @@ class Describer {
   }
 
   void add_row(std::string_view keyspace, std::string_view kind, std::string_view name) {
-    rows_.push_back({std::string(keyspace), std::string(kind), std::string(name)});
+    rows_.push_back({format_identifier(keyspace), std::string(kind), format_identifier(name)});
   }
 
   // With a current keyspace, the lists of tables and types cover only that one.

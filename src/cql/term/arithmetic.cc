@@ -41,8 +41,15 @@ Result<> compute_big_operation(ByteBuffer& output, char symbol, TypeKind kind, B
   ASSIGN_OR_RETURN(Decimal result, Decimal::decode_value(kind, left));
   ASSIGN_OR_RETURN(Decimal operand, Decimal::decode_value(kind, right));
   if (symbol == '-') RETURN_IF_ERROR(operand.multiply_by(Decimal(-1)));
-  RETURN_IF_ERROR(symbol == '*' ? result.multiply_by(operand)
-                                : result.add_decimal(std::move(operand)));
+  if (symbol == '*') {
+    RETURN_IF_ERROR(result.multiply_by(operand));
+  } else if (symbol == '/') {
+    RETURN_IF_ERROR(kind == TypeKind::decimal ? result.divide_as_decimal(std::move(operand))
+                                              : result.divide_as_integer(std::move(operand)));
+  } else {
+    RETURN_IF_ERROR(symbol == '%' ? result.reduce_modulo(std::move(operand))
+                                  : result.add_decimal(std::move(operand)));
+  }
   kind == TypeKind::decimal ? result.append_as_decimal(output)
                             : result.append_unscaled_value(output);
   return {};
@@ -99,10 +106,8 @@ Result<> compute_time(ByteBuffer& output, const Term& call, std::span<const Valu
 
 std::optional<TypeKind> find_operation_type(char symbol, TypeKind left, TypeKind right) {
   const bool is_additive = symbol == '+' || symbol == '-';
-  if (is_number(left) && is_number(right)) {
-    const TypeKind kind = find_common_number_type(left, right);
-    if (is_additive || symbol == '*' || get_fixed_size(kind) != 0) return kind;
-  } else if (is_text(left) && is_text(right)) {
+  if (is_number(left) && is_number(right)) return find_common_number_type(left, right);
+  if (is_text(left) && is_text(right)) {
     if (symbol == '+') return left == right ? left : TypeKind::text;
   } else if (left == TypeKind::timestamp || left == TypeKind::date) {
     if (is_additive && right == TypeKind::duration) return left;
@@ -120,9 +125,12 @@ Result<Value> compute_operation(const Term& call, std::span<const Value> argumen
   } else if (arguments[0].get_bytes().empty() || arguments[1].get_bytes().empty()) {
     return Value();
   } else {
-    RETURN_IF_ERROR(
-        (is_number(call.type.kind) ? compute_number : compute_time)(output, call, arguments));
-    RETURN_IF_ERROR(validate_value(call.type, output));
+    Result<> status =
+        (is_number(call.type.kind) ? compute_number : compute_time)(output, call, arguments);
+    if (status) status = validate_value(call.type, output);
+    if (!status) {
+      return make_call_failure(std::string(1, static_cast<char>(call.index)), call, status.error());
+    }
   }
   return context.arena.store_buffer(std::move(output));
 }

@@ -11,7 +11,7 @@ namespace widecore::cql {
 std::optional<TypeKind> find_operation_type(char symbol, TypeKind left, TypeKind right);
 
 // The FunctionBody of a binary operation whose symbol is `call.index`.
-// Errors: invalid_argument: a division by zero, or a result beyond the limits of its type.
+// Errors: function_failure: a division by zero, or a result beyond the limits of its type.
 Result<Value> compute_operation(const Term& call, std::span<const Value> arguments,
                                 EvaluationContext& context);
 

@@ -76,6 +76,19 @@ std::optional<TypeKind> find_default_type(const Expression& literal) {
   return TypeKind::varint;
 }
 
+std::optional<TypeKind> find_cast_source_type(const Expression& literal, TypeKind target) {
+  using enum ExpressionKind;
+  if (literal.kind == null) return CqlType{target}.is_native() ? std::optional(target) : std::nullopt;
+  if (literal.kind > duration) return std::nullopt;
+  // An integer is a count of milliseconds to CAST, but of days in a date literal.
+  if (literal.kind == integer && target == TypeKind::date) return TypeKind::bigint;
+  if (is_literal_assignable(literal.kind, target)) return target;
+  if (literal.kind == floating && is_number(target)) return TypeKind::decimal;
+  if (literal.kind == boolean) return TypeKind::boolean;
+  if (literal.kind == uuid) return TypeKind::uuid;
+  return find_default_type(literal);
+}
+
 std::string format_operands(const Expression& expression) {
   std::string text;
   for (size_t index = 0; index < expression.operands.size(); ++index) {

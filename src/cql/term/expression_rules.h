@@ -20,6 +20,8 @@ bool has_intrinsic_type(const Expression& expression);
 
 // Returns the type that a literal has if nothing else determines one.
 std::optional<TypeKind> find_default_type(const Expression& literal);
+// Returns the type in which CAST reads a literal, so that it loses no digits before the conversion.
+std::optional<TypeKind> find_cast_source_type(const Expression& literal, TypeKind target);
 
 // Returns the name of a result column for `expression`, such as "system.max(price)".
 std::string format_selector(const Expression& expression);

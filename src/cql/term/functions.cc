@@ -155,6 +155,15 @@ Result<Value> build_composite_value(const Term& call, Arguments arguments,
                                     EvaluationContext& context) {
   const CqlType& type = call.type;
   ByteBuffer output;
+  if (type.kind == TypeKind::vector) {
+    for (const Value argument : arguments) {
+      if (argument.get_bytes().empty()) {
+        return make_invalid_error("null and empty values are not supported inside vectors");
+      }
+      output.append(argument.get_bytes());
+    }
+    return store_value(context, std::move(output));
+  }
   if (type.is_collection()) {
     if (std::ranges::any_of(arguments, &Value::is_null)) {
       return make_invalid_error("null is not supported inside collections");
@@ -194,10 +203,12 @@ Result<Value> encode_json_value(const Term& call, Arguments arguments, Evaluatio
 }
 
 Result<Value> decode_json_value(const Term& call, Arguments arguments, EvaluationContext& context) {
-  ASSIGN_OR_RETURN(const JsonNode node, parse_json(arguments[0].get_bytes()));
-  if (node.kind == JsonNode::Kind::null) return Value();
+  const Result<JsonNode> node = parse_json(arguments[0].get_bytes());
+  if (!node) return make_call_failure("from_json", call, node.error());
+  if (node->kind == JsonNode::Kind::null) return Value();
   ByteBuffer output;
-  RETURN_IF_ERROR(convert_from_json(output, call.type, node));
+  const Result<> status = convert_from_json(output, call.type, *node);
+  if (!status) return make_call_failure("from_json", call, status.error());
   return store_value(context, std::move(output));
 }
 

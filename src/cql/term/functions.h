@@ -27,7 +27,7 @@ FunctionBody find_cast_function(TypeKind source, TypeKind target);
 
 // The following are FunctionBody values for calls whose types depend on the statement.
 
-// Builds the collection, tuple or user type `call.type` from its elements or fields.
+// Builds the collection, vector, tuple or user type `call.type` from its elements or fields.
 Result<Value> build_composite_value(const Term& call, std::span<const Value> arguments,
                                     EvaluationContext& context);
 Result<Value> compute_key_token(const Term& call, std::span<const Value> arguments,

@@ -1,8 +1,11 @@
 #include "cql/term/term.h"
 
+#include <algorithm>
+
 #include "cql/value/number.h"
 #include "cql/value/value_limits.h"
 #include "model/cql_value.h"
+#include "protocol/error.h"
 
 namespace widecore::cql {
 
@@ -29,6 +32,13 @@ Result<Value> evaluate_call(const Term& call, EvaluationContext& context) {
   RETURN_IF_ERROR(check_value_size(computed_bytes));
   RETURN_IF_ERROR(charge_work(context, kWorkPerItem + computed_bytes * kWorkPerComputedByte));
   return result;
+}
+
+std::unexpected<Error> make_call_failure(std::string_view name, const Term& call,
+                                         const Error& cause) {
+  std::vector<std::string> argument_types(call.operands.size());
+  std::ranges::transform(call.operands, argument_types.begin(), format_type, &Term::type);
+  return protocol::make_function_failure(name, argument_types, cause.message);
 }
 
 Result<Bytes> evaluate_required_term(const Term& term, EvaluationContext& context,

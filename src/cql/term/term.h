@@ -98,8 +98,12 @@ inline Term make_call_term(FunctionBody body, CqlType type, std::vector<Term> op
 
 Result<Value> evaluate_call(const Term& call, EvaluationContext& context);
 
+// Turns `cause` into the function_failure of `call`, whose operands have native types.
+std::unexpected<Error> make_call_failure(std::string_view name, const Term& call,
+                                         const Error& cause);
+
 // The result is valid for `term.type` and normalized. Only a marker can be unset.
-// Errors: invalid_argument.
+// Errors: invalid_argument, function_failure.
 inline Result<Value> evaluate_term(const Term& term, EvaluationContext& context) {
   switch (term.kind) {
     case Term::Kind::marker:

@@ -138,9 +138,14 @@ Result<Term> TermCompiler::compile_composite(const Expression& expression, const
       (type.kind == TypeKind::list && expression.kind == list) ||
       (type.kind == TypeKind::set && expression.kind == set) ||
       (type.kind == TypeKind::map && (expression.kind == map || is_empty_braces)) ||
-      (!type.is_native() && !type.is_collection() && expression.kind == tuple &&
-       operands.size() <= type.parameters.size());
+      (type.kind == TypeKind::vector && expression.kind == list) ||
+      ((type.kind == TypeKind::tuple || type.kind == TypeKind::user_type) &&
+       expression.kind == tuple && operands.size() <= type.parameters.size());
   if (!is_match) return make_mismatch_error(expression, type, receiver_name);
+  if (type.kind == TypeKind::vector && operands.size() != type.get_dimension()) {
+    return make_invalid_error("\"{}\" of type {} cannot have {} elements", receiver_name,
+                              format_type(type), operands.size());
+  }
   std::vector<Term> terms;
   terms.reserve(operands.size());
   for (size_t index = 0; index < operands.size(); ++index) {
@@ -240,8 +245,11 @@ Result<Term> TermCompiler::compile_uncounted_selector(const Expression& expressi
 }
 
 Result<Term> TermCompiler::compile_cast(const Expression& expression) {
-  ASSIGN_OR_RETURN(Term operand, compile_selector(expression.operands[0]));
   const CqlType& target = *expression.type;
+  const Expression& source = expression.operands[0];
+  const std::optional<TypeKind> literal_kind = find_cast_source_type(source, target.kind);
+  ASSIGN_OR_RETURN(Term operand, literal_kind ? compile_term(source, {*literal_kind}, "[cast]")
+                                              : compile_selector(source));
   if (target.is_native() && operand.type.kind == target.kind) return operand;
   if (const FunctionBody body = find_cast_function(operand.type.kind, target.kind)) {
     return make_call_term(body, target, {std::move(operand)});

@@ -136,6 +136,14 @@ Result<> append_user_type_value(ByteBuffer& output, const CqlType& type, const J
   return {};
 }
 
+Result<> append_vector_value(ByteBuffer& output, const CqlType& type, const JsonNode& node) {
+  if (node.children.size() != type.get_dimension()) return make_mismatch_error(type);
+  for (const JsonNode& child : node.children) {
+    RETURN_IF_ERROR(append_native_value(output, type.parameters[0], child));
+  }
+  return {};
+}
+
 // `previous_keys` has the key components of the map's other keys.
 Result<> append_map_key(ByteBuffer& output, const CqlType& type, const std::string& text,
                         absl::flat_hash_set<std::string>& previous_keys) {
@@ -162,6 +170,7 @@ Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& n
     return make_mismatch_error(type);
   }
   if (type.kind == TypeKind::user_type) return append_user_type_value(output, type, node);
+  if (type.kind == TypeKind::vector) return append_vector_value(output, type, node);
   if (!is_tuple) append_big_endian<int32_t>(output, node.children.size());
   absl::flat_hash_set<std::string> map_keys;
   for (size_t index = 0; index < node.children.size(); ++index) {
@@ -218,6 +227,16 @@ Result<> convert_native_value_to_json(ByteBuffer& output, TypeKind kind, Bytes v
   return {};
 }
 
+Result<> convert_vector_to_json(ByteBuffer& output, TypeKind element_kind, Bytes value) {
+  const size_t size = get_fixed_size(element_kind);
+  for (size_t offset = 0; offset < value.size(); offset += size) {
+    output.append(offset == 0 ? "[" : ", ");
+    RETURN_IF_ERROR(convert_native_value_to_json(output, element_kind, value.substr(offset, size)));
+  }
+  output.push_back(']');
+  return {};
+}
+
 Result<> convert_map_key_to_json(ByteBuffer& output, const CqlType& type,
                                  std::optional<Bytes> key) {
   ByteBuffer text;
@@ -271,6 +290,9 @@ Result<> convert_to_json(ByteBuffer& output, const CqlType& type, std::optional<
     return {};
   }
   if (type.is_native()) return convert_native_value_to_json(output, type.kind, *value);
+  if (type.kind == TypeKind::vector) {
+    return convert_vector_to_json(output, type.parameters[0].kind, *value);
+  }
   const bool is_object = type.kind == TypeKind::map || type.kind == TypeKind::user_type;
   ByteReader reader(*value);
   const size_t count =

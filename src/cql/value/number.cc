@@ -19,6 +19,10 @@ std::unexpected<Error> make_size_error() {
                     kMaxNumberDigits);
 }
 
+std::unique_ptr<BN_CTX, void (*)(BN_CTX*)> make_scratch_space() {
+  return {BN_CTX_new(), BN_CTX_free};
+}
+
 bool are_digits(std::string_view text) {
   return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
 }
@@ -183,8 +187,7 @@ Result<> Decimal::add_decimal(Decimal addend) {
 
 Result<> Decimal::multiply_by(const Decimal& factor) {
   if (__builtin_add_overflow(scale_, factor.scale_, &scale_)) return make_size_error();
-  const std::unique_ptr<BN_CTX, void (*)(BN_CTX*)> scratch(BN_CTX_new(), BN_CTX_free);
-  BN_mul(unscaled_.get(), unscaled_.get(), factor.unscaled_.get(), scratch.get());
+  BN_mul(unscaled_.get(), unscaled_.get(), factor.unscaled_.get(), make_scratch_space().get());
   return {};
 }
 
@@ -198,6 +201,72 @@ void Decimal::divide_by(uint64_t divisor, bool is_rounding) {
     BN_add_word(number, 1);
   }
   BN_set_negative(number, is_negative);
+}
+
+Result<Decimal> Decimal::divide_with_remainder(Decimal& divisor) {
+  if (BN_is_zero(divisor.unscaled_.get())) {
+    return make_error(ErrorCode::invalid_argument, "division by zero");
+  }
+  Decimal remainder;
+  remainder.scale_ = std::max(scale_, divisor.scale_);
+  RETURN_IF_ERROR(set_scale(remainder.scale_));
+  RETURN_IF_ERROR(divisor.set_scale(remainder.scale_));
+  Decimal quotient;
+  BN_div(quotient.unscaled_.get(), remainder.unscaled_.get(), unscaled_.get(),
+         divisor.unscaled_.get(), make_scratch_space().get());
+  *this = std::move(quotient);
+  return remainder;
+}
+
+int64_t Decimal::count_integer_digits() const {
+  char* text = BN_bn2dec(unscaled_.get());
+  const int64_t digit_count = std::strlen(text) - (text[0] == '-' ? 1 : 0);
+  OPENSSL_free(text);
+  return digit_count - scale_;
+}
+
+void Decimal::remove_trailing_zeros(int64_t min_scale) {
+  BIGNUM* number = unscaled_.get();
+  min_scale = std::max<int64_t>(min_scale, INT32_MIN);
+  if (BN_is_zero(number)) scale_ = std::min<int64_t>(scale_, min_scale);
+  for (; scale_ > min_scale && BN_mod_word(number, 10) == 0; --scale_) BN_div_word(number, 10);
+}
+
+Result<> Decimal::divide_as_decimal(Decimal divisor) {
+  constexpr int64_t kMinDigits = 32;
+  const int64_t scale =
+      std::max<int64_t>({kMinDigits - count_integer_digits() + divisor.count_integer_digits(),
+                         scale_, divisor.scale_, kMinDigits});
+  if (!std::in_range<int32_t>(scale) || !std::in_range<int32_t>(scale_ - scale)) {
+    return make_size_error();
+  }
+  const bool is_negative = BN_is_negative(unscaled_.get()) != BN_is_negative(divisor.unscaled_.get());
+  scale_ -= scale;
+  ASSIGN_OR_RETURN(const Decimal remainder, divide_with_remainder(divisor));
+  BN_lshift1(remainder.unscaled_.get(), remainder.unscaled_.get());
+  if (BN_ucmp(remainder.unscaled_.get(), divisor.unscaled_.get()) >= 0) {
+    (is_negative ? BN_sub_word : BN_add_word)(unscaled_.get(), 1);
+  }
+  scale_ = scale;
+  remove_trailing_zeros(BN_is_zero(unscaled_.get()) ? 0 : INT32_MIN);
+  return {};
+}
+
+Result<> Decimal::divide_as_integer(Decimal divisor) {
+  RETURN_IF_ERROR(divide_with_remainder(divisor));
+  return {};
+}
+
+// Java subtracts the product of the divisor and a quotient whose scale is as near as possible to
+// the difference of the operands' scales.
+Result<> Decimal::reduce_modulo(Decimal divisor) {
+  const int64_t dividend_scale = scale_;
+  const int64_t divisor_scale = divisor.scale_;
+  ASSIGN_OR_RETURN(Decimal remainder, divide_with_remainder(divisor));
+  remove_trailing_zeros(dividend_scale - divisor_scale);
+  RETURN_IF_ERROR(remainder.set_scale(std::max(dividend_scale, scale_ + divisor_scale)));
+  *this = std::move(remainder);
+  return {};
 }
 
 Result<> Decimal::set_scale(int32_t scale) {

@@ -46,6 +46,14 @@ class Decimal {
   Result<> multiply_by(const Decimal& factor);
   // Keeps the scale, and rounds half to even if `is_rounding`, else toward zero.
   void divide_by(uint64_t divisor, bool is_rounding);
+  // The next three follow Cassandra and Java, also in the scale of the result, and fail for a
+  // divisor of zero. This one rounds half up to at least 32 digits and 32 decimal places, and
+  // removes trailing zeros.
+  Result<> divide_as_decimal(Decimal divisor);
+  // Rounds toward zero.
+  Result<> divide_as_integer(Decimal divisor);
+  // The remainder has the sign of the dividend.
+  Result<> reduce_modulo(Decimal divisor);
   // Discards the fraction if `scale` is below the current scale.
   Result<> set_scale(int32_t scale);
 
@@ -57,6 +65,11 @@ class Decimal {
  private:
   using BigInteger = std::unique_ptr<BIGNUM, void (*)(BIGNUM*)>;
   static BigInteger make_big_integer(uint64_t value);
+  // Returns the remainder, with the greater of the two scales, to which it also sets `divisor`.
+  Result<Decimal> divide_with_remainder(Decimal& divisor);
+  int64_t count_integer_digits() const;
+  // Lowers the scale, not below `min_scale`, as far as the value stays the same.
+  void remove_trailing_zeros(int64_t min_scale);
 
   BigInteger unscaled_;
   int32_t scale_ = 0;

@@ -8,6 +8,7 @@
 #include <limits>
 #include <span>
 
+#include "cql/value/time_zone.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -30,6 +31,7 @@ class TextScanner {
 
   bool has_input() const { return !has_failed_ && !remaining_.empty(); }
   bool is_complete() const { return !has_failed_ && remaining_.empty(); }
+  std::string_view get_remaining() const { return remaining_; }
   bool is_at_digit(size_t offset = 0) const {
     return offset < remaining_.size() && remaining_[offset] >= '0' && remaining_[offset] <= '9';
   }
@@ -221,8 +223,12 @@ std::optional<int64_t> parse_timestamp(std::string_view text) {
   if (scanner.skip_text("t") || (scanner.is_at_digit(1) && scanner.skip_text(" "))) {
     milliseconds += read_time(scanner, /*requires_seconds=*/false) / 1'000'000;
   }
-  milliseconds -= read_zone_offset_minutes(scanner) * 60'000;
-  return scanner.is_complete() ? std::optional(milliseconds) : std::nullopt;
+  TextScanner offset_scanner = scanner;
+  const int64_t offset_minutes = read_zone_offset_minutes(offset_scanner);
+  if (offset_scanner.is_complete()) return milliseconds - offset_minutes * 60'000;
+  if (!scanner.skip_text(" ") || !scanner.has_input()) return std::nullopt;
+  return find_zone_offset_seconds(scanner.get_remaining(), divide_floor(milliseconds, 1000))
+      .transform([&](int64_t offset_seconds) { return milliseconds - offset_seconds * 1000; });
 }
 
 std::optional<int64_t> parse_date(std::string_view text) {

@@ -25,7 +25,8 @@ int64_t decode_date(Bytes value);
 // Keeps the day of the month, or else gives the month's last day.
 int64_t add_months(int64_t days, int64_t month_count);
 
-// Parses yyyy-mm-dd[(T| )hh:mm[:ss[.fff]]][zone] to milliseconds. The default zone is UTC.
+// Parses yyyy-mm-dd[(T| )hh:mm[:ss[.fff]]][zone] to milliseconds. The zone is an offset or
+// a name, and UTC by default.
 std::optional<int64_t> parse_timestamp(std::string_view text);
 // Parses yyyy-mm-dd to days.
 std::optional<int64_t> parse_date(std::string_view text);

@@ -104,9 +104,10 @@ TEST_F(ValueTest, EvaluatesArithmetic) {
             "5 -3 -2 -2147483648 0.25 29999999999999999999.0 'local!'");
   EXPECT_EQ(evaluate_selector("(date)'2024-03-31' - 1mo1d, (timestamp)0 + 1y1ms"),
             "'2024-02-28' '1971-01-01 00:00:00.001Z'");
-  for (const std::string_view term :
-       {"1 / 0", "key * 2", "(date)0 + 1h", "(date)0 - 1d", "? + ?"}) {
-    expect_invalid({fmt::format("SELECT {} FROM system.local", term)});
+  expect_invalid({"SELECT key * 2 FROM system.local", "SELECT ? + ? FROM system.local"});
+  for (const std::string_view term : {"1 / 0", "(date)0 + 1h", "(date)0 - 1d"}) {
+    EXPECT_EQ(send_query(fmt::format("SELECT {} FROM system.local", term)).error().code,
+              ErrorCode::function_failure);
   }
 }
 

@@ -81,11 +81,11 @@ TEST_F(IntrospectionTest, DescribesEachSubject) {
   EXPECT_EQ(run_describe("DESCRIBE CLUSTER").value().rows[0][0], "test");
   EXPECT_THAT(list_described_names("DESCRIBE KEYSPACES"),
               ElementsAre("ks", "system", "system_schema", "system_virtual_schema"));
-  EXPECT_THAT(list_described_names("DESCRIBE TABLES"), ElementsAre("Odd", "plain"));
-  EXPECT_THAT(list_described_names("DESCRIBE TYPES"), ElementsAre("int", "z\"; DROP"));
+  EXPECT_THAT(list_described_names("DESCRIBE TABLES"), ElementsAre(R"("Odd")", "plain"));
+  EXPECT_THAT(list_described_names("DESCRIBE TYPES"), ElementsAre("int", R"("z""; DROP")"));
   EXPECT_THAT(list_described_names("DESCRIBE FUNCTIONS"), IsEmpty());
   EXPECT_THAT(list_described_names("DESCRIBE ks"),
-              ElementsAre("ks", "z\"; DROP", "int", "Odd", "plain"));
+              ElementsAre("ks", R"("z""; DROP")", "int", R"("Odd")", "plain"));
   EXPECT_THAT(list_described_names("DESCRIBE ONLY KEYSPACE"), ElementsAre("ks"));
   EXPECT_THAT(list_described_names("DESCRIBE TABLE system.local"), ElementsAre("local"));
   for (const char* text : {"DESCRIBE absent", "DESCRIBE TYPE plain", "DESCRIBE KEYSPACE absent"}) {

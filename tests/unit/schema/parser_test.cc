@@ -208,7 +208,6 @@ TEST(ParserTest, RefusesUnsupportedFeaturesByName) {
   expect_invalid("CREATE OR REPLACE FUNCTION f()", "user-defined functions");
   expect_invalid("SELECT ks.f(v) FROM t", "user-defined functions");
 
-  expect_invalid("CREATE TABLE t (k int PRIMARY KEY, v vector<float, 3>)", "vector types");
   expect_invalid("CREATE TABLE t (k int PRIMARY KEY) WITH COMPACT STORAGE", "COMPACT STORAGE");
 }
 
