@@ -32,8 +32,8 @@ enum class ErrorCode : uint8_t {
   rate_limited,
   not_ready,  // The node or range does not serve yet.
   replica_failure,
-  conflict,        // A precondition changed concurrently; the caller may retry.
-  stale_metadata,  // The request was planned with metadata that a later change has invalidated.
+  conflict,          // A precondition changed concurrently; the caller may retry.
+  stale_metadata,    // The request was planned with metadata that a later change has invalidated.
   function_failure,  // A CQL function or operator has refused its arguments.
 };
 

@@ -27,7 +27,7 @@ constexpr TypeName kTypeNames[] = {
     {"uuid", TypeKind::uuid},         {"varchar", TypeKind::text},
     {"varint", TypeKind::varint},     {"list", TypeKind::list},
     {"map", TypeKind::map},           {"set", TypeKind::set},
-    {"tuple", TypeKind::tuple}, {"vector", TypeKind::vector},
+    {"tuple", TypeKind::tuple},       {"vector", TypeKind::vector},
 };
 
 std::string format_unfrozen_type(const CqlType& type) {

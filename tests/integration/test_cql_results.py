@@ -10,6 +10,7 @@ from differential.client import Request, WireClient
 from differential.comparison import open_keyspace
 from harness.cluster import LocalCluster
 
+WRITE_TIMEOUT = 0x1100
 FUNCTION_FAILURE = 0x1400
 SYNTAX_ERROR = 0x2000
 INVALID_ERROR = 0x2200
@@ -168,10 +169,6 @@ def test_malformed_json_is_refused(client: WireClient, members: str) -> None:
         ("TRUNCATE t USING TIMEOUT 1ms", "USING TIMEOUT"),
         ("ALTER TABLE t ADD IF NOT EXISTS (a int, a text)", "a twice"),
         ("ALTER TYPE point RENAME IF EXISTS y TO v AND y TO w", "y twice"),
-        (
-            "BEGIN BATCH USING TIMEOUT 1s DELETE FROM t USING TIMEOUT 9s WHERE p = 6 APPLY BATCH",
-            "one timeout",
-        ),
     ],
 )
 def test_invalid_statement_is_refused(client: WireClient, text: str, message: str) -> None:
@@ -190,6 +187,13 @@ def test_invalid_statement_is_refused(client: WireClient, text: str, message: st
 )
 def test_repeated_option_is_refused(client: WireClient, text: str) -> None:
     assert_refused(client, text, "repeat", SYNTAX_ERROR)
+
+
+def test_shortest_timeout_of_a_batch_applies(client: WireClient) -> None:
+    deletions = [f"DELETE FROM t USING TIMEOUT {timeout} WHERE p = 6" for timeout in ("1ns", "9s")]
+    for statements in (deletions, deletions[::-1]):
+        answer = client.execute_request(Request(f"BEGIN BATCH {'; '.join(statements)} APPLY BATCH"))
+        assert answer.error_code == WRITE_TIMEOUT
 
 
 def test_growing_values_are_refused(client: WireClient) -> None:

@@ -14,7 +14,8 @@ Task<Result<SchemaStatementResult>> execute_schema_statement(cluster::ClusterSer
     if (node.is_in_next_ring()) ++node_counts[node.datacenter];
   }
   CO_ASSIGN_OR_RETURN(SchemaPlan plan,
-                      plan_schema_statement(std::move(statement), current_keyspace, node_counts, cluster.get_metadata()->get_schema()));
+                      plan_schema_statement(std::move(statement), current_keyspace, node_counts,
+                                            cluster.get_metadata()->get_schema()));
   Result<void> outcome = co_await cluster.change_schema(plan.change);
   co_return complete_schema_plan(std::move(plan), std::move(outcome));
 }

@@ -87,7 +87,8 @@ Result<ReplicationSettings> parse_replication(const OptionValue& value,
   }
   ReplicationSettings settings;
   ASSIGN_OR_RETURN(settings.strategy, parse_strategy(*entries));
-  if (entries->size() == 1) RETURN_IF_ERROR(set_default_factors(settings, node_counts, current, warnings));
+  if (entries->size() == 1)
+    RETURN_IF_ERROR(set_default_factors(settings, node_counts, current, warnings));
   for (const auto& [key, text] : *entries) {
     if (key == "class") continue;
     const auto factor = parse_option_number<uint16_t>(text);
@@ -121,7 +122,8 @@ void warn_of_missing_nodes(const ReplicationSettings& settings,
 }
 
 Result<std::optional<ReplicationSettings>> parse_keyspace_options(
-    const NameMap<OptionValue>& options, const NameMap<uint32_t>& node_counts, const ReplicationSettings* current, Warnings& warnings) {
+    const NameMap<OptionValue>& options, const NameMap<uint32_t>& node_counts,
+    const ReplicationSettings* current, Warnings& warnings) {
   std::optional<ReplicationSettings> settings;
   for (const auto& [name, value] : options) {
     if (name == "replication") {
@@ -166,7 +168,8 @@ SchemaEvent make_event(QualifiedName target) {
 
 Result<SchemaPlan> plan_schema_statement(SchemaStatement statement,
                                          std::string_view current_keyspace,
-                                         const NameMap<uint32_t>& node_counts, const Schema& schema) {
+                                         const NameMap<uint32_t>& node_counts,
+                                         const Schema& schema) {
   const QualifiedName target = get_statement_target(statement, current_keyspace);
   if (target.keyspace.empty()) {
     return make_error(
@@ -179,9 +182,10 @@ Result<SchemaPlan> plan_schema_statement(SchemaStatement statement,
   const KeyspaceSchema* altered = std::holds_alternative<AlterKeyspace>(plan.change)
                                       ? schema.find_keyspace(target.keyspace)
                                       : nullptr;
-  ASSIGN_OR_RETURN(const auto replication,
-                   parse_keyspace_options(statement.keyspace_options, node_counts,
-                                          altered != nullptr ? &altered->replication : nullptr, warnings));
+  ASSIGN_OR_RETURN(
+      const auto replication,
+      parse_keyspace_options(statement.keyspace_options, node_counts,
+                             altered != nullptr ? &altered->replication : nullptr, warnings));
   if (std::holds_alternative<CreateKeyspace>(plan.change) && !replication) {
     return make_replication_error("CREATE KEYSPACE needs this option");
   }

@@ -33,7 +33,8 @@ struct SchemaPlan {
 //         invalid_configuration, syntax_error: bad keyspace options.
 Result<SchemaPlan> plan_schema_statement(SchemaStatement statement,
                                          std::string_view current_keyspace,
-                                         const NameMap<uint32_t>& node_counts, const Schema& schema = {});
+                                         const NameMap<uint32_t>& node_counts,
+                                         const Schema& schema);
 
 // Returns what the client is told, given the `outcome` of applying plan.change.
 Result<SchemaStatementResult> complete_schema_plan(SchemaPlan plan, Result<void> outcome);

@@ -20,7 +20,6 @@ class WriteSet {
         context_{arena_, services.read_write_time(default_timestamp)},
         consistency_(consistency),
         start_time_(get_cached_time()),
-        timeout_(services.options.write_timeout),
         mutations_(services, arena_, response.trace, response.error_context.operation),
         default_timestamp_(default_timestamp
                                ? *default_timestamp
@@ -59,7 +58,7 @@ class WriteSet {
 
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
-            .deadline = start_time_ + timeout_,
+            .deadline = start_time_ + timeout_.value_or(services_.options.write_timeout),
             .creation_time = get_statement_time(context_),
             .schema_epoch = schema_epoch_};
   }
@@ -70,7 +69,7 @@ class WriteSet {
   BoundValues bound_values_;
   ConsistencyLevel consistency_;
   const MonotonicTime start_time_;
-  Duration timeout_;
+  std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
   MutationSet mutations_;
   Timestamp default_timestamp_;
   uint64_t schema_epoch_ = UINT64_MAX;
@@ -81,7 +80,11 @@ PartitionKey make_partition_key(const ModificationPlan& plan, Bytes key) {
 }
 
 Result<Timestamp> WriteSet::apply_using_clause(const UsingPlan& using_plan) {
-  RETURN_IF_ERROR(evaluate_timeout(using_plan.timeout, context_, timeout_));
+  if (using_plan.timeout) {
+    Duration timeout = Duration::max();
+    RETURN_IF_ERROR(evaluate_timeout(using_plan.timeout, context_, timeout));
+    if (timeout < timeout_.value_or(Duration::max())) timeout_ = timeout;
+  }
   ASSIGN_OR_RETURN(const std::optional<Timestamp> explicit_timestamp,
                    evaluate_integer_option(using_plan.timestamp, context_, "USING TIMESTAMP"));
   const Timestamp timestamp = explicit_timestamp.value_or(default_timestamp_);

@@ -27,15 +27,11 @@ class StatementCompiler {
       return make_invalid_error("USING TTL is not supported on a BATCH, only on its statements");
     }
     BatchPlan batch{.is_logged = statement.is_logged};
-    size_t timeout_count = statement.using_clause.timeout ? 1 : 0;
     for (const ModificationStatement& child : statement.statements) {
       ASSIGN_OR_RETURN(batch.modifications.emplace_back(),
                        std::visit([this](const auto& item) { return compile_write(item); }, child));
       if (statement.using_clause.timestamp && batch.modifications.back().using_plan.timestamp) {
         return make_invalid_error("a timestamp must be set on the BATCH or on its statements");
-      }
-      if (batch.modifications.back().using_plan.timeout && ++timeout_count > 1) {
-        return make_invalid_error("a BATCH has one timeout: give USING TIMEOUT only once");
       }
     }
     // The metadata of a marker must name a table, even in an empty batch.

@@ -78,7 +78,8 @@ std::optional<TypeKind> find_default_type(const Expression& literal) {
 
 std::optional<TypeKind> find_cast_source_type(const Expression& literal, TypeKind target) {
   using enum ExpressionKind;
-  if (literal.kind == null) return CqlType{target}.is_native() ? std::optional(target) : std::nullopt;
+  if (literal.kind == null)
+    return CqlType{target}.is_native() ? std::optional(target) : std::nullopt;
   if (literal.kind > duration) return std::nullopt;
   // An integer is a count of milliseconds to CAST, but of days in a date literal.
   if (literal.kind == integer && target == TypeKind::date) return TypeKind::bigint;

@@ -240,7 +240,8 @@ Result<> Decimal::divide_as_decimal(Decimal divisor) {
   if (!std::in_range<int32_t>(scale) || !std::in_range<int32_t>(scale_ - scale)) {
     return make_size_error();
   }
-  const bool is_negative = BN_is_negative(unscaled_.get()) != BN_is_negative(divisor.unscaled_.get());
+  const bool is_negative =
+      BN_is_negative(unscaled_.get()) != BN_is_negative(divisor.unscaled_.get());
   scale_ -= scale;
   ASSIGN_OR_RETURN(const Decimal remainder, divide_with_remainder(divisor));
   BN_lshift1(remainder.unscaled_.get(), remainder.unscaled_.get());

@@ -19,8 +19,9 @@ constexpr std::pair<std::string_view, std::string_view> kAbbreviations[] = {
     {"EST", "America/New_York"},    {"EDT", "America/New_York"},    {"CET", "Europe/Paris"},
     {"CEST", "Europe/Paris"},       {"EET", "Europe/Bucharest"},    {"EEST", "Europe/Bucharest"},
     {"JST", "Asia/Tokyo"},          {"KST", "Asia/Seoul"},          {"AEST", "Australia/Sydney"},
-    {"AEDT", "Australia/Sydney"}, {"AKST", "America/Anchorage"}, {"AKDT", "America/Anchorage"},
-{"NZST", "Pacific/Auckland"}, {"NZDT", "Pacific/Auckland"}, {"SGT", "Asia/Singapore"}, {"HKT", "Asia/Hong_Kong"}, {"MSK", "Europe/Moscow"}};
+    {"AEDT", "Australia/Sydney"},   {"AKST", "America/Anchorage"},  {"AKDT", "America/Anchorage"},
+    {"NZST", "Pacific/Auckland"},   {"NZDT", "Pacific/Auckland"},   {"SGT", "Asia/Singapore"},
+    {"HKT", "Asia/Hong_Kong"},      {"MSK", "Europe/Moscow"}};
 
 // Admits only relative paths within the database, with one spelling for each.
 bool is_zone_name(std::string_view name) {

@@ -22,7 +22,7 @@ class SchemaFixture : public testing::Test {
     ASSIGN_OR_RETURN(ParsedStatement parsed, parse_statement(text));
     ASSIGN_OR_RETURN(SchemaPlan plan,
                      plan_schema_statement(std::get<SchemaStatement>(parsed.statement),
-                                           current_keyspace, {{"east", 3}, {"west", 2}}));
+                                           current_keyspace, {{"east", 3}, {"west", 2}}, schema));
     // Both the change and the schema pass through their stored forms, as in the metadata log.
     ASSIGN_OR_RETURN(const auto change, deserialize<SchemaChange>(serialize(plan.change)));
     Result<Schema> result = apply_schema_change(schema, change);
