@@ -44,3 +44,19 @@ loop, while 8 more sent wrong passwords, for 6 s during 60,000 operations/s of t
 The cores were never the problem, but each step of a handshake waited on the auxiliary thread behind a
 password hash. The second row had less data and a quieter machine, so the pause's own gain is not
 isolated. Handshakes still share that thread with hashes.
+
+## Passwords on the HTTP port, and unverifiable certificates
+
+With `cql_tls` but not `http_tls`, `widecore admin` sent the superuser's password in clear. It did so with
+`http_tls` too, if `--tls-ca-file` was forgotten, because the credentials were in the first request.
+
+| Option | Against |
+|---|---|
+| Refuse `cql_tls` without `http_tls` | An upgraded node does not start, and Prometheus must move to TLS with it. |
+| The client never sends a password without TLS | Breaks every cluster that chose to run without TLS. |
+| The port accepts both protocols, a node with TLS refuses `/admin/` in plaintext, and the client sends a password in plaintext only after a 401 (chosen) | One more round trip without TLS. Whoever can alter packets can forge the 401, so only `--tls-ca-file` protects against that. |
+
+Verifying a reloaded certificate with the node's own `tls_ca_file` is not enough: replacing both files at
+once passes that check, and still cuts the node off. So the authorities in use and each running peer
+verify it too. The peers are asked by an RPC over the existing connections and not by a trial handshake,
+whose failure under TLS 1.3 gives the client no reason. A peer that is down, or runs 0.1.0, is not asked.

@@ -60,7 +60,7 @@ def test_probes_follow_the_state_of_the_node(
 
     # A new node whose only seed does not run keeps starting.
     node.kill_process()
-    command = [BINARY, "server", "--config", node.directory / "widecore.yaml"]
+    command = [str(BINARY), "server", f"--config={node.directory}/widecore.yaml"]
     command += [f"--data-directory={node.directory}/new", f"--seeds={cluster.address_prefix}9"]
     with subprocess.Popen(command) as process:
         try:
@@ -76,7 +76,7 @@ def test_admin_command_needs_no_io_uring(
     cluster = start_cluster(ClusterOptions(node_count=1))
 
     def run_confined(*arguments: object) -> subprocess.CompletedProcess[str]:
-        command = [BINARY, *map(str, arguments)]
+        command = [str(BINARY), *map(str, arguments)]
         return subprocess.run(
             command, preexec_fn=deny_io_uring, capture_output=True, text=True, check=False
         )

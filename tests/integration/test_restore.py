@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 from cassandra.cluster import Session
 
+from faults.injection import corrupt_stored_text
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
@@ -138,6 +139,24 @@ def wait_for_dropped_snapshot(node: Node) -> str:
 
     wait_until(list_names, "the automatic snapshot is written")
     return list_names()[0]
+
+
+def test_automatic_snapshot_of_corrupt_data_is_never_complete(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1))
+    [node] = cluster.nodes
+    session = create_records_table(cluster.open_session(), replication_factor=1)
+    write_records(session, range(2000))
+    node.run_admin_command("compact")
+    cluster.close_sessions()
+    node.kill_process()
+    assert corrupt_stored_text(node.data_directory, "*.sst", "value-1000-")
+    cluster.start_node(node)
+    session = cluster.open_session()
+    session.execute("TRUNCATE ks.records")
+    table = restore_table(node, wait_for_dropped_snapshot(node))
+    assert 0 < len(select_tokens(session)) < 2000
+    assert (table["state"], table["damaged_nodes"]) == ("incomplete", [node.address])
+    node.wait_until_recovered()
 
 
 def test_large_cells_are_restored(start_cluster: StartCluster) -> None:

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -104,7 +105,7 @@ def run_admin(node: Node, command: str) -> subprocess.CompletedProcess[str]:
 def test_unverifiable_certificate_is_refused_at_reload_and_start(tmp_path: Path) -> None:
     with run_tls_cluster(tmp_path, 1, ALL_PORTS) as cluster:
         [node] = cluster.nodes
-        cases = [
+        cases: list[tuple[str, dict[str, Any]]] = [
             ("unable to get local issuer", {"authority": "next"}),
             ("has expired", {"validity": "-startdate 20200101000000Z -enddate 20200102000000Z"}),
             ("not yet valid", {"validity": "-startdate 20900101000000Z -enddate 20900102000000Z"}),
