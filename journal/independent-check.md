@@ -14,14 +14,14 @@ The fourth check passed `83755f4`, which loses acknowledged writes. Its checks h
 - A full disk was combined with neither a schema change nor a restart.
 - The checkers took `Overloaded` and, in Python, the rate limit for "may be applied", as the documents then said. Drivers
   retry on `Overloaded`. No unlogged batch had several partitions, no write was large, and every write was idempotent.
-- The recorder followed paging states through empty pages, as few drivers do.
+- The recorder followed paging states through empty pages, which some drivers take for the end of the result.
 
 Results of the new checks on `83755f4`, in one run of each schedule with 30,000 keys:
 
 | Schedule | Violations |
 |---|---|
 | `schemas` | Lost writes or dropped data in reads, after a partition and a pause. None after a restart |
-| `full-disks` | Every kind of request through the full node, after every kind of change. After both peers restarted, quorum reads failed for 30 s, when the check gave up |
+| `full-disks` | Every kind of request through the full node, after every kind of change. After both peers restarted, quorum reads failed until the check timed out after 30 s |
 | `requests` | Visible parts of 4,840 rate-limited batches, 98 `Overloaded` ones and 18 `Invalid` ones. All 4,624 timeouts of type `BATCH` were completed |
 | Each of these | Empty pages with a paging state |
 
