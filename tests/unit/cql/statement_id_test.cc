@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/session.h"
+#include "cluster/metadata_state.h"
 #include "unit/cql/query_fixture.h"
 
 namespace widecore::cql {
@@ -145,6 +146,28 @@ TEST(TypeHistoryTest, EvictedNameGetsANewGeneration) {
   EXPECT_EQ(schema.type_history->objects.size(), TypeHistory::kMaxDroppedObjectCount);
   EXPECT_EQ(create_type("0")->generation, 1);
   EXPECT_EQ(create_type("1")->generation, 0);
+}
+
+TEST(TypeHistoryTest, DelayedStartCommandErasesNoHistory) {
+  cluster::MetadataState state{
+      .topology = std::make_shared<cluster::Topology>(cluster::Topology{.epoch = 1}),
+      .schema = std::make_shared<Schema>()};
+  const auto apply_command = [&](const cluster::Command& command) {
+    EXPECT_OK(state.apply_entry({.index = state.epoch + 1, .command = encode_command(command)}));
+  };
+  const auto apply_change = [&](SchemaChange change) {
+    Random random(state.epoch);
+    apply_command(cluster::SchemaCommand{generate_uuid(random), state.epoch, std::move(change)});
+  };
+  apply_change(CreateKeyspace{"test"});
+  apply_change(CreateType{{"test", "point"}, {{.name = "x", .type = {TypeKind::int32}}}});
+  EXPECT_EQ(state.schema->type_history, nullptr);
+  const cluster::AdmissionCommand start{.type_history_change_count = state.schema->change_count};
+  apply_command(start);
+  ASSERT_NE(state.schema->type_history, nullptr);
+  apply_change(DropType{{"test", "point"}});
+  apply_command(start);
+  EXPECT_EQ(state.schema->type_history->objects.size(), 1);
 }
 
 // The client library keeps its statements while another session changes the schema.
