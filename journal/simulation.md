@@ -76,11 +76,20 @@ Each was reviewed by a model that had not written it.
 | A schema change may time out. | Right under faults, since its outcome is unknown. But nothing required one to succeed ever. One must now succeed after the faults, and all nodes must agree on it. |
 | A second node loses its disk only once the first has its vote back. | Right: otherwise a majority of the voters has lost its Raft state. |
 
-Two changes have had no second reader. No disk loss follows a concurrent one that corrupted a commit
-log, because a later restart may still report that damage. And in seeds that purge within seconds, client requests that wait at
-a paused node for over a second are dropped. Three of 180,000 seeds had executed a write 3 to 21 s
-late, after a newer deletion had become purgeable, which `docs/purging.md` excludes. The assumption
-had been that a paused replica also stalls the purge rounds; it does not stall the next one.
+A later review, again not by their authors, covered all other relaxations of the tests.
+
+| Change | Verdict |
+|---|---|
+| No disk loss follows a concurrent one that corrupted a commit log (`ac7c474`). | Accepted after undoing it: 1 of about 3,000 biased seeds failed. Damage in a reusable segment was reported 30 s later, at a restart that coincided with the rollback of another node. That is two losses at once, for which `docs/recovery.md` requires `accept-data-loss`. No answer was wrong. |
+| With fast purging, client requests that wait over a second at a paused node are dropped. | Accepted. Three of 180,000 seeds had executed a write 3 to 21 s late, after a newer deletion had become purgeable, because a paused replica does not stall the next round. These seeds set `gc_grace_seconds` to 0; the default allows 10 days. A server cannot tell a write that the network delayed from a backfill. Other seeds deliver such requests. |
+| `suspension` waits for a rebuild before it replaces a node. | Accepted: otherwise two copies of a range are lost, which no promise covers. `disk_wipe` with `topology_change` still overlaps rebuilds with joins and decommissions. |
+| The final scan of batches had a timeout of 2 s (`9b13791`). | Undone: the scan now uses a connection without a silence limit. |
+| `WriteSurvivesManyFencesDuringATransition` closes the fifth of ten connections after its handshake (`83755f4`). | Accepted. It fails with a retry limit of 8 instead of 32. Ten closures before any handshake test the backoff from an unreachable peer, which is intended. |
+| The test of the hot-key limiter starts the limit with eight rejections instead of one (`2d556f1`). | Accepted: that is the changed behavior. The tests fail if one step starts the limit, and with a target load of 0.8. |
+| The same test lost its assertion about writes (`95bf209`). | Undone: `LimitOfWritesFollowsTheLoadAlone`. |
+| The coalescer's test sends 8 reads every 120 us instead of 2 every 30 us (`95bf209`). | Accepted: the rate and the assertions are the same, and it fails if a read joins a batch that has started. |
+| A routing test takes ten times the samples. | Accepted: it still requires 10%, and routed requests must still have no miss at all. |
+| An idle node may send 72 frames a second instead of 50 (`de78bb9`). | Accepted by reading: the bound follows from the calls of a node, and does not depend on the cluster's size. |
 
 ## Tracked reads need biased schedules
 
@@ -152,4 +161,40 @@ The new checks had false alarms, each corrected after its seeds failed. A second
 - A decommission started after the test had declared the topology settled.
 
 The `suspension` schedule also once replaced a node while another was rebuilding, which loses two copies. It now
-waits for the rebuild; that change was not reviewed.
+waits for the rebuild.
+
+## Schema changes, full disks and error codes
+
+100,000 seeds passed on a server that lost acknowledged writes after `DROP` and `CREATE`. The simulation changed only
+tables that nobody used, left a full disk up to 64 KiB, and took only `Unavailable` to mean that nothing was applied.
+
+| Option | Outcome |
+|---|---|
+| Drop and truncate the table of the main workload | Every check of disks and replicas would need table generations, and the next write hides a lost one. Not built. |
+| Send the requests through `client::Session` | It avoids a node that has just failed, retries, and rewrites errors after a retry. It also does not report the write type. |
+| Rows that are inserted once, sent to chosen nodes without retries (chosen) | One interval rule covers tables and columns: a write must be present unless an erasure overlaps it, and absent if it precedes one. |
+
+A schema change without an outcome may be applied at any later time, which would void all later checks of its table. So
+an acknowledged `CREATE` or `ADD` counts as the outcome of the `DROP` before it, and otherwise a new table is used.
+
+On the server of `83755f4`:
+
+| Fault kind | Failed, of 60 seeds | Violations |
+|---|---:|---|
+| `table_change` | 57 | Lost rows and values, rows of a dropped keyspace, a `bigint` read as a `double`, empty pages |
+| `write_overload` | 53 | Rows of batches that got `Overloaded`, `Invalid` or the rate-limit error |
+| `disk_exhaustion` | 22 | No `QUORUM` read after a restart |
+| `batch_outage` | 6 | Incomplete batches after a timeout of type `BATCH`. None failed until batches also arrived after the nodes had stopped. |
+
+They then found these defects in the fixes:
+
+| Failed seeds | Bug |
+|---|---|
+| 17 in 150, biased | A full node that restarted dropped its backlog and could not be verified. A healthy node that restarted waited for ever to copy from it. |
+| 8 in 100, biased | A coordinator that had missed a `DROP` stored a batch's record on its own replica before the others refused it. The replay applied the parts whose tables still existed. See [logged-batches.md](logged-batches.md). |
+
+One check was relaxed after it failed: a logged batch on one partition is not required to be complete after a failure.
+It is an ordinary write, and a replica that has missed the `DROP` of a column stores it with the old column, which is then lost.
+
+Overfilling the memory for unfinished writes never gave `Overloaded`, because admission waits for memory first. A queue
+of 3,200 small writes behind slow disks does.

@@ -253,6 +253,14 @@ void FaultInjector::load_hot_partition() {
 
 void FaultInjector::overload_writes(size_t node) {
   if (random_.draw_bool(0.3)) return inserts_.start_hot_partition_writes(node);
+  if (random_.draw_bool(0.15)) {
+    for (const size_t index : cluster_.list_active_nodes()) {
+      inject_disk_fault(FaultKind::slow_disk, index);
+      cluster_.get_machine(index).get_disk().get_options().max_latency = settings_.request_timeout;
+    }
+    inserts_.start_write_flood(node);
+    return simulation_.run_for(settings_.request_timeout);
+  }
   if (random_.draw_bool(0.5)) inject_disk_fault(FaultKind::slow_disk, inserts_.draw_node());
   inserts_.start_large_writes(node);
 }
@@ -277,7 +285,10 @@ void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
   if (kind == FaultKind::disk_full) {
     options.capacity_bytes = disk.get_used_bytes() + random_.draw_below(64_KiB);
   }
-  if (kind == FaultKind::disk_exhaustion) options.capacity_bytes = 0;
+  if (kind == FaultKind::disk_exhaustion) {
+    // With 0, another program takes all space that the node frees.
+    options.capacity_bytes = random_.draw_bool(0.5) ? disk.get_used_bytes() : 0;
+  }
   if (kind == FaultKind::io_error) {
     *draw_element(random_, {&options.read_error_probability, &options.write_error_probability,
                             &options.sync_error_probability}) = draw_element(random_, {0.05, 0.5});

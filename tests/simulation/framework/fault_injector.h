@@ -26,7 +26,7 @@ class FaultInjector {
   Result<> end_all_faults();
   Result<> finish_topology_changes() { return topology_operator_.finish_operations(); }
 
-  // For the kinds that strike one node without running the simulation.
+  // For the kinds that affect one node.
   void inject_fault(FaultKind kind, size_t node);
   // Blocks the links between `nodes` and all other nodes, until a later round.
   void separate_nodes(const std::vector<size_t>& nodes);

@@ -24,6 +24,8 @@ constexpr std::string_view kValueColumnPrefix = "value";
 // writes if other partitions have requests too.
 constexpr int kHotReadCount = 900;
 constexpr int kHotWriteCount = 90;
+// A core sheds requests when it admits no more and 2,048 are queued.
+constexpr int kFloodWriteCount = 3200;
 
 template <typename Request>
 ByteBuffer encode_frame(const Request& request) {
@@ -104,8 +106,7 @@ InsertWorkload::InsertWorkload(TestCluster& cluster, const Settings& settings,
 
 Task<bool> InsertWorkload::create_stable_table() {
   InsertTable& table = tables_[kStableTable];
-  const DirectReply reply = co_await execute_schema_statement(
-      0, table.format_creation() + (settings_.has_fault(FaultKind::batch_outage) ? "" : "864000"));
+  const DirectReply reply = co_await execute_schema_statement(0, table.format_creation());
   table.is_defined = reply.message || reply.message.error().code == ErrorCode::already_exists;
   co_return table.is_defined;
 }
@@ -196,6 +197,17 @@ void InsertWorkload::start_large_writes(size_t node) {
   });
 }
 
+void InsertWorkload::start_write_flood(size_t node) {
+  start_task([=, this]() -> Task<> {
+    const InsertedRow row{kStableTable, next_partition_++};
+    std::vector<WriteRequest> writes(kFloodWriteCount, {.rows = {row}});
+    for (const WriteKind kind : {WriteKind::unlogged_batch, WriteKind::logged_batch}) {
+      writes.push_back({kind, {draw_row(kStableTable), row}});
+    }
+    std::ignore = co_await run_writes(node, std::move(writes));
+  });
+}
+
 void InsertWorkload::start_hot_partition_writes(size_t node) {
   start_task([=, this]() -> Task<> {
     using enum WriteKind;
@@ -225,8 +237,7 @@ InsertWorkload::WriteRequest InsertWorkload::draw_write(size_t table, WriteKind 
   WriteRequest request{
       .kind = kind, .rows = {draw_row(table)}, .is_prepared = random.draw_bool(0.5)};
   if (kind == WriteKind::statement) return request;
-  const bool has_one_partition =
-      settings_.has_fault(FaultKind::batch_outage) && random.draw_bool(0.15);
+  const bool has_one_partition = random.draw_bool(0.15);
   for (int64_t count = random.draw_between(1, 3); count > 0; --count) {
     const size_t other = table == kStableTable ? table : random.draw_below(tables_.size());
     request.rows.push_back(has_one_partition
@@ -329,8 +340,11 @@ Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest>
     constexpr std::string_view kNames[] = {"INSERT", "unlogged batch", "logged batch"};
     const RowId first_id = history_.get_row_count();
     frames.push_back(encode_write(request, first_id));
-    writes.push_back(history_.start_write(
-        request.rows, request.kind == WriteKind::logged_batch, get_simulation_time(),
+    // A batch on one partition has no record. Like an INSERT, if it fails on a node that has missed
+    // the DROP of a column, it may be stored without that column.
+    const bool is_atomic = request.kind == WriteKind::logged_batch &&
+                           request.rows.front().partition != request.rows.back().partition;
+    writes.push_back(history_.start_write(request.rows, is_atomic, get_simulation_time(),
         fmt::format(
             "{}{} of {} rows from id {} through node{}", request.is_prepared ? "prepared " : "",
             kNames[std::to_underlying(request.kind)], request.rows.size(), first_id, node)));
@@ -357,8 +371,7 @@ void InsertWorkload::record_write_reply(size_t write, const WriteRequest& reques
   if (reply.write_type == "BATCH") {
     outcome = Outcome::committed;
     events_.count_event(ClientEvent::batch_timeout);
-  } else if (is_rejection(error.code) && (error.code != ErrorCode::overloaded ||
-                                          settings_.has_fault(FaultKind::write_overload))) {
+  } else if (is_rejection(error.code)) {
     outcome = Outcome::rejected;
     events_.count_rejection(error.code);
     if (request.kind == WriteKind::logged_batch) last_batch_rejection_time_ = reply.end_time;

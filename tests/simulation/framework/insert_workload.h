@@ -49,6 +49,8 @@ class InsertWorkload {
   void start_logged_batches(int batch_count, Duration window);
   // Writes that together exceed the commit log's queue, and batches with one oversized part.
   void start_large_writes(size_t node);
+  // So many writes that a core with a slow disk sheds some.
+  void start_write_flood(size_t node);
   // Makes a partition hot, and then exceeds its limit of unfinished writes, also with batches.
   void start_hot_partition_writes(size_t node);
 

@@ -24,6 +24,7 @@ struct RunOptions {
   uint64_t max_failure_count = 20;
   bool verifies_replay = false;
   bool requires_coverage = false;
+  bool requires_reply_coverage = false;
   FaultSelection faults;
 };
 
@@ -102,16 +103,15 @@ int run_seeds(const RunOptions& options) {
       totals.checked_read_count.load(), totals.failed_request_count.load());
   bool lacks_coverage = false;
   std::vector<std::string> coverage;
-  const auto add_count = [&](uint64_t count, std::string_view description) {
+  const auto add_count = [&](uint64_t count, std::string_view description, bool is_required) {
     coverage.push_back(fmt::format("{} {}", count, description));
-    lacks_coverage |= options.requires_coverage && count == 0;
+    lacks_coverage |= is_required && count == 0;
   };
   for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
-    add_count(totals.coverage_counts[index], kCoverageProbes[index].description);
+    add_count(totals.coverage_counts[index], kCoverageProbes[index].description, options.requires_coverage);
   }
   for (size_t index = 0; index < kClientEventDescriptions.size(); ++index) {
-    coverage.push_back(fmt::format("{} {}", totals.client_event_counts[index].load(),
-                                   kClientEventDescriptions[index]));
+    add_count(totals.client_event_counts[index], kClientEventDescriptions[index], options.requires_reply_coverage);
   }
   fmt::print("{}\n", fmt::join(coverage, ", "));
   return failure_count == 0 && !lacks_coverage ? 0 : 1;
@@ -141,7 +141,9 @@ int main(int argument_count, char** arguments) {
   application.add_flag("--verify-replay", options.verifies_replay,
                        "Run each seed twice and compare");
   application.add_flag("--require-coverage", options.requires_coverage,
-                       "Fail if a count in the last line of the output is 0");
+                       "Fail if a counted event of the server never occurs");
+  application.add_flag("--require-reply-coverage", options.requires_reply_coverage,
+                       "Fail if a counted kind of reply never occurs");
   application.add_option("--without", excluded_faults, "Fault kinds to leave out")
       ->delimiter(',')
       ->check(CLI::IsMember(faults_by_name));

@@ -130,9 +130,6 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
       settings.fault_kinds.push_back(kind);
     }
   }
-  std::erase_if(settings.fault_kinds, [&](FaultKind kind) {
-    return !faults.is_exact && Settings{.fault_kinds = {kind}}.has_strict_checks();
-  });
   if (!settings.has_fault(FaultKind::clock_skew)) settings.max_clock_skew = {};
   settings.uses_tracked_reads = random.draw_bool(0.85);
   settings.coalesces_reads = settings.has_fault(FaultKind::hot_partition);

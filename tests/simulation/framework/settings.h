@@ -34,7 +34,7 @@ enum class FaultKind : uint8_t {
   write_overload,
   batch_outage,  // See stop_nodes_during_batches().
   disk_full,
-  disk_exhaustion,  // No free byte, even after files are deleted.
+  disk_exhaustion,  // No free byte, so that no state file can be created either.
   io_error,
   topology_change,
   suspension,  // See suspend_node().
@@ -86,11 +86,6 @@ struct Settings {
   bool has_disk_loss_faults() const;
   bool has_topology_changes() const {
     return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension);
-  }
-  // The server does not keep all promises that these kinds check, so they need --only.
-  bool has_strict_checks() const {
-    return has_fault(FaultKind::table_change) || has_fault(FaultKind::write_overload) ||
-           has_fault(FaultKind::batch_outage) || has_fault(FaultKind::disk_exhaustion);
   }
   // Whether InsertWorkload runs.
   bool has_inserts() const {

@@ -116,10 +116,7 @@ Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel c
   log_debug("write {} ends: {}", id, result ? "acknowledged" : result.error().message);
   if (!result) {
     record_failure(statement, result.error());
-    if (settings_.has_fault(FaultKind::write_overload)
-            ? is_rejection(result.error().code)
-            : result.error().code == ErrorCode::unavailable)
-      record_verdict(statement, history_.reject_write(id));
+    if (is_rejection(result.error().code)) record_verdict(statement, history_.reject_write(id));
     co_return false;
   }
   history_.acknowledge_write(id, get_monotonic_time());
@@ -178,7 +175,7 @@ Task<Result<client::ResultSet>> Workload::execute_statement(Client& client,
 }
 
 Result<> Workload::append_page(const client::ResultSet& page, RowsByPartition& partitions) const {
-  if (settings_.has_fault(FaultKind::table_change)) RETURN_IF_ERROR(check_page_size(page));
+  RETURN_IF_ERROR(check_page_size(page));
   const auto decode_cell = [&](client::Value value) -> Result<std::optional<WriteId>> {
     if (value.is_null()) return std::nullopt;
     return decode_value(settings_, value.get_bytes());

@@ -155,6 +155,18 @@ TEST_F(HotKeyLimiterTest, KeepsIdleTimeFromSustainedRejectionsUntilTheExcessEnds
   EXPECT_EQ(count_admissions(280), 280'000);
 }
 
+TEST_F(HotKeyLimiterTest, LimitOfWritesFollowsTheLoadAlone) {
+  limiter = HotKeyLimiter(/*min_capacity_share=*/0);
+  other_load = 0.55;
+  for (int step = 0; step < 8; ++step) {
+    limiter.record_request(/*is_rejected=*/true, load, now);
+    count_admissions(220, 10ms);
+  }
+  count_admissions(800);
+  // That many requests raise the load to its target of 0.65.
+  EXPECT_NEAR(count_admissions(800), 50'000, 5000);
+}
+
 TEST_F(HotKeyLimiterTest, OneBurstOfRejectionsDoesNotLimitAKeyWithinCapacityOnABusyCore) {
   other_load = 0.75;
   count_admissions(60);
