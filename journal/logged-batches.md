@@ -34,6 +34,10 @@ coordinator with a slow clock.
 - A replayed mutation keeps its creation time, and is admitted like a catch-up replay.
 - A batch has a row in each of its keyspaces. With a single row, dropping that keyspace left the
   batch partial in the others.
+- The coordinator first reads an empty partition of each batch log, only so that a quorum checks its schema. Checking
+  the record's write was not enough: a stale replica stored the record, catch-up spread it, and the replay skipped the
+  part of the dropped table, in 8 of 100 seeds of `table_change`. Deleting a refused record would race with its replay.
+  The read costs one round trip without a sync.
 
 ## Batches and purging
 

@@ -52,6 +52,8 @@ void append_time_range(ByteBuffer& ranges, int64_t first_time,
 
 std::string make_bucket_key(int bucket) { return std::string(1, static_cast<char>(bucket)); }
 
+int draw_bucket() { return static_cast<int>(get_random().draw_below(kBucketCount)); }
+
 std::vector<std::shared_ptr<const TableSchema>> list_batch_logs(const Schema& schema) {
   std::vector<std::shared_ptr<const TableSchema>> tables;
   for (const auto& [name, keyspace] : schema.keyspaces) {
@@ -141,6 +143,21 @@ Task<Result<>> BatchLog::write_row(const RowKey& row, Bytes partition,
   co_return co_await coordinator_.write(*replica_map, {key, partition}, options);
 }
 
+// A replica that has missed a DROP would store the record although the others refuse it. The replay
+// could not tell that batch from one that preceded the DROP, and would apply only a part of it.
+Task<Result<>> BatchLog::confirm_schema(const TableSchema& table,
+                                        replication::RequestOptions options) {
+  const auto replica_map = cluster_.get_metadata()->find_replica_map(table.keyspace);
+  if (replica_map == nullptr)
+    co_return make_invalid_error("keyspace {} was dropped", table.keyspace);
+  // No bucket has a key of this size, so the partition is empty.
+  const std::string key = make_bucket_key(0) + make_bucket_key(draw_bucket());
+  CO_RETURN_IF_ERROR(co_await coordinator_.read(
+      *replica_map, {.key = {table.table_id, compute_token(key), key}, .now = get_wall_seconds()},
+      options));
+  co_return {};
+}
+
 Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutation> mutations,
                                                      replication::RequestOptions options) {
   StoredBatch batch{.creation_time = options.creation_time};
@@ -155,6 +172,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   std::vector<std::shared_ptr<const TableSchema>> tables;
   for (const auto& [factor, keyspace] : keyspaces_by_factor) {
     CO_ASSIGN_OR_RETURN(tables.emplace_back(), co_await ensure_table(std::string(keyspace)));
+    CO_RETURN_IF_ERROR(co_await confirm_schema(*tables.back(), options));
   }
   // A purge round that began before the table existed has not fenced its replicas.
   if (get_monotonic_time() >= options.deadline) {
@@ -169,7 +187,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   Record record;
   for (const auto& table : tables) {
     record.push_back({table->keyspace, table->table_id,
-                      make_bucket_key(static_cast<int>(get_random().draw_below(kBucketCount))),
+                      make_bucket_key(draw_bucket()),
                       std::string(position.view())});
     Cell cell{.column_id = table->columns.back().id, .liveness = {kRowTimestamp}, .value = value};
     Result<> status =

@@ -61,7 +61,8 @@ class BatchLog {
 
   // On success, all of `mutations` will be applied, whatever happens to this node. After an error
   // all or none will, and none after `unavailable` or `invalid_argument`.
-  // Errors: those of Coordinator::write(), and of the metadata log for a keyspace's first batch.
+  // Errors: those of Coordinator::read() and write(), and of the metadata log for a keyspace's
+  // first batch.
   Task<Result<Record>> store_batch(std::span<const TableMutation> mutations,
                                    replication::RequestOptions options);
   // Call once all mutations are acknowledged. A failure only causes a needless replay.
@@ -72,6 +73,8 @@ class BatchLog {
   struct StoredBatch;
 
   Task<Result<std::shared_ptr<const TableSchema>>> ensure_table(std::string keyspace);
+  // Reads from replicas of the batch log `table`, which check `options.schema_epoch`.
+  Task<Result<>> confirm_schema(const TableSchema& table, replication::RequestOptions options);
   Task<Result<>> write_row(const RowKey& row, Bytes partition, replication::RequestOptions options);
   replication::RequestOptions make_background_options() const;
 

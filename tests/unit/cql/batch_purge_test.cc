@@ -156,8 +156,9 @@ TEST_F(BatchPurgeTest, BatchesCompleteAfterAnOutageAndResurrectNothing) {
 
 // The batches are applied nowhere when the ranges of the other nodes have their rounds.
 TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
+  // The reads that precede the records are answered, and nothing later is.
   for (int index = 0; index < 4; ++index) {
-    simulation_.partition_machines(*machines_[4], *machines_[index]);
+    simulation_.set_link_delay(*machines_[index], *machines_[4], 100ms);
   }
   for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
     machines_[4]->spawn_task([this, batch_id]() -> Task<> {
@@ -169,12 +170,12 @@ TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
           session, request, response));
     });
   }
+  simulation_.run_for(50ms);
+  simulation_.isolate_machine(*machines_[4]);
+  for (int index = 0; index < 4; ++index) simulation_.unblock_link(*machines_[index], *machines_[4]);
   simulation_.run_for(20s);
   machines_[4]->cut_power();
-  for (int index = 0; index < 4; ++index) {
-    simulation_.unblock_link(*machines_[4], *machines_[index]);
-    simulation_.unblock_link(*machines_[index], *machines_[4]);
-  }
+  simulation_.heal_network();
   const std::vector<int> deleted_keys = delete_even_partitions();
   EXPECT_FALSE(repair_and_compact());
   restart_stopped_nodes();
