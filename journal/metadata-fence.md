@@ -31,8 +31,9 @@ replicas, so only that moves the limit.
 
 A refused write may already be in the stale coordinator's own log, and replay then spreads its live columns. Evaluating the
 statement again would append to a list twice, and give `now()` in a key a second row. So the mutation is converted, by
-column name, and sent again with the same timestamps. Only if all of a request's tables are gone is it planned from its
-text, because then nothing of it is visible.
+column name, and sent again with the same timestamps. Only if that is impossible and all of a request's tables are gone is it
+planned from its text, because then nothing of it is visible any more. An error of that second plan is reported as `WriteFailure`.
+It first was `Invalid` or `Unprepared`, but in 2 of 300 seeds a client had read the write before the `DROP`.
 
 ## Waiting for queue space
 

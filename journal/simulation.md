@@ -192,6 +192,7 @@ They then found these defects in the fixes:
 |---|---|
 | 17 in 150, biased | A full node that restarted dropped its backlog and could not be verified. A healthy node that restarted waited for ever to copy from it. |
 | 8 in 100, biased | A coordinator that had missed a `DROP` stored a batch's record on its own replica before the others refused it. The replay applied the parts whose tables still existed. See [logged-batches.md](logged-batches.md). |
+| 2 in 300, biased | A write that a client had read before a concurrent `DROP` was planned again, and ended as `Invalid` or `Unprepared`. |
 
 One check was relaxed after it failed: a logged batch on one partition is not required to be complete after a failure.
 It is an ordinary write, and a replica that has missed the `DROP` of a column stores it with the old column, which is then lost.

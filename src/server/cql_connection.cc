@@ -7,6 +7,7 @@
 #include "cql/statement_id.h"
 #include "protocol/error.h"
 #include "protocol/request.h"
+#include "replication/quorum.h"
 #include "server/authenticator.h"
 
 namespace widecore::server {
@@ -311,6 +312,7 @@ template <typename Request>
 Task<Result<>> CqlConnection::replan_request(const Request& request, uint64_t refused_epoch,
                                              cql::Response& response) {
   const MonotonicTime deadline = get_cached_time() + kReplanTimeout;
+  const protocol::OperationKind operation = response.error_context.operation;
   while (true) {
     co_await server_.cluster_.wait_for_epoch(refused_epoch + 1,
                                              get_cached_time() + kReplanInterval);
@@ -318,6 +320,12 @@ Task<Result<>> CqlConnection::replan_request(const Request& request, uint64_t re
     Result<> result = co_await server_.processor_.execute_request(session_, request, response);
     if (result || result.error().code != ErrorCode::stale_metadata ||
         get_cached_time() >= deadline) {
+      // Clients may have read the refused write from its table before that was dropped.
+      if (!result && operation != protocol::OperationKind::read &&
+          !replication::is_outcome_unknown(result.error().code)) {
+        replication::mark_outcome_unknown(result.error());
+        response.error_context.operation = operation;
+      }
       co_return result;
     }
   }

@@ -1,3 +1,4 @@
+#include "simulation/framework/direct_request.h"
 #include "simulation/framework/replica_inspector.h"
 #include "simulation/framework/workload.h"
 #include "storage/store.h"
@@ -91,6 +92,33 @@ TEST_F(RegressionTest, FounderRecoversFromCorruptionWithoutARestart) {
   ASSERT_TRUE(simulation.run_until([&] { return !cluster.has_recovered(0); }, 1s));
   EXPECT_TRUE(simulation.run_until([&] { return cluster.has_recovered(0); }, 1min));
   EXPECT_TRUE(access_all_partitions(ConsistencyLevel::all));
+}
+
+TEST_F(RegressionTest, WriteThatAStaleNodeAppliedToADroppedTableIsNotReportedAsInvalid) {
+  const auto execute_query = [&](size_t node, std::string_view text) {
+    ByteBuffer frame;
+    protocol::append_request_frame(
+        frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+    return send_direct_request(cluster.get_machine(node).get_address(), std::move(frame), 10s);
+  };
+  cluster.get_machine(0).pause_process();
+  cluster.isolate_node(0);
+  simulation.run_for(10s);
+  ASSERT_OK(
+      simulation
+          .run_task(client, [&] { return execute_query(1, "DROP TABLE simulation.cold_keys"); })
+          .message);
+  cluster.get_machine(0).resume_process();
+  const DirectReply reply = simulation.run_task(client, [&] {
+    spawn([](TestCluster& cluster) -> Task<> {
+      co_await sleep_for(50ms);
+      cluster.end_isolations();
+    }(cluster));
+    return execute_query(0, "INSERT INTO simulation.cold_keys (id) VALUES (1)");
+  });
+  ASSERT_FALSE(reply.message);
+  EXPECT_EQ(reply.message.error().code, ErrorCode::replica_failure)
+      << reply.message.error().message;
 }
 
 }  // namespace

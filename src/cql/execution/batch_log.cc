@@ -186,8 +186,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   const ByteBuffer value = serialize(batch);
   Record record;
   for (const auto& table : tables) {
-    record.push_back({table->keyspace, table->table_id,
-                      make_bucket_key(draw_bucket()),
+    record.push_back({table->keyspace, table->table_id, make_bucket_key(draw_bucket()),
                       std::string(position.view())});
     Cell cell{.column_id = table->columns.back().id, .liveness = {kRowTimestamp}, .value = value};
     Result<> status =

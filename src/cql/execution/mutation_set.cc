@@ -133,12 +133,12 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
         status.error().code = ErrorCode::timeout;
         co_return status;
       }
-      if (std::ranges::all_of(mutations_, std::bind_front(&MutationSet::is_table_retired, this))) {
-        co_return status;
-      }
+      const bool can_replan =
+          std::ranges::all_of(mutations_, std::bind_front(&MutationSet::is_table_retired, this));
       may_be_applied_ = true;
       const Result<> conversion = co_await convert_mutations();
       if (conversion) continue;
+      if (can_replan) co_return status;
       status.error() = {ErrorCode::replica_failure, conversion.error().message,
                         status.error().replicas};
     }

@@ -24,7 +24,8 @@ class MutationSet {
 
   // If a table changes meanwhile, the mutations are converted to its new definition.
   // Errors: timeout, replica_failure: any part may be applied. After any other, no part is visible.
-  //         stale_metadata: all tables were dropped or truncated, so the caller may plan again.
+  //         stale_metadata: all tables were dropped, and may have had any part before that. The
+  //         caller may plan again.
   Task<Result<>> apply_mutations(replication::RequestOptions options);
 
  private:

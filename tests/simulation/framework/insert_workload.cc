@@ -345,9 +345,10 @@ Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest>
     const bool is_atomic = request.kind == WriteKind::logged_batch &&
                            request.rows.front().partition != request.rows.back().partition;
     writes.push_back(history_.start_write(request.rows, is_atomic, get_simulation_time(),
-        fmt::format(
-            "{}{} of {} rows from id {} through node{}", request.is_prepared ? "prepared " : "",
-            kNames[std::to_underlying(request.kind)], request.rows.size(), first_id, node)));
+                                          fmt::format("{}{} of {} rows from id {} through node{}",
+                                                      request.is_prepared ? "prepared " : "",
+                                                      kNames[std::to_underlying(request.kind)],
+                                                      request.rows.size(), first_id, node)));
   }
   const std::vector<DirectReply> replies = co_await send_direct_requests(
       cluster_.get_machine(node).get_address(), std::move(frames), 2 * settings_.request_timeout);

@@ -108,10 +108,12 @@ int run_seeds(const RunOptions& options) {
     lacks_coverage |= is_required && count == 0;
   };
   for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
-    add_count(totals.coverage_counts[index], kCoverageProbes[index].description, options.requires_coverage);
+    add_count(totals.coverage_counts[index], kCoverageProbes[index].description,
+              options.requires_coverage);
   }
   for (size_t index = 0; index < kClientEventDescriptions.size(); ++index) {
-    add_count(totals.client_event_counts[index], kClientEventDescriptions[index], options.requires_reply_coverage);
+    add_count(totals.client_event_counts[index], kClientEventDescriptions[index],
+              options.requires_reply_coverage);
   }
   fmt::print("{}\n", fmt::join(coverage, ", "));
   return failure_count == 0 && !lacks_coverage ? 0 : 1;

@@ -172,7 +172,8 @@ TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
   }
   simulation_.run_for(50ms);
   simulation_.isolate_machine(*machines_[4]);
-  for (int index = 0; index < 4; ++index) simulation_.unblock_link(*machines_[index], *machines_[4]);
+  for (int index = 0; index < 4; ++index)
+    simulation_.unblock_link(*machines_[index], *machines_[4]);
   simulation_.run_for(20s);
   machines_[4]->cut_power();
   simulation_.heal_network();
