@@ -68,4 +68,14 @@ def test_quorum_with_the_returning_holder_has_the_write(scenario: Scenario) -> N
             scenario.wait_until_marked_down(holder, [lagging, victim])
             lagging.kill_process()
             results = [executor.submit(read_values, node, 200) for node in (holder, victim) * 2]
+        # If the holder had observed the writes, the victim rebuilds, which needs all replicas.
+        wait_until(
+            lambda: (
+                all(result.done() for result in results)
+                or victim.sum_metric("widecore_recovery_disk_losses_total") > 0
+            ),
+            "the reads end or the loss is detected",
+            RECOVERY_TIMEOUT_S,
+        )
+        scenario.cluster.start_node(lagging)
         assert [result.result() for result in results] == [{"new"}] * 4

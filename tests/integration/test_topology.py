@@ -62,6 +62,27 @@ def test_decommissioned_node_completes_the_writes_that_it_has_accepted(
     assert find_wrong_keys(session, load.acknowledged_keys) == []
 
 
+def test_decommission_passes_the_vote_to_a_node_that_is_down(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=4, cores_per_node=1))
+    first = cluster.nodes[0]
+    create_records_table(cluster.open_session(first))
+
+    def list_voters() -> list[Node]:
+        members = first.run_admin_command("status")["nodes"]
+        addresses = {each["address"] for each in members if each["metadata_role"] != "follower"}
+        return [node for node in cluster.nodes if node.address in addresses]
+
+    wait_until(lambda: len(list_voters()) == 3, "three nodes vote")
+    leaving = list_voters()[-1]
+    (successor,) = (node for node in cluster.nodes if node not in list_voters())
+    successor.kill_process()
+    leaving.run_admin_command("decommission")
+    wait_until(lambda: get_topology_change(first) == "", "the change has ended")
+    assert list_voters() == [node for node in cluster.nodes if node != leaving]
+
+
 def test_two_decommissions_and_a_replication_change_run_together(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
