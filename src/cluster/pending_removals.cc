@@ -51,10 +51,9 @@ std::vector<std::string> list_tables_with_removals(const KeyspaceSchema& old_key
       continue;
     }
     while (successor != end && successor->first < name) ++successor;
-    if (successor == end || successor->first != name ||
-        has_removed_data(*table, *(successor++)->second)) {
-      names.push_back(name);
-    }
+    const bool has_successor = successor != end && successor->first == name;
+    if (!has_successor || has_removed_data(*table, *successor->second)) names.push_back(name);
+    if (has_successor) ++successor;
   }
   return names;
 }

@@ -2,6 +2,7 @@
 
 #include "replication/catch_up/cursor_file.h"
 #include "replication/recovery/recovery_service.h"
+#include "runtime/file.h"
 #include "runtime/unix_time.h"
 #include "unit/repair/repair_fixture.h"
 
@@ -116,16 +117,20 @@ TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
 TEST_F(FailedDiskTest, WitnessThatCannotSaveStillReplaysAfterItsOwnRestart) {
   const auto snapshot = machines_[1]->get_disk().take_snapshot();
   machines_[2]->cut_power();
+  // A directory in place of the temporary file fails the saves of this state, but not of the cursors.
+  machines_[0]->get_disk().write_file("/data/recovery_state.tmp/file", "");
   ASSERT_OK(write_key(0, "key"));
-  get_disk_options().write_error_probability = 1;
   simulation_.run_for(5s);
+  ASSERT_OK(run_on_node(0, 0, [](CoreServices&) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await remove_directory_tree("/data/recovery_state.tmp"));
+    co_return co_await sync_directory("/data");
+  }));
   machines_[0]->cut_power();
   machines_[1]->cut_power();
   machines_[1]->get_disk().restore_snapshot(snapshot);
-  get_disk_options().write_error_probability = 0;
   start_node(0);
   start_node(1);
-  restart_node(2);
+  simulation_.run_for(10s);
   wait_for_recovery(1);
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
