@@ -64,10 +64,11 @@ cursors cause a longer replay. It now runs in the background, and the fence wait
 |---|---|
 | Skip any witness that is up but times out | Rejected: behind one broken link it may hold the only copy of a rolled-back write. A witness with a stalled log says so itself instead. |
 | Skip a witness on `io_error` | Rejected: the witness also relays the errors of the requester's own disk. |
-| A preallocated reserve for each state file (added) | A full node starts and votes, and a table can be dropped when all disks are full. Another writer can take the freed space, so nothing relies on it for safety. |
+| A preallocated reserve for each state file (added) | A full node starts and votes, and a table can be dropped when all disks are full. Nothing relies on it for safety. |
 
-Wrong guesses: that a reserve of the right size is allocated (`mkfs.ext4 -d` and `cp --sparse` make it a hole), and that the
-fence was the only wait. In 12 of 150 simulated seeds the full node restarted too, could not store its replay, and so refused
+Wrong guesses: that a reserve of the right size is allocated (`mkfs.ext4 -d` and `cp --sparse` make it a hole); that the
+space of a replaced file can be freed and allocated again (under load the node's own writers took it within 2 s, so the file
+and its reserve now exchange their names); and that the fence was the only wait. In 12 of 150 simulated seeds the full node restarted too, could not store its replay, and so refused
 the pull for which a healthy node waited.
 
 ## The holder returns

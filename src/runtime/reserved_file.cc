@@ -23,6 +23,21 @@ Task<> allocate_reserve(std::string reserve_path, uint64_t file_size) {
   }
 }
 
+// The old file becomes the next reserve. If its blocks were freed, another writer could take them.
+Task<Result<>> exchange_with_reserve(File reserve, std::string path, Bytes contents) {
+  const std::string old_path = path + ".old";
+  static_cast<void>(co_await remove_file(old_path));
+  const Result<> linked = co_await link_file(path, old_path);
+  Result<> replaced = co_await replace_file_through(std::move(reserve), path, contents);
+  // Unless the replacement is durable, the old file may still be needed, and must not be
+  // overwritten.
+  if (linked) {
+    static_cast<void>(co_await (replaced ? rename_file(old_path, get_reserve_path(path))
+                                         : remove_file(old_path)));
+  }
+  co_return replaced;
+}
+
 }  // namespace
 
 Task<Result<>> replace_reserved_file(std::string path, Bytes contents) {
@@ -30,7 +45,7 @@ Task<Result<>> replace_reserved_file(std::string path, Bytes contents) {
   Result<> replaced = co_await replace_file(path, contents);
   if (!replaced && replaced.error().code == ErrorCode::disk_full) {
     if (Result<File> reserve = co_await open_file(reserve_path, OpenMode::read_write)) {
-      replaced = co_await replace_file_through(std::move(*reserve), path, contents);
+      replaced = co_await exchange_with_reserve(std::move(*reserve), path, contents);
     }
   }
   co_await allocate_reserve(reserve_path, contents.size());

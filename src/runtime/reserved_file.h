@@ -11,8 +11,8 @@
 // + ".reserve". Calls for one path must not overlap.
 namespace widecore {
 
-// As replace_file(). If the disk is full, the reserve becomes the new file, and the space of the
-// old one becomes the next reserve, unless another writer takes it first.
+// As replace_file(). If the disk is full, the file and its reserve exchange their roles. The space
+// for growth beyond the present number of blocks is lost if another writer takes it meanwhile.
 Task<Result<>> replace_reserved_file(std::string path, Bytes contents);
 
 // Allocates the reserve of `path`, which need not exist, as far as there is space.

@@ -67,9 +67,11 @@ def test_healthy_nodes_restart_beside_a_full_node(
 def test_full_node_restarts_and_takes_part_in_schema_changes(
     scenario: Scenario, small_node: Node
 ) -> None:
-    with fill_filesystem(small_node.data_directory):
-        small_node.kill_process()
-        scenario.cluster.start_node(small_node)
+    with fill_filesystem(small_node.data_directory) as allocate_free_space:
+        for _ in range(2):
+            small_node.kill_process()
+            allocate_free_space()
+            scenario.cluster.start_node(small_node)
         check_records(scenario, small_node, range(100))
         scenario.nodes[1].kill_process()
         scenario.cluster.open_session(small_node).execute("DROP TABLE ks.records")

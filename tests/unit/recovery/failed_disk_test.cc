@@ -117,7 +117,8 @@ TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
 TEST_F(FailedDiskTest, WitnessThatCannotSaveStillReplaysAfterItsOwnRestart) {
   const auto snapshot = machines_[1]->get_disk().take_snapshot();
   machines_[2]->cut_power();
-  // A directory in place of the temporary file fails the saves of this state, but not of the cursors.
+  // A directory in place of the temporary file fails the saves of this state, but not of the
+  // cursors.
   machines_[0]->get_disk().write_file("/data/recovery_state.tmp/file", "");
   ASSERT_OK(write_key(0, "key"));
   simulation_.run_for(5s);

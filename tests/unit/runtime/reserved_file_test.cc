@@ -1,6 +1,7 @@
 #include "runtime/reserved_file.h"
 
-#include "runtime/file.h"
+#include <gmock/gmock.h>
+
 #include "support/coroutine_test.h"
 
 namespace widecore {
@@ -24,6 +25,27 @@ TEST(ReservedFileTest, IsReplacedRepeatedlyAndGrowsOnAFullDisk) {
   EXPECT_EQ(get_error_code(replace_contents(std::string(1_MiB, 'x'))), ErrorCode::disk_full);
   machine.cut_power();
   EXPECT_EQ(disk.read_file("/state"), contents);
+}
+
+TEST(ReservedFileTest, PowerLossOnAFullDiskKeepsTheLastReplacementOrTheRunningOne) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Simulation simulation(seed);
+    SimulatedMachine& machine = simulation.add_machine({});
+    SimulatedDisk& disk = machine.get_disk();
+    ASSERT_OK(simulation.run_task(machine, [] { return replace_reserved_file("/state", "0"); }));
+    disk.get_options().capacity_bytes = disk.get_used_bytes();
+    int version = 0;
+    machine.spawn_task([&]() -> Task<> {
+      for (;; ++version) {
+        CO_ASSERT_OK(co_await replace_reserved_file("/state", std::to_string(version + 1)));
+      }
+    });
+    simulation.run_for(1us * simulation.get_random().draw_below(30'000));
+    machine.cut_power();
+    EXPECT_THAT(disk.read_file("/state"),
+                testing::AnyOf(std::to_string(version), std::to_string(version + 1)))
+        << seed;
+  }
 }
 
 }  // namespace
