@@ -34,6 +34,8 @@ class BatchPurgeTest : public testing::Test {
     simulation_.run_for(60s);
     create_keyspace("k");
     ASSERT_OK(execute_query(format_batch(0)));
+    // A later compaction then has two runs to merge, and purges all that it can.
+    ASSERT_TRUE(repair_and_compact());
   }
 
   void create_keyspace(std::string_view name) {
@@ -257,6 +259,10 @@ TEST_F(BatchPurgeTest, WriteThatWaitedAtAPausedNodePastThePurgeResurrectsNothing
   // Without a batch log, the ranges of the other nodes are purged.
   ASSERT_OK(execute_query("DROP KEYSPACE k"));
   create_keyspace("k");
+  for (int key = 0; key < kPartitionCount; ++key) {
+    ASSERT_OK(execute_query(fmt::format("INSERT INTO k.t (p, b) VALUES ({}, 1)", key)));
+  }
+  ASSERT_TRUE(repair_and_compact());
   machines_[4]->pause_process();
   const Timestamp timestamp = simulation_.run_task(*machines_[0], get_wall_microseconds);
   simulation_.run_for(20s);
