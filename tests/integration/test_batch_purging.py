@@ -56,8 +56,11 @@ def test_timed_out_batches_complete_after_an_outage_and_a_repair(
 
     for node in stopped_nodes:
         cluster.start_node(node)
+    wait_until(
+        lambda: all(node.sum_metric("widecore_nodes_down") == 0 for node in cluster.nodes),
+        "all nodes are up",
+    )
     for node in cluster.nodes:
-        wait_until(lambda n=node: n.sum_metric("widecore_nodes_down") == 0, "all nodes are up")
         node.wait_until_recovered()
     coordinator.run_admin_command("repair")
 
