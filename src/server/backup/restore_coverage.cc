@@ -116,6 +116,8 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
       coverage.missing_nodes.push_back(format_ip_address(address));
     }
   }
+  std::ranges::sort(coverage.missing_nodes);
+  std::ranges::sort(coverage.damaged_nodes);
   const HoldersByFirstToken parts = co_await divide_ring(restored);
   for (auto part = parts.begin(); part != parts.end(); ++part) {
     const auto next = std::next(part);
