@@ -16,3 +16,17 @@ inferred from the writes: both cells had timestamp 1147, and Cassandra turns an 
 tombstone, which wins ties, at a time that depends on flushes. The generator now avoids that tie.
 
 At about five new cases in each of the first two rounds, further seeds will probably find more.
+
+## Several operations on a collection, arithmetic and vectors
+
+The generator had made one change to each column of a statement, which hid that list operations did not see each other.
+It now makes up to three, and also draws narrowing casts, operators, vectors and zone names.
+
+| Seeds | Statements | Unexplained | Causes |
+|---|---|---|---|
+| 0-23 | 24,150 | 186 | widecore accepted two values for one field of a user type; fixed. |
+| 0-23, with operators and vectors | 24,130 | 33 | Cassandra converts an `int` to a `decimal` through a `double`, and in a new row counts a list element that the statement has removed. The generator avoids both. |
+| 100-147 | 48,400 | 4 | A FunctionFailure of widecore beside a known error of Cassandra. |
+| 5000-5059 | 60,410 | 1 | An overflowing `sum` before a division by zero. |
+
+3,000 random quotients and remainders of decimals were equal byte for byte, including their scales.

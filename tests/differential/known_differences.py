@@ -87,7 +87,7 @@ def has_blob_for_tinyint(difference: Difference) -> bool:
 
 def has_overflow(difference: Difference) -> bool:
     return (
-        difference.expected.error_code is None
+        difference.expected.error_code in (None, FUNCTION_FAILURE)
         and difference.actual.error_code in (INVALID_ERROR, FUNCTION_FAILURE)
         and "the result exceeds the range of" in difference.actual.message
         and difference.has_syntax(r"\b(sum|cast)\(| AS result")

@@ -212,9 +212,9 @@ def test_growing_values_are_refused(client: WireClient) -> None:
 def test_work_is_limited_across_rows(client: WireClient) -> None:
     client.execute_text("CREATE TABLE wide (p int, c int, v int, PRIMARY KEY (p, c))")
     client.execute_text(f"UPDATE wide SET v = 1 WHERE p = 1 AND c IN {tuple(range(5000))}")
-    selector = "to_json(" * 18 + "v" + ")" * 18
-    assert select_value(client, f"count({selector})", "wide WHERE p = 1 AND c < 10") == 10
-    assert_refused(client, f"SELECT count({selector}) FROM wide WHERE p = 1", "limit of")
+    for selector in ("to_json(" * 18 + "v" + ")" * 18, "(decimal)1e4900 / v"):
+        assert select_value(client, f"count({selector})", "wide WHERE p = 1 AND c < 10") == 10
+        assert_refused(client, f"SELECT count({selector}) FROM wide WHERE p = 1", "limit of")
 
 
 def test_large_types_do_not_multiply_a_statement(client: WireClient) -> None:

@@ -25,6 +25,7 @@ Result<> Accumulator::add_row(EvaluationContext& context) {
   }
   if (kind == AggregateKind::sum || kind == AggregateKind::avg) {
     if (value.get_bytes().empty()) return {};
+    RETURN_IF_ERROR(charge_work(context, estimate_arithmetic_work(type.kind, value.get_bytes())));
     RETURN_IF_ERROR(add_to_sum(type.kind, value.get_bytes()));
   } else if (kind != AggregateKind::count) {
     const auto order = value_count_ == 0 ? std::weak_ordering::equivalent

@@ -125,6 +125,10 @@ Result<Value> compute_operation(const Term& call, std::span<const Value> argumen
   } else if (arguments[0].get_bytes().empty() || arguments[1].get_bytes().empty()) {
     return Value();
   } else {
+    for (size_t index = 0; is_number(call.type.kind) && index < arguments.size(); ++index) {
+      RETURN_IF_ERROR(charge_work(context, estimate_arithmetic_work(call.operands[index].type.kind,
+                                                                    arguments[index].get_bytes())));
+    }
     Result<> status =
         (is_number(call.type.kind) ? compute_number : compute_time)(output, call, arguments);
     if (status) status = validate_value(call.type, output);

@@ -229,7 +229,12 @@ void Decimal::remove_trailing_zeros(int64_t min_scale) {
   BIGNUM* number = unscaled_.get();
   min_scale = std::max<int64_t>(min_scale, INT32_MIN);
   if (BN_is_zero(number)) scale_ = std::min<int64_t>(scale_, min_scale);
-  for (; scale_ > min_scale && BN_mod_word(number, 10) == 0; --scale_) BN_div_word(number, 10);
+  for (const auto [digit_count, factor] : {std::pair(9, 1'000'000'000), std::pair(1, 10)}) {
+    for (; scale_ - min_scale >= digit_count && BN_mod_word(number, factor) == 0;
+         scale_ -= digit_count) {
+      BN_div_word(number, factor);
+    }
+  }
 }
 
 Result<> Decimal::divide_as_decimal(Decimal divisor) {
@@ -314,6 +319,15 @@ std::string Decimal::format_text() const {
   if (exponent < 0) digits.insert(0, -exponent, '0');
   if (scale_ > 0) digits.insert(digits.size() - scale_, ".");
   return fmt::format("{}{}", sign, digits);
+}
+
+size_t estimate_arithmetic_work(TypeKind kind, Bytes value) {
+  constexpr size_t kSquaredDigitsPerByte = 16;
+  if (get_fixed_size(kind) != 0) return 0;
+  const int64_t scale = kind == TypeKind::decimal ? load_big_endian<int32_t>(value.data()) : 0;
+  const size_t digit_count =
+      std::min(std::ssize(value) * 5 / 2 + std::abs(scale), kMaxNumberDigits);
+  return digit_count * digit_count / kSquaredDigitsPerByte;
 }
 
 Result<> convert_number(ByteBuffer& output, TypeKind source, Bytes value, TypeKind target) {

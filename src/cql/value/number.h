@@ -75,6 +75,10 @@ class Decimal {
   int32_t scale_ = 0;
 };
 
+// Returns the cost of an operation on the non-empty number `value` beyond reading it, as a number
+// of bytes. Aligning the scale of a short decimal may take thousands of digits.
+size_t estimate_arithmetic_work(TypeKind kind, Bytes value);
+
 // Appends the valid, non-empty number `value` of type `source` as type `target`. An integer
 // type discards the fraction. Errors: invalid_argument: `value` exceeds the range of `target`.
 Result<> convert_number(ByteBuffer& output, TypeKind source, Bytes value, TypeKind target);
