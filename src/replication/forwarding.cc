@@ -154,12 +154,25 @@ ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPla
   return targets;
 }
 
+// A node of protocol version 1 ignores is_replay, so a purge fence may refuse what it coordinates.
+void prefer_upgraded_replicas(ReplicaPlan& plan) {
+  const auto is_upgraded = [](const PlannedReplica& target) {
+    return target.is_live && target.group != Quorum::kNoGroup && !target.replica->is_local() &&
+           target.replica->peer->get_protocol_version() > 1;
+  };
+  if (std::ranges::none_of(plan.replicas, is_upgraded)) return;
+  for (PlannedReplica& target : plan.replicas) {
+    if (!is_upgraded(target)) target.group = Quorum::kNoGroup;
+  }
+}
+
 // Returns the response after its Outcome.
 Task<Result<ByteBuffer>> forward_request(CoordinatorContext& context, const ReplicaMap& replica_map,
                                          const PartitionKey& key, Operation operation,
                                          Bytes encoded_operation, RequestOptions options) {
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(context.plan_request(replica_map, key, options, operation, plan));
+  if (options.is_replay) prefer_upgraded_replicas(plan);
   const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, key.token);
   const bool is_write = operation == Operation::write;
 
