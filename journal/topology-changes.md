@@ -116,3 +116,10 @@ Two of 100,000 seeds lost the metadata quorum to a single disk loss. Wrong guess
 So the cleanup ends when the votes have moved, and it starts only if the remaining nodes that are up could be a quorum. That
 replaced the rule that at most one leaving node votes. A joining node now takes only the third vote, beside two other
 nodes: before, one node with two joining ones could lose its quorum to a cancellation alone.
+
+## A suspended gainer with two replicas
+
+A biased seed lost a write that had been acknowledged at `ALL` to one wiped disk. With two replicas, a decommission had
+proceeded without the node that gained the range: half of the new replicas intersect every quorum, which is enough for
+reads, but they are no quorum. The copy now ends only if a majority of the new replicas has the range. The leader checks
+that before it proposes, because a new rule in the state machine would make old and new versions apply the log differently.

@@ -9,20 +9,26 @@ bool contains_node(std::span<const NodeId> nodes, NodeId id) {
   return std::ranges::find(nodes, id) != nodes.end();
 }
 
+// The replicas of `token` in the datacenter of `node`, or all if the strategy ignores datacenters.
+std::vector<NodeId> list_nearby_replicas(const Topology& topology, const ReplicaMap& placement,
+                                         Token token, const NodeInfo& node) {
+  const bool has_datacenters =
+      placement.get_settings().strategy == ReplicationStrategy::network_topology;
+  std::vector<NodeId> replicas;
+  for (const NodeId id : placement.get_replicas(token)) {
+    if (!has_datacenters || topology.nodes[id].datacenter == node.datacenter)
+      replicas.push_back(id);
+  }
+  return replicas;
+}
+
 // Whether the replicas that take part intersect every quorum that includes `suspended`. With
 // datacenters this holds for all of them if it holds for each.
 bool intersects_every_quorum(const Topology& topology, const ReplicaMap& placement, Token token,
                              const NodeInfo& suspended) {
-  const bool has_datacenters =
-      placement.get_settings().strategy == ReplicationStrategy::network_topology;
-  size_t replica_count = 0;
-  size_t active_count = 0;
-  for (const NodeId id : placement.get_replicas(token)) {
-    if (has_datacenters && topology.nodes[id].datacenter != suspended.datacenter) continue;
-    ++replica_count;
-    active_count += topology.is_active(id);
-  }
-  return 2 * active_count >= replica_count;
+  const std::vector<NodeId> replicas = list_nearby_replicas(topology, placement, token, suspended);
+  const auto is_active = [&](NodeId id) { return topology.is_active(id); };
+  return 2 * std::ranges::count_if(replicas, is_active) >= std::ssize(replicas);
 }
 
 // Returns why the range cannot move without its replica `node`, or an empty string.
@@ -82,6 +88,29 @@ Result<> check_ranges_can_move(const Topology& topology, const Schema& schema) {
       topology, schema, [&](const std::string&, const ReplicaMap& placement, size_t index) {
         return check_range_can_move(topology, placement, placement.get_ring().get_tokens()[index]);
       });
+}
+
+Result<> check_copies_reach_quorum(const Topology& topology, const Schema& schema) {
+  const auto check_range = [&](const std::string& keyspace, const ReplicaMap& placement,
+                               size_t index) -> Result<> {
+    const ReplicaMap& next_placement = *placement.get_next_placement();
+    const Token token = placement.get_ring().get_tokens()[index];
+    const auto lacks_copy = [&](NodeId id) {
+      return !topology.is_active(id) && !contains_node(placement.get_replicas(token), id);
+    };
+    for (const NodeId id : next_placement.get_replicas(token)) {
+      if (!lacks_copy(id)) continue;
+      const NodeInfo& node = topology.nodes[id];
+      const auto replicas = list_nearby_replicas(topology, next_placement, token, node);
+      if (2 * std::ranges::count_if(replicas, lacks_copy) < std::ssize(replicas)) continue;
+      return make_error(ErrorCode::unavailable,
+                        "{} is down, and is needed because without its copy a range of keyspace {} "
+                        "would not be on a quorum of its new replicas",
+                        format_socket_address(node.address), keyspace);
+    }
+    return {};
+  };
+  return visit_moving_ranges(topology, schema, check_range);
 }
 
 void record_missed_ranges(Topology& topology, const Schema& schema) {

@@ -127,7 +127,8 @@ Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange
   for (const cluster::NodeInfo& node : topology.nodes) {
     if (!context_.get_cluster().is_node_up(node.id)) topology.suspensions.try_emplace(node.id);
   }
-  return cluster::check_ranges_can_move(topology, *version->schema);
+  RETURN_IF_ERROR(cluster::check_ranges_can_move(topology, *version->schema));
+  return cluster::check_copies_reach_quorum(topology, *version->schema);
 }
 
 Task<Result<>> TopologyService::execute_change(cluster::TopologyChange change,

@@ -1,6 +1,7 @@
 #include "replication/topology/transition_leader.h"
 
 #include "base/logging.h"
+#include "cluster/suspension.h"
 #include "cluster/voter_policy.h"
 
 namespace widecore::replication {
@@ -143,7 +144,11 @@ Task<Result<std::monostate>> TransitionLeader::send_request(NodeId id, StageRequ
 
 Task<Result<>> TransitionLeader::advance_stage(cluster::Transition transition) {
   const cluster::ConsensusStatus consensus = co_await context_.get_cluster().get_consensus_status();
-  CO_RETURN_IF_ERROR(check_voters_can_advance(transition.stage, consensus));
+  const auto metadata = context_.get_metadata();
+  CO_RETURN_IF_ERROR(
+      transition.stage == cluster::TransitionStage::copy
+          ? cluster::check_copies_reach_quorum(metadata->get_topology(), metadata->get_schema())
+          : check_voters_can_advance(transition.stage, consensus));
   co_return co_await context_.get_cluster().change_topology(
       cluster::AdvanceTransition{transition.stage_epoch});
 }
@@ -152,7 +157,6 @@ Task<Result<>> TransitionLeader::advance_stage(cluster::Transition transition) {
 // votes. It cannot be cancelled, so it starts only if those can form a quorum.
 Result<> TransitionLeader::check_voters_can_advance(
     cluster::TransitionStage stage, const cluster::ConsensusStatus& consensus) const {
-  if (stage == cluster::TransitionStage::copy) return {};
   const auto metadata = context_.get_metadata();
   const size_t min_voter_count = cluster::get_min_voter_count(metadata->get_topology());
   size_t live_node_count = 0;

@@ -29,7 +29,7 @@ class TransitionLeader {
   // Uses another node as a relay if `id` is up but unreachable.
   Task<Result<std::monostate>> send_request(NodeId id, StageRequest request);
   Task<Result<>> advance_stage(cluster::Transition transition);
-  // Errors: not_ready: `stage` must not end with these voters.
+  // Errors: not_ready: `stage`, which follows the copy, must not end with these voters.
   Result<> check_voters_can_advance(cluster::TransitionStage stage,
                                     const cluster::ConsensusStatus& consensus) const;
   Task<bool> is_leading_stage(cluster::Epoch stage_epoch);

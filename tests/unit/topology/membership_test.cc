@@ -96,6 +96,23 @@ TEST_F(MembershipTest, NodeThatWasDownCopiesTheRangesThatItGained) {
   expect_stored_keys(3, 1);
 }
 
+TEST_F(MembershipTest, DecommissionDoesNotLeaveARangeOnOneOfTwoReplicas) {
+  replication_.replication_factor = 2;
+  start_with_data(5);
+  const cluster::DecommissionNode decommission{get_node_id(4)};
+  stop_node(3);
+  const Result<> refusal = execute_change(4, decommission);
+  ASSERT_EQ(get_error_code(refusal), ErrorCode::unavailable);
+  EXPECT_THAT(refusal.error().message, HasSubstr("would not be on a quorum"));
+
+  ASSERT_OK(start_change(0, decommission));
+  simulation_.run_for(20s);
+  EXPECT_THAT(describe_transition(), HasSubstr("would not be on a quorum"));
+  start_node(3);
+  read_until_transition_ends(ConsistencyLevel::one, 1);
+  for (size_t index = 0; index < 4; ++index) expect_stored_keys(index, 1);
+}
+
 TEST_F(MembershipTest, IsolatedNodeCannotUseItsOutdatedPlacement) {
   start_with_data(5);
   const NodeId isolated_id = get_node_id(3);
