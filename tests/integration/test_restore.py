@@ -141,7 +141,10 @@ def wait_for_dropped_snapshot(node: Node) -> str:
     return list_names()[0]
 
 
-def test_automatic_snapshot_of_corrupt_data_is_never_complete(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("is_found_by_scrub", [False, True])
+def test_automatic_snapshot_of_corrupt_data_is_never_complete(
+    start_cluster: StartCluster, is_found_by_scrub: bool
+) -> None:
     cluster = start_cluster(ClusterOptions(node_count=1))
     [node] = cluster.nodes
     session = create_records_table(cluster.open_session(), replication_factor=1)
@@ -152,7 +155,16 @@ def test_automatic_snapshot_of_corrupt_data_is_never_complete(start_cluster: Sta
     assert corrupt_stored_text(node.data_directory, "*.sst", "value-1000-")
     cluster.start_node(node)
     session = cluster.open_session()
+    if is_found_by_scrub:
+        (node.data_directory / "snapshots").touch()  # The file keeps the snapshot pending.
     session.execute("TRUNCATE ks.records")
+    if is_found_by_scrub:
+        run_widecore("admin", "--host", node.address, "scrub", check=False)
+        wait_until(lambda: "recovery is complete" in node.read_log(), "the loss is discarded")
+        (node.data_directory / "snapshots").unlink()
+        # Another drop makes the node retry at once.
+        session.execute("CREATE TABLE ks.unused (k int PRIMARY KEY)")
+        session.execute("DROP TABLE ks.unused")
     table = restore_table(node, wait_for_dropped_snapshot(node))
     assert 0 < len(select_tokens(session)) < 2000
     assert (table["state"], table["damaged_nodes"]) == ("incomplete", [node.address])

@@ -92,6 +92,7 @@ Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers) {
 }
 
 void RecoveryContext::add_loss(const Loss& loss) {
+  if (loss_listener) loss_listener(loss);
   if (std::ranges::count(state.losses, loss) == 0) state.losses.push_back(loss);
 }
 

@@ -103,6 +103,8 @@ class RecoveryContext {
   // Set once a peer has reported its epoch, or the node has found that it has no peers.
   bool is_schema_confirmed = false;
   Event has_new_losses;
+  // If set, add_loss() calls it, also for a dropped table, whose loss is never copied.
+  std::function<void(const Loss&)> loss_listener;
 
  private:
   const std::string state_path_;

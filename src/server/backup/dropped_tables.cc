@@ -81,6 +81,11 @@ Task<Result<>> DroppedTableService::start_service() {
   }
   cluster::ClusterService& cluster = *node_.get_services().cluster;
   apply_metadata(*cluster.get_metadata());
+  replication::RecoveryContext& recovery = node_.get_services().recovery->get_context();
+  if (recovery.has_total_loss()) record_data_loss(replication::Loss::kAllTables);
+  recovery.loss_listener = [this](const replication::Loss& loss) {
+    record_data_loss(loss.table_id);
+  };
   cluster.add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
     if (&old_metadata.get_schema() != &metadata.get_schema() ||
         metadata.get_topology().placement_epoch != state_.placement_epoch) {
@@ -118,6 +123,13 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   }
   state_.schema = {.keyspaces = schema.keyspaces, .next_table_id = schema.next_table_id};
   has_unpublished_change_.set();
+}
+
+void DroppedTableService::record_data_loss(TableId table_id) {
+  for (DroppedTable& table : state_.tables) {
+    if (table_id != table.table_id && table_id != replication::Loss::kAllTables) continue;
+    if (std::exchange(table.intact_placement_epoch, std::nullopt)) has_unpublished_change_.set();
+  }
 }
 
 Task<> DroppedTableService::run_publication_loop() {

@@ -20,7 +20,7 @@ struct DroppedTable {
   WallSeconds drop_time = 0;  // When this node learned of it.
   // Has only this table. Present until the snapshot is written; the stores keep the data meanwhile.
   std::shared_ptr<const Schema> schema;
-  // The result of find_intact_placement_epoch() at the drop.
+  // The result of find_intact_placement_epoch() at the drop. A later loss of data resets it.
   std::optional<uint64_t> intact_placement_epoch;
   WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema, intact_placement_epoch)
 };
@@ -56,6 +56,8 @@ class DroppedTableService {
   };
 
   void apply_metadata(const cluster::ClusterMetadata& metadata);
+  // `table_id` may be Loss::kAllTables.
+  void record_data_loss(TableId table_id);
   Task<Result<>> check_is_no_base(std::string name);
   // Saves the state and passes it to the stores, after each change.
   Task<> run_publication_loop();

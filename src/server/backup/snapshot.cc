@@ -19,6 +19,10 @@ constexpr size_t kRecordBytes = 128_KiB;
 constexpr size_t kIndexRecordEntryCount = 4096;
 // For each core. Faster writes to new files delay the commit log's syncs.
 constexpr int64_t kMaxBytesPerSecond = 16_MiB;
+// The read that discovers a corrupt block fails, and the store then quarantines it in the
+// background.
+constexpr Duration kQuarantinePollInterval = 50ms;
+constexpr Duration kQuarantineTimeout = 30s;
 // An automatic snapshot waits until the disk has this multiple of its table's size available.
 constexpr uint64_t kRequiredSpaceFactor = 3;
 
@@ -44,6 +48,19 @@ class CoreSnapshotWriter {
   }
 
  private:
+  Task<Result<replication::DataChunk>> read_chunk(replication::ChunkBounds bounds) {
+    const MonotonicTime deadline = get_monotonic_time() + kQuarantineTimeout;
+    while (true) {
+      auto chunk = co_await load_chunk(*services_.store, *services_.purge_gate, bounds,
+                                       kRecordBytes, policy_);
+      if (chunk || chunk.error().code != ErrorCode::corruption || policy_ == LostSpanPolicy::fail ||
+          get_monotonic_time() >= deadline) {
+        co_return chunk;
+      }
+      co_await sleep_for(kQuarantinePollInterval);
+    }
+  }
+
   Task<Result<>> write_table(TableId table_id) {
     SnapshotIndexRecord index{table_id};
     SnapshotRecord record{table_id};
@@ -51,10 +68,8 @@ class CoreSnapshotWriter {
     for (std::optional start = replication::DataBoundary(); start;) {
       const MonotonicTime start_time = get_monotonic_time();
       const uint64_t previous_size = data_file_.get_offset() + index_file_.get_offset();
-      CO_ASSIGN_OR_RETURN(
-          replication::DataChunk chunk,
-          co_await load_chunk(*services_.store, *services_.purge_gate,
-                              {.table_id = table_id, .start = *start}, kRecordBytes, policy_));
+      CO_ASSIGN_OR_RETURN(replication::DataChunk chunk,
+                          co_await read_chunk({.table_id = table_id, .start = *start}));
       start = std::move(chunk.cut);
       for (const replication::ChunkPartition& partition : chunk.partitions) {
         index.partition_hashes.emplace_back(partition.token, compute_partition_hash(partition));
@@ -237,8 +252,12 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
     result =
         co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
   }
-  if (table.intact_placement_epoch != find_intact_placement_epoch(node)) origin.is_intact = false;
-  if (!table.intact_placement_epoch) origin.is_intact = false;
+  // `table` is a copy from before any loss during the writing.
+  const std::optional<uint64_t> intact_epoch =
+      std::ranges::find(node.get_dropped_tables().get_tables(), table.table_id,
+                        &DroppedTable::table_id)
+          ->intact_placement_epoch;
+  if (!intact_epoch || intact_epoch != find_intact_placement_epoch(node)) origin.is_intact = false;
   if (result) result = co_await write_snapshot_manifest(snapshot);
   co_return co_await remove_if_failed(std::move(result), directory);
 }
