@@ -151,6 +151,16 @@ def test_bench_checks_every_answer(shared_cluster: LocalCluster, variant: str) -
         assert " 0 wrong answers" in result.stdout
 
 
+def test_steady_bench_reports_written_bytes(shared_cluster: LocalCluster) -> None:
+    arguments = ["bench", "bid-lookup-steady", "--hosts", shared_cluster.get_host_list(), "--json"]
+    arguments += ["--users=200", "--rate=1000", "--warmup=0", "--duration=2", "--ttl=10"]
+    (run,) = json.loads(run_widecore(*arguments).stdout)["runs"]
+    assert run["wrong_answers"] == 0
+    assert run["new_row_bytes"] == run["writes"] * 85 * 3
+    assert run["written_bytes"]["log"] > run["new_row_bytes"]
+    assert "flush" in run["written_bytes"]
+
+
 def test_plot_has_a_point_for_each_run(shared_cluster: LocalCluster) -> None:
     arguments = ["bench", "bid-lookup-cached", "--hosts", shared_cluster.get_host_list(), "--json"]
     arguments += ["--users=200", "--rate=600", "--warmup=0", "--duration=1", "--runs=2"]

@@ -43,32 +43,53 @@ std::optional<EventTime> AnswerChecker::find_final_time(uint32_t feature) const 
   return first_event_time_ + state.issued_count - 1;
 }
 
+// Whether the acknowledged write of `time` to an expiring feature cannot have expired by `now`.
+bool AnswerChecker::must_be_live(uint32_t feature, EventTime time, WallTime now) const {
+  const auto write_time =
+      tracker_.find_send_time(dataset_.get_feature_index(request_.user, feature), time);
+  return write_time &&
+         now + kExpiryTolerance < *write_time + dataset_.get_options().ttl_seconds * 1s;
+}
+
+// Whether the acknowledged write of `time` to an expiring feature had expired before the read.
+bool AnswerChecker::must_be_expired(uint32_t feature, EventTime time) const {
+  const auto write_time =
+      tracker_.find_send_time(dataset_.get_feature_index(request_.user, feature), time);
+  const Duration lifetime = freshness_.write_timeout + dataset_.get_options().ttl_seconds * 1s;
+  return write_time && *write_time + lifetime + kExpiryTolerance < send_time_;
+}
+
 // Returns the newest required event time below `limit`.
 std::optional<EventTime> AnswerChecker::find_required_time(uint32_t feature, EventTime limit,
                                                            WallTime now) const {
   const DatasetOptions& options = dataset_.get_options();
   const FeatureKind kind = dataset_.get_feature_kind(request_.user, feature);
-  if (kind == FeatureKind::permanent) {
+  if (kind == FeatureKind::permanent || (kind == FeatureKind::expiring && !options.overwrites)) {
     const auto version = states_[feature - first_feature_].find_acknowledged_version(
         std::clamp<EventTime>(limit - first_event_time_, 0, UINT32_MAX));
-    if (version) return first_event_time_ + *version;
+    if (version && (kind == FeatureKind::permanent ||
+                    must_be_live(feature, first_event_time_ + *version, now))) {
+      return first_event_time_ + *version;
+    }
   } else {
     const std::optional<EventTime> time = find_final_time(feature);
     if (time && *time < limit && !tracker_.is_deletion(kind, *time)) {
-      if (kind == FeatureKind::deleted) return time;
-      const auto write_time =
-          tracker_.find_send_time(dataset_.get_feature_index(request_.user, feature), *time);
-      if (write_time && now + kExpiryTolerance < *write_time + options.ttl_seconds * 1s)
-        return time;
+      if (kind == FeatureKind::deleted || must_be_live(feature, *time, now)) return time;
     }
     // An earlier process may have removed the loaded rows.
-    if (kind == FeatureKind::deleted || options.overwrites) return std::nullopt;
+    return std::nullopt;
   }
   if (!freshness_.includes_loaded_rows || limit <= Dataset::get_loaded_event_time(0))
     return std::nullopt;
   for (uint32_t loaded = dataset_.get_loaded_version_count(request_.user, feature); loaded-- > 0;) {
-    if (Dataset::get_loaded_event_time(loaded) < limit)
-      return Dataset::get_loaded_event_time(loaded);
+    if (Dataset::get_loaded_event_time(loaded) >= limit) continue;
+    if (options.has_aged_rows &&
+        now + kExpiryTolerance >=
+            WallTime(first_event_time_ * 1ms) +
+                dataset_.get_loaded_ttl_seconds(request_.user, feature, loaded) * 1s) {
+      break;
+    }
+    return Dataset::get_loaded_event_time(loaded);
   }
   return std::nullopt;
 }
@@ -86,13 +107,22 @@ bool AnswerChecker::is_removed(uint32_t feature, EventTime time) const {
     return version && time <= first_event_time_ + *version;
   }
   const DatasetOptions& options = dataset_.get_options();
+  if (time < first_event_time_ && !options.overwrites) {
+    if (!options.has_aged_rows) return false;
+    const auto version = dataset_.find_loaded_version(request_.user, feature, time);
+    return !version ||
+           tracker_.get_load_end_time() + kExpiryTolerance +
+                   dataset_.get_loaded_ttl_seconds(request_.user, feature, *version) * 1s <
+               send_time_;
+  }
+  if (!options.overwrites && must_be_expired(feature, time)) {
+    const uint32_t version = time - first_event_time_;
+    if (states_[feature - first_feature_].find_acknowledged_version(version + 1) == version) {
+      return true;
+    }
+  }
   const std::optional<EventTime> final_time = find_final_time(feature);
-  if (!final_time || (time < first_event_time_ && !options.overwrites)) return false;
-  const auto write_time =
-      tracker_.find_send_time(dataset_.get_feature_index(request_.user, feature), *final_time);
-  return write_time &&
-         *write_time + freshness_.write_timeout + options.ttl_seconds * 1s + kExpiryTolerance <
-             send_time_;
+  return final_time && must_be_expired(feature, *final_time);
 }
 
 Result<> AnswerChecker::check_nothing_skipped(uint32_t feature, EventTime after, EventTime before,

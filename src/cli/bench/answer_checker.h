@@ -42,6 +42,8 @@ class AnswerChecker {
   std::optional<EventTime> find_final_time(uint32_t feature) const;
   std::optional<EventTime> find_required_time(uint32_t feature, EventTime limit,
                                               WallTime now) const;
+  bool must_be_live(uint32_t feature, EventTime time, WallTime now) const;
+  bool must_be_expired(uint32_t feature, EventTime time) const;
   bool is_removed(uint32_t feature, EventTime time) const;
   Result<> check_nothing_skipped(uint32_t feature, EventTime after, EventTime before,
                                  WallTime now) const;

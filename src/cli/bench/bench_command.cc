@@ -18,6 +18,29 @@ using bench::BenchOptions;
 constexpr uint32_t kLargeUserCount = 2'200'000;
 constexpr uint32_t kCachedUserCount = 250'000;
 constexpr uint32_t kStandardThreadCount = 8;
+constexpr uint32_t kMaxTtlSeconds = 1'000'000;
+
+// The default TTL is the time in which the writes replace the loaded rows.
+Result<> apply_steady_defaults(BenchOptions& options) {
+  bench::DatasetOptions& dataset = options.dataset;
+  if (dataset.overwrites || dataset.deleted_fraction != 0 || options.load_part.second != 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "bid-lookup-steady excludes --overwrite, --deleted-fraction and --load-part");
+  }
+  dataset.has_aged_rows = true;
+  dataset.expiring_fraction = 1;
+  options.reloads = true;
+  if (dataset.ttl_seconds != 0) return {};
+  const double write_rate = options.rate * options.traffic.write_fraction;
+  if (write_rate == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "bid-lookup-steady requires --ttl, or --rate and a --write-fraction above 0");
+  }
+  dataset.ttl_seconds = std::clamp<double>(
+      bench::Dataset(dataset).estimate_loaded_row_count() / write_rate, 1, kMaxTtlSeconds);
+  log_info("the writes replace the data in {} s, which is the TTL", dataset.ttl_seconds);
+  return {};
+}
 
 Result<> apply_workload_defaults(BenchOptions& options) {
   const bool is_ingest = options.workload == "ingest";
@@ -27,6 +50,10 @@ Result<> apply_workload_defaults(BenchOptions& options) {
   if (options.keyspace.empty()) options.keyspace = is_ingest ? "fanwise_ingest" : "fanwise";
   if (options.dataset.user_count == 0) {
     options.dataset.user_count = options.warms_cache ? kCachedUserCount : kLargeUserCount;
+  }
+  if (options.workload == "bid-lookup-steady") RETURN_IF_ERROR(apply_steady_defaults(options));
+  if (options.dataset.ttl_seconds == 0) {
+    options.dataset.ttl_seconds = bench::DatasetOptions().ttl_seconds;
   }
   if (options.run_count == 0) options.run_count = options.searches_rate() ? 3 : 1;
   if (options.seed == 0) options.seed = std::random_device()();
@@ -126,8 +153,8 @@ void add_data_options(CLI::App& command, BenchOptions& options) {
       .add_option("--expiring-fraction", options.dataset.expiring_fraction,
                   "Share of features that are written with --ttl")
       ->check(CLI::Range(0.0, 1.0));
-  command.add_option("--ttl", options.dataset.ttl_seconds, "Seconds")
-      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--ttl", options.dataset.ttl_seconds, "Seconds; 0: the workload's")
+      ->check(CLI::Range(0U, kMaxTtlSeconds));
   command.add_flag("--no-cache-warmup", options.skips_cache_warmup,
                    "Do not read every user before measuring");
   command.add_option("--keyspace", options.keyspace, "Default: fanwise, or fanwise_ingest")
@@ -271,11 +298,12 @@ void add_client_options(CLI::App& command, BenchOptions& options) {
 void add_bench_command(CLI::App& app, int& exit_code) {
   auto options = std::make_shared<BenchOptions>();
   options->session.hosts = {"127.0.0.1"};
+  options->dataset.ttl_seconds = 0;
   CLI::App& command = *app.add_subcommand("bench", "Run a checked workload against any CQL server");
   command.option_defaults()->always_capture_default();
   command.add_option("workload", options->workload)
       ->required()
-      ->check(CLI::IsMember({"bid-lookup", "bid-lookup-cached", "ingest"}));
+      ->check(CLI::IsMember({"bid-lookup", "bid-lookup-cached", "bid-lookup-steady", "ingest"}));
   add_client_options(command, *options);
   add_data_options(command, *options);
   add_traffic_options(command, *options);

@@ -132,8 +132,10 @@ Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t durati
 }
 
 Task<RunResult> Benchmark::run_traffic(double rate, uint32_t duration_seconds, bool logs_progress) {
-  RunResult run{
-      .rate = rate, .seed = next_seed_++, .replication_factor = options_.replication_factor};
+  RunResult run{.rate = rate,
+                .seed = next_seed_++,
+                .replication_factor = options_.replication_factor,
+                .mean_row_bytes = dataset_.get_mean_row_bytes()};
   run.metrics_before = co_await fetch_metrics();
   const TrafficPhase phase{rate / get_core_count(),
                            (options_.concurrency + get_core_count() - 1) / get_core_count(),
@@ -210,6 +212,7 @@ Task<Result<BenchResult>> Benchmark::run_workload() {
     });
   };
   if (options_.has_loaded_rows) CO_RETURN_IF_ERROR(co_await load_missing_users());
+  tracker_.set_load_end_time(get_wall_time());
   co_await wait_for_compaction();
   if (options_.warms_cache && !options_.skips_cache_warmup)
     CO_RETURN_IF_ERROR(co_await verify_users(options_.dataset.user_count));

@@ -88,6 +88,7 @@ std::string Dataset::format_options() const {
   if (options_.key_type != defaults.key_type) {
     text += fmt::format(" --key-type {}", get_key_type_name(options_.key_type));
   }
+  if (options_.has_aged_rows) text += " steady";
   return options_.overwrites ? text + " --overwrite" : text;
 }
 
@@ -105,6 +106,28 @@ uint32_t Dataset::get_loaded_version_count(UserId user, uint32_t feature) const 
 
 EventTime Dataset::get_loaded_event_time(uint32_t version) {
   return kFirstLoadedTime + version * kLoadedVersionInterval;
+}
+
+uint32_t Dataset::get_loaded_ttl_seconds(UserId user, uint32_t feature, uint32_t version) const {
+  const double fraction = version + Random(hash_feature(user, feature) + version).draw_fraction();
+  return 1 + static_cast<uint32_t>(fraction / get_loaded_version_count(user, feature) *
+                                   options_.ttl_seconds);
+}
+
+std::optional<uint32_t> Dataset::find_loaded_version(UserId user, uint32_t feature,
+                                                     EventTime time) const {
+  const EventTime version = (time - kFirstLoadedTime) / kLoadedVersionInterval;
+  if (version < 0 || version >= get_loaded_version_count(user, feature)) return std::nullopt;
+  return version;
+}
+
+double Dataset::estimate_loaded_row_count() const {
+  return get_total_feature_count() * (1 + options_.max_version_count) / 2.0;
+}
+
+double Dataset::get_mean_row_bytes() const {
+  return feature_names_[0].size() + sizeof(EventTime) +
+         options_.value_column_count * (options_.min_value_bytes + options_.max_value_bytes) / 2.0;
 }
 
 void Dataset::append_value(UserId user, uint32_t feature, EventTime time, uint32_t column,

@@ -60,6 +60,13 @@ class Dataset {
   FeatureKind get_feature_kind(UserId user, uint32_t feature) const;
   uint32_t get_loaded_version_count(UserId user, uint32_t feature) const;
   static EventTime get_loaded_event_time(uint32_t version);
+  // The TTL of a loaded row if `has_aged_rows`: from 1 to `ttl_seconds`, rising with `version`.
+  uint32_t get_loaded_ttl_seconds(UserId user, uint32_t feature, uint32_t version) const;
+  // The version of a loaded row, or nothing if no loaded row can have the event time `time`.
+  std::optional<uint32_t> find_loaded_version(UserId user, uint32_t feature, EventTime time) const;
+  double estimate_loaded_row_count() const;
+  // The mean bytes of a row's feature name, event time and values.
+  double get_mean_row_bytes() const;
   // Appends the only value that `column` of this row may have.
   void append_value(UserId user, uint32_t feature, EventTime time, uint32_t column,
                     ByteBuffer& output) const;

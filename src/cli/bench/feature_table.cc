@@ -55,12 +55,15 @@ Task<Result<>> FeatureTable::create_schema(const BenchOptions& options, const Da
   if (options.reloads) statements.push_back(fmt::format("DROP TABLE IF EXISTS {}", table));
   statements.push_back(fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (user_id {}, feature text, event_time timestamp, {}, {} "
-      "default_time_to_live = 2592000{}{}",
+      "default_time_to_live = 2592000{}{}{}",
       table, get_key_type_name(options.dataset.key_type),
       format_value_columns(options.dataset, " blob"),
       options.dataset.overwrites ? "PRIMARY KEY (user_id, feature)) WITH"
                                  : "PRIMARY KEY (user_id, feature, event_time)) WITH CLUSTERING "
                                    "ORDER BY (feature ASC, event_time DESC) AND",
+      options.dataset.has_aged_rows && !options.table_options.contains("gc_grace_seconds")
+          ? " AND gc_grace_seconds = 0"
+          : "",
       options.table_options.empty() ? "" : " AND ", options.table_options));
   CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::connect(options.session));
   if (options.reloads) {
@@ -97,6 +100,7 @@ Task<Result<std::unique_ptr<FeatureTable>>> FeatureTable::open(const BenchOption
       {&table->insert_, insert + ")"},
       {&table->expiring_insert_,
        fmt::format("{}) USING TTL {}", insert, options.dataset.ttl_seconds)},
+      {&table->aged_insert_, insert + ") USING TTL ?"},
       {&table->delete_, fmt::format("DELETE FROM {} WHERE user_id = ? AND feature = ?", name)},
       {&table->selects_[0], options.dataset.overwrites ? select : select + " GROUP BY feature"},
       {&table->selects_[1], fmt::format("{} AND feature = ? LIMIT {}", select, kHistoryLimit)},
@@ -188,6 +192,11 @@ Task<Result<>> FeatureTable::load_version(UserId user, uint32_t version) {
     statements.push_back(
         {&insert_, bind_insert(key, user, feature, Dataset::get_loaded_event_time(version),
                                buffers.emplace_back())});
+    if (!dataset_.get_options().has_aged_rows) continue;
+    ByteBuffer& ttl = buffers.emplace_back();
+    append_big_endian(ttl, dataset_.get_loaded_ttl_seconds(user, feature, version));
+    statements.back().statement = &aged_insert_;
+    statements.back().values.push_back(ttl.view());
   }
   if (statements.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await retry_request([&] {

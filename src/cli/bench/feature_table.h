@@ -51,6 +51,7 @@ class FeatureTable {
   const client::RequestOptions load_options_;
   client::PreparedStatement insert_;
   client::PreparedStatement expiring_insert_;
+  client::PreparedStatement aged_insert_;
   client::PreparedStatement delete_;
   std::array<client::PreparedStatement, kReadKindCount> selects_;
 };

@@ -30,6 +30,8 @@ struct DatasetOptions {
   double deleted_fraction = 0;
   double expiring_fraction = 0;
   uint32_t ttl_seconds = 5;
+  // Loaded rows expire uniformly over `ttl_seconds`, as if the traffic had written them.
+  bool has_aged_rows = false;
 };
 
 struct TrafficOptions {

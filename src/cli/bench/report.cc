@@ -65,6 +65,34 @@ std::optional<ServerCost> compute_server_cost(const RunResult& run) {
                     get_increase(&ServerMetrics::receive_count) / operation_count};
 }
 
+struct WriteCost {
+  double new_row_bytes = 0;  // The payload of the written rows on all replicas.
+  double total_bytes = 0;
+  std::map<std::string, double> bytes_by_cause;
+};
+
+std::optional<WriteCost> compute_write_cost(const RunResult& run) {
+  WriteCost cost{run.statistics.compute_totals().write_count * run.mean_row_bytes *
+                 run.replication_factor};
+  if (!run.metrics_before || !run.metrics_after || cost.new_row_bytes == 0) return std::nullopt;
+  cost.bytes_by_cause = run.metrics_after->written_bytes_by_cause;
+  for (const auto& [cause, bytes] : run.metrics_before->written_bytes_by_cause) {
+    cost.bytes_by_cause[cause] -= bytes;
+  }
+  for (const auto& [cause, bytes] : cost.bytes_by_cause) cost.total_bytes += bytes;
+  return cost;
+}
+
+std::string format_write_cost(const WriteCost& cost) {
+  std::string causes;
+  for (const auto& [cause, bytes] : cost.bytes_by_cause) {
+    causes +=
+        fmt::format("{}{} {:.1f}", causes.empty() ? "" : ", ", cause, bytes / cost.new_row_bytes);
+  }
+  return fmt::format("{:.1f} bytes written per byte of new rows ({})",
+                     cost.total_bytes / cost.new_row_bytes, causes);
+}
+
 Json describe_latency(const Histogram& histogram) {
   return {{"p50", get_quantile_ms(histogram, 0.5)},
           {"p99", get_quantile_ms(histogram, 0.99)},
@@ -102,8 +130,14 @@ Json describe_run(const RunResult& run) {
     json["sends_per_operation"] = cost->sends_per_operation;
     json["receives_per_operation"] = cost->receives_per_operation;
     json["backlog_bytes"] = {run.metrics_before->backlog_bytes, run.metrics_after->backlog_bytes};
+    json["sstable_bytes"] = {run.metrics_before->sstable_bytes, run.metrics_after->sstable_bytes};
     json["pending_records"] = {run.metrics_before->pending_record_count,
                                run.metrics_after->pending_record_count};
+  }
+  if (const auto cost = compute_write_cost(run)) {
+    json["new_row_bytes"] = cost->new_row_bytes;
+    json["written_bytes"] = cost->bytes_by_cause;
+    json["write_amplification"] = cost->total_bytes / cost->new_row_bytes;
   }
   for (const SecondCounts& second : statistics.seconds) {
     json["late_read_fraction_by_second"].push_back(
@@ -155,11 +189,13 @@ std::string format_run(const RunResult& run) {
   if (const auto cost = compute_server_cost(run)) {
     text += fmt::format(
         ", {:.1f} us CPU/op, {:.2f} sends/op, {:.2f} receives/op, {:.2f} disk reads/lookup, "
-        "backlog {:.0f} to {:.0f} MB",
+        "backlog {:.0f} to {:.0f} MB, SSTables {:.0f} to {:.0f} MB",
         cost->cpu_us_per_operation, cost->sends_per_operation, cost->receives_per_operation,
         cost->disk_reads_per_lookup, run.metrics_before->backlog_bytes / 1e6,
-        run.metrics_after->backlog_bytes / 1e6);
+        run.metrics_after->backlog_bytes / 1e6, run.metrics_before->sstable_bytes / 1e6,
+        run.metrics_after->sstable_bytes / 1e6);
   }
+  if (const auto cost = compute_write_cost(run)) text += ", " + format_write_cost(*cost);
   if (const std::string_view backlog = run.find_growing_backlog(); !backlog.empty()) {
     text += fmt::format(", the {} backlog grew", backlog);
   }

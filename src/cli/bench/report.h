@@ -14,6 +14,7 @@ struct RunResult {
   double rate = 0;
   uint64_t seed = 0;
   uint32_t replication_factor = 1;
+  double mean_row_bytes = 0;
   RunStatistics statistics;
   std::optional<ServerMetrics> metrics_before;
   std::optional<ServerMetrics> metrics_after;

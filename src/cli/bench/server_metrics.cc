@@ -10,6 +10,14 @@ namespace {
 
 constexpr Duration kTimeout = 1s;
 
+std::string_view find_label(std::string_view line, std::string_view name) {
+  const std::string prefix = fmt::format("{}=\"", name);
+  const size_t offset = line.find(prefix);
+  if (offset == std::string_view::npos) return {};
+  line.remove_prefix(offset + prefix.size());
+  return line.substr(0, line.find('"'));
+}
+
 void add_sample(std::string_view line, ServerMetrics& metrics) {
   const std::string_view name = line.substr(0, line.find_first_of("{ "));
   double value = 0;
@@ -23,6 +31,14 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
     metrics.send_count += value;
   } else if (name == "widecore_network_receives_total") {
     metrics.receive_count += value;
+  } else if (name == "widecore_log_written_bytes_total") {
+    metrics.written_bytes_by_cause["log"] += value;
+  } else if (name == "widecore_lsm_flushed_bytes_total") {
+    metrics.written_bytes_by_cause["flush"] += value;
+  } else if (name == "widecore_compaction_written_bytes_total") {
+    metrics.written_bytes_by_cause[fmt::format("compaction_{}", find_label(line, "kind"))] += value;
+  } else if (name == "widecore_lsm_data_bytes" || name == "widecore_lsm_free_file_bytes") {
+    metrics.sstable_bytes += value;
   } else if (name == "widecore_lsm_upper_bytes") {
     metrics.backlog_bytes += value;
   } else if (name == "widecore_catch_up_pending_records") {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "runtime/socket_address.h"
@@ -21,6 +23,9 @@ struct ServerMetrics {
   double max_backlog_ratio = 0;     // Of any core. Above 1, lookups need extra disk reads.
   double max_lag_ratio = 0;         // Of any core. Above 1, compaction is behind.
   double pending_record_count = 0;  // Commit log records that some replica may lack.
+  double sstable_bytes = 0;         // SSTables, and the free files that are kept for reuse.
+  // The keys are "log", "flush", and "compaction_" followed by the kind.
+  std::map<std::string, double> written_bytes_by_cause;
 };
 
 // Returns nothing unless every node serves widecore's metrics on `port`.

@@ -15,17 +15,18 @@ std::optional<uint32_t> FeatureState::find_acknowledged_version(uint32_t limit) 
 
 WriteTracker::WriteTracker(const Dataset& dataset, EventTime first_event_time)
     : states_(dataset.get_total_feature_count()),
-      send_times_(dataset.get_options().expiring_fraction > 0 ? states_.size() : 0),
+      send_times_(dataset.get_options().expiring_fraction > 0 ? states_.size() * kSendTimeCount
+                                                              : 0),
       first_event_time_(first_event_time) {}
 
 void WriteTracker::record_send_time(size_t feature_index, EventTime time, WallTime send_time) {
-  send_times_[feature_index] = {
+  send_times_[get_send_time_index(feature_index, time)] = {
       static_cast<uint32_t>(time - first_event_time_),
       static_cast<uint32_t>(send_time.time_since_epoch() / 1ms - first_event_time_)};
 }
 
 std::optional<WallTime> WriteTracker::find_send_time(size_t feature_index, EventTime time) const {
-  const SendTime send_time = send_times_[feature_index];
+  const SendTime send_time = send_times_[get_send_time_index(feature_index, time)];
   if (first_event_time_ + send_time.version != time) return std::nullopt;
   return WallTime(std::chrono::milliseconds(first_event_time_ + send_time.offset_ms));
 }

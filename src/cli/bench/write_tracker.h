@@ -47,7 +47,13 @@ class WriteTracker {
     return kind == FeatureKind::deleted && (time - first_event_time_) % 2 == 0;
   }
 
-  // These apply to expiring features. Only the last recorded send time of each is kept.
+  // All loaded rows were written between get_first_event_time() and this time. Set it before any
+  // thread checks an answer.
+  void set_load_end_time(WallTime time) { load_end_time_ = time; }
+  WallTime get_load_end_time() const { return load_end_time_; }
+
+  // These apply to expiring features. The send times of the last kSendTimeCount versions are kept.
+  static constexpr uint32_t kSendTimeCount = 4;
   void record_send_time(size_t feature_index, EventTime time, WallTime send_time);
   std::optional<WallTime> find_send_time(size_t feature_index, EventTime time) const;
 
@@ -57,9 +63,15 @@ class WriteTracker {
     uint32_t offset_ms = 0;  // From first_event_time_.
   };
 
+  size_t get_send_time_index(size_t feature_index, EventTime time) const {
+    return feature_index * kSendTimeCount +
+           static_cast<uint32_t>(time - first_event_time_) % kSendTimeCount;
+  }
+
   std::vector<std::atomic<FeatureState>> states_;
   std::vector<std::atomic<SendTime>> send_times_;
   const EventTime first_event_time_;
+  WallTime load_end_time_;
   std::mutex ordered_write_mutex_;
   int64_t last_timestamp_ = 0;
 };

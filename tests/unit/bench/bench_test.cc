@@ -97,6 +97,39 @@ struct ExpiryCheckerTest : AnswerCheckerTest {
   }
 };
 
+struct SteadyCheckerTest : AnswerCheckerTest {
+  SteadyCheckerTest()
+      : AnswerCheckerTest({.user_count = 10,
+                           .max_version_count = 1,
+                           .expiring_fraction = 1,
+                           .ttl_seconds = 1000,
+                           .has_aged_rows = true}) {
+    tracker_.set_load_end_time(now_ + 5s);
+  }
+};
+
+TEST_F(SteadyCheckerTest, ExpiresALoadedRowAtItsOwnTime) {
+  const TestRow loaded{0, Dataset::get_loaded_event_time(0)};
+  now_ += dataset_.get_loaded_ttl_seconds(kUser, 0, 0) * 1s - 3s;
+  EXPECT_EQ(check_history({loaded}), "");
+  EXPECT_THAT(check_history({}), HasSubstr("missing row"));
+  now_ += 11s;
+  EXPECT_EQ(check_history({}), "");
+  EXPECT_THAT(check_history({loaded}), HasSubstr("expired"));
+}
+
+TEST_F(SteadyCheckerTest, ExpiresEachWrittenVersionAtItsOwnTime) {
+  now_ += 1000s;
+  const TestRow first{0, write_version(true)};
+  now_ += 500s;
+  const TestRow second{0, write_version(true)};
+  EXPECT_EQ(check_history({second, first}), "");
+  EXPECT_THAT(check_history({second}), HasSubstr("missing row"));
+  now_ += 510s;
+  EXPECT_EQ(check_history({second}), "");
+  EXPECT_THAT(check_history({second, first}), HasSubstr("expired"));
+}
+
 TEST_F(OverwriteCheckerTest, RequiresOnlyTheLastAcknowledgedVersion) {
   const EventTime first = write_version(true);
   const EventTime second = write_version(true);
