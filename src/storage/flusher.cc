@@ -6,8 +6,6 @@ namespace widecore::storage {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
-constexpr double kMinShares = 50;
-constexpr double kMaxShares = 1000;
 
 Task<Result<>> write_large_partition(RunWriter& writer, const PartitionKey& key,
                                      const PartitionVersions& versions) {
@@ -84,6 +82,7 @@ Task<> Flusher::run_loop() {
   while (true) {
     const MemtableSet::Generation* generation = memtables_.find_flush_candidate();
     if (generation == nullptr) {
+      update_backlog();  // Flushed memtables are freed in this class too.
       co_await memtables_.get_state_change().wait();
       continue;
     }
@@ -105,7 +104,7 @@ Task<> Flusher::run_loop() {
 
 Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation) {
   co_await tree_.wait_for_capacity();
-  update_shares();
+  update_backlog();
   RunWriter writer(tree_, generation.memtable.get_memory_bytes());
   Memtable::Cursor cursor(generation.memtable);
   ByteBuffer buffer;
@@ -120,7 +119,7 @@ Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation
     }
     if (writer.is_buffer_full()) {
       CO_RETURN_IF_ERROR(co_await writer.write_buffered());
-      update_shares();
+      update_backlog();
     }
   }
   const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
@@ -130,13 +129,11 @@ Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation
   co_return {};
 }
 
-// A flush starts when the memtables are half full, and must end before they are full.
-void Flusher::update_shares() const {
+// A flush starts when the memtables are half full. From three quarters, replay waits for it.
+void Flusher::update_backlog() {
   const double fill_ratio = static_cast<double>(memtables_.get_memory_bytes()) /
                             static_cast<double>(memtables_.get_capacity_bytes());
-  const double urgency = std::clamp(2 * fill_ratio - 1, 0.0, 1.0);
-  set_scheduling_shares(SchedulingClass::flush,
-                        static_cast<uint32_t>(kMinShares + urgency * (kMaxShares - kMinShares)));
+  backlog_reporter_.set_backlog(4 * fill_ratio - 2);
 }
 
 }  // namespace widecore::storage

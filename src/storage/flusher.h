@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/scheduling/backlog.h"
 #include "storage/live_tables.h"
 #include "storage/log/commit_log.h"
 #include "storage/lsm/lsm_tree.h"
@@ -37,7 +38,7 @@ class Flusher {
   Task<Result<>> save_data_loss(bool has_lost_data);
   Task<> run_loop();
   Task<Result<>> write_memtable(const MemtableSet::Generation& generation);
-  void update_shares() const;
+  void update_backlog();
 
   MemtableSet& memtables_;
   LsmTree& tree_;
@@ -47,6 +48,7 @@ class Flusher {
   // Orders the checkpoints.
   Semaphore checkpoint_mutex_{1};
   std::optional<Error> error_;
+  BacklogReporter backlog_reporter_{SchedulingClass::flush};
   Counter& flush_count_;
   Counter& error_count_;
 };

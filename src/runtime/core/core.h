@@ -9,6 +9,7 @@
 #include "runtime/core/metric_registry.h"
 #include "runtime/core/socket_stream.h"
 #include "runtime/core/timer_queue.h"
+#include "runtime/scheduling/backlog_table.h"
 
 namespace widecore {
 
@@ -85,6 +86,7 @@ class Core {
   void set_slice_histogram(Histogram& histogram) { slice_histogram_ = &histogram; }
 
   SchedulingClass current_class = SchedulingClass::system;
+  BacklogTable backlogs;
   SchedulingShares shares;
   DiskScheduler disk_scheduler{shares};
   MetricRegistry metrics;
