@@ -158,9 +158,9 @@ uint32_t Router::select_spread_destination(Token token) {
 const Connection* Router::find_owner(std::string_view keyspace, Token token) const {
   const auto map = topology_.replica_maps.find(keyspace);
   if (map == topology_.replica_maps.end()) return nullptr;
-  const std::span<const NodeId> replicas = map->second.get_replicas(token);
-  if (replicas.empty()) return nullptr;
-  const auto& pool = pools_[replicas[get_preferred_replica_index(token, replicas.size())]];
+  const ReplicaOrder order = get_replica_order(map->second, token);
+  if (order.replicas.empty()) return nullptr;
+  const auto& pool = pools_[order.get_replica(0)];
   const auto* connection = pool ? pool->find_connection(token) : nullptr;
   return connection == nullptr ? nullptr : connection->get();
 }
@@ -176,17 +176,15 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
     if (connection != nullptr) route.push_back(*connection);
   };
   if (const auto map = topology_.replica_maps.find(keyspace); map != topology_.replica_maps.end()) {
-    const std::span<const NodeId> replicas = map->second.get_replicas(token);
+    const auto [replicas, first_index, step] = get_replica_order(map->second, token);
     expected_size = std::min(replicas.size(), kMaxRouteSize);
-    size_t index = options_.prefers_one_replica
-                       ? get_preferred_replica_index(token, replicas.size())
-                       : get_random().draw_below(replicas.size());
+    size_t index =
+        options_.prefers_one_replica ? first_index : get_random().draw_below(replicas.size());
     if (const uint32_t destination = is_read ? select_spread_destination(token) : 0;
         destination != 0 && !replicas.empty()) {
       index = destination % replicas.size();
       core_offset = destination / replicas.size();
     }
-    const size_t step = get_replica_index_step(token, replicas.size());
     for (size_t count = 0; count < replicas.size() && route.size() < kMaxRouteSize; ++count) {
       add_node(replicas[index]);
       index += step;

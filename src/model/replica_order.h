@@ -1,17 +1,39 @@
 #pragma once
 
-#include "model/token.h"
+#include "model/placement.h"
 
 namespace widecore {
 
-// What to add, modulo `replica_count`, to an index in a range's replica list in order to get the
-// next replica that should read `token`. Half of the keys pass the list backwards, so that two
-// replicas share the load of one that fails. Clients and forwarding nodes agree, so only one of the
-// two caches a key.
-constexpr size_t get_replica_index_step(Token token, size_t replica_count) {
-  // This bit of a token is independent of its core and of its preferred replica.
-  constexpr Token kDirectionMask = Token{1} << 32;
-  return (token & kDirectionMask) == 0 ? 1 : replica_count - 1;
+// The order in which the replicas of a token should read it. Clients and servers agree on it, so
+// the replicas' caches hold different keys.
+struct ReplicaOrder {
+  std::span<const NodeId> replicas;
+  // The index in `replicas` of the *preferred* replica.
+  size_t first_index = 0;
+  // What to add to an index, modulo the replica count, in order to get the next one.
+  size_t index_step = 1;
+
+  // Rank 0 is the preferred replica. `replicas` must not be empty.
+  NodeId get_replica(size_t rank) const {
+    return replicas[(first_index + rank * index_step) % replicas.size()];
+  }
+};
+
+// Each replica is preferred for one of the equal, contiguous parts of a range, so that compaction
+// can treat the tokens that it reads differently from the others. If it fails, each half of its
+// part passes to the replica of the adjacent part.
+inline ReplicaOrder get_replica_order(const ReplicaMap& replica_map, Token token) {
+  const size_t range_index = replica_map.get_ring().find_range_index(token);
+  const std::span<const NodeId> replicas = replica_map.get_range_replicas(range_index);
+  if (replicas.empty()) return {};
+  const std::span<const Token> tokens = replica_map.get_ring().get_tokens();
+  // Unsigned arithmetic wraps as range 0 does.
+  const uint64_t first_token =
+      static_cast<uint64_t>(range_index == 0 ? tokens.back() : tokens[range_index - 1]) + 1;
+  const uint64_t max_offset = static_cast<uint64_t>(tokens[range_index]) - first_token;
+  const uint64_t half_index =
+      (static_cast<uint64_t>(token) - first_token) / (max_offset / (2 * replicas.size()) + 1);
+  return {replicas, half_index / 2, half_index % 2 == 0 ? replicas.size() - 1 : 1};
 }
 
 }  // namespace widecore

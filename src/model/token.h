@@ -30,12 +30,6 @@ constexpr uint32_t get_owning_core(Token token, uint32_t core_count, uint32_t ig
   return get_core_at_offset(get_stripe_offset(token, ignore_msb), core_count);
 }
 
-// The index, in a range's replica list, of the replica that should read `token`. Sending each key
-// to one replica lets the replicas' caches hold different keys.
-constexpr uint32_t get_preferred_replica_index(Token token, uint32_t replica_count) {
-  return static_cast<uint32_t>((static_cast<uint64_t>(token) & 0xffff) * replica_count >> 16);
-}
-
 // Identifies a partition. The comparison is the storage order. `bytes` is not owned.
 struct PartitionKey {
   TableId table_id = 0;

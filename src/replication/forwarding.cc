@@ -138,11 +138,9 @@ ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPla
   ReplicaPlan targets;
   targets.quorum.add_group(1);
   // A node that is only gaining the range, as this one may be, does not coordinate yet.
-  const std::span<const NodeId> nodes = replica_map.get_replicas(token);
-  const size_t first = get_preferred_replica_index(token, nodes.size());
-  const size_t step = get_replica_index_step(token, nodes.size());
-  for (size_t rank = 0; rank < nodes.size(); ++rank) {
-    const NodeId node = nodes[(first + rank * step) % nodes.size()];
+  const ReplicaOrder order = get_replica_order(replica_map, token);
+  for (size_t rank = 0; rank < order.replicas.size(); ++rank) {
+    const NodeId node = order.get_replica(rank);
     const auto planned = std::ranges::find(plan.replicas, node, &PlannedReplica::node);
     if (planned == plan.replicas.end()) continue;
     PlannedReplica target = *planned;

@@ -1,5 +1,6 @@
 #include "replication/partition_reads.h"
 
+#include "model/replica_order.h"
 #include "replication/forwarding.h"
 #include "replication/hot_keys/tie_breaker.h"
 #include "replication/read_repair.h"
@@ -90,8 +91,7 @@ void prefer_repaired_checkers(const DeliveryTracker& deliveries, ReplicaPlan& pl
 // relieves a slow local disk. Returns 0 if this core reads it.
 size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
                            const PartitionKey& key) {
-  const std::span<const NodeId> nodes = replica_map.get_replicas(key.token);
-  const NodeId preferred = nodes[get_preferred_replica_index(key.token, nodes.size())];
+  const NodeId preferred = get_replica_order(replica_map, key.token).get_replica(0);
   // The data replica needs one check for each other answer, and only this core's is at hand.
   if (plan.quorum.get_missing_count(0) != 2) return 0;
   const MonotonicTime now = get_cached_time();

@@ -1,3 +1,4 @@
+#include "model/replica_order.h"
 #include "simulation/framework/test_cluster.h"
 #include "simulation/framework/workload.h"
 #include "support/coroutine_test.h"
@@ -16,8 +17,8 @@ class ClientOutcomeTest : public testing::Test {
     ASSERT_OK(simulation.run_task(client, [&] { return prepare_write(); }));
     const client::Topology& topology = session->get_topology();
     const Token token = compute_token(key);
-    const auto replicas = topology.replica_maps.find(kKeyspace)->second.get_replicas(token);
-    const NodeId preferred = replicas[get_preferred_replica_index(token, replicas.size())];
+    const NodeId preferred =
+        get_replica_order(topology.replica_maps.find(kKeyspace)->second, token).get_replica(0);
     while (cluster.get_machine(first_node).get_address() != topology.addresses[preferred].ip) {
       ++first_node;
     }

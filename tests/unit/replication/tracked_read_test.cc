@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "model/replica_order.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {
@@ -15,8 +16,7 @@ class TrackedReadTest : public testing::Test {
     for (int index = 0;; ++index) {
       std::string key = std::to_string(index);
       const Token token = compute_token(key);
-      const NodeId preferred =
-          cluster.get_replica_map().get_replicas(token)[get_preferred_replica_index(token, 3)];
+      const NodeId preferred = get_replica_order(cluster.get_replica_map(), token).get_replica(0);
       if (preferred == cluster.get_node_id(node) && ordinal-- == 0) return key;
     }
   }
