@@ -15,36 +15,33 @@ constexpr double kSkippedReadWeight = 1.0 / 4096;
 bool have_same_replicas(const ReplicaPlan& left, const ReplicaPlan& right) {
   return left.versions == right.versions &&
          left.quorum.get_missing_count(0) == right.quorum.get_missing_count(0) &&
-         std::ranges::is_permutation(left.replicas, right.replicas,
-                                     [](const PlannedReplica& first, const PlannedReplica& second) {
-                                       return first.replica == second.replica &&
-                                              first.group == second.group;
-                                     });
+         std::ranges::equal(left.replicas, right.replicas,
+                            [](const PlannedReplica& first, const PlannedReplica& second) {
+                              return first.replica == second.replica && first.group == second.group;
+                            });
 }
 
-// In a small cluster every node follows every other one somewhere on the ring. The order of node
-// ids is as balanced, and gives a node fewer checkers, so that fewer sends carry its checks.
-void prefer_next_node_id(const CoordinatorContext& context, ReplicaPlan& plan) {
-  if (context.cluster.get_metadata()->get_nodes().size() > 2 * plan.replicas.size()) return;
-  const NodeId local_node = plan.replicas[0].node;
-  const auto get_rank = [&](NodeId node) { return std::pair(node < local_node, node); };
-  for (PlannedReplica& spare : plan.replicas) {
-    if (!spare.is_live || context.deliveries.needs_repair(spare.node)) continue;
-    for (PlannedReplica& target : plan.replicas) {
-      if (target.is_preferred && !spare.is_preferred && spare.group == target.group &&
-          get_rank(spare.node) < get_rank(target.node)) {
-        std::swap(target.is_preferred, spare.is_preferred);
-      }
-    }
+// When the first of the plan's probable checkers can be sent a check without an additional send.
+MonotonicTime get_check_time(const ReplicaPlan& plan) {
+  MonotonicTime time = kNoDeadline;
+  for (const PlannedReplica& target : plan.replicas) {
+    if (target.replica->is_local() || !target.is_live) continue;
+    const MonotonicTime send_time = target.replica->peer->get_read_send_time();
+    if (target.is_preferred) return send_time;
+    time = std::min(time, send_time);
   }
+  return time;
 }
 
 }  // namespace
 
-struct ReadBatcher::Batch {
-  ReplicaPlan plan;
+struct ReadBatcher::CheckBatch {
+  // That of the first read, which waits for the batch.
+  const ReplicaPlan& plan;
   MonotonicTime deadline;
   absl::InlinedVector<Read*, kMaxCheckCount> reads;
+  // Set once waiting for further reads gains nothing.
+  Event is_due;
 };
 
 bool ReadBatcher::should_skip_batch() {
@@ -56,47 +53,41 @@ bool ReadBatcher::should_skip_batch() {
 
 void ReadBatcher::add_read(Read& read) {
   context_.store.prefetch_read(read.command, storage::PrefetchStage::bucket);
-  for (Batch* batch : open_batches_) {
-    if (batch->reads.size() < kMaxCheckCount && have_same_replicas(batch->plan, read.plan)) {
-      batch->deadline = std::min(batch->deadline, read.options.deadline);
-      return batch->reads.push_back(&read);
-    }
+  if (open_cache_batch_ == nullptr || open_cache_batch_->size() == kMaxCacheBatchSize) {
+    return spawn(read_cache_batch(read));
   }
-  spawn(run_batch(read));
+  open_cache_batch_->push_back(&read);
 }
 
-Task<> ReadBatcher::run_batch(Read& first_read) {
-  Batch batch{first_read.plan, first_read.options.deadline, {&first_read}};
-  prefer_next_node_id(context_, batch.plan);
-  open_batches_.push_back(&batch);
+Task<> ReadBatcher::read_cache_batch(Read& first_read) {
+  CacheBatch reads{&first_read};
+  open_cache_batch_ = &reads;
   co_await wait_for_phase_end();
-  std::erase(open_batches_, &batch);
+  if (open_cache_batch_ == &reads) open_cache_batch_ = nullptr;
 
-  auto& reads = batch.reads;
-  for (const Read* read : reads) {
-    context_.store.prefetch_read(read->command, storage::PrefetchStage::entry);
+  const storage::Store& store = context_.store;
+  // A single read has no other work with which to overlap its CPU cache misses.
+  if (reads.size() > 1) {
+    for (const Read* read : reads)
+      store.prefetch_read(read->command, storage::PrefetchStage::entry);
+    for (const Read* read : reads)
+      store.prefetch_read(read->command, storage::PrefetchStage::index);
+    store.prefetch_read(reads[0]->command, storage::PrefetchStage::rows);
   }
-  for (const Read* read : reads) {
-    context_.store.prefetch_read(read->command, storage::PrefetchStage::index);
-  }
-  size_t cached_count = 0;
-  context_.store.prefetch_read(reads[0]->command, storage::PrefetchStage::rows);
   for (size_t index = 0; index < reads.size(); ++index) {
     if (index + 1 < reads.size()) {
-      context_.store.prefetch_read(reads[index + 1]->command, storage::PrefetchStage::rows);
+      store.prefetch_read(reads[index + 1]->command, storage::PrefetchStage::rows);
     }
-    if (read_from_cache(*reads[index], batch.plan)) {
-      reads[cached_count++] = reads[index];
+    if (read_from_cache(*reads[index])) {
+      add_check(*reads[index]);
     } else {
       reads[index]->waiter.wake();
     }
     if (index % 4 == 3) co_await yield_if_needed();
   }
-  reads.resize(cached_count);
-  if (!reads.empty()) co_await check_reads(batch);
 }
 
-bool ReadBatcher::read_from_cache(Read& read, const ReplicaPlan& plan) {
+bool ReadBatcher::read_from_cache(Read& read) {
   DeliveryTracker& deliveries = context_.deliveries;
   read.last_write = deliveries.get_last_write(read.command.key);
   const auto may_lack_write = [&](const PlannedReplica& target) {
@@ -104,29 +95,54 @@ bool ReadBatcher::read_from_cache(Read& read, const ReplicaPlan& plan) {
            !deliveries.is_delivered(target.node, read.last_write);
   };
   if (read.last_write > context_.store.get_durable_sequence() ||
-      std::ranges::any_of(plan.replicas, may_lack_write))
+      std::ranges::any_of(read.plan.replicas, may_lack_write))
     return false;
   if (context_.local_replica.try_read_cached(read.command, read.result)) return true;
   read.outcome = Outcome::uncached;
   return false;
 }
 
-Task<> ReadBatcher::check_reads(const Batch& batch) {
+void ReadBatcher::add_check(Read& read) {
+  const auto open_batch = std::ranges::find_if(open_check_batches_, [&](const CheckBatch* batch) {
+    return batch->reads.size() < kMaxCheckCount && have_same_replicas(batch->plan, read.plan);
+  });
+  if (open_batch == open_check_batches_.end()) return spawn(run_check_batch(read));
+  CheckBatch& batch = **open_batch;
+  batch.deadline = std::min(batch.deadline, read.options.deadline);
+  batch.reads.push_back(&read);
+  // The check of a hot key already serves many reads, all of which would wait.
+  if (batch.reads.size() == kMaxCheckCount || context_.hot_keys.is_hot(read.command.key)) {
+    batch.is_due.set();
+  }
+}
+
+Task<> ReadBatcher::run_check_batch(Read& first_read) {
+  CheckBatch batch{first_read.plan, first_read.options.deadline, {&first_read}};
+  open_check_batches_.push_back(&batch);
+  const MonotonicTime check_time = std::min(get_check_time(batch.plan), batch.deadline);
+  if (check_time > get_cached_time() && !context_.hot_keys.is_hot(first_read.command.key)) {
+    co_await batch.is_due.wait_until(check_time);
+  }
+  co_await wait_for_phase_end();
+  std::erase(open_check_batches_, &batch);
+
   const auto append_request = [&](ByteBuffer& output, NodeId receiver) {
     const auto target = std::ranges::find(batch.plan.replicas, receiver, &PlannedReplica::node);
     append_check_header(output, {batch.plan.replicas[0].node, batch.plan.versions},
                         target->replica->peer->get_protocol_version());
     for (const Read* read : batch.reads) append_checked_key(output, read->command.key);
   };
-  RoundSettings settings{kCheckVerb, &context_.hedge_policy};
-  // The check of a hot key already serves many reads, all of which would wait for the next send.
-  settings.is_expedited = std::ranges::any_of(batch.reads, [this](const Read* read) {
-    return context_.hot_keys.is_hot(read->command.key);
-  });
-  ReadRound round(context_, batch.plan, settings, append_request, batch.deadline);
+  ReadRound round(
+      context_, batch.plan,
+      {.verb = kCheckVerb, .hedge_policy = &context_.hedge_policy, .is_expedited = true},
+      append_request, batch.deadline);
   round.add_known_answer(0);
-  CheckMask mask = co_await round && !round.has_unverified_answer() ? ~CheckMask{0} : 0;
+  co_await round;
+  complete_reads(batch, round);
+}
 
+void ReadBatcher::complete_reads(const CheckBatch& batch, const ReadRound& round) {
+  CheckMask mask = round.is_complete() && !round.has_unverified_answer() ? ~CheckMask{0} : 0;
   absl::InlinedVector<NodeId, 2> checkers;
   for (size_t index = 1; index < batch.plan.replicas.size(); ++index) {
     if (const ByteBuffer* answer = round.find_answer(index)) {

@@ -8,11 +8,13 @@
 
 namespace widecore::replication {
 
+class ReadRound;
 struct CoordinatorContext;
 
-// Executes the tracked reads that one loop iteration admits for the same replicas together, if this
-// core has them cached: their CPU cache misses overlap, and one message carries all their checks.
-// One instance per core. See journal/read-batching.md.
+// Executes cached tracked reads in two steps, neither of which resumes a read's coroutine. The
+// reads of one loop iteration access the cache together, so that their CPU cache misses overlap.
+// Those with the same replicas then share one check, until a send to their checker is due. One
+// instance per core. See journal/read-batching.md.
 class ReadBatcher {
  public:
   // Unless it is `confirmed`, the read needs a round of its own.
@@ -45,16 +47,22 @@ class ReadBatcher {
   }
 
  private:
-  struct Batch;
+  struct CheckBatch;
 
   bool should_skip_batch();
   void add_read(Read& read);
-  Task<> run_batch(Read& first_read);
-  bool read_from_cache(Read& read, const ReplicaPlan& plan);
-  Task<> check_reads(const Batch& batch);
+  Task<> read_cache_batch(Read& first_read);
+  bool read_from_cache(Read& read);
+  void add_check(Read& read);
+  Task<> run_check_batch(Read& first_read);
+  void complete_reads(const CheckBatch& batch, const ReadRound& round);
+
+  static constexpr size_t kMaxCacheBatchSize = 64;
+  using CacheBatch = absl::InlinedVector<Read*, kMaxCacheBatchSize>;
 
   CoordinatorContext& context_;
-  std::vector<Batch*> open_batches_;
+  CacheBatch* open_cache_batch_ = nullptr;
+  std::vector<CheckBatch*> open_check_batches_;
   // The recent share of checked reads that were not confirmed, and so took a second round trip.
   double failure_ratio_ = 0;
 };

@@ -126,6 +126,7 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
   });
   if (status != rpc::SendStatus::queued)
     return record_failure(attempt, peer.describe_send_failure(status));
+  if (settings_.data_replica_timeout && &attempt == attempts_.data()) peer.send_ping();
   if (settings_.is_expedited) peer.expedite_output();
 }
 
@@ -248,11 +249,12 @@ void ReadRound::handle_data_replica_timeout(MonotonicTime now) {
     replica.disk.record_timeout(now);
   }
   const Duration elapsed = now - attempts_[0].start_time;
-  const bool is_silent = !replica.is_local() &&
-                         replica.read_latency.get_silence(now) >= *settings_.data_replica_timeout;
+  const bool is_silent =
+      !replica.is_local() && replica.peer->is_silent_for(*settings_.data_replica_timeout);
   const bool is_disk_failing = (elapsed >= kMaxStalledDiskWait || replica.disk.is_slow(now)) &&
                                !replica.disk.is_making_progress(now);
   if (!is_disk_failing && !is_silent && elapsed < kMaxQueuedReadWait) {
+    if (!replica.is_local()) replica.peer->send_ping();
     return timer_.arm_at(std::min(deadline_, now + elapsed));
   }
   if (try_spend_hedge(now)) finish_round(now);

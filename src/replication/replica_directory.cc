@@ -157,24 +157,27 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
   ASSIGN_OR_RETURN(const Scope scope, add_groups(settings, metadata.get_local_node().datacenter,
                                                  consistency, operation, plan.quorum));
 
-  std::span<const NodeId> nodes = replica_map.get_replicas(token);
-  absl::InlinedVector<NodeId, 8> joint_nodes;
+  const std::span<const NodeId> replicas = replica_map.get_replicas(token);
+  NodeList nodes(replicas.begin(), replicas.end());
   const bool is_joint = replica_map.get_next_placement() != nullptr &&
                         (operation == Operation::write || replica_map.are_reads_joint()) &&
                         replica_map.is_range_moving(replica_map.get_ring().find_range_index(token));
   if (is_joint) [[unlikely]] {
-    joint_nodes = replica_map.list_joint_replicas(token);
-    nodes = joint_nodes;
+    nodes = replica_map.list_joint_replicas(token);
     if (!nodes.empty() && std::ranges::max(nodes) >= metadata.get_nodes().size()) {
       return make_error(ErrorCode::unavailable, "this core does not know a joining node yet");
     }
   }
-  size_t index = std::ranges::find(nodes, metadata.get_local_node_id()) - nodes.begin();
-  for (size_t count = 0; count < nodes.size(); ++count, ++index) {
-    if (index == nodes.size()) index = 0;
-    const NodeId node_id = nodes[index];
-    // `replica_map` may come from a core that has newer metadata.
-    if (node_id >= metadata.get_nodes().size()) continue;
+  // `replica_map` may come from a core that has newer metadata.
+  nodes.erase(
+      std::ranges::remove_if(nodes, [&](NodeId id) { return id >= metadata.get_nodes().size(); })
+          .begin(),
+      nodes.end());
+  std::ranges::sort(nodes, {}, [&](NodeId id) {
+    return std::pair(!metadata.is_in_local_datacenter(id),
+                     static_cast<NodeId>(id - metadata.get_local_node_id()));
+  });
+  for (const NodeId node_id : nodes) {
     const cluster::NodeInfo& node = metadata.get_node(node_id);
 
     PlannedReplica& target = plan.replicas.emplace_back();

@@ -57,8 +57,8 @@ struct PlannedReplica {
   bool is_behind = false;
   // It lacks so many that most reads of a busy partition would.
   bool is_far_behind = false;
-  // Reads use the preferred replicas unless others are clearly faster. They are this node and its
-  // successors in ring order, which spreads the load evenly.
+  // Reads use the preferred replicas unless others are clearly faster. They are this node and those
+  // with the next node ids, which spreads the load evenly and sends checks one way on each link.
   bool is_preferred = false;
 };
 

@@ -100,7 +100,7 @@ void Connection::adopt_socket(Socket socket) {
   socket_ = std::move(socket);
   is_connected_ = true;
   if (peer_.get_lane() == Lane::foreground) {
-    socket_.set_batching_intervals({.send = context_.options.max_send_interval});
+    socket_.set_batching_intervals({.send = 2 * context_.options.max_send_interval});
   }
 }
 
@@ -116,6 +116,7 @@ Task<> Connection::receive_frames() {
   size_t partial_size = 0;
   while (!close_reason_ && co_await socket_.wait_for_input(partial_size + 1)) {
     has_received_input_ = true;
+    ping_time_.reset();
     is_reply_due_ = !held_output_.empty();
     if (is_output_held_) [[unlikely]]
       release_held_output();
@@ -159,7 +160,8 @@ void Connection::dispatch_frame(const Frame& frame) {
       return complete_call(frame);
     case FrameKind::ping:
       idle_tick_count_ = 0;  // The peer may be waiting for a slow handler.
-      return send_empty_frame(FrameKind::pong);
+      send_empty_frame(FrameKind::pong);
+      return expedite_output(get_read_send_time());
     case FrameKind::pong:
       return;
     default:
@@ -234,6 +236,12 @@ Task<> Connection::fail_pending_calls() {
 
 void Connection::send_empty_frame(FrameKind kind) {
   send_frame({kind}, [](ByteBuffer&) {});
+}
+
+void Connection::send_ping() {
+  if (ping_time_) return;
+  ping_time_ = get_cached_time();
+  send_empty_frame(FrameKind::ping);
 }
 
 Duration Connection::get_idle_time() const { return idle_tick_count_ * kLivenessInterval; }

@@ -79,8 +79,21 @@ class Connection {
     return append_frame(deferred_output_, header, append_payload);
   }
 
-  void expedite_output() {
-    if (!is_output_held_) socket_.expedite_output();
+  void expedite_output(MonotonicTime deadline = {}) {
+    if (!is_output_held_) socket_.expedite_output(deadline);
+  }
+  // When a frame for which a read waits is sent. Writes wait twice as long, so that they can share
+  // the send of such a frame.
+  MonotonicTime get_read_send_time() const {
+    if (is_output_held_) return {};
+    return socket_.get_last_send_time() +
+           scale_batching_interval(context_.options.max_send_interval);
+  }
+
+  // Sends a ping, unless one is unanswered. Any input answers it.
+  void send_ping();
+  Duration get_unanswered_ping_time() const {
+    return ping_time_ ? get_cached_time() - *ping_time_ : Duration::zero();
   }
 
   // Makes `call` pending and returns its id.
@@ -141,6 +154,7 @@ class Connection {
 
   // Liveness counts timer ticks and not time, so that a pause of this process expires nothing.
   Timer liveness_timer_;
+  std::optional<MonotonicTime> ping_time_;
   bool is_reply_due_ = false;
   bool has_received_input_ = false;
   bool has_partial_frame_ = false;

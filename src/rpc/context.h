@@ -31,7 +31,7 @@ struct RpcOptions {
   security::TlsContext* tls = nullptr;
   // A connection refuses new calls and messages while this many bytes are unsent.
   size_t max_unsent_bytes = 4_MiB;
-  // On the foreground lane, sends are at least this long, multiplied by the core's load, apart.
+  // On the foreground lane, see Connection::get_read_send_time() and BatchingIntervals.
   Duration max_send_interval = 200us;
   // A connection is closed if a reply is due and nothing arrives for this long.
   Duration silence_timeout = 3s;

@@ -48,6 +48,9 @@ class Peer {
     if (const SendStatus status = prepare_send(); status != SendStatus::queued) return status;
     const uint64_t call_id = active_->register_call(call);
     if (active_->send_frame({FrameKind::call, verb.id, call_id}, append_payload)) [[likely]] {
+      if (verb.scheduling_class == SchedulingClass::read) {
+        active_->expedite_output(active_->get_read_send_time());
+      }
       return SendStatus::queued;
     }
     call.cancel_call();
@@ -71,6 +74,15 @@ class Peer {
   }
   // Sends the frame that was just queued without waiting for the batching interval.
   void expedite_output() { active_->expedite_output(); }
+  MonotonicTime get_read_send_time() const {
+    return active_ == nullptr ? MonotonicTime() : active_->get_read_send_time();
+  }
+  // Requires a queued frame, or !is_silent_for(). It tells a frozen peer from one whose handler is
+  // slow.
+  void send_ping() { active_->send_ping(); }
+  bool is_silent_for(Duration duration) const {
+    return active_ == nullptr || active_->get_unanswered_ping_time() >= duration;
+  }
   void close_established_connections();
   // Describes a status other than `queued`.
   Error describe_send_failure(SendStatus status) const;
@@ -131,9 +143,12 @@ class Responder {
   template <typename Serializer>
   void send_response(Serializer&& append_payload) const {
     Connection* connection = peer_->find_connection(connection_id_);
-    if (connection != nullptr &&
-        !connection->send_frame({FrameKind::response, 0, call_id_}, append_payload)) [[unlikely]] {
+    if (connection == nullptr) return;
+    if (!connection->send_frame({FrameKind::response, 0, call_id_}, append_payload)) [[unlikely]] {
       send_error(peer_->describe_send_failure(SendStatus::too_large));
+    }
+    if (get_scheduling_class() == SchedulingClass::read) {
+      connection->expedite_output(connection->get_read_send_time());
     }
   }
   void send_error(const Error& error) const;

@@ -114,6 +114,8 @@ void Socket::expedite_output(MonotonicTime deadline) {
   stream_->request_flush();
 }
 
+MonotonicTime Socket::get_last_send_time() const { return stream_->last_send_time_; }
+
 size_t Socket::get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
 
 Task<bool> Socket::drain_output(size_t max_unsent_bytes, MonotonicTime deadline) {

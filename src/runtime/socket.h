@@ -99,6 +99,7 @@ class Socket {
   ByteBuffer& get_output();
   // Ends the current send interval at `deadline`, unless it ends earlier.
   void expedite_output(MonotonicTime deadline = {});
+  MonotonicTime get_last_send_time() const;
   // The bytes that the kernel has not accepted yet. Writers bound this themselves.
   size_t get_unsent_bytes() const;
   // Waits until get_unsent_bytes() is at most `max_unsent_bytes`. Returns false if the connection

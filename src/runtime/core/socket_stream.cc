@@ -38,8 +38,18 @@ void SocketStream::prepare_input() {
   if (can_receive()) resume_receiving();
 }
 
+// Two messages rarely arrive within one interval unless they are, on average, at most a few apart.
+void SocketStream::measure_input_density() {
+  const Duration interval = intervals_.receive;
+  const MonotonicTime now = core_.get_cached_time();
+  const Duration gap = std::min(now - std::exchange(last_receive_time_, now), 8 * interval);
+  mean_receive_gap_ += (gap - mean_receive_gap_) / 16;
+  is_input_dense_ = mean_receive_gap_ < (is_input_dense_ ? 3 : 2) * interval;
+}
+
 void SocketStream::deliver_input(Bytes bytes) {
   if (!can_receive()) return;
+  if (intervals_.receive != Duration::zero()) measure_input_density();
   if (awaited_bytes_ == 0 || get_input_size() >= awaited_bytes_ + kMaxStagedInputBytes) {
     staged_input_.append(bytes);
     return;
@@ -98,7 +108,8 @@ void SocketStream::flush_output() {
   if (state_ == State::failed || !sending_.empty() || output_.empty()) return;
   sending_.swap(output_);
   send_timer_.cancel();
-  next_send_time_ = core_.get_cached_time() + core_.scale_batching_interval(intervals_.send);
+  last_send_time_ = core_.get_cached_time();
+  next_send_time_ = last_send_time_ + core_.scale_batching_interval(intervals_.send);
   start_send(sending_);
   // The send acknowledges the waiting input. A receive at another time would send an empty segment
   // for that, so one that is nearly due starts now.

@@ -31,9 +31,10 @@ class SocketStream : public ListNode {
 
   virtual void set_batching_intervals(BatchingIntervals intervals) { intervals_ = intervals; }
 
-  // A transport that batches receives calls defer_receiving() after each one that emptied the
-  // kernel's buffer, and starts none while is_receiving_deferred().
-  bool batches_receives() const { return intervals_.receive != Duration::zero(); }
+  // While batches_receives(), a transport calls defer_receiving() after each receive that emptied
+  // the kernel's buffer, and starts none while is_receiving_deferred(). It is false while input is
+  // too sparse for two messages to share a receive.
+  bool batches_receives() const { return is_input_dense_; }
   void defer_receiving();
   bool is_receiving_deferred() const { return receive_timer_.is_armed(); }
 
@@ -57,6 +58,7 @@ class SocketStream : public ListNode {
   size_t get_unsent_bytes() const { return output_.size() + sending_.size() - sent_bytes_; }
   // Invalidates the reader's view and moves the staged input behind it.
   void prepare_input();
+  void measure_input_density();
   void request_flush();
   void wake_reader();
   void close();
@@ -82,7 +84,11 @@ class SocketStream : public ListNode {
   ConditionVariable output_drained_;
 
   BatchingIntervals intervals_;
+  MonotonicTime last_send_time_;
   MonotonicTime next_send_time_;
+  MonotonicTime last_receive_time_;
+  Duration mean_receive_gap_{};
+  bool is_input_dense_ = false;
   Timer send_timer_;
   Timer receive_timer_;
 };

@@ -130,14 +130,17 @@ class UringStream final : public SocketStream {
       driver_.get_statistics().received_bytes += bytes.size();
       deliver_input(bytes);
       has_received_ = true;
-      if (!receive_.is_pending && bytes.size() < IoRing::kReceiveBufferBytes) defer_receiving();
+      if (batches_receives() && !receive_.is_pending &&
+          bytes.size() < IoRing::kReceiveBufferBytes) {
+        defer_receiving();
+      }
     }
     if (result == 0) return handle_end_of_input();
     if (result < 0 && result != -ENOBUFS && result != -ECANCELED && result != -EINTR) {
       return handle_failure(-result);
     }
     if (!receive_.is_pending) return resume_receiving();
-    if (is_input_full() && !std::exchange(is_receive_cancelled_, true)) {
+    if ((is_input_full() || batches_receives()) && !std::exchange(is_receive_cancelled_, true)) {
       driver_.get_ring().cancel_request(receive_);
     }
   }

@@ -269,38 +269,44 @@ TEST_F(ReadTest, FirstRequestsAfterAPeersPowerLossSucceed) {
   }
 }
 
-TEST_F(ReadTest, HealthyClusterRarelyHedgesAndUsesBothPeers) {
+class CheckerChoiceTest : public ReadTest {
+ protected:
+  // The index of the node that follows node 0 in the order of node ids.
+  const size_t checker = cluster.get_node_id(1) == cluster.get_node_id(0) + 1 ? 1 : 2;
+};
+
+TEST_F(CheckerChoiceTest, HealthyClusterRarelyHedgesAndUsesOneChecker) {
   measure_reads(500);
   const double initial_hedge_count = count_hedges();
   measure_reads(5000);
   EXPECT_LT(count_hedges() - initial_hedge_count, 200);
-  EXPECT_GT(count_served_reads(1), 1000);
-  EXPECT_GT(count_served_reads(2), 1000);
+  EXPECT_GT(count_served_reads(checker), 5000);
+  EXPECT_LT(count_served_reads(3 - checker), 200);
 }
 
-TEST_F(ReadTest, PausedPeerCostsFewHedgesAndIsUsedAgain) {
+TEST_F(CheckerChoiceTest, PausedPeerCostsFewHedgesAndIsUsedAgain) {
   measure_reads(2000);
   const double initial_hedge_count = count_hedges();
-  cluster.get_machine(1).pause_process();
+  cluster.get_machine(checker).pause_process();
   EXPECT_LT(measure_reads(5000).get_max(), 1500);
   EXPECT_LT(count_hedges() - initial_hedge_count, 500);
 
-  cluster.get_machine(1).resume_process();
+  cluster.get_machine(checker).resume_process();
   measure_reads(2000);
-  const double initial_read_count = count_served_reads(1);
+  const double initial_read_count = count_served_reads(checker);
   measure_reads(2000);
-  EXPECT_GT(count_served_reads(1) - initial_read_count, 400);
+  EXPECT_GT(count_served_reads(checker) - initial_read_count, 400);
 }
 
-TEST_F(ReadTest, AvoidsSlowPeer) {
-  cluster.simulation.set_link_delay(cluster.get_machine(1), cluster.get_machine(0), 5ms);
+TEST_F(CheckerChoiceTest, AvoidsSlowPeer) {
+  cluster.simulation.set_link_delay(cluster.get_machine(checker), cluster.get_machine(0), 5ms);
   measure_reads(2000);
   const Histogram latencies = measure_reads(5000);
   EXPECT_LT(latencies.get_quantile(0.9), 200);
   EXPECT_LT(latencies.get_max(), 1500);
 }
 
-TEST_F(ReadTest, HedgesStayWithinBudgetWhenAllPeersHaveVariableLatency) {
+TEST_F(CheckerChoiceTest, HedgesStayWithinBudgetWhenAllPeersHaveVariableLatency) {
   cluster.simulation.set_network_options({.spike_probability = 0.2, .max_spike = 2ms});
   measure_reads(20000);
   EXPECT_LT(count_hedges(), 20000 * 0.15);
