@@ -199,3 +199,7 @@ It is an ordinary write, and a replica that has missed the `DROP` of a column st
 
 Overfilling the memory for unfinished writes never gave `Overloaded`, because admission waits for memory first. A queue
 of 3,200 small writes behind slow disks does.
+
+With the fixes, seeds 1 to 6,000 of the default mixture pass just before `e017d9f`, and so do 1,500 biased seeds. A seed takes
+0.59 s instead of 0.49 s on a busy machine, which includes the changes of the server. `unavailable_for_applied_write` passed
+600 seeds, because the coordinator now corrects that error later; the planted bug removes both safeguards.
