@@ -12,8 +12,10 @@
 namespace widecore::cql {
 namespace {
 
-// The partitions of an IN relation that are read concurrently.
-constexpr size_t kMaxConcurrentReads = 32;
+// The partitions of an IN relation are read concurrently, and share this limit of result bytes.
+constexpr size_t kMaxConcurrentReadBytes = 8_MiB;
+constexpr size_t kMinConcurrentReads = kMaxConcurrentReadBytes / kDefaultByteLimit;
+constexpr size_t kMaxConcurrentReads = 256;
 // Each step of a long read then takes about one time slice, here and on the replicas.
 constexpr uint32_t kContinuationByteLimit = 64_KiB;
 constexpr uint32_t kScanByteLimit = 128_KiB;
@@ -245,10 +247,15 @@ Task<Result<>> SelectExecution::consume_partition(Bytes key, const ReadResult& r
 Task<Result<>> SelectExecution::read_listed_partitions() {
   std::span<const Bytes> keys = keys_;
   if (paging_state_) keys = {std::ranges::find(keys, paging_state_->partition_key) + 1, keys.end()};
+  size_t max_read_count = kMaxConcurrentReads;
   while (!keys.empty() && !page_->is_page_complete()) {
+    const size_t read_count =
+        std::min(keys.size(),
+                 std::clamp<size_t>(page_->get_row_demand(), kMinConcurrentReads, max_read_count));
+    const uint32_t byte_limit = kMaxConcurrentReadBytes / std::max(read_count, kMinConcurrentReads);
     std::vector<ReadCommand> commands;
-    for (const Bytes key : keys.first(std::min(keys.size(), kMaxConcurrentReads))) {
-      commands.push_back(make_command(key, ranges_));
+    for (const Bytes key : keys.first(read_count)) {
+      commands.emplace_back(make_command(key, ranges_)).byte_limit = byte_limit;
     }
     std::vector<Task<Result<ReadResult>>> reads;
     reads.reserve(commands.size());
@@ -261,6 +268,12 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
     for (Result<ReadResult>& result : results) {
       if (page_->is_page_complete()) break;
       if (!result) co_return std::unexpected(std::move(result.error()));
+      // A partition within the default limit must come from one read, to show batches as a whole.
+      if (byte_limit < kDefaultByteLimit && result->has_more &&
+          result->live_row_count < commands[0].slice.row_limit) {
+        max_read_count = kMinConcurrentReads;
+        break;
+      }
       CO_RETURN_IF_ERROR(co_await consume_partition(keys[0], *result));
       keys = keys.subspan(1);
     }

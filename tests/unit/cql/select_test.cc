@@ -37,6 +37,15 @@ TEST_F(SelectTest, ReturnsColumnsInSchemaOrder) {
   EXPECT_EQ(select_rows("SELECT * FROM t WHERE p = 99"), "");
 }
 
+TEST_F(SelectTest, ReadsManyListedPartitionsOfWhichOneExceedsItsShareOfBytes) {
+  insert_large_partition(/*row_count=*/100, /*feature_size=*/1000);
+  std::string keys = "0";
+  for (int key = 1; key < 300; ++key) keys += fmt::format(", {}", key);
+  execute_statements({"INSERT INTO t (p, f, t, v) VALUES (299, 'a', 1, 7)"});
+  EXPECT_EQ(fetch_all_pages(fmt::format("SELECT p, v FROM t WHERE p IN ({})", keys), 5000),
+            fetch_all_pages("SELECT p, v FROM t WHERE p IN (1, 2, 3, 4, 299)", 5000));
+}
+
 TEST_F(SelectTest, AppliesSlicesByValueOnDescendingColumns) {
   EXPECT_EQ(select_rows("SELECT v FROM t WHERE p = 1 AND f = 'b' AND t > 1"), "40");
   EXPECT_EQ(select_rows("SELECT v FROM t WHERE p = 1 AND f = 'b' AND t <= 3 AND t >= 1"), "40; 30");
