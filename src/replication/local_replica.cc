@@ -46,6 +46,7 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
   append_write_metadata(encoded_metadata_, write.metadata);
   ASSIGN_OR_RETURN(const LogSequence sequence,
                    store_.submit_write(write.mutation, encoded_metadata_, listener));
+  if (write.metadata.stamp.source == MutationSource::read_repair) store_.expedite_sync();
   deliveries_.record_write(write.mutation.key, sequence);
   if (!write.metadata.is_own) deliveries_.get_pending_writes().add_received_write(write, sequence);
   return sequence;

@@ -80,7 +80,10 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
     round->record_wait(options.trace, start_time);
     may_be_applied |= round->may_be_applied();
     if (round->has_succeeded()) {
-      if (context.log_lag.record_completed_write(sequence, context.store.get_durable_sequence(),
+      const LogSequence timely_sequence = context.store.is_sync_deferred()
+                                              ? context.deliveries.get_last_submitted_sequence()
+                                              : context.store.get_durable_sequence();
+      if (context.log_lag.record_completed_write(sequence, timely_sequence,
                                                  get_cached_time())) [[unlikely]] {
         context.mark_behind();
       }

@@ -132,7 +132,7 @@ std::vector<Setting> build_settings() {
       define_setting("max_replay_rate", &C::max_replay_rate,
                      "Missed writes that a serving core accepts per second. 0 is unlimited."),
       define_setting("min_sync_interval_us", &C::min_sync_interval_us, 0us, 100ms,
-                     "The least time between commit log syncs while writes queue up."),
+                     "The time between commit log syncs while writes arrive steadily."),
       define_setting("repair_interval_s", &C::repair_interval_s, 0s, 8760h,
                      "The time between automatic repairs of a token range. 0 disables them."),
       define_setting("repair_bytes_per_second", &C::repair_bytes_per_second,

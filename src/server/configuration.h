@@ -65,7 +65,7 @@ struct Configuration {
   uint32_t hot_key_rate = 4000;
   ByteSize max_backlog_size{16_GiB};
   ByteSize max_replay_rate{18_MiB};
-  std::chrono::microseconds min_sync_interval_us{0};
+  std::chrono::microseconds min_sync_interval_us{6000};
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
   ByteSize repair_bytes_per_second{16_MiB};
   ByteSize streaming_bytes_per_second{16_MiB};

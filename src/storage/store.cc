@@ -5,7 +5,6 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "runtime/cross_core.h"
-#include "runtime/socket.h"
 #include "storage/cache_warmer.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
@@ -20,8 +19,6 @@ constexpr size_t kMinMemoryBytes = 1_MiB;
 constexpr double kMaxReservedFraction = 0.9;
 constexpr size_t kMinLogAlignment = 512;
 constexpr size_t kPrefetchGroupSize = 12;
-// A batch of this many records shows that writes arrive faster than syncs complete.
-constexpr size_t kBusyBatchRecordCount = 4;
 // A busy core with few disk reads per second spends more on cache compression than it saves.
 constexpr double kLowDiskReadRate = 1000;
 constexpr double kBusyLoad = 0.6;
@@ -144,6 +141,8 @@ struct Store::Components {
   LiveTables live_tables;
   const std::unique_ptr<LsmTree> tree;
   CommitLog log;
+  SyncPacer sync_pacer{options.min_sync_interval, options.log_alignment};
+  LogSequence last_undeferred_sequence = 0;  // The records up to it have passed the pacer.
   Semaphore queue_wait_mutex{1};
   MemtableSet memtables;
   RowCache cache;
@@ -214,23 +213,21 @@ Task<> Store::Components::replay_batch(const LogBatch& batch) {
 }
 
 Task<> Store::Components::run_write_loop() {
-  MonotonicTime next_sync_time;
-  SyncPacer pacer;
   while (true) {
     co_await log.wait_for_records();
-    if (get_cached_time() < next_sync_time && !log.has_full_batch())
-      co_await sleep_until(next_sync_time);
+    if (!log.has_full_batch()) co_await sync_pacer.wait_for_sync_time();
     write_stall_count.increment(memtables.is_full());
     // After a failed flush new writes are refused, and the accepted ones must not wait forever.
     while (memtables.is_full() && !flusher.get_error()) {
       co_await memtables.get_state_change().wait();
     }
-    next_sync_time = get_cached_time();
+    if (!log.has_full_batch()) {
+      sync_pacer.record_sync_start();
+      last_undeferred_sequence = log.get_accepted_sequence();
+    }
+    const MonotonicTime start_time = get_cached_time();
     const QueuedBatch& batch = *co_await log.commit_batch();
-    const bool is_busy = batch.completions.size() >= kBusyBatchRecordCount;
-    const Duration paced_interval = scale_batching_interval(pacer.update_interval(
-        tree->get_context().foreground_read_count.get_value(), get_cached_time()));
-    next_sync_time += std::max<Duration>(paced_interval, is_busy ? options.min_sync_interval : 0us);
+    sync_pacer.record_sync_duration(get_cached_time() - start_time);
     LogRecordCursor cursor(batch.get_records());
     for (std::span completions(batch.completions); !completions.empty();) {
       std::array<LogRecord, kPrefetchGroupSize> group;
@@ -371,9 +368,18 @@ Result<LogSequence> Store::submit_write(const Mutation& mutation, Bytes origin,
   Result<LogSequence> sequence =
       error ? std::unexpected(*error)
             : components_.log.append_record(mutation, origin, {listener, tag});
-  components_.rejected_write_count.increment(!sequence);
+  if (!sequence) [[unlikely]] {
+    components_.rejected_write_count.increment();
+    return sequence;
+  }
+  components_.sync_pacer.record_arrival(get_log_record_size(mutation, origin));
+  if (is_sync_deferred() && components_.log.has_full_batch()) expedite_sync();
   return sequence;
 }
+
+void Store::expedite_sync() { components_.sync_pacer.expedite_sync(); }
+
+bool Store::is_sync_deferred() const { return components_.sync_pacer.is_sync_deferred(); }
 
 bool Store::has_queue_space() const { return components_.log.has_queue_space(); }
 
@@ -389,13 +395,13 @@ Task<Result<>> Store::apply_mutation(Mutation mutation, Bytes origin) {
   WriteWaiter waiter;
   co_await wait_for_queue_space();
   CO_RETURN_IF_ERROR(submit_write(mutation, origin, &waiter));
+  expedite_sync();
   co_await waiter.is_durable.wait();
   co_return {};
 }
 
 Task<> Store::wait_for_accepted_writes() {
-  const LogSequence sequence = components_.log.get_accepted_sequence();
-  while (get_durable_sequence() < sequence) co_await components_.log.get_queue_progress().wait();
+  return wait_until_durable(components_.log.get_accepted_sequence());
 }
 
 Task<> Store::wait_for_spare_capacity() {
@@ -522,6 +528,9 @@ Task<Result<>> Store::clear_data_loss() { return components_.flusher.clear_data_
 const std::string& Store::get_directory() const { return components_.options.directory; }
 
 Task<> Store::wait_until_durable(LogSequence sequence) {
+  if (sequence > std::max(components_.last_undeferred_sequence, get_durable_sequence())) {
+    expedite_sync();
+  }
   while (get_durable_sequence() < sequence) co_await components_.log.get_queue_progress().wait();
 }
 

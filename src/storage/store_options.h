@@ -22,11 +22,9 @@ struct StoreOptions {
   // Log writes start at multiples of this power of two, which must be at least the disk's physical
   // sector size.
   size_t log_alignment = 4_KiB;
-  // The least time between the starts of two log syncs while writes queue up, at any load; a busy
-  // core also has SyncPacer. 1,000 us saves up to 70% of the syncs. It is off because it raised
-  // write p99 by milliseconds; turn it on if the disk runs out of operations. See
-  // journal/commit-log.md.
-  std::chrono::microseconds min_sync_interval{0};
+  // The time between log syncs while writes arrive steadily, and the most that it adds to a write's
+  // latency: see SyncPacer. 0 syncs at once.
+  std::chrono::microseconds min_sync_interval{6000};
   // Keeps all log segments from opening until the first Store::set_log_retention().
   bool retains_log_at_open = false;
   CompactionStrategy compaction_strategy = CompactionStrategy::rolling;

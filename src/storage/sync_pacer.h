@@ -1,37 +1,57 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
-#include <utility>
 
-#include "runtime/clock.h"
+#include "runtime/synchronization.h"
 
 namespace widecore::storage {
 
-// Spaces the commit log syncs of a busy core. Each costs CPU time and delays the disk reads of
-// lookups, but a long interval makes replicas differ for longer. See journal/socket-batching.md.
+// Decides when the commit log syncs. Each sync costs CPU time and a padded disk block, so while
+// records arrive steadily they are collected until the next multiple of an interval on the wall
+// clock. Replicas thus make a write visible at the same moment. Clients that wait for each
+// acknowledgement would only be slowed, and get immediate syncs. See journal/commit-log.md.
 class SyncPacer {
  public:
-  // Returns the interval for a fully loaded core. `disk_read_count` is cumulative.
-  Duration update_interval(uint64_t disk_read_count, MonotonicTime now) {
-    if (now - window_start_ < kWindow) return interval_;
-    const double read_rate =
-        static_cast<double>(disk_read_count - std::exchange(disk_read_count_, disk_read_count)) /
-        to_seconds(now - std::exchange(window_start_, now));
-    return interval_ = std::chrono::duration_cast<Duration>(
-               kMaxInterval *
-               std::clamp(read_rate / kReadRateOfMaxInterval, kMinIntervalFraction, 1.0));
-  }
+  // No record is deferred for more than `max_interval`. `block_bytes` is the unit of padding.
+  SyncPacer(Duration max_interval, size_t block_bytes)
+      : max_interval_(max_interval), block_bytes_(block_bytes) {}
+
+  // Call for each record that is queued.
+  void record_arrival(size_t record_bytes);
+  // Ends the deferral of the records that are queued now.
+  void expedite_sync();
+  // Whether queued records wait for the pacer, and not for the disk.
+  bool is_sync_deferred() const { return is_waiting_; }
+
+  // Completes when the queued records are due.
+  Task<> wait_for_sync_time();
+  // Call when all queued records go to the disk.
+  void record_sync_start();
+  void record_sync_duration(Duration duration);
 
  private:
-  static constexpr Duration kMaxInterval = 2ms;
-  static constexpr double kMinIntervalFraction = 0.25;
-  static constexpr double kReadRateOfMaxInterval = 3000;
-  static constexpr Duration kWindow = 50ms;
+  void finish_interval(MonotonicTime now);
+  void start_interval(MonotonicTime now);
 
-  MonotonicTime window_start_;
-  uint64_t disk_read_count_ = 0;
-  Duration interval_{};
+  const Duration max_interval_;
+  const size_t block_bytes_;
+
+  bool is_pacing_ = false;
+  Duration interval_ = max_interval_;
+  MonotonicTime interval_end_;
+  std::array<uint32_t, 2> arrival_counts_{};  // In the two halves of the interval.
+  size_t arrived_bytes_ = 0;
+
+  // Moving averages.
+  double evenness_ = 0;  // The share of an interval's records in its emptier half.
+  double bytes_per_second_ = 0;
+  Duration sync_duration_{};
+
+  size_t queued_bytes_ = 0;
+  MonotonicTime sync_time_;  // Of the oldest queued record.
+  Event is_sync_due_;
+  bool is_waiting_ = false;
 };
 
 }  // namespace widecore::storage

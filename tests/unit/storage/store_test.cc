@@ -87,22 +87,6 @@ TEST_F(StoreTest, RestartReloadsCacheUnlessKeyFileIsDamaged) {
   }
 }
 
-TEST_F(StoreTest, MinSyncIntervalDelaysOnlyQueuedWrites) {
-  options_.min_sync_interval = 10ms;
-  ASSERT_OK(reopen_store());
-  const Duration start_time = simulation_.get_elapsed_time();
-  append_rows(make_key("key"), 1, 0, 10);
-  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 10ms);
-  const ByteBuffer row = encode_row(0, 0);
-  run_task([&]() -> Task<> {
-    for (int count = 0; count < 1000; ++count) {
-      EXPECT_OK(store_->submit_write({make_key("key"), row}, {}, nullptr));
-      if (count % 5 == 4) co_await sleep_for(500us);
-    }
-  });
-  EXPECT_LE(get_statistics().log_sync_count, 10 + 12);
-}
-
 TEST_F(StoreTest, GroupedReadCachesOnlyGroupHeadsOfLargePartition) {
   const PartitionKey key = make_key("key");
   append_rows(key, 16, 0, 500);
