@@ -60,5 +60,43 @@ with a load average near 100, did not support that:
 | 0 | 3,110, 2,370, 2,820 | 42.3, 36.2, 41.5 | 0.6, 35, 0.5 | 3.5, 17.3, 4.6 |
 | 500 | 1,820, 1,890, 1,340 | 39.7, 40.6, 41.0 | 0.4, 3.0, 12.4 | 7.9, 18.4, 15.2 |
 
-Write p99 was higher in every pair, mostly by far more than the interval, and the budget is 10 ms. The
-default is therefore 0. The effect on `bid-lookup`, where disk operations matter most, was not measured.
+Write p99 was higher in every pair, mostly by far more than the interval, and the budget is 10 ms, so the
+default was 0 at first. A later rule spaced the syncs of a busy core by 0.5 to 2 ms, according to its load and
+to a rate of disk reads that was fitted to one machine. Neither did anything at 2,344 operations/s per core,
+where almost every record of 144 bytes was padded to 4 KiB.
+
+## Pacing at every load
+
+| Option | Verdict |
+|---|---|
+| Pad to 512 bytes | The test disk has 512-byte logical and 4 KiB physical sectors, so it would rewrite acknowledged data, and flash maps 4 KiB units anyway. It saves no sync. Not built |
+| A timer from the first record or the last sync | The replicas' phases drift apart, and a read mismatches for as long as they differ. Not built |
+| Sync at multiples of the interval on the wall clock | Chosen. Mismatches stay as rare as without pacing |
+| Sync whenever a read meets an unsynced write | Such a read is classic but does not wait. Their rate, up to 1,700/s per core below, would end the pacing. Only reads that wait expedite a sync. Not built |
+| Pace while batches are large | A client with 100 writes in flight has large batches, and would get 100 writes per interval. Not built |
+| Pace while records arrive in both halves of an interval | Chosen. Closed-loop clients send right after a sync |
+
+Without pacing both kinds of client arrive evenly, so a core has to probe. If one replica probed alone, the other
+two would form the quorum, the client would not slow down, and that replica would pace forever; so the probes
+are on the wall clock too.
+
+The first version counted each empty interval as uneven, with a weight of 1/4. On a machine that stalled for 20 ms
+it stopped pacing after each stall, and wrote 10 bytes per byte.
+
+Quiet machine, 3 nodes x 2 cores, three alternating runs of 4 s; the old rule, then pacing. `bid-lookup-cached` has 50,000
+users, and `bid-lookup` 140,000 with 128 MiB per core. The host delayed the runs marked * by about 40 CPU-seconds.
+
+| Operations/s per core | Log bytes per record byte | Classic reads, % | Mismatches, % | Read p99, ms | Write p99, ms | CPU per operation, us |
+|---|---|---|---|---|---|---|
+| 2,344, cached | 24.6, 26.8, 26.9 | 0.04, 0.03, 0.03 | 0.002, 0, 0.001 | 0.28, 0.26, 0.25 | 0.8, 0.9, 0.8 | 93, 89, 86 |
+| paced | 4.1, 4.1, 4.1 | 0.16, 0.11, 0.12 | 0.009*, 0.001, 0.001 | 2.88*, 0.26, 0.27 | 10.5*, 6.6, 6.7 | 116*, 77, 77 |
+| 23,300, cached | 7.8, 8.3, 9.3 | 0.59, 0.56, 0.53 | 0.045, 0.043, 0.037 | 0.75, 0.77, 0.62 | 1.8, 1.7, 1.4 | 25.4, 26.4, 24.7 |
+| paced | 1.5, 1.5, 1.5 | 1.24, 1.24, 1.23 | 0.042, 0.043, 0.037 | 0.59, 0.54, 0.51 | 4.0, 3.9, 3.9 | 23.3, 22.8, 22.8 |
+| 60,000, cached | 2.4, 2.4, 2.6 | 1.9, 1.9, 1.8 | 0.17, 0.16, 0.17 | 1.34, 1.38, 1.28 | 2.4, 2.6, 2.5 | 12.5, 12.7, 12.0 |
+| paced | 1.2, 1.2, 1.2 | 3.4, 3.4, 3.5 | 0.17, 0.18, 0.17 | 1.34, 1.05, 1.21 | 4.7, 4.6, 4.7 | 11.8, 11.3, 11.5 |
+| 25,000, from disk | 1.5*, 2.0, 2.1 | 1.35*, 0.54, 0.51 | 0.17*, 0.08, 0.07 | 5.5*, 0.97, 0.92 | 24.6*, 3.3, 2.6 | 31.0*, 27.9, 26.7 |
+| paced | 1.5, 1.5, 1.5 | 0.77, 0.80, 0.77 | 0.04, 0.04, 0.04 | 0.83, 0.97, 0.80 | 4.3, 4.7, 4.3 | 26.6, 27.3, 26.4 |
+
+At 2,344 per core that is 0.14 syncs per write instead of 0.9, and about 7 bytes per byte of an 85-byte row. Each sync
+writes one block, so only a longer interval lowers it: 4 bytes would need 10 ms, the whole budget. All nodes shared one
+clock; clocks that differ by a millisecond would add that much to the time in which replicas mismatch.

@@ -83,8 +83,8 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
       const LogSequence timely_sequence = context.store.is_sync_deferred()
                                               ? context.deliveries.get_last_submitted_sequence()
                                               : context.store.get_durable_sequence();
-      if (context.log_lag.record_completed_write(sequence, timely_sequence,
-                                                 get_cached_time())) [[unlikely]] {
+      if (context.log_lag.record_completed_write(sequence, timely_sequence, get_cached_time()))
+          [[unlikely]] {
         context.mark_behind();
       }
       continue;

@@ -62,8 +62,8 @@ class Store {
   // invalid_argument (the mutation does not fit a log segment).
   Result<LogSequence> submit_write(const Mutation& mutation, Bytes origin, WriteListener* listener,
                                    uint64_t tag = 0);
-  // Syncs the queued writes without waiting for StoreOptions::min_sync_interval. Call it when a read
-  // waits for one of them. The functions that wait for durability do so themselves.
+  // Syncs the queued writes without waiting for StoreOptions::min_sync_interval. Call it when a
+  // read waits for one of them. The functions that wait for durability do so themselves.
   void expedite_sync();
   // Whether the queued writes wait for that interval, and not for the disk.
   bool is_sync_deferred() const;

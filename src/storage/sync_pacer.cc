@@ -37,8 +37,8 @@ void SyncPacer::record_arrival(size_t record_bytes) {
 
 void SyncPacer::finish_interval(MonotonicTime now) {
   const auto [early_count, late_count] = std::exchange(arrival_counts_, {});
-  const double evenness =
-      static_cast<double>(std::min(early_count, late_count)) / std::max(early_count + late_count, 1U);
+  const double evenness = static_cast<double>(std::min(early_count, late_count)) /
+                          std::max(early_count + late_count, 1U);
   evenness_ = std::lerp(evenness_, evenness, kEvennessWeight);
   is_pacing_ &= evenness_ >= kMinEvenness;
   const int64_t empty_interval_count = (now - interval_end_) / interval_;
