@@ -5,6 +5,7 @@ source "$(dirname "$0")/common.sh"
 install_test_packages
 configure_preset dev
 $PYTHON_ENVIRONMENT/bin/python scripts/check_layers.py
+$PYTHON_ENVIRONMENT/bin/python tests/simulation/run_planted_bugs.py --check-patterns
 find src tests examples \( -name '*.h' -o -name '*.cc' \) -print0 |
   xargs -0 clang-format-19 --dry-run --Werror
 $PYTHON_ENVIRONMENT/bin/ruff format --check --quiet

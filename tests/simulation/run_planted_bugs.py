@@ -101,10 +101,15 @@ def main() -> int:
     parser.add_argument(
         "--build-only", action="store_true", help="only leave the programs in DIRECTORY/programs"
     )
+    parser.add_argument(
+        "--check-patterns", action="store_true", help="only check that each 'old' occurs once"
+    )
     arguments = parser.parse_args()
     bugs = load_bugs(arguments.names)
     if unknown_names := set(arguments.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
+    if arguments.check_patterns:
+        return 0
 
     copy_source(arguments.directory)
     unchanged_program = build_program(arguments.directory, "unchanged", {}, arguments.jobs)
