@@ -1,6 +1,7 @@
 #include "replication/partition_writes.h"
 
 #include "replication/forwarding.h"
+#include "replication/write_limits.h"
 #include "replication/write_round.h"
 
 namespace widecore::replication {
@@ -73,9 +74,11 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
                                   options.deadline);
     }
     fence_count = context.fence_count;
-    round = WriteRound::start_round(context, plan, mutation, stamp, options.deadline);
-    const LogSequence sequence = context.deliveries.get_last_submitted_sequence();
     const MonotonicTime start_time = get_cached_time();
+    const MonotonicTime round_deadline =
+        std::min(options.deadline, start_time + kMaxWriteRoundDuration);
+    round = WriteRound::start_round(context, plan, mutation, stamp, round_deadline);
+    const LogSequence sequence = context.deliveries.get_last_submitted_sequence();
     co_await round->wait_for_outcome();
     round->record_wait(options.trace, start_time);
     may_be_applied |= round->may_be_applied();
@@ -94,11 +97,13 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
       co_await context.cluster.wait_for_epoch(planned_epoch + 1, options.deadline);
       if (!context.directory.is_current(replica_map)) break;
     }
-    // A timeout before the deadline means lost connections. A fence closes those of live replicas.
+    // A timeout before `round_deadline` means lost connections. A fence closes those of live
+    // replicas.
+    if (get_monotonic_time() < round_deadline) ++retry_count;
     // Only the local log can end a round as overloaded.
     if ((failure.code != ErrorCode::timeout && failure.code != ErrorCode::overloaded) ||
         get_monotonic_time() >= options.deadline ||
-        ++retry_count > (replica_map.get_next_placement() ? kMaxTransitionReconnectCount
+        retry_count > (replica_map.get_next_placement() ? kMaxTransitionReconnectCount
                                                           : kMaxWriteReconnectCount)) {
       if (may_be_applied) mark_outcome_unknown(failure);
       co_return context.report_failure(std::move(failure));

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "replication/catch_up/log_replay.h"
+#include "replication/write_limits.h"
 #include "runtime/file.h"
 #include "storage/log/log_cursor.h"
 
@@ -11,8 +12,7 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 // A restart delivers the writes of up to this long again.
 constexpr Duration kCheckpointInterval = 2s;
-// Longer than a write waits for its replicas.
-constexpr uint64_t kWriteExpiryTickCount = 15s / kTickInterval;
+constexpr uint64_t kWriteExpiryTickCount = (kMaxWriteRoundDuration + 5s) / kTickInterval;
 constexpr uint64_t kMinIsolationTickCount = 1s / kTickInterval;
 constexpr Duration kMetadataPollInterval = 10ms;
 constexpr Duration kRecoveryRetryDelay = 1s;
