@@ -19,6 +19,19 @@ std::string describe_settings(const NodeInfo& node) {
                      format_socket_address(node.client_address), node.datacenter, node.rack);
 }
 
+bool has_vector_type(const Schema& schema) {
+  const auto contains_vector = [](const CqlType& type) {
+    return type.contains_kind(TypeKind::vector);
+  };
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    if (std::ranges::any_of(std::views::values(keyspace->user_types), contains_vector)) return true;
+    for (const auto& [table_name, table] : keyspace->tables) {
+      if (std::ranges::any_of(table->columns, contains_vector, &ColumnSchema::type)) return true;
+    }
+  }
+  return false;
+}
+
 // A node at a member's address has lost its disk, and takes that member's id and tokens.
 AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinRequest> requests) {
   AdmissionCommand command{topology.epoch};
@@ -26,7 +39,7 @@ AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinReques
   for (const NodeInfo& node : topology.nodes) {
     if (!node.is_in_next_ring()) ring_nodes[node.id].tokens.clear();
   }
-  for (auto& [node, replaced_address] : requests) {
+  for (auto& [node, replaced_address, supports_vectors] : requests) {
     const NodeInfo* predecessor = topology.find_node_by_address(node.address);
     if (predecessor != nullptr) {
       node.id = predecessor->id;
@@ -87,6 +100,9 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
   };
   if (node.core_count == 0 || node.incarnation == raft::kNoServer) {
     return refuse_node("it has no cores or no identity");
+  }
+  if (!request.supports_vectors && has_vector_type(*state.schema)) {
+    return refuse_node("the schema has a vector type, which its version does not support");
   }
   if (std::ranges::count(state.topology->nodes, node.incarnation, &NodeInfo::incarnation) != 0) {
     return refuse_node("it has been removed; start it with an empty data directory");

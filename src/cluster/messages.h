@@ -133,7 +133,8 @@ struct JoinRequest {
 
   NodeInfo node;
   std::optional<SocketAddress> replaced_address;
-  WIDECORE_FIELDS(node, replaced_address)
+  bool supports_vectors = false;  // Absent in the requests of version 0.1.0.
+  WIDECORE_FIELDS(node, replaced_address, supports_vectors)
 };
 
 // A claim about one node. Of two entries for a node, the greater wins. Only the node itself

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "cluster/messages.h"
+#include "cluster/transport.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -192,6 +194,33 @@ TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
   }
   expect_node_votes(cluster, node);
   EXPECT_NE(node.get_metadata().get_schema().find_keyspace("features"), nullptr);
+}
+
+TEST(FormationTest, RefusesAnOldVersionOnceTheSchemaHasAVector) {
+  TestCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& member = cluster.nodes[0];
+  ASSERT_OK(cluster.change_schema(member, make_keyspace("features", 1)));
+  CreateTable table = make_table("features", "users");
+  table.columns.push_back({"embedding", make_vector_type({TypeKind::float32}, 3)});
+  ASSERT_OK(cluster.change_schema(member, table));
+
+  const TestNode& old_node = cluster.add_node(1);
+  old_node.machine->start_process([]() -> Task<> { co_return; });
+  const auto send_join_request = [&]() -> Task<Result<MetadataState>> {
+    auto* rpc = new rpc::RpcService({.cluster_name = "test", .address = old_node.get_address()});
+    Transport transport(*rpc);
+    transport.set_cluster_id(member.get_metadata().get_topology().cluster_id);
+    JoinRequest request;
+    request.node.address = old_node.get_address();
+    request.node.core_count = 1;
+    request.node.incarnation = 1;
+    co_return co_await transport.call(member.get_address(), request, 10s);
+  };
+  const Result<MetadataState> state =
+      cluster.simulation.run_task(*old_node.machine, send_join_request);
+  ASSERT_EQ(get_error_code(state), ErrorCode::invalid_configuration);
+  EXPECT_THAT(state.error().message, testing::HasSubstr("vector type"));
 }
 
 TEST(FormationTest, MovesVotesToRacksThatJoinLater) {
