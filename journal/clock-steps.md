@@ -31,6 +31,10 @@ expiry when the node resumed, which brought an expired row back.
 | Count every TTL from the client's timestamp | A slow or logical client clock expires rows at once. |
 | Let the earlier expiry win a tie | Differs from Cassandra and from earlier releases, whose replicas would not converge. |
 | Refuse all writes just after a pause | Fails new requests too, and no interval is known to be long enough. |
-| Use the client's timestamp only if it lies in a pause that has just ended (chosen) | Two comparisons per write. It also lets the purge fence refuse a copy that waited past a purge. A client whose clock is slow by less than the pause loses that much of its TTL, for 2 s. |
+| Use the client's timestamp only if it lies in a pause that has just ended (chosen) | Two comparisons per write. It also lets the purge fence refuse a copy that waited past a purge. |
+
+At first, a client whose clock was slow by less than the pause lost that much of its TTL for 2 s, so a short-lived row
+could be expired when it was acknowledged. Now the timestamp must also follow the start of the connection, and the
+connection's last write must have had a current one. Only a slow client's first write on an old connection remains ambiguous.
 
 A copy that the network delayed cannot be told from the write of a client with a slow clock.

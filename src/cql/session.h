@@ -26,12 +26,20 @@ enum class StatementIdKind : uint8_t {
   exact,
 };
 
+// What a connection has shown about the timestamps of its requests. See PauseDetector.
+struct ClientClock {
+  int64_t connect_time = 0;  // Unix microseconds.
+  // Its last write had an old timestamp, although it had not waited in a pause.
+  bool is_lagging = false;
+};
+
 // The state of one client connection.
 struct Session {
   std::string keyspace;  // Set by USE.
   // Absent if everything is permitted: without authentication, and for the built-in superuser.
   std::optional<RoleLogin> login;
   StatementIdKind statement_id_kind = StatementIdKind::stable;
+  ClientClock client_clock;
 };
 
 // The output of one request.

@@ -8,6 +8,7 @@
 #include "protocol/error.h"
 #include "protocol/request.h"
 #include "replication/quorum.h"
+#include "runtime/unix_time.h"
 #include "server/authenticator.h"
 
 namespace widecore::server {
@@ -273,6 +274,7 @@ Result<> CqlConnection::handle_handshake(const FrameHeader& header, Bytes messag
     return {};
   }
   ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
+  session_.client_clock.connect_time = get_wall_microseconds();
   session_.statement_id_kind = cql::select_statement_id_kind(startup_options_.driver_name);
   if (server_.options_.authenticator != nullptr) {
     phase_ = Phase::awaiting_credentials;

@@ -21,8 +21,8 @@ struct ExecutionServices {
   BatchLog batch_log{cluster, coordinator, options};
 
   // Returns the time of a write request in microseconds. Call it once, at the start of the request.
-  int64_t read_write_time(std::optional<Timestamp> client_timestamp) {
-    return pause_detector.get_request_time(write_clock.read_time(), client_timestamp);
+  int64_t read_write_time(std::optional<Timestamp> client_timestamp, ClientClock& client) {
+    return pause_detector.get_request_time(write_clock.read_time(), client_timestamp, client);
   }
 };
 

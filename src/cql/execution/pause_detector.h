@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
+#include "cql/session.h"
 #include "model/cell.h"
 #include "runtime/timer.h"
 #include "runtime/unix_time.h"
@@ -17,13 +19,18 @@ class PauseDetector {
 
   // Returns `client_timestamp` if it lies in a pause that has just ended, and otherwise `now`.
   // Client timestamps are trusted no further, because they need not come from an accurate clock.
-  int64_t get_request_time(int64_t now, std::optional<Timestamp> client_timestamp) {
+  int64_t get_request_time(int64_t now, std::optional<Timestamp> client_timestamp,
+                           ClientClock& client) {
     record_activity(now);
-    if (now < pause_end_time_ || now - pause_end_time_ > kDrainMicroseconds) [[likely]]
+    if (!client_timestamp) return now;
+    if (now < pause_end_time_ || now - pause_end_time_ > kDrainMicroseconds) [[likely]] {
+      client.is_lagging = *client_timestamp < now - kMinPauseMicroseconds;
       return now;
+    }
     const bool is_from_pause =
-        client_timestamp >= pause_start_time_ && client_timestamp < pause_end_time_;
-    return is_from_pause ? *client_timestamp : now;
+        *client_timestamp >= std::max(pause_start_time_, client.connect_time) &&
+        *client_timestamp < pause_end_time_;
+    return is_from_pause && !client.is_lagging ? *client_timestamp : now;
   }
 
  private:

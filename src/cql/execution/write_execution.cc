@@ -14,10 +14,10 @@ namespace {
 // Evaluates the statements of one request into mutations, and then applies them.
 class WriteSet {
  public:
-  WriteSet(ExecutionServices& services, ConsistencyLevel consistency,
+  WriteSet(ExecutionServices& services, ClientClock& client, ConsistencyLevel consistency,
            std::optional<Timestamp> default_timestamp, Response& response)
       : services_(services),
-        context_{arena_, services.read_write_time(default_timestamp)},
+        context_{arena_, services.read_write_time(default_timestamp, client)},
         consistency_(consistency),
         start_time_(get_cached_time()),
         mutations_(services, arena_, response.trace, response.error_context.operation),
@@ -160,12 +160,12 @@ void store_void_result(Response& response) {
 
 }  // namespace
 
-Task<Result<>> execute_modification(ExecutionServices& services, StatementPointer statement,
+Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client, StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response) {
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
   const ReplicaMap& replica_map = *statement->replica_maps[0];
-  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response);
+  WriteSet writes(services, client, parameters.consistency, parameters.default_timestamp, response);
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
@@ -178,11 +178,11 @@ Task<Result<>> execute_modification(ExecutionServices& services, StatementPointe
   co_return co_await writes.apply_mutations();
 }
 
-Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPointer statement,
+Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
   const auto& plan = std::get<BatchPlan>(statement->plan->body);
-  WriteSet writes(services, parameters.consistency, parameters.default_timestamp, response);
+  WriteSet writes(services, client, parameters.consistency, parameters.default_timestamp, response);
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
@@ -195,10 +195,10 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPoi
   co_return co_await writes.apply_mutations();
 }
 
-Task<Result<>> execute_batch_request(ExecutionServices& services,
+Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
                                      std::span<const StatementPointer> statements,
                                      const protocol::BatchRequest& request, Response& response) {
-  WriteSet writes(services, request.consistency, request.default_timestamp, response);
+  WriteSet writes(services, client, request.consistency, request.default_timestamp, response);
   for (size_t index = 0; index < statements.size(); ++index) {
     const PreparedStatement& statement = *statements[index];
     const auto* plan = std::get_if<ModificationPlan>(&statement.plan->body);

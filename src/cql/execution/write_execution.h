@@ -15,17 +15,17 @@
 namespace widecore::cql {
 
 // `statement` is an INSERT, UPDATE or DELETE.
-Task<Result<>> execute_modification(ExecutionServices& services, StatementPointer statement,
+Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client, StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response);
 
 // `statement` is a BEGIN BATCH statement.
-Task<Result<>> execute_batch_statement(ExecutionServices& services, StatementPointer statement,
+Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response);
 
 // `statements` has one for each entry of `request`.
-Task<Result<>> execute_batch_request(ExecutionServices& services,
+Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
                                      std::span<const StatementPointer> statements,
                                      const protocol::BatchRequest& request, Response& response);
 

@@ -34,6 +34,10 @@ class ClockStepTest : public PurgeFixture {
   // Sends a request to `node` as a driver does that attaches `timestamp`.
   Result<> execute_with_timestamp(size_t node, std::string_view text, Timestamp timestamp) {
     cql::Session session{.keyspace = "ks"};
+    return execute_in_session(session, node, text, timestamp);
+  }
+  Result<> execute_in_session(cql::Session& session, size_t node, std::string_view text,
+                              Timestamp timestamp) {
     cql::Response response;
     const protocol::QueryRequest request{
         text, {.consistency = ConsistencyLevel::quorum, .default_timestamp = timestamp}};
@@ -136,6 +140,26 @@ TEST_F(ClockStepTest, SlowClientClockDoesNotShortenATtl) {
   ASSERT_OK(execute_with_timestamp(0, "INSERT INTO t (k, c, v) VALUES ('a', 0, 'x') USING TTL 5",
                                    get_client_time() - to_microseconds(30s)));
   EXPECT_THAT(select_values("a"), ElementsAre("x"));
+}
+
+TEST_F(ClockStepTest, SlowClientClockDoesNotShortenATtlAfterAPause) {
+  const auto insert_row = [&](cql::Session& session, std::string_view key) {
+    return execute_in_session(
+        session, 0, fmt::format("INSERT INTO t (k, c, v) VALUES ('{}', 0, 'x') USING TTL 10", key),
+        get_client_time() - to_microseconds(15s));
+  };
+  simulation.run_for(1min);
+  cql::Session old_session{.keyspace = "ks"};
+  ASSERT_OK(insert_row(old_session, "before"));
+  cluster.get_machine(0).pause_process();
+  simulation.run_for(20s);
+  cluster.get_machine(0).resume_process();
+  simulation.run_for(1s);
+  cql::Session new_session{.keyspace = "ks", .client_clock = {.connect_time = get_client_time()}};
+  ASSERT_OK(insert_row(old_session, "old"));
+  ASSERT_OK(insert_row(new_session, "new"));
+  simulation.run_for(2s);
+  for (const char* key : {"old", "new"}) EXPECT_THAT(select_values(key), ElementsAre("x")) << key;
 }
 
 TEST(ConfirmedClockTest, AcceptsOnlyAForwardStepThatLasts) {
