@@ -27,6 +27,10 @@ skips the part for the old table id.
 running transition without a barrier, and a test with three joining nodes saw a refusal. Only the end of a handover changes
 replicas, so only that moves the limit.
 
+**Found in review:** a replica that had confirmed a removal and restarted from an older disk acknowledged a stale coordinator's
+write in the round trip before it had its peers' metadata, and the write was lost. A restarted node now exchanges only control
+messages until then, as one without metadata already did.
+
 ## Planning again
 
 A refused write may already be in the stale coordinator's own log, and replay then spreads its live columns. Evaluating the

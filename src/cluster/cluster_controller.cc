@@ -50,6 +50,7 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
 
   publisher_.emplace(std::move(services_by_core), local_node_id);
   co_await publisher_->publish_metadata(*stored.metadata);
+  if (is_new_member) co_await publisher_->admit_peers();
   if (is_new_member) stored.removals.reset();  // They do not belong to the fetched metadata.
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;
@@ -73,7 +74,9 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   while (is_metadata_outdated && !co_await member_->log_client.catch_up_with_log()) {
     log_warning("waiting for the metadata quorum, because the local metadata was lost");
   }
-  if (is_new_member) co_await wait_for_voters();
+  // An old disk may lack a removal that this node has confirmed. With that metadata, it would
+  // acknowledge the writes of a stale coordinator.
+  co_await (is_new_member ? wait_for_voters() : publisher_->admit_peers());
   co_return Result<>();
 }
 

@@ -100,11 +100,16 @@ bool ClusterService::is_metadata_group_complete() const {
   return owned_controller_->is_metadata_group_complete();
 }
 
+void ClusterService::admit_peers() {
+  admits_peers_ = true;
+  rpc_.set_banned_addresses(list_inactive_addresses(metadata_->get_topology()));
+}
+
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   metadata_changed_.notify_all();
-  if (!previous || previous->get_topology().epoch != metadata_->get_topology().epoch) {
-    rpc_.set_banned_addresses(list_inactive_addresses(metadata_->get_topology()));
+  if (admits_peers_ && previous->get_topology().epoch != metadata_->get_topology().epoch) {
+    admit_peers();
   }
   const size_t node_count = metadata_->get_nodes().size();
   statuses_.resize(node_count);

@@ -107,6 +107,7 @@ class ClusterService {
   friend class CorePublisher;
 
   void install_metadata(std::shared_ptr<const ClusterMetadata> metadata);
+  void admit_peers();
   void install_status(NodeId id, const NodeStatus& status);
   void refresh_status(NodeId id);
 
@@ -114,6 +115,7 @@ class ClusterService {
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;
+  bool admits_peers_ = false;  // See CorePublisher::admit_peers().
   mutable ConditionVariable metadata_changed_;
   std::vector<NodeStatus> statuses_;  // By NodeId, for the nodes of metadata_.
   // By NodeId. Gossip about a new node may arrive before the node itself.

@@ -56,6 +56,10 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
   });
 }
 
+Task<> CorePublisher::admit_peers() {
+  co_await run_on_all_cores([this] { services_by_core_[get_core_id()]->admit_peers(); });
+}
+
 void CorePublisher::update_status(NodeId id, const NodeStatus& status) {
   const bool is_flush_scheduled = !pending_statuses_.empty();
   pending_statuses_[id] = status;

@@ -17,6 +17,9 @@ class CorePublisher {
 
   // Completes when all cores have `state`. Calls must not overlap.
   Task<> publish_metadata(const MetadataState& state);
+  // Until this call, the cores exchange only control messages with other nodes. They must have
+  // metadata.
+  Task<> admit_peers();
 
   // Publishes `status` in the background.
   void update_status(NodeId id, const NodeStatus& status);

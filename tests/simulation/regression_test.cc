@@ -21,6 +21,13 @@ class RegressionTest : public testing::Test {
     return simulation.run_task(client, [&] { return workload.access_all_partitions(consistency); });
   }
 
+  Task<DirectReply> execute_query(size_t node, std::string_view text) {
+    ByteBuffer frame;
+    protocol::append_request_frame(
+        frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+    return send_direct_request(cluster.get_machine(node).get_address(), std::move(frame), 10s);
+  }
+
   // Fills several log segments of node 0, without touching the test table.
   Task<> write_other_table(client::Session& session) {
     const std::string value(20_KiB, 'x');
@@ -95,12 +102,6 @@ TEST_F(RegressionTest, FounderRecoversFromCorruptionWithoutARestart) {
 }
 
 TEST_F(RegressionTest, WriteThatAStaleNodeAppliedToADroppedTableIsNotReportedAsInvalid) {
-  const auto execute_query = [&](size_t node, std::string_view text) {
-    ByteBuffer frame;
-    protocol::append_request_frame(
-        frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
-    return send_direct_request(cluster.get_machine(node).get_address(), std::move(frame), 10s);
-  };
   cluster.get_machine(0).pause_process();
   cluster.isolate_node(0);
   simulation.run_for(10s);
@@ -119,6 +120,39 @@ TEST_F(RegressionTest, WriteThatAStaleNodeAppliedToADroppedTableIsNotReportedAsI
   ASSERT_FALSE(reply.message);
   EXPECT_EQ(reply.message.error().code, ErrorCode::replica_failure)
       << reply.message.error().message;
+}
+
+TEST_F(RegressionTest, NodeThatLostATruncationInARollbackFormsNoQuorumWithAStaleNode) {
+  const auto run_query = [&](size_t node, std::string_view text) {
+    return simulation.run_task(client, [&] { return execute_query(node, text); }).message;
+  };
+  SimulatedMachine& rolled_back = cluster.get_machine(2);
+  cluster.get_machine(0).pause_process();
+  cluster.isolate_node(0);
+  simulation.run_for(10s);
+  const SimulatedDisk::Snapshot old_disk = rolled_back.get_disk().take_snapshot();
+  ASSERT_OK(run_query(1, "TRUNCATE simulation.cold_keys"));
+  rolled_back.cut_power();
+  rolled_back.get_disk().restore_snapshot(old_disk);
+  // Node 1, which alone has the truncation, answers later than the write takes.
+  for (const size_t node : {0, 2}) {
+    simulation.set_link_delay(cluster.get_machine(1), cluster.get_machine(node), 40ms);
+  }
+  cluster.end_isolations();
+  cluster.start_node(2);
+  simulation.run_for(20ms);
+  cluster.get_machine(0).resume_process();
+  ASSERT_OK(run_query(0, "INSERT INTO simulation.cold_keys (id) VALUES (1)"));
+  ASSERT_TRUE(simulation.run_until([&] { return cluster.has_recovered(2); }, 1min));
+  const size_t row_count = simulation.run_task(client, [&]() -> Task<size_t> {
+    client::Session* session =
+        (co_await client::Session::connect({.hosts = cluster.list_hosts()})).value().release();
+    co_return (co_await session->execute_query(
+                   "SELECT id FROM simulation.cold_keys", {}, {.consistency = ConsistencyLevel::all}))
+        .value()
+        .get_row_count();
+  });
+  EXPECT_EQ(row_count, 1U);
 }
 
 }  // namespace
