@@ -50,3 +50,26 @@ The history had 720,000 requests. 96,906 reads from isolated replicas covered ea
 exactly three times. There was no violation. Repair found no difference, so catch-up alone had
 converged the replicas. These machines keep unsynced `O_DIRECT` writes through a power loss, so the
 run says nothing about missing syncs.
+
+## Review of the tests that changed after `83755f4`
+
+A second reader went through every change to an existing test or checker. These are the ones that are not plainly
+stricter. All were accepted.
+
+| Change | Reason |
+|---|---|
+| `TopologyFixture::read_partition` plans a read again | Only after `stale_metadata`, a newer epoch and within the same deadline, as a CQL connection does. Every other error and every wrong value still fails, and the simulation runs the real connection. |
+| `PurgeFixture::advance_clocks` resets `ConfirmedClock` | These tests step the clock to let time pass, which the server now distrusts. Without the reset nothing is purged, and their checks against resurrection would be empty. `ClockStepTest` steps without it. |
+| `TruncationFailsWithoutAllReplicas` is removed | It required a limitation. `RemovalKindTest` requires success with one of three replicas absent and a timeout with a stale quorum, for all four removals; `stale_metadata.py` checks that no row returns. |
+| `FullDiskDelaysAChangeUntilSpaceReturns` is replaced | It required the stale schema that lost writes. Its successor requires that the change is applied at once and survives a power loss later. |
+| Known differences: overflows, empty literals, FunctionFailure | Each needs an error from widecore with a specific message, or one from Cassandra; none admits a different value. A spurious overflow error would pass, so `ValueTest` pins results at the limits of the types. |
+| The differential generator assigns list elements only at a unique timestamp | The order of ties differs on purpose, and `test_cql_results.py` checks it. |
+| `ValueTest`, `key_codec_test` and two recorded answers no longer wrap, or use a `time` outside the day | Those inputs are errors now, with their own tests. The parser's refusal of vectors and the unquoted names of `DESCRIBE` changed likewise. |
+| The simulation's `BatchWorkload` is replaced by `InsertWorkload` | The same quarter of the seeds has logged batches, and each reply is now checked. They no longer pass through a client that retries. |
+| The audit waits 30 s instead of 10 s before its last reads | It now also requires that batches complete, which takes a replay. Its logged batches moved to `appends.py`. |
+| `relaxForOldNodes` in the audit | It applies only before the last node is upgraded, and only to promises that `83755f4` did not make. |
+| `test_formats.py` skips `*.reserve` | Those files have no content. |
+
+Reading the fixes found three more ways to lose a write, each now with a test: a write with a long timeout combined
+acknowledgements that the witnesses took for settled, a [rolled-back replica](metadata-fence.md) served before it had
+fetched a truncation, and a pause shortened the TTL of a client with a [slow clock](clock-steps.md).

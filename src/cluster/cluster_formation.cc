@@ -125,7 +125,8 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
     const NodeInfo& local_node, std::vector<SocketAddress> voters) {
   for (const SocketAddress& voter : voters) {
     Result<MetadataState> state = co_await transport_.call(
-        voter, JoinRequest{local_node, options_.replaced_address, /*supports_vectors=*/true}, kJoinTimeout);
+        voter, JoinRequest{local_node, options_.replaced_address, /*supports_vectors=*/true},
+        kJoinTimeout);
     if (state) co_return std::optional(std::move(*state));
     if (is_refusal(state.error())) co_return std::unexpected(std::move(state.error()));
     wait_reason_ = "no metadata leader has admitted the node: " + state.error().message;

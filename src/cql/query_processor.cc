@@ -84,11 +84,13 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
   }
   if (std::holds_alternative<ModificationPlan>(body)) {
     operation = OperationKind::write;
-    return execute_modification(*services_, session.client_clock, std::move(statement), parameters, response);
+    return execute_modification(*services_, session.client_clock, std::move(statement), parameters,
+                                response);
   }
   if (const auto* batch = std::get_if<BatchPlan>(&body)) {
     operation = batch->is_logged ? OperationKind::logged_batch : OperationKind::unlogged_batch;
-    return execute_batch_statement(*services_, session.client_clock, std::move(statement), parameters, response);
+    return execute_batch_statement(*services_, session.client_clock, std::move(statement),
+                                   parameters, response);
   }
   return execute_utility(*services_, std::move(statement), session, response);
 }
@@ -192,7 +194,8 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     }
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements.back()->plan));
   }
-  co_return co_await execute_batch_request(*services_, session.client_clock, statements, request, response);
+  co_return co_await execute_batch_request(*services_, session.client_clock, statements, request,
+                                           response);
 }
 
 }  // namespace widecore::cql

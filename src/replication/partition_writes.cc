@@ -104,7 +104,7 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
     if ((failure.code != ErrorCode::timeout && failure.code != ErrorCode::overloaded) ||
         get_monotonic_time() >= options.deadline ||
         retry_count > (replica_map.get_next_placement() ? kMaxTransitionReconnectCount
-                                                          : kMaxWriteReconnectCount)) {
+                                                        : kMaxWriteReconnectCount)) {
       if (may_be_applied) mark_outcome_unknown(failure);
       co_return context.report_failure(std::move(failure));
     }

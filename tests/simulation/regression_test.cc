@@ -147,8 +147,8 @@ TEST_F(RegressionTest, NodeThatLostATruncationInARollbackFormsNoQuorumWithAStale
   const size_t row_count = simulation.run_task(client, [&]() -> Task<size_t> {
     client::Session* session =
         (co_await client::Session::connect({.hosts = cluster.list_hosts()})).value().release();
-    co_return (co_await session->execute_query(
-                   "SELECT id FROM simulation.cold_keys", {}, {.consistency = ConsistencyLevel::all}))
+    co_return (co_await session->execute_query("SELECT id FROM simulation.cold_keys", {},
+                                               {.consistency = ConsistencyLevel::all}))
         .value()
         .get_row_count();
   });

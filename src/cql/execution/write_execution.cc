@@ -160,7 +160,8 @@ void store_void_result(Response& response) {
 
 }  // namespace
 
-Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client, StatementPointer statement,
+Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client,
+                                    StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response) {
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
@@ -178,7 +179,8 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
   co_return co_await writes.apply_mutations();
 }
 
-Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client, StatementPointer statement,
+Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client,
+                                       StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
   const auto& plan = std::get<BatchPlan>(statement->plan->body);

@@ -15,12 +15,14 @@
 namespace widecore::cql {
 
 // `statement` is an INSERT, UPDATE or DELETE.
-Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client, StatementPointer statement,
+Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client,
+                                    StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response);
 
 // `statement` is a BEGIN BATCH statement.
-Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client, StatementPointer statement,
+Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client,
+                                       StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response);
 
