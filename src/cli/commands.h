@@ -13,6 +13,7 @@ void add_server_command(CLI::App& app, int& exit_code);
 void add_cluster_command(CLI::App& app, int& exit_code);
 void add_admin_command(CLI::App& app, int& exit_code);
 void add_list_tokens_command(CLI::App& app, int& exit_code);
+void add_migrate_command(CLI::App& app, int& exit_code);
 
 // Converts "memory_per_core" to "--memory-per-core".
 std::string format_flag_name(std::string name);

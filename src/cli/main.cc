@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   widecore::cli::add_admin_command(app, exit_code);
   widecore::cli::add_bench_command(app, exit_code);
   widecore::cli::add_list_tokens_command(app, exit_code);
+  widecore::cli::add_migrate_command(app, exit_code);
   CLI11_PARSE(app, argc, argv);
   const CLI::App* command = &app;
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();

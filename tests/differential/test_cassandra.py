@@ -7,13 +7,21 @@ from pathlib import Path
 from random import Random
 
 import pytest
+from cassandra.cluster import Cluster, Session
 
 from differential.client import Answer, Request
 from differential.comparison import open_keyspace, run_seeds
 from differential.known_differences import Difference, explain_difference
 from differential.recorded_answers import check_recorded_answers
 from differential.schemas import Table
-from harness.cluster import ADDRESS_PREFIX, REPOSITORY_ROOT, LocalCluster, reserve_slot
+from harness.cluster import (
+    ADDRESS_PREFIX,
+    REPOSITORY_ROOT,
+    LocalCluster,
+    create_keyspace,
+    reserve_slot,
+)
+from harness.migration import check_live_migration
 
 SEED_COUNT = int(os.environ.get("WIDECORE_DIFFERENTIAL_SEEDS", "0"))
 FIRST_SEED = int(os.environ.get("WIDECORE_DIFFERENTIAL_FIRST_SEED", "0"))
@@ -71,3 +79,11 @@ def test_random_statements_have_equal_answers(
     print(report.format_text())
     assert not report.differences
     assert report.outcomes["equal rows"] > report.outcomes.total() / 10
+
+
+@requires_cassandra
+def test_migration_from_cassandra(cassandra_address: str, session: Session, tmp_path: Path) -> None:
+    with Cluster([cassandra_address]) as driver:
+        source = driver.connect()
+        create_keyspace(source, "migration", replication_factor=1)
+        check_live_migration(source, session, tmp_path)

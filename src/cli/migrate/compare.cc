@@ -1,0 +1,177 @@
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "cli/migrate/migration.h"
+
+namespace widecore::migrate {
+namespace {
+
+// A row that differs is read again, because a dual write may have reached only one side. The delay
+// doubles each time.
+constexpr int kRecheckCount = 6;
+constexpr Duration kFirstRecheckDelay = 50ms;
+constexpr size_t kMaxConcurrentRecheckCount = 128;
+
+using RowKey = std::pair<Token, std::vector<std::string>>;
+
+class TableComparator {
+ public:
+  explicit TableComparator(Migration migration) : migration_(migration) {}
+
+  // Both sides return their rows in the same order, so only unmatched rows of the pages are kept.
+  Task<Result<>> compare_range(ScanCursor cursor, Token& completed_token) {
+    std::array cursors = {cursor, cursor};
+    std::array<std::map<RowKey, Row>, 2> unmatched_rows;
+    while (!cursors[0].is_at_end() || !cursors[1].is_at_end()) {
+      const size_t side = std::pair(cursors[0].after_token, unmatched_rows[0].size()) <=
+                                  std::pair(cursors[1].after_token, unmatched_rows[1].size())
+                              ? 0
+                              : 1;
+      TableReader& reader = side == 0 ? migration_.source : migration_.target;
+      CO_ASSIGN_OR_RETURN(std::vector<Row> rows, co_await reader.read_page(cursors[side]));
+      std::vector<RowKey> suspects;
+      for (Row& row : rows) {
+        RowKey key(row.token, row.key);
+        if (const auto match = unmatched_rows[1 - side].extract(key); match.empty()) {
+          unmatched_rows[side].emplace(std::move(key), std::move(row));
+        } else if (find_difference(row, match.mapped())) {
+          suspects.push_back(std::move(key));
+        }
+      }
+      for (size_t index = 0; index < 2; ++index) {
+        auto& candidates = unmatched_rows[index];
+        while (!candidates.empty() &&
+               candidates.begin()->first.first <= cursors[1 - index].after_token) {
+          suspects.push_back(std::move(candidates.extract(candidates.begin()).key()));
+        }
+      }
+      CO_RETURN_IF_ERROR(co_await recheck_rows(suspects));
+      // A resumed comparison finds the differences again.
+      const auto difference = different_rows_.lower_bound({completed_token + 1, {}});
+      completed_token = std::min(cursors[0].after_token, cursors[1].after_token);
+      if (difference != different_rows_.end()) {
+        completed_token = std::min(completed_token, difference->first - 1);
+      }
+      CO_RETURN_IF_ERROR(co_await migration_.traversal.record_rows(side == 0 ? rows.size() : 0));
+    }
+    co_return {};
+  }
+
+  Result<> print_summary() const {
+    fmt::print("Compared {} rows: {} differ, {} changed too often to be compared.\n",
+               migration_.traversal.get_row_count(), different_rows_.size(), changing_row_count_);
+    if (different_rows_.empty()) return {};
+    return make_error(ErrorCode::conflict,
+                      "the tables differ; copy again for missing or older values, and delete the "
+                      "extra ones in the target (docs/migration.md)");
+  }
+
+ private:
+  std::optional<std::string> find_difference(const Row& left, const Row& right) const {
+    const auto describe = [&](std::string_view property, size_t column_index) {
+      return fmt::format("different {} of {}", property,
+                         migration_.target_layout.data_columns[column_index].selector);
+    };
+    const size_t common_count = std::min(left.values.size(), right.values.size());
+    for (size_t index = 0; index < common_count; ++index) {
+      const TimedValue& first = left.values[index];
+      const TimedValue& second = right.values[index];
+      if (first.column_index != second.column_index || first.value != second.value) {
+        return describe("value", std::min(first.column_index, second.column_index));
+      }
+      if (first.timestamp != second.timestamp && !options_.ignores_timestamps) {
+        return describe("timestamp", first.column_index);
+      }
+      const double expiry_distance =
+          std::abs(first.ttl - second.ttl + to_seconds(left.read_time - right.read_time));
+      if ((first.ttl == 0) != (second.ttl == 0) ||
+          (first.ttl != 0 && expiry_distance > options_.ttl_tolerance_seconds)) {
+        return describe("TTL", first.column_index);
+      }
+    }
+    if (left.values.size() == right.values.size()) return std::nullopt;
+    const Row& longer = left.values.size() > common_count ? left : right;
+    return describe("value", longer.values[common_count].column_index);
+  }
+
+  std::optional<std::string> find_difference(const std::optional<Row>& source,
+                                             const std::optional<Row>& target) const {
+    if (source && target) return find_difference(*source, *target);
+    if (!source && !target) return std::nullopt;
+    return source ? "missing in the target" : "only in the target";
+  }
+
+  // Returns the TTL of the value that expires last within the tolerance, or 0.
+  int32_t find_imminent_expiry(const std::optional<Row>& row) const {
+    int32_t ttl = 0;
+    for (size_t index = 0; row && index < row->values.size(); ++index) {
+      const int32_t value_ttl = row->values[index].ttl;
+      if (std::cmp_less_equal(value_ttl, options_.ttl_tolerance_seconds))
+        ttl = std::max(ttl, value_ttl);
+    }
+    return ttl;
+  }
+
+  Task<Result<>> recheck_rows(std::span<const RowKey> keys) {
+    while (!keys.empty()) {
+      std::vector<Task<Result<>>> tasks;
+      for (; !keys.empty() && tasks.size() < kMaxConcurrentRecheckCount; keys = keys.subspan(1)) {
+        tasks.push_back(recheck_row(keys.front()));
+      }
+      CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(tasks)));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> recheck_row(const RowKey& key) {
+    std::optional<Row> source;
+    std::optional<std::string> difference;
+    bool is_changing = false;
+    for (int attempt = 0; attempt <= kRecheckCount; ++attempt) {
+      const std::optional<Row> previous_source = std::move(source);
+      CO_ASSIGN_OR_RETURN(source, co_await migration_.source.read_row(key.second));
+      CO_ASSIGN_OR_RETURN(const std::optional<Row> target,
+                          co_await migration_.target.read_row(key.second));
+      difference = find_difference(source, target);
+      if (!difference) co_return {};
+      is_changing = attempt > 0 && find_difference(previous_source, source);
+      if (attempt == kRecheckCount) break;
+      // A value may expire slightly earlier on one side.
+      const int32_t ttl = std::max(find_imminent_expiry(source), find_imminent_expiry(target));
+      co_await sleep_for(kFirstRecheckDelay * (1 << attempt) + ttl * 1s);
+    }
+    const std::string text =
+        co_await (source ? migration_.source : migration_.target).format_key(key.second);
+    if (is_changing) {
+      ++changing_row_count_;
+      fmt::print("{}: not compared, because it keeps changing\n", text);
+      co_return {};
+    }
+    if (different_rows_.size() >= options_.max_difference_count) {
+      co_return make_error(ErrorCode::conflict,
+                           "more than --max-differences={} rows differ; correct them or raise it",
+                           options_.max_difference_count);
+    }
+    if (different_rows_.insert(key).second) fmt::print("{}: {}\n", text, *difference);
+    co_return {};
+  }
+
+  const Migration migration_;
+  const MigrationOptions& options_ = migration_.options;
+  std::set<RowKey> different_rows_;
+  uint64_t changing_row_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<>> compare_tables(Migration migration) {
+  TableComparator comparator(migration);
+  CO_RETURN_IF_ERROR(co_await migration.traversal.process_ranges(
+      std::bind_front(&TableComparator::compare_range, &comparator)));
+  co_return comparator.print_summary();
+}
+
+}  // namespace widecore::migrate

@@ -1,0 +1,123 @@
+#include "cli/migrate/ring_traversal.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "runtime/record_file.h"
+
+namespace widecore::migrate {
+namespace {
+
+constexpr RecordFormat kCheckpointFormat{"WCMIGRAT", 1};
+constexpr size_t kRangeCount = 256;
+constexpr uint64_t kRangeWidth = UINT64_MAX / kRangeCount + 1;
+constexpr Duration kCheckpointInterval = 1s;
+// The delay doubles with each failure that follows no progress.
+constexpr Duration kFirstRetryDelay = 250ms;
+constexpr int kMaxRetryCount = 8;
+
+// Range I is (get_range_bound(I), get_range_bound(I + 1)].
+Token get_range_bound(size_t index) {
+  if (index == kRangeCount) return kMaxToken;
+  return static_cast<Token>(static_cast<uint64_t>(kMinToken) + index * kRangeWidth);
+}
+
+bool is_transient(ErrorCode code) {
+  using enum ErrorCode;
+  return code == timeout || code == connection_failed || code == unavailable ||
+         code == overloaded || code == rate_limited || code == not_ready || code == replica_failure;
+}
+
+}  // namespace
+
+Task<Result<>> RingTraversal::load_checkpoint() {
+  const std::string& path = options_.checkpoint_path;
+  Result<Checkpoint> saved = co_await load_record_file<Checkpoint>(kCheckpointFormat, path);
+  if (!saved && saved.error().code == ErrorCode::not_found) {
+    for (size_t index = 0; index < kRangeCount; ++index) {
+      checkpoint_.completed_tokens.push_back(get_range_bound(index));
+    }
+    co_return {};
+  }
+  if (!saved || saved->identity != checkpoint_.identity ||
+      saved->completed_tokens.size() != kRangeCount) {
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "cannot resume: {}; delete the file to start again, or choose another "
+        "--checkpoint",
+        saved ? path + " belongs to another command or other tables" : saved.error().message);
+  }
+  checkpoint_ = std::move(*saved);
+  fmt::print(stderr, "Resuming at {:.1f}% from {}\n", compute_completed_percent(), path);
+  co_return {};
+}
+
+double RingTraversal::compute_completed_percent() const {
+  double width = 0;
+  for (size_t index = 0; index < kRangeCount; ++index) {
+    width += static_cast<double>(checkpoint_.completed_tokens[index] - get_range_bound(index));
+  }
+  return 100 * width / static_cast<double>(kRangeWidth) / kRangeCount;
+}
+
+Task<Result<>> RingTraversal::record_rows(size_t row_count) {
+  row_count_ += row_count;
+  if (options_.max_rows_per_second != 0 && status_) {
+    const MonotonicTime now = get_monotonic_time();
+    next_page_time_ = std::max(next_page_time_, now) +
+                      Duration(1s) * static_cast<int64_t>(row_count) / options_.max_rows_per_second;
+    co_await sleep_for(next_page_time_ - now);
+  }
+  co_return status_;
+}
+
+Task<> RingTraversal::run_worker(const RangeFunction& process_range) {
+  while (status_ && next_range_index_ < kRangeCount) {
+    Token& completed_token = checkpoint_.completed_tokens[next_range_index_];
+    const Token last_token = get_range_bound(++next_range_index_);
+    for (int retry_count = 0; status_ && completed_token != last_token; ++retry_count) {
+      const Token initial_token = completed_token;
+      Result<> result = co_await process_range(
+          {.after_token = completed_token, .last_token = last_token}, completed_token);
+      if (result || !status_) break;
+      if (completed_token != initial_token) retry_count = 0;
+      if (!is_transient(result.error().code) || retry_count == kMaxRetryCount) {
+        status_ = std::move(result);
+        break;
+      }
+      fmt::print(stderr, "Retrying after token {}: {}\n", completed_token, result.error().message);
+      co_await sleep_for(kFirstRetryDelay * (1 << retry_count));
+    }
+  }
+}
+
+Task<Result<>> RingTraversal::process_ranges(RangeFunction process_range) {
+  CO_RETURN_IF_ERROR(co_await load_checkpoint());
+  const std::string path = std::filesystem::absolute(options_.checkpoint_path);
+  CO_RETURN_IF_ERROR(co_await save_record_file(kCheckpointFormat, path, checkpoint_));
+  const MonotonicTime start_time = get_monotonic_time();
+  const double initial_percent = compute_completed_percent();
+  WaitGroup workers;
+  for (uint32_t index = 0; index < options_.scan_count; ++index) {
+    workers.spawn(run_worker(process_range));
+  }
+  for (bool has_ended = false; !has_ended;) {
+    has_ended = co_await workers.wait_until(get_monotonic_time() + kCheckpointInterval);
+    const double percent = compute_completed_percent();
+    const Result<> saved = co_await save_record_file(kCheckpointFormat, path, checkpoint_);
+    if (status_) status_ = saved;
+    if (has_ended) break;
+    const double seconds = to_seconds(get_monotonic_time() - start_time);
+    fmt::print(stderr, "{:.1f}% of the ring, {} rows, {:.0f} rows/s{}\n", percent, row_count_,
+               static_cast<double>(row_count_) / seconds,
+               percent > initial_percent
+                   ? fmt::format(", {:.0f} s left",
+                                 seconds * (100 - percent) / (percent - initial_percent))
+                   : "");
+  }
+  if (status_) co_return co_await remove_file(path);
+  co_return make_error(status_.error().code, "{}. The command resumes from {}",
+                       status_.error().message, path);
+}
+
+}  // namespace widecore::migrate

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/migrate/table_reader.h"
+
+namespace widecore::migrate {
+
+// Processes all token ranges concurrently, limits the rate, prints the progress, and saves it in
+// the checkpoint file, which it removes after a complete traversal.
+class RingTraversal {
+ public:
+  // Processes the rest of `cursor`, and advances `completed_token` over what needs no repetition.
+  // After a transient error it is called again with a cursor that follows `completed_token`.
+  using RangeFunction = std::function<Task<Result<>>(ScanCursor cursor, Token& completed_token)>;
+
+  // A checkpoint with another `identity` is refused.
+  RingTraversal(const MigrationOptions& options, std::string identity)
+      : options_(options), checkpoint_{std::move(identity)} {}
+
+  Task<Result<>> process_ranges(RangeFunction process_range);
+  // Call after each page. It waits for the rate limit, and fails once another range has failed.
+  Task<Result<>> record_rows(size_t row_count);
+  uint64_t get_row_count() const { return row_count_; }
+
+ private:
+  struct Checkpoint {
+    std::string identity;
+    std::vector<Token> completed_tokens;  // By range.
+    WIDECORE_FIELDS(identity, completed_tokens)
+  };
+
+  Task<Result<>> load_checkpoint();
+  Task<> run_worker(const RangeFunction& process_range);
+  double compute_completed_percent() const;
+
+  const MigrationOptions& options_;
+  Checkpoint checkpoint_;
+  size_t next_range_index_ = 0;
+  uint64_t row_count_ = 0;
+  MonotonicTime next_page_time_;
+  Result<> status_;
+};
+
+}  // namespace widecore::migrate

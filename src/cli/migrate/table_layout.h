@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/session.h"
+
+namespace widecore::migrate {
+
+// A column outside the primary key, or one field of a non-frozen user type.
+struct DataColumn {
+  enum class Kind : uint8_t { atomic, field, set, map, list };
+
+  std::string selector;  // In CQL.
+  std::string type;
+  Kind kind = Kind::atomic;
+  bool is_static = false;
+
+  bool operator==(const DataColumn&) const = default;
+};
+
+struct KeyColumn {
+  std::string name;  // In CQL.
+  std::string type;
+  bool is_descending = false;
+
+  bool operator==(const KeyColumn&) const = default;
+};
+
+// A table as system_schema describes it.
+struct TableLayout {
+  std::string name;  // In CQL, with the keyspace.
+  std::string id;
+  std::vector<KeyColumn> key_columns;
+  size_t partition_key_count = 0;
+  std::vector<DataColumn> data_columns;
+
+  // Joins the names of the first `count` key columns, each followed by `suffix`.
+  std::string join_key_names(size_t count, std::string_view suffix = "",
+                             std::string_view separator = ", ") const;
+  std::string format_key_condition(size_t count) const {
+    return join_key_names(count, " = ?", " AND ");
+  }
+};
+
+// `name` is KEYSPACE.TABLE, without quotes. Errors: not_found, and those of the session.
+Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::string name);
+
+// Fails with invalid_argument unless `target` has the primary key and all columns of `source`.
+Result<> check_compatibility(const TableLayout& source, const TableLayout& target);
+
+}  // namespace widecore::migrate

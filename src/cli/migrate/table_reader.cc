@@ -1,0 +1,191 @@
+#include "cli/migrate/table_reader.h"
+
+#include <algorithm>
+
+namespace widecore::migrate {
+namespace {
+
+using client::decode_collection;
+using client::decode_integer;
+using client::ResultSet;
+using client::Value;
+using Kind = DataColumn::Kind;
+
+constexpr Duration kReadTimeout = 30s;
+
+// `timestamps` and `ttls` are lists with an entry for each element of `collection`.
+Result<> append_elements(const DataColumn& column, size_t column_index, Value collection,
+                         Value timestamps, Value ttls, std::vector<TimedValue>& values) {
+  const std::vector<Bytes> parts = decode_collection(collection);
+  const std::vector<Bytes> timestamp_list = decode_collection(timestamps);
+  const std::vector<Bytes> ttl_list = decode_collection(ttls);
+  const size_t part_count = column.kind == Kind::map ? 2 : 1;
+  if (timestamp_list.size() * part_count != parts.size() ||
+      ttl_list.size() != timestamp_list.size()) {
+    return make_error(ErrorCode::protocol_error,
+                      "column {} has {} elements, but {} timestamps and {} TTLs; use "
+                      "--collection-timestamp",
+                      column.selector, parts.size() / part_count, timestamp_list.size(),
+                      ttl_list.size());
+  }
+  for (size_t index = 0; index < timestamp_list.size(); ++index) {
+    const int64_t timestamp = decode_integer<int64_t>(timestamp_list[index]).value_or(0);
+    const int32_t ttl = decode_integer<int32_t>(ttl_list[index]).value_or(0);
+    if (column.kind != Kind::list) {
+      ByteBuffer element;
+      protocol::append_int(element, 1);
+      for (size_t part = 0; part < part_count; ++part) {
+        protocol::append_value(element, parts[index * part_count + part]);
+      }
+      values.push_back({column_index, std::string(element.view()), timestamp, ttl});
+    } else if (index == 0) {
+      values.push_back({column_index, std::string(collection.get_bytes()), timestamp, ttl});
+    } else {
+      TimedValue& list = values.back();
+      list.is_approximate |= list.timestamp != timestamp || list.ttl != ttl;
+      list.timestamp = std::max(list.timestamp, timestamp);
+      list.ttl = list.ttl == 0 || ttl == 0 ? 0 : std::max(list.ttl, ttl);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+protocol::ValueList bind_key(const std::vector<std::string>& key) {
+  protocol::ValueList values;
+  for (const std::string& component : key) values.emplace_back(component);
+  return values;
+}
+
+bool TableReader::has_cell_metadata(const DataColumn& column) const {
+  return column.kind == Kind::atomic || !options_.collection_timestamp;
+}
+
+Task<Result<>> TableReader::prepare_statements() {
+  const std::string token =
+      fmt::format("token({})", layout_.join_key_names(layout_.partition_key_count));
+  std::string query =
+      fmt::format("SELECT {}, {}", token, layout_.join_key_names(layout_.key_columns.size()));
+  for (const DataColumn& column : layout_.data_columns) {
+    query += ", " + column.selector;
+    if (has_cell_metadata(column))
+      query += fmt::format(", writetime({0}), ttl({0})", column.selector);
+  }
+  query += fmt::format(" FROM {} WHERE ", layout_.name);
+  auto scan =
+      co_await session_.prepare_statement(fmt::format("{0}{1} > ? AND {1} <= ?", query, token));
+  if (!scan && !options_.collection_timestamp &&
+      (scan.error().code == ErrorCode::invalid_argument ||
+       scan.error().code == ErrorCode::syntax_error)) {
+    scan.error().message +=
+        "; a server older than Cassandra 5 cannot return the timestamps and TTLs of non-frozen "
+        "collections and user types: use --collection-timestamp (docs/migration.md)";
+  }
+  CO_ASSIGN_OR_RETURN(scan_, std::move(scan));
+  constexpr Bytes kBigintOption{"\0\2", 2};
+  if (scan_.get_metadata().result_columns[0].type != kBigintOption) {
+    co_return make_error(ErrorCode::invalid_argument, "only Murmur3Partitioner is supported");
+  }
+  CO_ASSIGN_OR_RETURN(row_query_,
+                      co_await session_.prepare_statement(
+                          query + layout_.format_key_condition(layout_.key_columns.size())));
+  CO_ASSIGN_OR_RETURN(
+      static_row_query_,
+      co_await session_.prepare_statement(
+          query + layout_.format_key_condition(layout_.partition_key_count) + " LIMIT 1"));
+  co_return {};
+}
+
+Result<std::vector<Row>> TableReader::decode_rows(const ResultSet& result, MonotonicTime read_time,
+                                                  std::vector<std::string>& partition_key) const {
+  std::vector<Row> rows;
+  for (size_t row_index = 0; row_index < result.get_row_count(); ++row_index) {
+    const Value* field = result.get_row(row_index).data();
+    Row row{.token = decode_integer<Token>(*field++).value_or(0), .read_time = read_time};
+    Row static_row = row;
+    for (size_t index = 0; index < layout_.key_columns.size(); ++index, ++field) {
+      if (index < layout_.partition_key_count) static_row.key.emplace_back(field->get_bytes());
+      if (!field->is_null()) row.key.emplace_back(field->get_bytes());
+    }
+    const bool starts_partition = static_row.key != partition_key;
+    if (starts_partition) partition_key = static_row.key;
+    for (size_t index = 0; index < layout_.data_columns.size(); ++index) {
+      const DataColumn& column = layout_.data_columns[index];
+      const Value* const fields = std::exchange(field, field + (has_cell_metadata(column) ? 3 : 1));
+      if (fields[0].is_null() || (column.is_static && !starts_partition)) continue;
+      std::vector<TimedValue>& values = (column.is_static ? static_row : row).values;
+      if (!has_cell_metadata(column)) {
+        values.push_back(
+            {index, std::string(fields[0].get_bytes()), *options_.collection_timestamp});
+      } else if (column.kind != Kind::atomic && column.kind != Kind::field) {
+        RETURN_IF_ERROR(append_elements(column, index, fields[0], fields[1], fields[2], values));
+      } else if (const auto timestamp = decode_integer<int64_t>(fields[1])) {
+        values.push_back({index, std::string(fields[0].get_bytes()), *timestamp,
+                          decode_integer<int32_t>(fields[2]).value_or(0)});
+      } else {
+        return make_error(ErrorCode::protocol_error, "a value of column {} has no timestamp",
+                          column.selector);
+      }
+    }
+    if (!static_row.values.empty()) rows.push_back(std::move(static_row));
+    // A partition with only static values has null clustering columns.
+    if (row.key.size() == layout_.key_columns.size()) rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+Task<Result<std::vector<Row>>> TableReader::read_page(ScanCursor& cursor) {
+  const client::IntegerValue first_bound(cursor.first_bound);
+  const client::IntegerValue last_bound(cursor.last_token);
+  const Value bounds[] = {first_bound, last_bound};
+  const MonotonicTime read_time = get_monotonic_time();
+  CO_ASSIGN_OR_RETURN(const ResultSet result,
+                      co_await session_.execute_prepared(scan_, bounds,
+                                                         {.consistency = consistency_,
+                                                          .timeout = kReadTimeout,
+                                                          .page_size = options_.page_size,
+                                                          .paging_state = cursor.paging_state}));
+  std::vector<std::string> partition_key = cursor.partition_key;
+  CO_ASSIGN_OR_RETURN(std::vector<Row> rows, decode_rows(result, read_time, partition_key));
+  cursor.partition_key = std::move(partition_key);
+  cursor.paging_state = result.get_paging_state();
+  if (cursor.paging_state.empty()) {
+    cursor.after_token = cursor.last_token;
+  } else if (!rows.empty()) {
+    cursor.after_token = rows.back().token - 1;
+  }
+  co_return rows;
+}
+
+Task<Result<std::optional<Row>>> TableReader::read_row(const std::vector<std::string>& key) {
+  const protocol::ValueList values = bind_key(key);
+  const MonotonicTime read_time = get_monotonic_time();
+  CO_ASSIGN_OR_RETURN(const ResultSet result,
+                      co_await session_.execute_prepared(
+                          key.size() == layout_.key_columns.size() ? row_query_ : static_row_query_,
+                          values, {.consistency = consistency_, .timeout = kReadTimeout}));
+  std::vector<std::string> partition_key;
+  CO_ASSIGN_OR_RETURN(std::vector<Row> rows, decode_rows(result, read_time, partition_key));
+  for (Row& row : rows) {
+    if (row.key.size() == key.size()) co_return std::optional(std::move(row));
+  }
+  co_return std::optional<Row>();
+}
+
+Task<std::string> TableReader::format_key(const std::vector<std::string>& key) {
+  const std::string query =
+      fmt::format("SELECT JSON {} FROM {} WHERE {} LIMIT 1", layout_.join_key_names(key.size()),
+                  layout_.name, layout_.format_key_condition(key.size()));
+  const protocol::ValueList values = bind_key(key);
+  const Result<ResultSet> result =
+      co_await session_.execute_query(query, values, {.consistency = consistency_});
+  if (result && result->get_row_count() == 1)
+    co_return std::string(result->get_row(0)[0].get_bytes());
+  std::string text;
+  for (const std::string& component : key)
+    text += (text.empty() ? "0x" : ", 0x") + format_hex(component);
+  co_return text;
+}
+
+}  // namespace widecore::migrate

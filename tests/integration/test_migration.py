@@ -1,0 +1,98 @@
+"""`widecore migrate`, between two keyspaces. tests/differential has Cassandra as the source."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from cassandra.cluster import Session
+
+from harness.cluster import LocalCluster, create_keyspace, run_widecore, select_rows
+from harness.migration import check_live_migration
+
+
+def run_migrate(
+    session: Session, command: str, directory: Path, *options: str, target: str = "new"
+) -> subprocess.CompletedProcess[str]:
+    host = session.cluster.contact_points[0]
+    return run_widecore(
+        *("migrate", command, "--source-hosts", host, "--target-hosts", host),
+        f"--table={session.keyspace}.old",
+        f"--target-table={session.keyspace}.{target}",
+        f"--checkpoint={directory / 'checkpoint'}",
+        *options,
+        check=False,
+    )
+
+
+def create_tables(session: Session, columns: str, target_columns: str | None = None) -> None:
+    session.execute(f"CREATE TABLE old (p int PRIMARY KEY, {columns})")
+    session.execute(f"CREATE TABLE new (p int PRIMARY KEY, {target_columns or columns})")
+
+
+def test_copy_resumes_under_dual_writes(
+    shared_cluster: LocalCluster, session: Session, tmp_path: Path
+) -> None:
+    target = shared_cluster.open_session()
+    create_keyspace(target, "target")
+    check_live_migration(session, target, tmp_path)
+
+
+def test_compare_reports_each_kind_of_difference(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int, m map<int, int>")
+    insert = "INSERT INTO {} (p, v, m) VALUES ({}, 0, {{1: 1}}) USING TIMESTAMP 10 AND TTL 5000"
+    for p in range(6):
+        session.execute(insert.format("old", p))
+    assert run_migrate(session, "copy", tmp_path).stdout.startswith("Copied 6 rows")
+    session.execute("DELETE FROM new WHERE p = 1")
+    session.execute("UPDATE new USING TIMESTAMP 10 AND TTL 5000 SET m[2] = 2 WHERE p = 2")
+    session.execute("UPDATE new USING TIMESTAMP 11 AND TTL 5000 SET v = 0 WHERE p = 3")
+    session.execute("UPDATE new USING TIMESTAMP 10 AND TTL 6000 SET v = 0 WHERE p = 4")
+    session.execute(insert.format("new", 6))
+    result = run_migrate(session, "compare", tmp_path, "--max-differences=2", "--scans=256")
+    assert result.returncode == 1 and "more than --max-differences=2" in result.stderr
+    assert "belongs to another command" in run_migrate(session, "copy", tmp_path).stderr
+    result = run_migrate(session, "compare", tmp_path, "--scans=256")
+    assert result.returncode == 1 and "Resuming" in result.stderr
+    assert sorted(result.stdout.splitlines()[:-1]) == [
+        '{"p": 1}: missing in the target',
+        '{"p": 2}: different value of m',
+        '{"p": 3}: different timestamp of v',
+        '{"p": 4}: different TTL of v',
+        '{"p": 6}: only in the target',
+    ]
+
+
+@pytest.mark.parametrize(
+    ("columns", "target_columns", "target", "message"),
+    [
+        ("v int", "v bigint", "new", "has no column v int; create the target from DESCRIBE"),
+        ("v int", None, "absent", "absent does not exist"),
+        ("v int", None, "old", "are the same table"),
+        ("v list<int>", None, "new", "use --allow-lists"),
+        ("v int", None, "new", 'row {"p": 1} has only a primary key'),
+    ],
+)
+def test_copy_refuses_what_it_cannot_carry(
+    session: Session, tmp_path: Path, columns: str, target_columns: str, target: str, message: str
+) -> None:
+    create_tables(session, columns, target_columns)
+    session.execute("INSERT INTO old (p) VALUES (1) USING TTL 5000")
+    result = run_migrate(session, "copy", tmp_path, target=target)
+    assert result.returncode == 1 and message in result.stderr
+    assert select_rows(session, "SELECT p FROM new") == []
+
+
+def test_options_replace_what_cql_cannot_read(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "s set<int>, l list<int>")
+    for timestamp in (10, 20):
+        session.execute(
+            f"UPDATE old USING TIMESTAMP {timestamp} SET s += {{{timestamp}}}, l += [1] WHERE p = 1"
+        )
+    query = "SELECT writetime(s), writetime(l) FROM new"
+    options = ["--allow-lists", "--no-row-markers"]
+    run_migrate(session, "copy", tmp_path, *options, "--collection-timestamp=5")
+    assert select_rows(session, query) == [([5, 5], [5, 5])]
+    assert "1 lists had elements" in run_migrate(session, "copy", tmp_path, *options).stdout
+    assert select_rows(session, query) == [([10, 20], [20, 20])]
+    session.execute("DELETE s, l FROM new WHERE p = 1")
+    assert select_rows(session, query) == []
