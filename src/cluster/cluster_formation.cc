@@ -12,6 +12,7 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kWaitReportPeriod = 5s;
 constexpr uint32_t kMaxTokensPerNode = 256;
+constexpr uint32_t kMaxReplicaGroupings = 4;
 constexpr uint32_t kMaxIgnoreMsb = 32;
 
 bool is_refusal(const Error& error) {
@@ -23,6 +24,10 @@ Result<> check_cluster_settings(const ClusterOptions& options) {
   if (options.tokens_per_node < 1 || options.tokens_per_node > kMaxTokensPerNode) {
     return make_error(ErrorCode::invalid_configuration, "tokens_per_node={} is not in 1 to {}",
                       options.tokens_per_node, kMaxTokensPerNode);
+  }
+  if (options.replica_groupings > kMaxReplicaGroupings) {
+    return make_error(ErrorCode::invalid_configuration, "replica_groupings={} is not in 0 to {}",
+                      options.replica_groupings, kMaxReplicaGroupings);
   }
   if (options.ignore_msb < 1 || options.ignore_msb > kMaxIgnoreMsb) {
     return make_error(ErrorCode::invalid_configuration, "ignore_msb={} is not in 1 to {}",
@@ -139,16 +144,18 @@ MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
   const raft::ServerId incarnation = local_node.incarnation;
   log_info("founding cluster {}", format_uuid(*identity_.cluster_id));
   std::vector<RingNode> ring_nodes = {{local_node.datacenter, local_node.rack}};
-  allocate_tokens(ring_nodes, options_.tokens_per_node);
+  allocate_tokens(ring_nodes, {options_.replica_groupings, options_.tokens_per_node});
   local_node.tokens = std::move(ring_nodes[0].tokens);
   return MetadataState{
       .epoch = kFirstEpoch,
-      .topology = std::make_shared<const Topology>(Topology{kFirstEpoch,
-                                                            *identity_.cluster_id,
-                                                            options_.cluster_name,
-                                                            options_.ignore_msb,
-                                                            options_.tokens_per_node,
-                                                            {std::move(local_node)}}),
+      .topology = std::make_shared<const Topology>(
+          Topology{.epoch = kFirstEpoch,
+                   .cluster_id = *identity_.cluster_id,
+                   .cluster_name = options_.cluster_name,
+                   .ignore_msb = options_.ignore_msb,
+                   .tokens_per_node = options_.tokens_per_node,
+                   .nodes = {std::move(local_node)},
+                   .replica_groupings = options_.replica_groupings}),
       .schema = std::make_shared<const Schema>(Schema{
           .version = *identity_.cluster_id, .type_history = std::make_shared<TypeHistory>()}),
       .voters = {incarnation}};

@@ -95,9 +95,10 @@ struct Topology {
   std::vector<NodeInfo> nodes;  // Indexed by NodeId.
   std::optional<Transition> transition;
   std::map<NodeId, Suspension> suspensions;
-  Epoch placement_epoch = 0;  // Of the last change that may have affected a ReplicaMap.
+  Epoch placement_epoch = 0;       // Of the last change that may have affected a ReplicaMap.
+  uint32_t replica_groupings = 0;  // 0 in a cluster that was founded without replica groups.
   WIDECORE_FIELDS(epoch, cluster_id, cluster_name, ignore_msb, tokens_per_node, nodes, transition,
-                  suspensions, placement_epoch)
+                  suspensions, placement_epoch, replica_groupings)
 
   bool is_moving_data() const {
     return transition && transition->stage != TransitionStage::cleanup;

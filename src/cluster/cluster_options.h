@@ -36,7 +36,8 @@ struct ClusterOptions {
   std::string rack = "rack1";
 
   // Only the founder's values count: read the cluster's from ClusterMetadata.
-  uint32_t tokens_per_node = 12;
+  uint32_t replica_groupings = 2;
+  uint32_t tokens_per_node = 12;  // Without replica groups.
   uint32_t ignore_msb = 20;
 
   // A Raft election starts after 10 to 20 ticks without a leader.

@@ -1,6 +1,7 @@
 #include "cluster/membership_manager.h"
 
 #include <limits>
+#include <set>
 
 #include "base/logging.h"
 #include "cluster/token_allocator.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kMaxNodeCount = std::numeric_limits<NodeId>::max();
 // A check of the voters takes time in proportion to the number of nodes.
 constexpr Duration kVoterCheckPeriodPerNode = 1ms;
+// Every node fetches the tokens of all nodes after they are replaced.
+constexpr Duration kTokenReplacementPeriodPerNode = 1ms;
 
 std::string describe_settings(const NodeInfo& node) {
   return fmt::format("address={} client_address={} datacenter={} rack={}",
@@ -32,8 +35,20 @@ bool has_vector_type(const Schema& schema) {
   return false;
 }
 
+// Groups are complete, and span the racks, if they are formed with all nodes known. So a datacenter
+// gets new tokens at each join while the cluster has no data.
+bool can_replace_tokens(const MetadataState& state, std::span<const JoinRequest> requests) {
+  const Topology& topology = *state.topology;
+  return topology.replica_groupings != 0 && !has_tables(*state.schema) && !topology.transition &&
+         topology.suspensions.empty() &&
+         std::ranges::none_of(requests, [&](const JoinRequest& request) {
+           return request.replaced_address || topology.find_node_by_address(request.node.address);
+         });
+}
+
 // A node at a member's address has lost its disk, and takes that member's id and tokens.
-AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinRequest> requests) {
+AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinRequest> requests,
+                                bool replaces_tokens) {
   AdmissionCommand command{topology.epoch};
   std::vector<RingNode> ring_nodes = topology.list_ring_nodes();
   for (const NodeInfo& node : topology.nodes) {
@@ -68,9 +83,19 @@ AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinReques
     ring_ids.push_back(id);
     members.push_back(std::move(ring_nodes[id]));
   }
-  allocate_tokens(members, topology.tokens_per_node);
+  if (replaces_tokens) {
+    std::set<std::string> datacenters;
+    for (const NodeInfo& node : command.nodes) datacenters.insert(node.datacenter);
+    for (size_t index = 0; index < members.size() && ring_ids[index] < topology.nodes.size();
+         ++index) {
+      if (!datacenters.contains(members[index].datacenter)) continue;
+      members[index].tokens.clear();
+      command.nodes.push_back(topology.nodes[ring_ids[index]]);
+    }
+  }
+  allocate_tokens(members, {topology.replica_groupings, topology.tokens_per_node});
   for (NodeInfo& node : command.nodes) {
-    if (node.id < topology.nodes.size()) continue;
+    if (node.id < topology.nodes.size() && !replaces_tokens) continue;
     node.tokens = members[std::ranges::find(ring_ids, node.id) - ring_ids.begin()].tokens;
   }
   return command;
@@ -145,6 +170,7 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
 }
 
 Task<Result<>> MembershipManager::admit_waiting_nodes() {
+  if (get_monotonic_time() < next_admission_time_) co_await sleep_until(next_admission_time_);
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   std::vector<JoinRequest> nodes;
   for (auto& [address, request] : std::exchange(waiting_nodes_, {})) {
@@ -154,8 +180,19 @@ Task<Result<>> MembershipManager::admit_waiting_nodes() {
     nodes.push_back(std::move(request));
   }
   if (nodes.empty()) co_return Result<>();
-  co_return co_await raft_.commit_command(co_await run_on_auxiliary_thread(
-      [&] { return encode_command(plan_admission(*topology, nodes)); }));
+  const bool replaces_tokens = can_replace_tokens(replica_.get_state(), nodes);
+  std::string command = co_await run_on_auxiliary_thread(
+      [&] { return encode_command(plan_admission(*topology, nodes, replaces_tokens)); });
+  if (replaces_tokens) {
+    // The command must directly follow a state without tables. It is proposed without yielding.
+    if (raft_.get_server().get_log().get_last_index() != replica_.get_epoch() ||
+        has_tables(*replica_.get_state().schema)) {
+      co_return Result<>();
+    }
+    next_admission_time_ =
+        get_monotonic_time() + std::ssize(topology->nodes) * kTokenReplacementPeriodPerNode;
+  }
+  co_return co_await raft_.commit_command(std::move(command));
 }
 
 Task<> MembershipManager::run_voter_loop() {

@@ -35,6 +35,7 @@ class MembershipManager {
   // The nodes that asked to join while an admission was running. They share the next entry.
   std::map<SocketAddress, JoinRequest> waiting_nodes_;
   Semaphore admission_mutex_{1};
+  MonotonicTime next_admission_time_;
 };
 
 // Checks that `node` has the settings with which it became `member`.

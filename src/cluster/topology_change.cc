@@ -7,11 +7,6 @@
 namespace widecore::cluster {
 namespace {
 
-bool has_tables(const Schema& schema) {
-  return std::ranges::any_of(schema.keyspaces,
-                             [](const auto& entry) { return !entry.second->tables.empty(); });
-}
-
 Result<> start_transition(Topology& topology) {
   if (topology.transition) {
     return make_error(ErrorCode::conflict, "another topology change is in progress");
@@ -273,6 +268,11 @@ Result<> apply_change(Topology& topology, MetadataVersion& version,
 }
 
 }  // namespace
+
+bool has_tables(const Schema& schema) {
+  return std::ranges::any_of(schema.keyspaces,
+                             [](const auto& entry) { return !entry.second->tables.empty(); });
+}
 
 Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
                                               const TopologyChange& change, Epoch epoch) {

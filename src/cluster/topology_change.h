@@ -71,6 +71,9 @@ struct MetadataVersion {
   std::shared_ptr<const Topology> topology;
 };
 
+// Without tables, a change of the ring moves no data.
+bool has_tables(const Schema& schema);
+
 // Applies `change` as the entry `epoch`. The result depends only on the arguments.
 // Errors: conflict: another transition is running, or the named one is not.
 //         invalid_argument: the change would lose data or replicas, or names no member.

@@ -55,8 +55,10 @@ std::vector<Setting> build_settings() {
                      "A dead node whose ranges this node takes over when it first joins."),
       define_setting("sharding_ignore_msb", &C::sharding_ignore_msb, 1, 32,
                      "The ring has 2^N stripes, each divided among the cores. Equal on all nodes."),
+      define_setting("replica_groupings", &C::replica_groupings, 0, 4,
+                     "The groups of three replicas that a node is in. The founder's value counts."),
       define_setting("tokens_per_node", &C::tokens_per_node, 1, 256,
-                     "Fewer give fewer peers and a worse balance. The founder's value counts."),
+                     "The tokens of a node without replica groups. The founder's value counts."),
       define_setting("listen_address", &C::listen_address,
                      "The address of every port. 0.0.0.0 or :: needs advertised_address."),
       define_setting(

@@ -24,6 +24,7 @@ struct Configuration {
   std::vector<std::string> seeds;
   std::string replace_address;
   uint32_t sharding_ignore_msb = 20;
+  uint32_t replica_groupings = 2;
   uint32_t tokens_per_node = 12;
 
   IpAddress listen_address = make_ipv4_address(127, 0, 0, 1);

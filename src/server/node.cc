@@ -112,6 +112,7 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
       .client_address = {configuration.get_advertised_address(), configuration.cql_port},
       .datacenter = configuration.datacenter,
       .rack = configuration.rack,
+      .replica_groupings = configuration.replica_groupings,
       .tokens_per_node = configuration.tokens_per_node,
       .ignore_msb = configuration.sharding_ignore_msb};
   if (const Result<> resolved = co_await resolve_peer_addresses(configuration, options);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/cluster_service.h"
+#include "cluster/group_tokens.h"
 #include "replication/repair/slice_synchronizer.h"
 
 namespace widecore::replication {
@@ -44,6 +45,10 @@ Task<Result<RepairSummary>> synchronize_table(RepairContext& context,
                                               std::span<const NodeId> peers, SliceJob job) {
   RepairSummary summary;
   for (const StripeSlice& slice : list_local_slices(metadata, peers)) {
+    if (cluster::is_group_gap(job.span.first, job.span.last) &&
+        !slice.contains_token(job.span.first) && !slice.contains_token(job.span.last)) {
+      continue;
+    }
     job.slice = slice;
     job.peers.clear();
     for (const NodeId peer : peers) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
+#include "cluster/replica_groups.h"
 #include "replication/recovery/recovery_service.h"
 #include "replication/topology/topology_service.h"
 #include "runtime/cross_core.h"
@@ -41,6 +42,19 @@ Task<Json> describe_members(cluster::ClusterService& cluster) {
     co_await yield_if_needed();
   }
   co_return members;
+}
+
+// The nodes that share ranges with this one in any keyspace.
+size_t count_peers(const cluster::ClusterMetadata& metadata) {
+  std::set<const ReplicaMap*> replica_maps;
+  for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    replica_maps.insert(metadata.find_replica_map(name).get());
+  }
+  std::set<NodeId> peers;
+  for (const ReplicaMap* replica_map : replica_maps) {
+    peers.merge(cluster::list_peers(*replica_map, metadata.get_local_node_id()));
+  }
+  return peers.size();
 }
 
 Task<Json> describe_storage(Node& node) {
@@ -83,6 +97,7 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   status["problems"] = health.problems;
   status["is_safe_to_stop"] = health.stop_hazards.empty();
   status["stop_hazards"] = health.stop_hazards;
+  status["peer_count"] = count_peers(*cluster.get_metadata());
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
   co_return status;
@@ -117,6 +132,10 @@ std::string format_status(const Json& status) {
       {"Memory", fmt::format("{} in memtables, {} in the row cache", format_size("memtable_bytes"),
                              format_size("cache_bytes"))});
   summary.push_back({"Data", format_recovery(status.at("recovery"))});
+  if (status.contains("peer_count")) {
+    summary.push_back({"Peers", fmt::format("{} nodes share ranges with each core",
+                                            status.at("peer_count").get<size_t>())});
+  }
   const auto join_texts = [&](const char* key) {
     return fmt::format("{}", fmt::join(status.at(key).get<std::vector<std::string>>(), "; "));
   };

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/messages.h"
+#include "cluster/replica_groups.h"
 #include "cluster/transport.h"
 #include "test_cluster.h"
 
@@ -27,7 +28,7 @@ TEST(FormationTest, SingleNodeFoundsClusterWithoutSeeds) {
   TestCluster cluster(1, 1);
   cluster.nodes[0].options.seeds.clear();
   ASSERT_TRUE(cluster.start_all_nodes());
-  EXPECT_EQ(cluster.nodes[0].get_metadata().get_ring().get_tokens().size(), 12);
+  EXPECT_EQ(cluster.nodes[0].get_metadata().get_ring().get_tokens().size(), 30);
   EXPECT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("first")));
 }
 
@@ -101,6 +102,52 @@ TEST(FormationTest, NewNodeNeedsATransitionOnceTablesExist) {
   const std::vector<double> ownership =
       joiner.get_metadata().find_replica_map("features")->compute_ownership();
   EXPECT_EQ(ownership[joiner.get_id()], 0);
+}
+
+TEST(FormationTest, FormsCompleteGroupsThoughTheRacksStartOneAfterAnother) {
+  TestCluster cluster(1, 3, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  while (cluster.nodes.size() < 9) {
+    const size_t rack_number = cluster.nodes.size() / 3 + 1;
+    cluster.add_node(1).options.rack = fmt::format("rack{}", rack_number);
+    ASSERT_TRUE(cluster.start_all_nodes());
+  }
+  const ReplicationSettings settings{
+      ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}}};
+  ASSERT_OK(cluster.change_schema(cluster.nodes[0], CreateKeyspace{"features", settings}));
+  for (const TestNode& node : cluster.nodes) {
+    const auto replica_map = node.get_metadata().find_replica_map("features");
+    EXPECT_EQ(list_peers(*replica_map, node.get_id()).size(), 4);
+    EXPECT_NEAR(replica_map->compute_ownership()[node.get_id()], 1.0 / 3, 0.001);
+  }
+}
+
+TEST(FormationTest, JoinThatRacesWithTheFirstTableMovesNoTokenAfterIt) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster(seed, 3, 1);
+    ASSERT_TRUE(cluster.start_all_nodes());
+    TestNode& founder = cluster.nodes[0];
+    ASSERT_OK(cluster.change_schema(founder, make_keyspace("features")));
+    for (TestNode& node : cluster.nodes) {
+      DiskOptions& disk = node.machine->get_disk().get_options();
+      disk.min_latency = disk.max_latency = 1ms;
+    }
+    TestCluster::start_node(cluster.add_node(1));
+    cluster.simulation.run_for(1us * cluster.simulation.get_random().draw_below(3000));
+    std::optional<std::vector<Token>> tokens;
+    const auto record_tokens = [&] {
+      const ClusterMetadata& metadata = founder.get_metadata();
+      if (!tokens && has_tables(metadata.get_schema())) tokens = metadata.get_local_node().tokens;
+      return tokens.has_value();
+    };
+    founder.machine->spawn_task([&]() -> Task<> {
+      EXPECT_OK(co_await founder.services[0]->change_schema(make_table("features", "users")));
+    });
+    ASSERT_TRUE(cluster.simulation.run_until(record_tokens, 10s));
+    ASSERT_TRUE(cluster.start_all_nodes());
+    EXPECT_EQ(founder.get_metadata().get_local_node().tokens, *tokens);
+  }
 }
 
 TEST(FormationTest, RefusesAnotherClusterName) {

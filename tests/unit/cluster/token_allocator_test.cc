@@ -10,13 +10,16 @@
 namespace widecore::cluster {
 namespace {
 
+const AllocationOptions kUngroupedOptions{.ungrouped_token_count =
+                                              ClusterOptions().tokens_per_node};
+
 std::vector<RingNode> allocate_cluster(size_t node_count, size_t rack_count) {
   std::vector<RingNode> nodes;
   nodes.reserve(node_count);
   for (size_t index = 0; index < node_count; ++index) {
     nodes.push_back({"east", std::to_string(index % rack_count)});
   }
-  allocate_tokens(nodes, ClusterOptions().tokens_per_node);
+  allocate_tokens(nodes, kUngroupedOptions);
   return nodes;
 }
 
@@ -84,7 +87,7 @@ TEST(TokenAllocatorTest, BalancesRacksThatJoinTogetherInRackOrder) {
     for (size_t index = 0; index < 40; ++index) {
       nodes.push_back({"east", std::to_string(index * rack_count / 40)});
     }
-    allocate_tokens(nodes, ClusterOptions().tokens_per_node);
+    allocate_tokens(nodes, kUngroupedOptions);
     expect_balanced(place_replicas(nodes).compute_ownership(), 0.1);
   }
 }
@@ -95,7 +98,7 @@ TEST(TokenAllocatorTest, StaysBalancedWhenGrowingFromFortyToFiftyNodes) {
     std::vector<RingNode> nodes = allocate_cluster(40, rack_count);
     expect_balanced(place_replicas(nodes).compute_ownership(), 0.1);
     while (nodes.size() < 50) nodes.push_back({"east", std::to_string(nodes.size() % rack_count)});
-    allocate_tokens(nodes, ClusterOptions().tokens_per_node);
+    allocate_tokens(nodes, kUngroupedOptions);
     const ReplicaMap map = place_replicas(nodes);
     expect_balanced(map.compute_ownership(), 0.15);
     expect_balanced(compute_core_ownership(map, ClusterOptions().ignore_msb), 0.15);
@@ -105,7 +108,7 @@ TEST(TokenAllocatorTest, StaysBalancedWhenGrowingFromFortyToFiftyNodes) {
 TEST(TokenAllocatorTest, BalancesEachDatacenterWithDistinctTokens) {
   std::vector<RingNode> nodes(10, {"east", "rack1"});
   nodes.resize(20, {"west", "rack1"});
-  allocate_tokens(nodes, 16);
+  allocate_tokens(nodes, {.ungrouped_token_count = 16});
   expect_balanced(std::span<const double>(place_replicas(nodes).compute_ownership()).first(10),
                   0.1);
   expect_balanced(
@@ -118,7 +121,7 @@ TEST(TokenAllocatorTest, BalancesEachDatacenterWithDistinctTokens) {
 TEST(TokenAllocatorTest, JoiningLaterGivesTheSameTokens) {
   std::vector<RingNode> nodes = allocate_cluster(5, 1);
   nodes.resize(8, {"east", "0"});
-  allocate_tokens(nodes, ClusterOptions().tokens_per_node);
+  allocate_tokens(nodes, kUngroupedOptions);
   const std::vector<RingNode> expected = allocate_cluster(8, 1);
   for (size_t id = 0; id < nodes.size(); ++id) EXPECT_EQ(nodes[id].tokens, expected[id].tokens);
 }

@@ -163,8 +163,7 @@ TEST_F(TransitionTest, LeavingReplicaWithOldMetadataReadsWritesOfTheNewPlacement
   };
   std::string key = "new";
   const auto replica_map = get_metadata()->find_replica_map("ks");
-  while (replica_map->get_replicas(compute_token(key))[0] != get_node_id(0) ||
-         replica_map->get_replicas(compute_token(key))[2] != get_node_id(kLeavingNode)) {
+  while (replica_map->get_replicas(compute_token(key))[2] != get_node_id(kLeavingNode)) {
     key += "+";
     ASSERT_LT(key.size(), 1000);
   }

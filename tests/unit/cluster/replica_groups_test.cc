@@ -1,0 +1,166 @@
+#include "cluster/replica_groups.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <set>
+
+#include "cluster/cluster_options.h"
+#include "cluster/token_allocator.h"
+
+namespace widecore::cluster {
+namespace {
+
+using Nodes = std::vector<RingNode>;
+
+void admit_nodes(Nodes& nodes, uint32_t grouping_count = ClusterOptions().replica_groupings) {
+  allocate_tokens(nodes, {grouping_count, ClusterOptions().tokens_per_node});
+}
+
+// Admits the nodes together, and assigns them to the racks in turn.
+void add_nodes(Nodes& nodes, size_t count, size_t rack_count, uint32_t grouping_count = 2) {
+  for (size_t index = 0; index < count; ++index) {
+    nodes.push_back({"east", std::to_string(nodes.size() % rack_count)});
+  }
+  admit_nodes(nodes, grouping_count);
+}
+
+Nodes form_cluster(size_t node_count, size_t rack_count, uint32_t grouping_count = 2) {
+  Nodes nodes;
+  add_nodes(nodes, node_count, rack_count, grouping_count);
+  return nodes;
+}
+
+ReplicaMap place_replicas(const Nodes& nodes, uint32_t factor, const char* datacenter = "east") {
+  return {std::make_shared<const TokenRing>(nodes),
+          {ReplicationStrategy::network_topology, 0, {{datacenter, factor}}}};
+}
+
+// The greatest difference of a replica's ownership from the mean, relative to the mean.
+double measure_imbalance(const Nodes& nodes, uint32_t factor, const char* datacenter = "east") {
+  std::vector<double> loads = place_replicas(nodes, factor, datacenter).compute_ownership();
+  std::erase(loads, 0);
+  const double mean = std::accumulate(loads.begin(), loads.end(), 0.0) / loads.size();
+  return std::max(std::ranges::max(loads) / mean - 1, 1 - std::ranges::min(loads) / mean);
+}
+
+size_t count_max_peers(const Nodes& nodes, const char* datacenter = "east") {
+  const ReplicaMap map = place_replicas(nodes, 3, datacenter);
+  size_t max_count = 0;
+  for (size_t id = 0; id < nodes.size(); ++id) {
+    max_count = std::max(max_count, list_peers(map, id).size());
+  }
+  return max_count;
+}
+
+void expect_complete_groups(const Nodes& nodes, size_t peer_count = 4) {
+  SCOPED_TRACE(nodes.size());
+  EXPECT_EQ(count_max_peers(nodes), peer_count);
+  for (const uint32_t factor : {1, 2, 3, 5}) {
+    EXPECT_LE(measure_imbalance(nodes, factor), 0.1) << "replication factor " << factor;
+  }
+}
+
+TEST(ReplicaGroupsTest, FormsCompleteGroupsFromAnyMultipleOfThreeNodes) {
+  for (const size_t rack_count : {1, 3}) {
+    for (const size_t node_count : {6, 9, 12, 15, 39}) {
+      expect_complete_groups(form_cluster(node_count, rack_count));
+    }
+  }
+  expect_complete_groups(form_cluster(999, 1));
+}
+
+TEST(ReplicaGroupsTest, GroupsSpanAnyNumberOfEqualRacks) {
+  for (const size_t rack_count : {2, 4, 5, 6}) {
+    const Nodes nodes = form_cluster(6 * rack_count, rack_count);
+    EXPECT_EQ(count_max_peers(nodes), 4) << rack_count;
+    EXPECT_LE(measure_imbalance(nodes, 3), 0.001) << rack_count;
+  }
+}
+
+TEST(ReplicaGroupsTest, EachGroupingAddsTwoPeers) {
+  for (const uint32_t grouping_count : {1, 2, 3, 4}) {
+    expect_complete_groups(form_cluster(21, 3, grouping_count), 2 * grouping_count);
+  }
+}
+
+TEST(ReplicaGroupsTest, BalancesThreeReplicasAtAnyNodeCount) {
+  for (const size_t node_count : {4, 5, 7, 8, 10, 11, 16, 40, 41}) {
+    EXPECT_LE(measure_imbalance(form_cluster(node_count, 1), 3), 0.1) << node_count;
+  }
+  for (const size_t rack_count : {3, 5, 10}) {
+    EXPECT_LE(measure_imbalance(form_cluster(40, rack_count), 3), 0.1) << rack_count;
+  }
+}
+
+TEST(ReplicaGroupsTest, EverySixthJoinCompletesTheGroupsAndNoTokenMoves) {
+  for (const auto& [first_count, rack_count] : {std::pair(1, 1), {3, 3}, {40, 3}}) {
+    Nodes nodes = form_cluster(first_count, rack_count);
+    while (nodes.size() < 60) {
+      const Nodes old_nodes = nodes;
+      add_nodes(nodes, 1, rack_count);
+      for (size_t id = 0; id < old_nodes.size(); ++id) {
+        ASSERT_EQ(nodes[id].tokens, old_nodes[id].tokens);
+      }
+      if (nodes.size() % 6 == 0) expect_complete_groups(nodes);
+      if (nodes.size() >= 24) EXPECT_LE(measure_imbalance(nodes, 3), 0.2) << nodes.size();
+    }
+  }
+}
+
+TEST(ReplicaGroupsTest, SeveralNodesJoinAtOnceInAnyRackOrder) {
+  Nodes nodes = form_cluster(9, 3);
+  for (const char* rack : {"2", "2", "0", "0", "1", "1"}) nodes.push_back({"east", rack});
+  admit_nodes(nodes);
+  expect_complete_groups(nodes);
+  for (const char* rack : {"1", "1", "2", "2", "0", "0"}) {
+    nodes.push_back({"east", rack});
+    admit_nodes(nodes);
+  }
+  expect_complete_groups(nodes);
+}
+
+TEST(ReplicaGroupsTest, JoinsFillTheVacanciesOfDecommissionedNodes) {
+  const Nodes original_nodes = form_cluster(18, 1);
+  for (size_t second_id = 1; second_id < original_nodes.size(); ++second_id) {
+    Nodes nodes = original_nodes;
+    nodes.erase(nodes.begin() + second_id);
+    EXPECT_LE(measure_imbalance(nodes, 3), 0.1) << second_id;
+    nodes.erase(nodes.begin());
+    add_nodes(nodes, 1, 1);
+    add_nodes(nodes, 1, 1);
+    expect_complete_groups(nodes);
+  }
+}
+
+TEST(ReplicaGroupsTest, DatacentersHaveTheirOwnGroupsAndDistinctTokens) {
+  Nodes nodes = form_cluster(12, 3);
+  for (size_t index = 0; index < 12; ++index) {
+    nodes.push_back({"west", "rack1"});
+    admit_nodes(nodes);
+  }
+  expect_complete_groups(nodes);
+  EXPECT_EQ(count_max_peers(nodes, "west"), 4);
+  EXPECT_LE(measure_imbalance(nodes, 3, "west"), 0.1);
+  const TokenRing ring(nodes);
+  EXPECT_EQ(std::ranges::adjacent_find(ring.get_tokens()), ring.get_tokens().end());
+}
+
+TEST(ReplicaGroupsTest, DatacenterWithUngroupedTokensGrowsWithoutGroups) {
+  Nodes nodes = form_cluster(5, 1, 0);
+  add_nodes(nodes, 3, 1);
+  const Nodes expected = form_cluster(8, 1, 0);
+  for (size_t id = 0; id < nodes.size(); ++id) EXPECT_EQ(nodes[id].tokens, expected[id].tokens);
+}
+
+TEST(ReplicaGroupsTest, RacksThatJoinAfterTheGroupsAreStillBalanced) {
+  Nodes nodes = form_cluster(6, 1);
+  for (size_t index = 0; index < 12; ++index) {
+    nodes.push_back({"east", std::to_string(1 + index / 6)});
+    admit_nodes(nodes);
+  }
+  EXPECT_LE(measure_imbalance(nodes, 3), 0.15);
+}
+
+}  // namespace
+}  // namespace widecore::cluster
