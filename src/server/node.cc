@@ -10,6 +10,7 @@
 #include "protocol/handshake.h"
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/coordinator.h"
+#include "replication/preferred_spans.h"
 #include "replication/purge/purge_service.h"
 #include "replication/recovery/recovery_service.h"
 #include "replication/repair/repair_scheduler.h"
@@ -239,6 +240,9 @@ Task<Result<>> Node::start() {
   CO_RETURN_IF_ERROR(co_await create_purge_service());
   CO_RETURN_IF_ERROR(co_await create_recovery_service());
   CO_RETURN_IF_ERROR(co_await join_cluster());
+  co_await run_on_all_cores([this] {
+    replication::publish_preferred_spans(*get_services().cluster, *get_services().store);
+  });
   co_await get_services().purge->start_service();
   CO_RETURN_IF_ERROR(co_await join_ring());
   dropped_tables_ = std::make_unique<DroppedTableService>(*this);

@@ -89,6 +89,7 @@ Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefet
   const uint64_t removal_count = removal_count_;
   PartitionReader reader;
   memtables_.prefetch_unflushed(command.key);
+  tree_.record_lookup(command.key);
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
                                                     command.key, prefetch_slice, policy));
   const bool uses_cache = !command.bypass_cache && removal_count == removal_count_;

@@ -28,8 +28,6 @@ struct StoreOptions {
   // Keeps all log segments from opening until the first Store::set_log_retention().
   bool retains_log_at_open = false;
   CompactionStrategy compaction_strategy = CompactionStrategy::rolling;
-  // The output rate of compaction while the core serves requests and has no large backlog.
-  uint64_t max_compaction_bytes_per_second = 256_MiB;
   // The parameter of get_owning_core(), with which each key's token is checked.
   uint32_t ignore_msb = 20;
 };

@@ -127,10 +127,8 @@ class ReplayReceiver {
            get_cached_time() - last_large_batch_time_ <=
                kMaxCompactionWaitFactor * (last_large_batch_time_ - start_time)) {
       context_.mark_behind();
-      context_.store.get_tree().set_catching_up(true);
       co_await sleep_for(kCompactionPollInterval);
     }
-    context_.store.get_tree().set_catching_up(false);
     is_awaiting_compaction_ = false;
   }
 

@@ -3,20 +3,35 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/scheduler.h"
+#include "storage/lsm/resident_set.h"
+
 namespace widecore::storage {
 namespace {
 
-// The rolling compaction starts at the lower fill ratio, at 1/32 of the maximum rate, which it
-// reaches at the upper one. Its rate settles where it removes as much as flushes add.
-constexpr double kStartFillRatio = 0.5;
-constexpr double kMaxRateFillRatio = 0.9;
-constexpr double kRateDoublingCount = 5;
-// At the maximum rate, compaction delays lookups and the commit log's syncs.
-constexpr double kLowPriorityRateFraction = 0.25;
-// Limits write amplification when the resident budget is tiny compared with the data.
+// The rolling merge of the read parts starts at this fraction of the resident budget. The rest is
+// for the next flush, and for the output of a tier merge.
+constexpr double kStartResidentRatio = 0.8;
+// Its urgency at a full budget, and at twice the budget or more. It stays below 1, at which the
+// merge after a change of roles would delay lookups more than the extra reads do.
+constexpr double kFullBudgetUrgency = 0.5;
+constexpr double kMaxRollingUrgency = 0.75;
+// The write budget: the most that it may write for each byte that the core flushes.
+constexpr double kMaxRollingAmplification = 16;
+// Limits write amplification when the resident budget is tiny compared with many small tables.
 constexpr uint64_t kMaxDataToUpperRatio = 256;
-// While writes dominate, this fraction of the data may be outside the base runs.
-constexpr double kMaxDeferredUpperFraction = 0.9;
+
+// In a standby part, the base run has this many bytes for each byte of the upper runs, and so has
+// the middle run for the remaining ones. Each of the two merges writes a byte about 5 times.
+constexpr double kStandbySizeRatio = 8;
+// The same for a table with neither lookups nor a read part, such as one under a bulk load beside
+// the lookups of another. It has no middle run.
+constexpr double kUnreadSizeRatio = 2;
+// Reached when the upper runs are as large as the base run. Only disk space depends on these merges.
+constexpr double kMaxStandbyUrgency = 0.25;
+// A pass finds twice the mean ratio of sizes at its cursor. Requiring nearly that keeps a partition
+// that no step can split from being rewritten more often than other data.
+constexpr double kMinCursorToMeanRatio = 1.5;
 
 // With few files, their indexes and inodes stay in the CPU cache, and a commit is small.
 constexpr uint64_t kFileCount = 96;
@@ -24,7 +39,6 @@ constexpr uint64_t kMaxFileSize = 256_MiB;
 
 constexpr size_t kMinTierRunCount = 8;
 constexpr uint64_t kMaxTierSizeRatio = 4;
-constexpr double kMinDeferredTierFraction = 0.2;  // Of the table's size.
 constexpr uint64_t kMinTierRunSize = 256_KiB;     // All smaller runs count as this size.
 
 // A step ends when its output file is full, so it never passes more files of its target run.
@@ -32,12 +46,77 @@ constexpr size_t kMaxStepFileCount = 64;
 
 // A file or table is rewritten once this fraction of it is purgeable.
 constexpr double kSubstantialGarbageRatio = 0.1;
+// The unused parts of a base run's files may have this fraction of its size, or the size of this
+// many files, since each cursor leaves a file that is partly used.
+constexpr double kMaxUnusedFraction = 0.03;
+constexpr uint64_t kMaxUnusedFileCount = 3;
 
 size_t get_urgent_run_count(const LsmOptions& options) { return options.max_run_count * 2 / 3; }
 
-bool is_rolling_active(const CompactionBacklog& backlog, const LsmOptions& options) {
-  return options.compaction_strategy == CompactionStrategy::rolling &&
-         backlog.fill_ratio >= kStartFillRatio;
+// Returns 0 for a `value` up to `low`, and 1 from `high`.
+double normalize_value(double value, double low, double high) {
+  return std::clamp((value - low) / (high - low), 0.0, 1.0);
+}
+
+double divide_sizes(uint64_t dividend, uint64_t divisor) { return dividend / (divisor + 1.0); }
+
+double get_upper_ratio(const TablePart& part) {
+  return divide_sizes(part.upper_bytes, part.runs.front()->size_bytes);
+}
+
+double get_rolling_urgency(double resident_ratio) {
+  return kFullBudgetUrgency * normalize_value(resident_ratio, kStartResidentRatio, 1) +
+         (kMaxRollingUrgency - kFullBudgetUrgency) * normalize_value(resident_ratio, 1, 2);
+}
+
+// For a merge that no lookup waits for. Without lookups it uses only spare capacity for longer.
+double get_standby_urgency(const TablePart& part, double size_ratio) {
+  const double start_ratio = 1 / (part.is_observed ? kStandbySizeRatio : kUnreadSizeRatio);
+  return kMaxStandbyUrgency * normalize_value(size_ratio, start_ratio, 1);
+}
+
+void plan_read_merge(const TablePartList& parts, bool is_observed, double resident_ratio,
+                     std::vector<RollingMerge>& merges) {
+  if (resident_ratio < kStartResidentRatio) return;
+  // The best part frees the most memory for each byte that is written.
+  std::shared_ptr<const TablePart> best_part;
+  double best_ratio = 0;
+  for (const auto& part : parts) {
+    if (part->role != ReadRole::read || part->is_observed != is_observed ||
+        get_upper_ratio(*part) <= best_ratio) {
+      continue;
+    }
+    best_part = part;
+    best_ratio = get_upper_ratio(*part);
+  }
+  if (!best_part) return;
+  // After a change of roles, this skips the spans that had the role before.
+  merges.push_back({MergeKind::rolling, best_part, best_ratio / 2,
+                    is_observed ? get_rolling_urgency(resident_ratio)
+                                : get_standby_urgency(*best_part, best_ratio)});
+}
+
+void plan_standby_merges(const std::shared_ptr<const TablePart>& part,
+                         std::vector<RollingMerge>& merges) {
+  const bool is_unread = part->is_whole_table() && !part->is_observed;
+  const double start_ratio = 1 / (is_unread ? kUnreadSizeRatio : kStandbySizeRatio);
+  const double min_size_ratio = kMinCursorToMeanRatio * start_ratio;
+  if (const double ratio = get_upper_ratio(*part); ratio >= start_ratio) {
+    merges.push_back({MergeKind::standby, part, min_size_ratio, get_standby_urgency(*part, ratio)});
+  }
+  if (is_unread || part->runs.size() < 3) return;
+  const uint64_t middle_bytes = part->runs[1]->size_bytes;
+  if (const double ratio = divide_sizes(part->upper_bytes - middle_bytes, middle_bytes);
+      ratio >= start_ratio) {
+    merges.push_back({MergeKind::middle, part, min_size_ratio,
+                      part->is_observed ? get_standby_urgency(*part, ratio) : 0});
+  }
+}
+
+// Returns the tokens from `first` to the end of the next file of `target`, within `span`.
+TokenSpan get_file_window(const Run& target, TokenSpan span, Token first) {
+  const auto files = target.get_files_from(std::max(first, span.first));
+  return span.intersect_with({first, files.empty() ? kMaxToken : files.front().span.last});
 }
 
 double get_garbage_ratio(const RunFile& file) {
@@ -53,32 +132,31 @@ bool has_garbage(const RunFile& file, GarbageRule rule) {
 
 }  // namespace
 
-CompactionBacklog measure_backlog(const TableMap& tables, const ReadShares& read_shares,
-                                  uint64_t resident_bytes, bool do_writes_dominate,
-                                  const LsmOptions& options) {
+CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& options) {
   CompactionBacklog backlog;
-  for (const auto& [table_id, version] : tables) {
-    backlog.total_bytes += version->get_size();
-    if (!read_shares.is_rarely_read(table_id)) backlog.upper_bytes += version->get_upper_size();
-    backlog.max_run_count = std::max(backlog.max_run_count, version->runs.size());
+  uint64_t observed_bytes = 0;
+  uint64_t expected_bytes = 0;
+  for (const auto& part : parts) {
+    backlog.total_bytes += part->get_size();
+    backlog.max_run_count = std::max(backlog.max_run_count, part->runs.size());
+    if (part->role != ReadRole::read) continue;
+    uint64_t& resident_bytes = part->is_observed ? observed_bytes : expected_bytes;
+    for (const auto& run : part->get_upper_runs()) resident_bytes += measure_resident_size(*run);
   }
-  backlog.fill_ratio = backlog.resident_ratio =
-      static_cast<double>(std::max(backlog.upper_bytes, resident_bytes)) /
-      std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio + 1);
-  if (do_writes_dominate) {
-    backlog.fill_ratio =
-        std::min(backlog.fill_ratio,
-                 backlog.upper_bytes / (kMaxDeferredUpperFraction * backlog.total_bytes + 1));
-  }
+  const uint64_t budget = std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio);
+  backlog.observed_ratio = divide_sizes(observed_bytes, budget);
+  backlog.expected_ratio = divide_sizes(expected_bytes, budget);
   return backlog;
 }
 
 double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options) {
-  const double run_ratio =
-      static_cast<double>(backlog.max_run_count) / get_urgent_run_count(options);
-  return options.compaction_strategy == CompactionStrategy::rolling
-             ? std::max(backlog.fill_ratio, run_ratio)
-             : run_ratio;
+  return std::max(backlog.observed_ratio,
+                  static_cast<double>(backlog.max_run_count) / get_urgent_run_count(options));
+}
+
+double get_tier_urgency(const CompactionBacklog& backlog, const LsmOptions& options) {
+  const double urgent_run_count = get_urgent_run_count(options);
+  return normalize_value(backlog.max_run_count, urgent_run_count / 2, urgent_run_count);
 }
 
 // The size grows steadily. If it doubled, the next pass would delete half of the files and allocate
@@ -88,59 +166,52 @@ uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions
                   std::min(align_down(backlog.total_bytes / kFileCount, 64_KiB), kMaxFileSize));
 }
 
-uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,
-                               const LsmOptions& options) {
-  // The run count raises the shares between half of the limit and the limit.
-  const double run_pressure = 2.0 * backlog.max_run_count / options.max_run_count - 1;
-  // Beyond the budget every lookup pays extra disk reads, which soon cost more than compaction.
-  const double fill_ratio = has_reads ? backlog.fill_ratio : std::min(backlog.fill_ratio, 1.0);
-  const double fill_pressure =
-      is_rolling_active(backlog, options) ? fill_ratio - kStartFillRatio : 0;
-  return static_cast<uint32_t>(
-      std::clamp(std::max(run_pressure * 1000, fill_pressure * 800), 50.0, 1000.0));
+// A pass rewrites the read bytes, and frees twice the mean size of their upper runs. These receive
+// the fraction read_bytes / total_bytes of the flushed bytes.
+double get_max_read_bytes(uint64_t total_bytes, const LsmOptions& options) {
+  return std::sqrt(kMaxRollingAmplification * 2 * kStartResidentRatio *
+                   options.resident_budget_bytes * total_bytes);
 }
 
-double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& options) {
-  const double headroom = std::clamp(
-      (kMaxRateFillRatio - backlog.fill_ratio) / (kMaxRateFillRatio - kStartFillRatio), 0.0, 1.0);
-  return options.max_compaction_bytes_per_second / std::exp2(headroom * kRateDoublingCount);
+RunList RollingMerge::list_inputs() const {
+  return {part->runs.begin() + (kind == MergeKind::middle ? 1 : 0), part->runs.end()};
 }
 
-double get_low_priority_rate(const CompactionBacklog& backlog, const LsmOptions& options) {
-  const double run_pressure = 2.0 * backlog.max_run_count / get_urgent_run_count(options) - 1;
-  return std::max(
-      std::max(kLowPriorityRateFraction, run_pressure) * options.max_compaction_bytes_per_second,
-      get_rolling_rate(backlog, options));
-}
-
-std::optional<TableId> select_rolling_table(const TableMap& tables,
-                                            const CompactionBacklog& backlog,
-                                            const LsmOptions& options) {
-  if (!is_rolling_active(backlog, options)) return std::nullopt;
-  // The best table frees the most upper bytes for each byte that is written.
-  std::optional<TableId> best_table;
-  double best_ratio = 0;
-  for (const auto& [table_id, version] : tables) {
-    const double ratio = version->get_upper_size() / (version->get_size() + 1.0);
-    if (ratio <= best_ratio) continue;
-    best_ratio = ratio;
-    best_table = table_id;
+std::vector<RollingMerge> plan_rolling_merges(const TablePartList& parts,
+                                              const CompactionBacklog& backlog,
+                                              const LsmOptions& options) {
+  std::vector<RollingMerge> merges;
+  if (options.compaction_strategy == CompactionStrategy::tiered) return merges;
+  plan_read_merge(parts, true, backlog.observed_ratio, merges);
+  plan_read_merge(parts, false, backlog.expected_ratio, merges);
+  for (const auto& part : parts) {
+    if (part->role == ReadRole::standby) plan_standby_merges(part, merges);
   }
-  return best_table;
+  std::ranges::sort(merges, {}, [](const RollingMerge& merge) {
+    return std::tuple(-merge.urgency, merge.kind, merge.part->table_id);
+  });
+  return merges;
 }
 
-bool is_run_count_urgent(size_t run_count, const LsmOptions& options) {
-  return run_count >= get_urgent_run_count(options);
-}
-
-bool should_defer_tier(const RunList& runs, const TableVersion& version,
-                       const CompactionBacklog& backlog, const LsmOptions& options) {
-  uint64_t size = 0;
-  for (const auto& run : runs) size += run->size_bytes;
-  return is_rolling_active(backlog, options) &&
-         !is_run_count_urgent(version.runs.size(), options) && runs.size() > 1 &&
-         size > options.resident_budget_bytes &&
-         size >= kMinDeferredTierFraction * version.get_size();
+Task<std::optional<TokenSpan>> select_rolling_span(const RollingMerge& merge, Token cursor,
+                                                   uint64_t target_file_size) {
+  const RunList runs = merge.list_inputs();
+  const auto sources = std::span(runs).subspan(1);
+  for (const TokenSpan searched : {TokenSpan{.first = cursor}, TokenSpan{.last = cursor}}) {
+    for (Token first = searched.first; const TokenSpan* span = find_span_from(merge.part->spans, first);) {
+      const TokenSpan window = get_file_window(*runs.front(), *span, first);
+      if (measure_span(sources, window) >
+          merge.min_size_ratio * measure_span(std::span(runs).first(1), window)) {
+        const auto step = select_step_span(runs, window.first, target_file_size, GarbageRule::none);
+        // A file of the target that holds several spans would be rewritten at each change of roles.
+        if (step && step->overlaps_span(window)) co_return step->intersect_with(*span);
+      }
+      if (window.last >= searched.last) break;
+      first = window.last + 1;
+      co_await yield_if_needed();
+    }
+  }
+  co_return std::nullopt;
 }
 
 std::optional<TableId> select_garbage_table(const TableMap& tables) {
@@ -153,6 +224,29 @@ std::optional<TableId> select_garbage_table(const TableMap& tables) {
     if (garbage_bytes > kSubstantialGarbageRatio * version->get_size()) return table_id;
   }
   return std::nullopt;
+}
+
+std::optional<TokenSpan> select_sparse_span(const TableVersion& version,
+                                            uint64_t target_file_size) {
+  if (version.runs.empty()) return std::nullopt;
+  const Run& base = *version.runs.front();
+  std::map<const SSTable*, uint64_t> used_bytes;
+  for (const RunFile& file : base.files) {
+    if (file.is_partial()) used_bytes[file.sstable.get()] += file.size_bytes;
+  }
+  uint64_t unused_bytes = 0;
+  for (const auto& [sstable, size] : used_bytes) {
+    unused_bytes += sstable->get_index().data_size - std::min(size, sstable->get_index().data_size);
+  }
+  if (unused_bytes <= std::max<double>(kMaxUnusedFraction * base.size_bytes,
+                                       kMaxUnusedFileCount * target_file_size)) {
+    return std::nullopt;
+  }
+  return std::ranges::min_element(base.files, {}, [&](const RunFile& file) {
+           return file.is_partial() ? divide_sizes(used_bytes[file.sstable.get()],
+                                                   file.sstable->get_index().data_size)
+                                    : 1.0;
+         })->span;
 }
 
 std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options) {
@@ -169,8 +263,8 @@ std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options)
     if (end - first >= kMinTierRunCount) return collect_ids(first, end);
   }
   // No tier is full, yet the runs approach the limit at which flushes wait.
-  if (runs.size() >= std::max(kMinTierRunCount, options.max_run_count / 2)) {
-    return collect_ids(runs.size() - kMinTierRunCount, runs.size());
+  if (runs.size() + 1 >= std::max(kMinTierRunCount, options.max_run_count / 2)) {
+    return collect_ids(runs.size() - std::min(runs.size(), kMinTierRunCount), runs.size());
   }
   return {};
 }

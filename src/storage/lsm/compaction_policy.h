@@ -4,56 +4,69 @@
 #include <set>
 
 #include "storage/lsm/lsm_options.h"
-#include "storage/lsm/read_shares.h"
-#include "storage/lsm/table_version.h"
+#include "storage/lsm/table_part.h"
 
 // The decisions of compaction, as functions without I/O. docs/sstable-format.md describes them.
 namespace widecore::storage {
 
 struct CompactionBacklog {
   uint64_t total_bytes = 0;
-  uint64_t upper_bytes = 0;  // Without rarely read tables.
-  size_t max_run_count = 0;  // Of any table.
-  // upper_bytes as a fraction of what fits in memory. Above 1, lookups need extra disk reads.
-  double resident_ratio = 0;
-  // upper_bytes as a fraction of what should remain outside the base runs at present.
-  double fill_ratio = 0;
+  size_t max_run_count = 0;  // Of any part.
+  // The upper runs of the observed read parts as a fraction of what fits in memory. Above 1,
+  // lookups need extra disk reads.
+  double observed_ratio = 0;
+  // The same for the expected read parts.
+  double expected_ratio = 0;
+
+  double get_resident_ratio() const { return std::max(observed_ratio, expected_ratio); }
 };
 
-// `resident_bytes` can exceed the size of the upper runs, since memory is released in chunks.
-// While writes dominate, the upper runs may be a large part of the data instead.
-CompactionBacklog measure_backlog(const TableMap& tables, const ReadShares& read_shares,
-                                  uint64_t resident_bytes, bool do_writes_dominate,
-                                  const LsmOptions& options);
+CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& options);
 
 // Above 1, compaction does not keep up.
 double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options);
+// Returns the urgency of the tier merges, from 0 to 1.
+double get_tier_urgency(const CompactionBacklog& backlog, const LsmOptions& options);
 uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options);
-uint32_t get_compaction_shares(const CompactionBacklog& backlog, bool has_reads,
-                               const LsmOptions& options);
-// Returns the output rate of the rolling compaction, in bytes per second.
-double get_rolling_rate(const CompactionBacklog& backlog, const LsmOptions& options);
-// The same for work that no lookup waits for. It rises as the work that waits for it accumulates.
-double get_low_priority_rate(const CompactionBacklog& backlog, const LsmOptions& options);
+// The write budget: how many of `total_bytes` may have the read role.
+double get_max_read_bytes(uint64_t total_bytes, const LsmOptions& options);
 
-// Returns the table whose upper runs should be merged into its base run now.
-std::optional<TableId> select_rolling_table(const TableMap& tables,
-                                            const CompactionBacklog& backlog,
-                                            const LsmOptions& options);
+enum class MergeKind : uint8_t {
+  tier,     // Runs of similar size, or all runs on request.
+  rolling,  // The upper runs of a read part, into the base run.
+  standby,  // The upper runs of a standby part, into the base run.
+  middle,   // The other upper runs of a standby part, into its middle run.
+  reclaim,  // All runs, in order to free the space of purgeable or unused data.
+};
+inline constexpr size_t kMergeKindCount = 5;
 
-// Tells whether the runs are so many that compaction should spare no resource.
-bool is_run_count_urgent(size_t run_count, const LsmOptions& options);
+// A merge that passes over a part again and again, one step at a time.
+struct RollingMerge {
+  MergeKind kind = MergeKind::rolling;
+  std::shared_ptr<const TablePart> part;
+  // A span is merged only if the other runs have this many bytes in it for each of the target's.
+  double min_size_ratio = 0;
+  double urgency = 0;  // From 0 to 1.
 
-// Tells whether a merge of the tier `runs` should wait for the rolling compaction, which would soon
-// rewrite its output, and which removes all upper runs for not much more.
-bool should_defer_tier(const RunList& runs, const TableVersion& version,
-                       const CompactionBacklog& backlog, const LsmOptions& options);
+  // The first is the target.
+  RunList list_inputs() const;
+};
 
-// Returns a table with so much purgeable data that the rolling compaction should remove it.
+// Returns the rolling merges that are due, in descending order of urgency.
+std::vector<RollingMerge> plan_rolling_merges(const TablePartList& parts,
+                                              const CompactionBacklog& backlog,
+                                              const LsmOptions& options);
+// Returns the first tokens at or after `cursor`, which wraps, that are worth a step of `merge`.
+Task<std::optional<TokenSpan>> select_rolling_span(const RollingMerge& merge, Token cursor,
+                                                   uint64_t target_file_size);
+
+// Returns a table with so much purgeable data that a pass over it should remove it.
 std::optional<TableId> select_garbage_table(const TableMap& tables);
+// If much of the base run's files is no longer used, returns a used span of the worst file.
+std::optional<TokenSpan> select_sparse_span(const TableVersion& version, uint64_t target_file_size);
 
-// Returns runs of similar size that should be merged into one, or none. `runs` is in descending
-// order of size.
+// Returns runs of similar size that should be merged into one, or none. `runs` is in
+// descending order of size.
 std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options);
 
 // Which files a step rewrites for their purgeable data alone.

@@ -2,26 +2,17 @@
 
 #include "model/merge.h"
 #include "runtime/scheduler.h"
-#include "runtime/timer.h"
 
 namespace widecore::storage {
-namespace {
-
-constexpr uint64_t kPacingUnit = 512_KiB;
-
-}  // namespace
 
 CompactionStep::CompactionStep(SSTableContext& context, RunList inputs, TokenSpan span,
-                               SSTableWriterOptions options, Purger& purger,
-                               absl::FunctionRef<double()> get_rate)
+                               SSTableWriterOptions options, Purger& purger)
     : span_(span),
       target_file_size_(options.expected_size),
-      get_rate_(get_rate),
       purger_(purger),
       scanner_(std::make_shared<TableVersion>(TableVersion{.runs = std::move(inputs)}), span, {},
                LostSpanPolicy::fail, options.expected_size),
-      writer_(context, options),
-      paced_time_(get_monotonic_time()) {}
+      writer_(context, options) {}
 
 Task<Result<CompactionOutput>> CompactionStep::merge_inputs() {
   while (true) {
@@ -44,7 +35,7 @@ Task<Result<CompactionOutput>> CompactionStep::merge_inputs() {
     } else {
       CO_RETURN_IF_ERROR(co_await stream_partition());
     }
-    if (needs_pause()) CO_RETURN_IF_ERROR(co_await write_and_pace());
+    if (writer_.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer_.write_buffered());
     co_await yield_if_needed();
   }
   CompactionOutput output{.span = span_};
@@ -55,7 +46,6 @@ Task<Result<CompactionOutput>> CompactionStep::merge_inputs() {
 }
 
 void CompactionStep::add_whole_partition(std::span<const Bytes> versions) {
-  input_size_ += scanner_.get_reader().get_stored_size();
   WallSeconds purge_before = 0;
   if (purger_.may_purge_partition()) {
     absl::InlinedVector<PartitionView, 8> parts;
@@ -81,7 +71,6 @@ Task<Result<>> CompactionStep::stream_partition() {
   for (PositionRange unread; !unread.is_empty();) {
     CO_ASSIGN_OR_RETURN(MergedBlock block, co_await reader.read_block(unread));
     co_await yield_if_needed();
-    input_size_ += block.entries.size();
     const PartitionView part{.entries = block.entries};
     if (const WallSeconds purge_before = purger_.find_purge_bound({&part, 1})) {
       merged_.clear();
@@ -91,27 +80,10 @@ Task<Result<>> CompactionStep::stream_partition() {
     }
     writer_.add_block(block.entries, block.range);
     unread.start = block.range.end;
-    if (needs_pause()) CO_RETURN_IF_ERROR(co_await write_and_pace());
+    if (writer_.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer_.write_buffered());
     co_await yield_if_needed();
   }
   writer_.end_partition();
-  co_return {};
-}
-
-bool CompactionStep::needs_pause() const {
-  return writer_.is_buffer_full() || input_size_ - paced_size_ >= kPacingUnit;
-}
-
-Task<Result<>> CompactionStep::write_and_pace() {
-  if (writer_.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer_.write_buffered());
-  const uint64_t size = input_size_ - std::exchange(paced_size_, input_size_);
-  paced_time_ += Duration(static_cast<int64_t>(size * 1e9 / get_rate_()));
-  const MonotonicTime now = get_monotonic_time();
-  if (paced_time_ > now) {
-    co_await sleep_for(paced_time_ - now);
-  } else {
-    paced_time_ = now;  // A delay is not made up for with a burst.
-  }
   co_return {};
 }
 

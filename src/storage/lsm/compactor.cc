@@ -1,7 +1,7 @@
 #include "storage/lsm/compactor.h"
 
 #include <algorithm>
-#include <limits>
+#include <utility>
 
 #include "base/logging.h"
 #include "storage/lsm/compaction_step.h"
@@ -9,15 +9,12 @@
 namespace widecore::storage {
 namespace {
 
-// The backlog of a replay is not urgent, and the maximum rate delays the commit log's syncs.
-constexpr double kCatchUpRateFraction = 0.3;
 constexpr Duration kRetryDelay = 1s;
-// The core counts as serving requests for this long after a read or a flush.
-constexpr Duration kActivityWindow = 2s;
-// Writes dominate above this flush rate, with less than one lookup's disk read for this many bytes.
-constexpr double kMinDominantFlushBytesPerSecond = 4_MiB;
-constexpr uint64_t kMinDominantFlushBytesPerRead = 8_KiB;
-constexpr Duration kWriteDominanceCheckPeriod = 100ms;
+// The inputs of a step stay resident until it ends, so its resident output is at most this fraction
+// of the budget.
+constexpr uint64_t kBudgetToResidentFileRatio = 16;
+// The last file of each span is smaller than the files that it may recycle.
+constexpr double kMaxBaseSlackFraction = 0.125;
 constexpr Duration kGarbageEstimatePeriod = 5s;
 // Data that a step could not purge, because of older data elsewhere, is retried after this long.
 constexpr Duration kResidualRetryDelay = 10min;
@@ -28,69 +25,76 @@ Counter& register_output_counter(std::string kind) {
 }
 
 template <typename Predicate>
-RunList filter_runs(const TableVersion& version, Predicate is_included) {
-  RunList runs = version.runs;
-  std::erase_if(runs, [&](const auto& run) { return !is_included(run->id); });
-  return runs;
+RunList filter_runs(std::span<const std::shared_ptr<const Run>> runs, Predicate is_included) {
+  RunList included;
+  std::ranges::copy_if(runs, std::back_inserter(included),
+                       [&](const auto& run) { return is_included(run->id); });
+  return included;
+}
+
+// Ends `span` where the role of its first token ends.
+TokenSpan limit_to_one_role(TokenSpan span, const SpanList& read_spans) {
+  const TokenSpan* next = find_span_from(read_spans, span.first);
+  if (next == nullptr) return span;
+  return span.intersect_with({.last = next->first <= span.first ? next->last : next->first - 1});
 }
 
 }  // namespace
 
-Compactor::Compactor(const LsmOptions& options, SSTableContext& context, VersionSet& versions,
-                     ResidentSet& resident_set)
+Compactor::Compactor(const LsmOptions& options, SSTableContext& context, VersionSet& versions)
     : options_(options),
       context_(context),
       versions_(versions),
-      resident_set_(resident_set),
-      tier_bytes_(register_output_counter("tier")),
-      rolling_bytes_(register_output_counter("rolling")),
+      written_bytes_{&register_output_counter("tier"), &register_output_counter("rolling"),
+                     &register_output_counter("standby"), &register_output_counter("middle"),
+                     &register_output_counter("reclaim")},
       error_count_(register_counter("widecore_compaction_errors_total",
                                     "Compaction steps that failed and were retried")),
       flush_wait_count_(register_counter("widecore_compaction_flush_waits_total",
                                          "Flushes that waited for compaction")) {}
 
+void Compactor::start_loops() {
+  handle_version_change();
+  spawn(SchedulingClass::compaction, run_step_loop());
+  spawn(SchedulingClass::compaction, run_role_loop());
+}
+
 void Compactor::handle_version_change() {
-  read_shares_.classify_tables(versions_.get_tables());
-  resident_set_.select_runs(list_rolling_tables());
-  update_backlog();
+  read_roles_.update_parts(versions_.get_tables());
+  update_plan();
+}
+
+Task<> Compactor::run_role_loop() {
+  while (true) {
+    co_await is_role_update_due_.wait();
+    is_role_update_due_.reset();
+    if (read_roles_.update_parts(versions_.get_tables())) update_plan();
+  }
+}
+
+void Compactor::update_plan() {
+  const TablePartList& parts = read_roles_.get_parts();
+  resident_set_.select_runs(parts);
+  backlog_ = measure_backlog(parts, options_);
+  rolling_merges_ = plan_rolling_merges(parts, backlog_, options_);
+  backlog_reporter_.set_backlog(
+      std::max(get_tier_urgency(backlog_, options_),
+               rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency));
+  std::erase_if(cursors_, [&](const auto& entry) {
+    return !versions_.get_tables().contains(entry.first.first);
+  });
   wake_loop();
   has_progressed_.notify_all();
 }
 
-TableMap Compactor::list_rolling_tables() const {
-  return read_shares_.remove_rarely_read_tables(versions_.get_tables());
-}
-
-void Compactor::update_backlog() {
-  if (read_shares_.classify_tables(versions_.get_tables())) {
-    resident_set_.select_runs(list_rolling_tables());
+void Compactor::record_flush(TableId table_id, const Run& run) {
+  read_roles_.record_flush(table_id, run.size_bytes);
+  const SSTable* previous = nullptr;
+  for (const RunFile& file : run.files) {
+    if (std::exchange(previous, file.sstable.get()) != file.sstable.get()) {
+      resident_set_.track_sstable(file.sstable);
+    }
   }
-  backlog_ = measure_backlog(versions_.get_tables(), read_shares_,
-                             context_.resident_budget.used_bytes, do_writes_dominate(), options_);
-  set_scheduling_shares(SchedulingClass::compaction,
-                        get_compaction_shares(backlog_, has_recent_reads(), options_));
-}
-
-void Compactor::record_flush(uint64_t size_bytes) {
-  const MonotonicTime now = get_monotonic_time();
-  const Duration max_interval(
-      static_cast<int64_t>(size_bytes * 1e9 / kMinDominantFlushBytesPerSecond));
-  const uint64_t max_read_count = size_bytes / kMinDominantFlushBytesPerRead;
-  const uint64_t read_count = context_.foreground_read_count.get_value();
-  if (last_flush_time_ > now - max_interval &&
-      read_count - read_count_at_flush_ <= max_read_count) {
-    write_dominance_deadline_ =
-        now + std::min(max_interval, now - last_flush_time_ + kActivityWindow);
-    write_dominance_read_limit_ = read_count + max_read_count;
-  }
-  last_flush_time_ = now;
-  read_count_at_flush_ = read_count;
-  update_backlog();
-}
-
-bool Compactor::do_writes_dominate() const {
-  return get_monotonic_time() < write_dominance_deadline_ &&
-         context_.foreground_read_count.get_value() <= write_dominance_read_limit_;
 }
 
 void Compactor::wake_loop() {
@@ -155,20 +159,16 @@ Task<Result<>> Compactor::compact_table(TableId table_id) {
   co_return *outcome;
 }
 
-Task<> Compactor::run_loop() {
+Task<> Compactor::run_step_loop() {
   while (true) {
     Semaphore::Permit permit = co_await step_mutex_.acquire();
     has_work_.reset();
-    update_backlog();
     const Result<bool> has_worked = co_await run_next_step();
     permit.release();
     if (!has_worked) {
       error_count_.increment();
       log_error("compaction failed and will be retried: {}", has_worked.error().message);
       co_await sleep_for(kRetryDelay);
-    } else if (!*has_worked && (do_writes_dominate() || read_shares_.has_rarely_read_table() ||
-                                backlog_.fill_ratio < backlog_.resident_ratio)) {
-      co_await has_work_.wait_for(kWriteDominanceCheckPeriod);
     } else if (!*has_worked && !has_work_.is_set()) {
       is_idle_ = true;
       has_progressed_.notify_all();
@@ -178,54 +178,71 @@ Task<> Compactor::run_loop() {
   }
 }
 
+// Returns from the calling coroutine if `attempt` has failed or has done a step.
+#define CO_RETURN_IF_DONE(attempt) \
+  if (Result<bool> has_worked = (attempt); !has_worked || *has_worked) co_return has_worked
+
 Task<Result<bool>> Compactor::run_next_step() {
   plan_tier_jobs();
-  for (auto job = jobs_.end(); job != jobs_.begin();) {
-    --job;
-    const TableVersion& version = *versions_.get_snapshot(job->table_id);
-    RunList inputs =
-        filter_runs(version, [&](RunId run_id) { return job->run_ids.contains(run_id); });
-    if (!job->outcome && !read_shares_.is_rarely_read(job->table_id) &&
-        should_defer_tier(inputs, version, backlog_, options_)) {
-      continue;
+  // Lookups gain most from resident runs, unless the runs are so many that flushes may soon wait.
+  if (jobs_.empty() || get_tier_urgency(backlog_, options_) == 0) {
+    CO_RETURN_IF_DONE(co_await resident_set_.load_missing_chunk(ReadRole::read));
+    CO_RETURN_IF_DONE(co_await rewrite_sparse_file());
+    if (!std::exchange(was_last_step_rolling_, false) || !select_garbage_table(versions_.get_tables())) {
+      CO_RETURN_IF_DONE(co_await advance_rolling_merges(true));
     }
-    CO_RETURN_IF_ERROR(co_await advance_job(job, std::move(inputs)));
+  }
+  if (!jobs_.empty()) {
+    CO_RETURN_IF_ERROR(co_await advance_job(std::prev(jobs_.end())));
     co_return true;
   }
-  if (!do_writes_dominate()) {
-    CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await resident_set_.load_missing_chunk());
-    if (has_loaded) co_return true;
-  }
-  auto table_id = select_rolling_table(list_rolling_tables(), backlog_, options_);
-  if (!table_id) table_id = select_garbage_table(versions_.get_tables());
-  if (!table_id) co_return false;
-  co_return co_await advance_rolling_merge(*table_id);
+  CO_RETURN_IF_DONE(co_await purge_garbage());
+  CO_RETURN_IF_DONE(co_await advance_rolling_merges(false));
+  co_return co_await resident_set_.load_missing_chunk(ReadRole::standby);
 }
+
+#undef CO_RETURN_IF_DONE
 
 void Compactor::plan_tier_jobs() {
-  for (const auto& [table_id, version] : versions_.get_tables()) {
-    const RunList free_runs = filter_runs(*version, [&](RunId run_id) {
-      return std::ranges::none_of(
-          jobs_, [&](const MergeJob& job) { return job.run_ids.contains(run_id); });
+  for (const auto& part : read_roles_.get_parts()) {
+    // A merge within one of two parts must not move data out of their common base run.
+    const auto runs = part->is_whole_table() ? std::span(part->runs) : part->get_upper_runs();
+    const RunList free_runs = filter_runs(runs, [&](RunId run_id) {
+      return std::ranges::none_of(jobs_, [&](const MergeJob& job) {
+        return job.role.value_or(part->role) == part->role && job.run_ids.contains(run_id);
+      });
     });
     std::set<RunId> run_ids = select_tier_runs(free_runs, options_);
-    if (!run_ids.empty()) jobs_.push_back({.table_id = table_id, .run_ids = std::move(run_ids)});
+    if (!run_ids.empty()) jobs_.push_back({part->table_id, part->role, part->spans, std::move(run_ids)});
   }
 }
 
-Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job, RunList inputs) {
+RunList Compactor::list_job_inputs(const MergeJob& job) const {
+  RunList inputs = restrict_runs(filter_runs(versions_.get_snapshot(job.table_id)->runs,
+                                             [&](RunId id) { return job.run_ids.contains(id); }),
+                                 job.spans);
+  std::erase_if(inputs, [](const auto& run) { return run->files.empty(); });
+  std::ranges::sort(inputs, std::greater(), &Run::size_bytes);
+  return inputs;
+}
+
+Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job) {
+  RunList inputs = list_job_inputs(*job);
   const auto span = select_step_span(inputs, job->cursor, get_target_file_size(backlog_, options_),
                                      job->garbage_rule);
   Result<> result;
   if (span) {
-    const Result<Token> next_cursor =
-        co_await merge_span(job->table_id, std::move(inputs), *span, StepKind::tier);
-    if (next_cursor) {
-      job->cursor = *next_cursor;
+    const bool is_resident =
+        job->role && may_stay_resident(*job->role, measure_span(inputs, TokenSpan()));
+    const Result<Token> next_cursor = co_await run_step(
+        {MergeKind::tier, job->table_id, std::move(inputs), *span, job->spans, is_resident});
+    if (!next_cursor) {
+      result = std::unexpected(next_cursor.error());
+    } else if (job->cursor = *next_cursor; job->cursor != kMinToken) {
       co_return {};
     }
-    result = std::unexpected(next_cursor.error());
-  } else if (inputs.size() > 1) {
+  }
+  if (result && list_job_inputs(*job).size() > 1) {
     // Another run became the largest during the pass, which left data behind the cursor.
     job->cursor = kMinToken;
     co_return {};
@@ -236,36 +253,76 @@ Task<Result<>> Compactor::advance_job(std::list<MergeJob>::iterator job, RunList
   co_return result;
 }
 
-Task<Result<bool>> Compactor::advance_rolling_merge(TableId table_id) {
-  const TableVersion& version = *versions_.get_snapshot(table_id);
-  const uint64_t file_size = get_target_file_size(backlog_, options_);
-  for (const Token cursor : {version.compaction_cursor, kMinToken}) {
-    if (const auto span =
-            select_step_span(version.runs, cursor, file_size, GarbageRule::substantial)) {
-      CO_RETURN_IF_ERROR(co_await merge_span(table_id, version.runs, *span, StepKind::rolling));
-      co_return true;
-    }
+Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
+  if (kind == MergeKind::rolling) return versions_.get_snapshot(table_id)->compaction_cursor;
+  const auto cursor = cursors_.find({table_id, kind});
+  return cursor == cursors_.end() ? kMinToken : cursor->second;
+}
+
+Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
+  for (const RollingMerge& merge : std::vector(rolling_merges_)) {
+    if (only_for_lookups && (merge.kind != MergeKind::rolling || !merge.part->is_observed)) continue;
+    const TableId table_id = merge.part->table_id;
+    const std::optional<TokenSpan> span = co_await select_rolling_span(
+        merge, get_cursor(table_id, merge.kind), get_target_file_size(backlog_, options_));
+    if (!span) continue;
+    CO_ASSIGN_OR_RETURN(const Token cursor,
+                        co_await run_step({merge.kind, table_id, merge.list_inputs(), *span}));
+    cursors_[{table_id, merge.kind}] = cursor;
+    was_last_step_rolling_ = true;
+    co_return true;
   }
   co_return false;
 }
 
-Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, TokenSpan span,
-                                          StepKind kind) {
-  const RunId target_id = inputs.front()->id;
-  const bool is_base = target_id == versions_.get_snapshot(table_id)->runs.front()->id;
-  const SSTableWriterOptions writer_options{
-      .expected_size = get_target_file_size(backlog_, options_),
-      .is_resident =
-          !is_base && backlog_.resident_ratio <= 1 && !read_shares_.is_rarely_read(table_id)};
-  const auto get_step_rate = [&] {
-    if (backlog_.fill_ratio < backlog_.resident_ratio && !do_writes_dominate()) update_backlog();
-    return get_rate(table_id, kind);
-  };
-  Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, inputs, span);
-  CO_ASSIGN_OR_RETURN(
-      const CompactionOutput output,
-      co_await CompactionStep(context_, inputs, span, writer_options, purger, get_step_rate)
-          .merge_inputs());
+Task<Result<Token>> Compactor::reclaim_span(TableId table_id, TokenSpan span) {
+  return run_step({MergeKind::reclaim, table_id, versions_.get_snapshot(table_id)->runs,
+                   limit_to_one_role(span, read_roles_.get_read_spans(table_id))});
+}
+
+Task<Result<bool>> Compactor::purge_garbage() {
+  const std::optional<TableId> table_id = select_garbage_table(versions_.get_tables());
+  if (!table_id) co_return false;
+  for (const Token cursor : {get_cursor(*table_id, MergeKind::reclaim), kMinToken}) {
+    const auto span = select_step_span(versions_.get_snapshot(*table_id)->runs, cursor,
+                                       get_target_file_size(backlog_, options_), GarbageRule::substantial);
+    if (!span) continue;
+    CO_ASSIGN_OR_RETURN(const Token next_cursor, co_await reclaim_span(*table_id, *span));
+    cursors_[{*table_id, MergeKind::reclaim}] = next_cursor;
+    co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<bool>> Compactor::rewrite_sparse_file() {
+  for (const auto& [table_id, version] : versions_.get_tables()) {
+    const auto span = select_sparse_span(*version, get_target_file_size(backlog_, options_));
+    if (!span) continue;
+    CO_RETURN_IF_ERROR(co_await reclaim_span(table_id, *span));
+    co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<Token>> Compactor::run_step(Step step) {
+  const RunId target_id = step.inputs.front()->id;
+  const RunList& current_runs = versions_.get_snapshot(step.table_id)->runs;
+  const bool is_base = !current_runs.empty() && target_id == current_runs.front()->id;
+  // The margin is for the index, and keeps the writer from ending the file before the input.
+  const uint64_t input_size = measure_span(step.inputs, step.span);
+  uint64_t file_size = std::min(get_target_file_size(backlog_, options_),
+                                std::max<uint64_t>(input_size + input_size / 16, kChunkSize));
+  if (step.is_resident) {
+    file_size = std::min(file_size, std::max(options_.resident_budget_bytes / kBudgetToResidentFileRatio,
+                                             options_.min_file_size));
+  }
+  SSTableWriterOptions writer_options{.expected_size = file_size, .is_resident = step.is_resident};
+  if (is_base) writer_options.max_slack_fraction = kMaxBaseSlackFraction;
+  Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, step.inputs, step.span);
+  CO_ASSIGN_OR_RETURN(const CompactionOutput output,
+                      co_await CompactionStep(context_, step.inputs, step.span,
+                                              writer_options, purger)
+                          .merge_inputs());
 
   if (output.sstable && is_base && purge_environment_) {
     output.sstable->get_garbage() = {
@@ -274,45 +331,27 @@ Task<Result<Token>> Compactor::merge_span(TableId table_id, RunList inputs, Toke
   }
   const Token next_cursor = output.span.last == kMaxToken ? kMinToken : output.span.last + 1;
   CO_RETURN_IF_ERROR(co_await versions_.commit_edit([&](VersionEdit& edit) {
-    TableVersion& version = edit.edit_table(table_id);
-    for (const auto& input : inputs) {
+    TableVersion& version = edit.edit_table(step.table_id);
+    for (const auto& input : step.inputs) {
       Run run = version.copy_run(input->id);
-      run.remove_span(output.span);
-      if (run.id == target_id && output.sstable) run.add_file(RunFile(output.sstable));
+      for (const TokenSpan included : step.included_spans) {
+        if (included.overlaps_span(output.span)) run.remove_span(included.intersect_with(output.span));
+      }
+      if (run.id == target_id && output.sstable) {
+        for (RunFile& file : split_file(RunFile(output.sstable), step.included_spans)) {
+          run.add_file(std::move(file));
+        }
+      }
       version.store_run(std::move(run));
     }
     if (output.sstable) resident_set_.track_sstable(output.sstable);
-    if (kind == StepKind::rolling) version.compaction_cursor = next_cursor;
+    if (step.kind == MergeKind::rolling) version.compaction_cursor = next_cursor;
   }));
   co_await purger.invalidate_purged_partitions();
   if (output.sstable) {
-    (kind == StepKind::tier ? tier_bytes_ : rolling_bytes_)
-        .increment(output.sstable->get_index().data_size);
+    written_bytes_[std::to_underlying(step.kind)]->increment(output.sstable->get_index().data_size);
   }
   co_return next_cursor;
-}
-
-bool Compactor::has_recent_reads() const {
-  return context_.last_foreground_read_time > get_monotonic_time() - kActivityWindow;
-}
-
-double Compactor::get_rate(TableId table_id, StepKind kind) const {
-  constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-  if (is_run_count_urgent(backlog_.max_run_count, options_)) return kUnlimited;
-  if (is_catching_up_) return kCatchUpRateFraction * options_.max_compaction_bytes_per_second;
-  const bool has_reads = has_recent_reads();
-  if (has_reads && (requested_job_count_ != 0 || read_shares_.is_rarely_read(table_id))) {
-    return get_low_priority_rate(backlog_, options_);
-  }
-  if (kind == StepKind::tier || requested_job_count_ != 0) {
-    return has_reads ? options_.max_compaction_bytes_per_second : kUnlimited;
-  }
-  if (!has_reads && last_flush_time_ <= get_monotonic_time() - kActivityWindow &&
-      backlog_.fill_ratio > 1)
-    return kUnlimited;
-  // An import or a discard waits for the end of this step.
-  if (step_mutex_.has_waiters()) return get_low_priority_rate(backlog_, options_);
-  return get_rolling_rate(backlog_, options_);
 }
 
 }  // namespace widecore::storage

@@ -2,30 +2,42 @@
 
 #include <list>
 
+#include "runtime/scheduling/backlog.h"
 #include "storage/lsm/compaction_policy.h"
 #include "storage/lsm/purger.h"
-#include "storage/lsm/read_shares.h"
+#include "storage/lsm/read_roles.h"
 #include "storage/lsm/resident_set.h"
 #include "storage/lsm/version_set.h"
 
 namespace widecore::storage {
 
-// The background loop of an LSM tree. It performs one step at a time, in this order of priority:
-// merging runs of similar size, loading resident runs, and the rolling merge into a base run.
+// The background loop of an LSM tree. It performs one step at a time, and reports its backlog to
+// the scheduler, which sets its rate.
 // Ownership: one core; it is never destroyed while the loop can run.
 class Compactor {
  public:
-  Compactor(const LsmOptions& options, SSTableContext& context, VersionSet& versions,
-            ResidentSet& resident_set);
+  Compactor(const LsmOptions& options, SSTableContext& context, VersionSet& versions);
 
-  // Never returns.
-  Task<> run_loop();
-  // Call after recovery and after each commit.
+  // Call once, after recovery.
+  void start_loops();
+  // Call after each commit.
   void handle_version_change();
-  void record_flush(uint64_t size_bytes);
+  void record_lookup(TableId table_id, Token token) {
+    if (read_roles_.record_lookup(table_id, token)) is_role_update_due_.set();
+  }
+  void set_expected_reads(std::function<SpanList(TableId)> list_spans) {
+    read_roles_.set_expected_reads(std::move(list_spans));
+    is_role_update_due_.set();
+  }
+  // Call within the commit that adds `run`.
+  void record_flush(TableId table_id, const Run& run);
 
   const CompactionBacklog& get_backlog() const { return backlog_; }
-  void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
+  const ReadRoles& get_read_roles() const { return read_roles_; }
+  // Tells whether a new upper file should be written as a resident one.
+  bool may_stay_resident(ReadRole role, uint64_t size_bytes) const {
+    return resident_set_.has_capacity_for(role, size_bytes);
+  }
   Task<> wait_for_capacity();
   Task<> wait_until_idle();
   // Call once. Until then nothing is purged.
@@ -36,34 +48,45 @@ class Compactor {
   Task<Result<>> compact_table(TableId table_id);
 
  private:
-  // One pass over the token range that merges a fixed set of runs.
+  // One pass over `spans` that merges a fixed set of runs.
   struct MergeJob {
     TableId table_id = 0;
+    // That of the part with the tier. A job of compact_table() has none.
+    std::optional<ReadRole> role;
+    SpanList spans{TokenSpan()};
     std::set<RunId> run_ids;
     Token cursor = kMinToken;
     GarbageRule garbage_rule = GarbageRule::none;
     // Receives the outcome of a job of compact_table().
     std::optional<Result<>>* outcome = nullptr;
   };
-  enum class StepKind : uint8_t { tier, rolling };
+  // Merges the start of `span` of `inputs` into the first of them.
+  struct Step {
+    MergeKind kind = MergeKind::tier;
+    TableId table_id = 0;
+    // Within `span`, they hold all data of their runs that lies in `included_spans`, and no other.
+    RunList inputs;
+    TokenSpan span;
+    SpanList included_spans{TokenSpan()};
+    bool is_resident = false;
+  };
 
-  // Returns false if there was nothing to do.
+  Task<> run_step_loop();
+  Task<> run_role_loop();
+  // Each of these returns false if there was nothing to do.
   Task<Result<bool>> run_next_step();
+  Task<Result<bool>> advance_rolling_merges(bool only_for_lookups);
+  Task<Result<bool>> purge_garbage();
+  Task<Result<bool>> rewrite_sparse_file();
+
   void plan_tier_jobs();
-  Task<Result<>> advance_job(std::list<MergeJob>::iterator job, RunList inputs);
-  // Returns false if the table needs no change.
-  Task<Result<bool>> advance_rolling_merge(TableId table_id);
-  // Merges the start of `span` of `inputs` into the first of them. Returns the token after the
-  // merged ones, which wraps.
-  Task<Result<Token>> merge_span(TableId table_id, RunList inputs, TokenSpan span, StepKind kind);
-  // Returns the tables that use the resident budget and the rolling merge.
-  TableMap list_rolling_tables() const;
-  void update_backlog();
-  // Tells whether flushes are so fast, and lookups so rare, that extra reads cost less than
-  // merging.
-  bool do_writes_dominate() const;
-  bool has_recent_reads() const;
-  double get_rate(TableId table_id, StepKind kind) const;
+  RunList list_job_inputs(const MergeJob& job) const;
+  Task<Result<>> advance_job(std::list<MergeJob>::iterator job);
+  // These return the token after the merged ones, which wraps.
+  Task<Result<Token>> reclaim_span(TableId table_id, TokenSpan span);
+  Task<Result<Token>> run_step(Step step);
+  Token get_cursor(TableId table_id, MergeKind kind) const;
+  void update_plan();
   void wake_loop();
   Task<> run_garbage_loop();
   Task<> update_garbage_estimates(bool includes_residual);
@@ -71,25 +94,26 @@ class Compactor {
   const LsmOptions& options_;
   SSTableContext& context_;
   VersionSet& versions_;
-  ResidentSet& resident_set_;
-  ReadShares read_shares_{context_};
+  ResidentSet resident_set_{context_.resident_budget};
+  ReadRoles read_roles_{options_};
+  Event is_role_update_due_;
   CompactionBacklog backlog_;
-  bool is_catching_up_ = false;
+  BacklogReporter backlog_reporter_{SchedulingClass::compaction};
+  std::vector<RollingMerge> rolling_merges_;
+  // Where the passes continue. That of the read part is in the manifest; the others find their
+  // position again after a restart, because they skip what was merged recently.
+  std::map<std::pair<TableId, MergeKind>, Token> cursors_;
   std::optional<PurgeEnvironment> purge_environment_;
   Semaphore step_mutex_{1};
   // The newest job runs first, so that a long merge does not let small runs accumulate.
   std::list<MergeJob> jobs_;
   size_t requested_job_count_ = 0;
-  MonotonicTime last_flush_time_ = MonotonicTime::min();
-  // Writes dominate until this time, or until the count of disk reads reaches this value.
-  MonotonicTime write_dominance_deadline_ = MonotonicTime::min();
-  uint64_t write_dominance_read_limit_ = 0;
-  uint64_t read_count_at_flush_ = 0;
+  // A rolling merge that is behind alternates with purging.
+  bool was_last_step_rolling_ = false;
   Event has_work_;
   bool is_idle_ = false;
   ConditionVariable has_progressed_;
-  Counter& tier_bytes_;
-  Counter& rolling_bytes_;
+  std::array<Counter*, kMergeKindCount> written_bytes_;
   Counter& error_count_;
   Counter& flush_wait_count_;
 };

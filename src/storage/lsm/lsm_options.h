@@ -12,7 +12,8 @@ namespace widecore::storage {
 enum class LostSpanPolicy : uint8_t { fail, ignore };
 
 enum class CompactionStrategy : uint8_t {
-  // Merges new runs into the base run continually, so that a lookup needs one disk read.
+  // Merges new runs into the base run continually, so that a lookup needs one disk read. Tokens
+  // with few lookups are merged less often.
   rolling,
   // Merges only runs of similar size. It writes less, but a lookup reads several runs, which is why
   // it is not the default. Choose it for data that is rarely read: journal/compaction.md.
@@ -22,16 +23,14 @@ enum class CompactionStrategy : uint8_t {
 struct LsmOptions {
   // Private to one core. It is created if it is missing.
   std::string directory;
-  // Memory for the runs that are not yet merged into a base run. Compaction rewrites the stored
-  // data about once for each 1.4 times this many flushed bytes.
+  // Memory for the runs that are not yet merged into a base run. Compaction rewrites the data
+  // that is read about once for each 1.6 times this many bytes that flushes add to it.
   size_t resident_budget_bytes = 0;
   CompactionStrategy compaction_strategy = CompactionStrategy::rolling;
   // Files grow from this size with the data, so that a core has about 100 of them, up to 256 MiB
   // each.
   uint64_t min_file_size = 4_MiB;
-  // The output rate of compaction while the core serves requests and has no large backlog.
-  uint64_t max_compaction_bytes_per_second = 256_MiB;
-  // Flushes wait while a table has this many runs. It must be at least 8.
+  // Flushes wait while the tokens of a table that have one read role have this many runs. It must be at least 8.
   size_t max_run_count = 48;
   // If set, a tree whose manifest is lost opens empty, with this checkpoint, instead of failing.
   std::optional<std::string> checkpoint_after_loss;

@@ -1,6 +1,7 @@
 #include "storage/lsm/lsm_tree.h"
 
 #include "base/logging.h"
+#include "storage/lsm/compactor.h"
 
 namespace widecore::storage {
 namespace {
@@ -16,12 +17,13 @@ LsmTree::LsmTree(LsmOptions options)
     : options_(std::move(options)),
       context_(options_.directory, options_.resident_budget_bytes),
       versions_(context_, options_.directory),
-      resident_set_(context_.resident_budget),
-      compactor_(options_, context_, versions_, resident_set_),
+      compactor_(std::make_unique<Compactor>(options_, context_, versions_)),
       flushed_bytes_(
           register_counter("widecore_lsm_flushed_bytes_total", "SSTable bytes that flushes added")),
       corruption_count_(register_counter("widecore_lsm_corruptions_total",
                                          "Token spans that were discarded as corrupt")) {}
+
+LsmTree::~LsmTree() = default;
 
 Task<Result<std::unique_ptr<LsmTree>>> LsmTree::open_tree(LsmOptions options) {
   CO_RETURN_IF_ERROR(co_await create_directories(options.directory));
@@ -29,7 +31,7 @@ Task<Result<std::unique_ptr<LsmTree>>> LsmTree::open_tree(LsmOptions options) {
   LsmTree& tree = *owner;
   CO_RETURN_IF_ERROR(co_await tree.versions_.recover_tables(tree.options_.checkpoint_after_loss));
   tree.versions_.set_commit_listener([&tree] {
-    tree.compactor_.handle_version_change();
+    tree.compactor_->handle_version_change();
     tree.has_committed_.set();
   });
   tree.context_.report_corruption = [&tree](const SSTable& sstable, TokenSpan span) {
@@ -38,8 +40,7 @@ Task<Result<std::unique_ptr<LsmTree>>> LsmTree::open_tree(LsmOptions options) {
                                                           sstable.get_descriptor().salt, span)));
   };
   tree.register_metrics();
-  tree.compactor_.handle_version_change();
-  spawn(SchedulingClass::compaction, tree.compactor_.run_loop());
+  tree.compactor_->start_loops();
   spawn(SchedulingClass::compaction, tree.run_file_removal_loop());
   co_return owner;
 }
@@ -61,38 +62,64 @@ void LsmTree::register_metrics() {
                      [](const TableVersion& version) { return version.runs.size(); });
   register_table_sum("widecore_lsm_lost_spans", "Token spans with unrepaired corruption",
                      [](const TableVersion& version) { return version.lost_spans.size(); });
+  register_metric_function("widecore_lsm_standby_bytes",
+                           "SSTable bytes of tokens with few lookups, which are merged less often",
+                           [this] {
+    double sum = 0;
+    for (const auto& part : compactor_->get_read_roles().get_parts()) {
+      if (part->role == ReadRole::standby) sum += part->get_size();
+    }
+    return sum;
+  });
   register_metric_function("widecore_lsm_resident_bytes", "Memory of resident runs",
                            [this] { return get_resident_bytes(); });
   register_metric_function("widecore_lsm_free_file_bytes", "Size of the files kept for recycling",
                            [this] { return context_.file_pool.get_free_bytes(); });
   register_metric_function(
       "widecore_compaction_backlog_ratio",
-      "Bytes outside the base runs over their budget; above 1, lookups need extra disk reads",
-      [this] { return compactor_.get_backlog().resident_ratio; });
+      "Upper runs of the read tokens over their budget; above 1, lookups need extra disk reads",
+      [this] { return compactor_->get_backlog().get_resident_ratio(); });
   register_metric_function(
       "widecore_compaction_lag_ratio",
-      "Bytes or runs outside the base runs over their present limit; above 1, compaction is behind",
-      [this] { return get_lag_ratio(compactor_.get_backlog(), options_); });
+      "The backlog ratio, or the run count over its limit; above 1, compaction is behind",
+      [this] { return get_lag_ratio(compactor_->get_backlog(), options_); });
 }
 
-Task<Result<>> LsmTree::add_runs(std::vector<std::shared_ptr<SSTable>> sstables,
+bool LsmTree::has_compaction_backlog() const { return compactor_->get_backlog().get_resident_ratio() > 1; }
+
+void LsmTree::record_lookup(const PartitionKey& key) const {
+  compactor_->record_lookup(key.table_id, key.token);
+}
+
+void LsmTree::set_expected_reads(std::function<SpanList(TableId)> list_spans) {
+  compactor_->set_expected_reads(std::move(list_spans));
+}
+
+Task<> LsmTree::wait_for_capacity() { return compactor_->wait_for_capacity(); }
+
+Task<> LsmTree::wait_until_idle() { return compactor_->wait_until_idle(); }
+
+void LsmTree::enable_purging(PurgeEnvironment environment) {
+  compactor_->enable_purging(std::move(environment));
+}
+
+uint64_t LsmTree::get_target_file_size() const {
+  return storage::get_target_file_size(compactor_->get_backlog(), options_);
+}
+
+Task<Result<>> LsmTree::add_runs(std::map<TableId, Run> runs,
                                  std::optional<std::string> checkpoint) {
-  std::map<TableId, Run> runs;
   uint64_t size_bytes = 0;
-  for (const auto& sstable : sstables) {
-    runs[sstable->get_index().table_id].add_file(RunFile(sstable));
-    size_bytes += sstable->get_index().data_size;
-  }
   CO_RETURN_IF_ERROR(co_await versions_.commit_edit([&](VersionEdit& edit) {
     for (auto& [table_id, run] : runs) {
+      size_bytes += run.size_bytes;
       run.id = versions_.allocate_run_id();
+      compactor_->record_flush(table_id, run);
       edit.edit_table(table_id).store_run(std::move(run));
     }
-    for (const auto& sstable : sstables) resident_set_.track_sstable(sstable);
     if (checkpoint) edit.set_checkpoint(*checkpoint);
   }));
   flushed_bytes_.increment(size_bytes);
-  compactor_.record_flush(size_bytes);
   co_return {};
 }
 
@@ -101,7 +128,7 @@ Task<Result<>> LsmTree::import_batch(TableId table_id, FileBatch batch,
   if (batch.runs.empty()) co_return {};
   co_await wait_for_capacity();
   // A running step would remove the batch from its input runs.
-  const Semaphore::Permit permit = co_await compactor_.pause_steps();
+  const Semaphore::Permit permit = co_await compactor_->pause_steps();
   CO_RETURN_IF_ERROR(check_precondition());
   co_return co_await versions_.commit_edit([&](VersionEdit& edit) {
     add_batch_to_version(std::move(batch), edit.edit_table(table_id),
@@ -114,7 +141,7 @@ Task<Result<>> LsmTree::compact_all() {
   std::vector<TableId> table_ids;
   for (const auto& [table_id, version] : get_tables()) table_ids.push_back(table_id);
   for (const TableId table_id : table_ids) {
-    CO_RETURN_IF_ERROR(co_await compactor_.compact_table(table_id));
+    CO_RETURN_IF_ERROR(co_await compactor_->compact_table(table_id));
   }
   co_return {};
 }
@@ -141,7 +168,7 @@ Task<> LsmTree::discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan 
 
 Task<Result<>> LsmTree::discard_span(TokenSpan span, std::optional<TableId> only_table_id) {
   // A running step would add its inputs' data again.
-  const Semaphore::Permit permit = co_await compactor_.pause_steps();
+  const Semaphore::Permit permit = co_await compactor_->pause_steps();
   co_return co_await versions_.commit_edit([&](VersionEdit& edit) {
     for (const auto& [table_id, current] : get_tables()) {
       if (table_id != only_table_id.value_or(table_id)) continue;
@@ -194,9 +221,8 @@ Task<> LsmTree::run_file_removal_loop() {
     // The replaced files become free when the reads that use them have ended.
     co_await sleep_for(kFileReleaseDelay);
     has_committed_.reset();
-    const CompactionBacklog& backlog = compactor_.get_backlog();
     co_await context_.file_pool.remove_surplus_files(std::max(
-        2 * get_target_file_size(backlog, options_), backlog.total_bytes / kDataBytesPerFreeByte));
+        2 * get_target_file_size(), compactor_->get_backlog().total_bytes / kDataBytesPerFreeByte));
   }
 }
 

@@ -3,13 +3,17 @@
 #include <functional>
 #include <memory>
 
-#include "storage/lsm/compactor.h"
 #include "storage/lsm/partition_reader.h"
+#include "storage/lsm/purger.h"
 #include "storage/lsm/run_writer.h"
 #include "storage/lsm/span_export.h"
+#include "storage/lsm/table_part.h"
 #include "storage/lsm/table_scanner.h"
+#include "storage/lsm/version_set.h"
 
 namespace widecore::storage {
+
+class Compactor;
 
 // The SSTables of one core, for all tables. Write with a RunWriter; read a snapshot with a
 // PartitionReader or a TableScanner.
@@ -27,6 +31,7 @@ class LsmTree {
   // Recovers the last committed state and starts compaction.
   // Errors: corruption: the manifest is lost; unsupported_version; disk_full; io_error.
   static Task<Result<std::unique_ptr<LsmTree>>> open_tree(LsmOptions options);
+  ~LsmTree();
 
   // The value last given to RunWriter::commit_runs(); initially empty.
   const std::string& get_checkpoint() const { return versions_.get_checkpoint(); }
@@ -37,18 +42,18 @@ class LsmTree {
   // The memory of indexes and filters. Resident runs use up to resident_budget_bytes in addition.
   size_t get_index_bytes() const { return context_.index_bytes.get_value(); }
   // True while a lookup needs several disk reads, until the rolling merge has caught up.
-  bool has_compaction_backlog() const {
-    return options_.compaction_strategy == CompactionStrategy::rolling &&
-           compactor_.get_backlog().resident_ratio > 1;
-  }
-  // While set, no lookup pays for that backlog, so compaction runs at a moderate, constant rate.
-  void set_catching_up(bool is_catching_up) { compactor_.set_catching_up(is_catching_up); }
+  bool has_compaction_backlog() const;
+  // Call for each lookup in a snapshot. Compaction keeps the tokens with many at one disk read.
+  void record_lookup(const PartitionKey& key) const;
+  // `list_spans` returns the tokens of a table that will probably be looked up. Compaction uses
+  // spare capacity for them until it has seen lookups. Call again when its results may change.
+  void set_expected_reads(std::function<SpanList(TableId)> list_spans);
   size_t get_resident_bytes() const { return context_.resident_budget.used_bytes; }
 
   // Waits while compaction is too far behind. Call it before each flush.
-  Task<> wait_for_capacity() { return compactor_.wait_for_capacity(); }
+  Task<> wait_for_capacity();
   // Waits until compaction has nothing to do.
-  Task<> wait_until_idle() { return compactor_.wait_until_idle(); }
+  Task<> wait_until_idle();
   // Merges the present runs of each table into one. Errors: corruption, disk_full, io_error.
   Task<Result<>> compact_all();
   // Durably discards the table's data, and any that is committed for it until the next restart.
@@ -62,9 +67,7 @@ class LsmTree {
   // Atomically removes `span` from all runs of all tables. Lost spans remain.
   Task<Result<>> discard_span(TokenSpan span, std::optional<TableId> only_table_id = {});
   // Call once. Until then compaction purges nothing.
-  void enable_purging(PurgeEnvironment environment) {
-    compactor_.enable_purging(std::move(environment));
-  }
+  void enable_purging(PurgeEnvironment environment);
   // Removes the files that are kept for recycling.
   Task<> remove_free_files() { return context_.file_pool.remove_surplus_files(0); }
 
@@ -83,16 +86,15 @@ class LsmTree {
 
   explicit LsmTree(LsmOptions options);
   void register_metrics();
-  Task<Result<>> add_runs(std::vector<std::shared_ptr<SSTable>> sstables,
-                          std::optional<std::string> checkpoint);
+  uint64_t get_target_file_size() const;
+  Task<Result<>> add_runs(std::map<TableId, Run> runs, std::optional<std::string> checkpoint);
   Task<> discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan span);
   Task<> run_file_removal_loop();
 
   const LsmOptions options_;
   SSTableContext context_;
   VersionSet versions_;
-  ResidentSet resident_set_;
-  Compactor compactor_;
+  const std::unique_ptr<Compactor> compactor_;
   Semaphore full_compaction_mutex_{1};
   // The (SSTable salt, first token, last token) of the corrupt spans that are being discarded.
   std::set<std::tuple<uint64_t, Token, Token>> pending_discards_;

@@ -1,14 +1,16 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
+#include "storage/lsm/table_part.h"
 #include "storage/sstable/sstable_writer.h"
 
 namespace widecore::storage {
 
 class LsmTree;
 
-// Writes a flush: one new run for each table in it. Partitions are added in ascending PartitionKey
+// Writes a flush: one new run for each table in it, in which the tokens of each read role have files of their own. Partitions are added in ascending PartitionKey
 // order, each once, either whole or as blocks:
 //
 //   RunWriter writer(tree, expected_size);
@@ -32,12 +34,10 @@ class RunWriter {
     select_writer(key).begin_partition(key, header);
   }
   // `entries` is the self-contained block of `range`. Ranges ascend and are disjoint.
-  void add_block(Bytes entries, PositionRange range) { writers_.back().add_block(entries, range); }
-  void end_partition() { writers_.back().end_partition(); }
+  void add_block(Bytes entries, PositionRange range) { current_writer_->add_block(entries, range); }
+  void end_partition() { current_writer_->end_partition(); }
 
-  bool is_buffer_full() const {
-    return writers_.size() > 1 || (!writers_.empty() && writers_.back().is_buffer_full());
-  }
+  bool is_buffer_full() const;
   Task<Result<>> write_buffered();
 
   // Adds the runs, which may be none, and replaces the tree's checkpoint if one is given, all
@@ -46,14 +46,32 @@ class RunWriter {
   Task<Result<>> commit_runs(std::optional<std::string> checkpoint);
 
  private:
+  struct Output {
+    Output(SSTableContext& context, SSTableWriterOptions options, SpanList lane_spans)
+        : writer(context, options), spans(std::move(lane_spans)) {}
+
+    SSTableWriter writer;
+    SpanList spans;
+  };
+  // The tokens of the current table that have one role.
+  struct Lane {
+    SpanList spans;
+    double remaining_size = 0;
+    std::unique_ptr<Output> output;
+  };
+
+  void begin_table(TableId table_id);
+  void close_output(Lane& lane);
   SSTableWriter& select_writer(const PartitionKey& key);
-  Task<Result<>> finish_first_writer();
 
   LsmTree& tree_;
   const uint64_t target_file_size_;
   uint64_t remaining_size_;
-  std::deque<SSTableWriter> writers_;  // All but the last are complete.
-  std::vector<std::shared_ptr<SSTable>> sstables_;
+  std::optional<TableId> table_id_;
+  std::array<Lane, 2> lanes_;  // By role.
+  SSTableWriter* current_writer_ = nullptr;
+  std::deque<std::unique_ptr<Output>> closed_outputs_;  // Complete, but not yet written.
+  std::map<TableId, Run> runs_;
 };
 
 }  // namespace widecore::storage

@@ -1,7 +1,5 @@
 #include "storage/lsm/span_export.h"
 
-#include <limits>
-
 #include "storage/lsm/compaction_step.h"
 #include "storage/lsm/lsm_tree.h"
 
@@ -77,15 +75,14 @@ Run SpanExport::take_whole_files(RunList& inputs, TokenSpan& span) const {
 }
 
 Task<Result<Run>> SpanExport::merge_into_files(RunList inputs, TokenSpan& span) const {
-  const auto get_rate = [] { return std::numeric_limits<double>::infinity(); };
   inputs = copy_runs(inputs, span);
   Run merged_files;
   for (TokenSpan unmerged = span; !inputs.empty();) {
     Purger purger(nullptr, tree_.versions_, inputs, unmerged);
     CompactionStep step(
         tree_.context_, inputs, unmerged,
-        {.expected_size = get_target_file_size(tree_.compactor_.get_backlog(), tree_.options_)},
-        purger, get_rate);
+        {.expected_size = tree_.get_target_file_size()},
+        purger);
     step.set_token_filter(filter_);
     CO_ASSIGN_OR_RETURN(const CompactionOutput output, co_await step.merge_inputs());
     if (output.sstable) merged_files.add_file(RunFile(output.sstable));

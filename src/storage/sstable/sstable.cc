@@ -153,7 +153,6 @@ Task<Result<>> Extent::load_from_disk() {
   } else {
     context.foreground_read_count.increment();
     context.foreground_read_bytes.increment(size);
-    ++context.recent_read_counts[sstable_->index_.table_id];
     context.last_foreground_read_time = get_cached_time();
   }
   const uint64_t offset = sstable_->index_.get_offset(blocks_.first);

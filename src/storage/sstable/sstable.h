@@ -23,7 +23,6 @@ struct SSTableContext {
   // Called for each read that finds `span` of `sstable` corrupt.
   std::function<void(const SSTable& sstable, TokenSpan span)> report_corruption;
   MonotonicTime last_foreground_read_time = MonotonicTime::min();
-  std::map<TableId, double> recent_read_counts;  // Foreground disk reads, which ReadShares decays.
   Gauge& index_bytes;
   Counter& resident_read_count;
   Counter& foreground_read_count;

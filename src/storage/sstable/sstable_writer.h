@@ -17,6 +17,8 @@ struct SSTableWriterOptions {
   // The SSTable is meant to stay in memory: it gets small blocks, and keeps its chunks while the
   // budget has capacity.
   bool is_resident = false;
+  // A finished file is truncated if it exceeds its contents by more than this fraction.
+  double max_slack_fraction = 1;
 };
 
 // Writes one SSTable. Partitions are added in ascending key order, all of one table. Adding only

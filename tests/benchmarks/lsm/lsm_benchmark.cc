@@ -124,6 +124,7 @@ class Benchmark {
   Task<Result<>> read_user(uint64_t user) {
     const ReadCommand command{.key = {kTable, get_user_token(user), "user-key"},
                               .slice = {.group_component_count = 1}};
+    tree_.record_lookup(command.key);
     PartitionReader reader;
     CO_RETURN_IF_ERROR(
         co_await reader.open_partition(tree_.get_snapshot(kTable), command.key, command.slice));

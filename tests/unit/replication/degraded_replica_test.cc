@@ -171,6 +171,7 @@ TEST_F(DegradedReplicaTest, ReturningReplicaStaysBehindUntilItHasCompactedTheRep
   storage::LsmTree& tree = cluster.get_node(2).stores[0]->get_tree();
   DiskOptions& disk = cluster.get_machine(2).get_disk().get_options();
   const DiskOptions fast_disk = disk;
+  set_disk_latency(2, 5ms);
   cluster.simulation.heal_network();
   while (cluster.read_metric(0, kReplayedWrites) < 60'000) cluster.simulation.run_for(10ms);
   set_disk_latency(2, 1s);

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "replication/preferred_spans.h"
+
 namespace widecore::replication {
 namespace {
 
@@ -69,6 +71,7 @@ Task<> ReplicaCluster::run_node(Node& node) {
   });
   node.coordinators = co_await run_on_all_cores([&] {
     const CoreId core = get_core_id();
+    publish_preferred_spans(*node.cluster_services[core], *node.stores[core]);
     return new Coordinator(*node.rpc_services[core], *node.cluster_services[core],
                            *node.stores[core], options_);
   });

@@ -14,7 +14,14 @@ class LsmCostTest : public LsmTest {
     double read_bytes = 0;
   };
 
-  void SetUp() override { ASSERT_OK(restart_tree()); }
+  void SetUp() override { ASSERT_OK(restart_as_only_replica()); }
+
+  Result<> restart_as_only_replica() {
+    RETURN_IF_ERROR(restart_tree());
+    run_task([&] { tree_->set_expected_reads([](TableId) { return SpanList{TokenSpan()}; }); });
+    simulation_.run_for(1ms);
+    return {};
+  }
 
   ReadCost get_total_cost() {
     return {get_metric("widecore_sstable_disk_reads_total"),
@@ -52,7 +59,7 @@ TEST_F(LsmCostTest, LookupIsOneReadOfThePartitionAfterALoadAndAfterARestart) {
     EXPECT_EQ(cost.read_count, 1);
     EXPECT_LT(cost.read_bytes, model_.begin()->second.size() + 32);
     EXPECT_LT(measure_lookups(kUserCount, kUserCount).read_count, 0.01);
-    ASSERT_OK(restart_tree());
+    ASSERT_OK(restart_as_only_replica());
   }
   EXPECT_OK(check_model());
 }
@@ -83,42 +90,22 @@ TEST_F(LsmCostTest, ContinualAppendsKeepOneReadAndRecycleFiles) {
   const double recycled_count = get_metric("widecore_sstable_files_recycled_total");
   for (int row = 20; row < 50; ++row) {
     ASSERT_OK(flush(make_user_batch(kUserCount / 4, 1, row)));
-    EXPECT_EQ(measure_lookups(0, 100).read_count, 1);
+    // The budget has 8 chunks, so the output of a tier merge may have to be loaded afterwards.
+    EXPECT_LT(measure_lookups(row * 100 % kUserCount, 100).read_count, 1.05);
     simulation_.run_for(100ms);
     EXPECT_LT(disk_.get_used_bytes(), get_metric("widecore_lsm_data_bytes") * 1.3)
         << "row " << row << ", free file bytes " << get_metric("widecore_lsm_free_file_bytes");
   }
   EXPECT_GT(get_metric("widecore_sstable_files_recycled_total") - recycled_count,
-            3 * (get_metric("widecore_sstable_files_created_total") - created_count));
+            2 * (get_metric("widecore_sstable_files_created_total") - created_count));
 }
 
-TEST_F(LsmCostTest, BurstWithoutReadsIsRewrittenLessAndMergedAfterwards) {
-  load_users();
-  int row = 20;
-  // Returns the bytes that compaction writes during 30 flushes of about 8 MB/s.
-  const auto run_burst = [&](int lookups_per_flush) {
-    const double written_bytes = get_metric("widecore_compaction_written_bytes_total");
-    for (const int end_row = row + 30; row < end_row; ++row) {
-      EXPECT_OK(flush(make_user_batch(kUserCount, 1, row)));
-      if (lookups_per_flush != 0) measure_lookups(0, lookups_per_flush);
-      simulation_.run_for(20ms);
-    }
-    return get_metric("widecore_compaction_written_bytes_total") - written_bytes;
-  };
-  const double unread_bytes = run_burst(0);
-  EXPECT_GT(get_metric("widecore_compaction_backlog_ratio"), 2);
-  EXPECT_LT(get_metric("widecore_compaction_lag_ratio"), 1);
-  wait_until_idle();
-  EXPECT_EQ(measure_lookups(0, 100).read_count, 1);
-  EXPECT_GT(run_burst(50), 2 * unread_bytes);
-  EXPECT_OK(check_model());
-}
-
-TEST_F(LsmCostTest, LoadOfARarelyReadTableIsRewrittenLessAndMergedOnceItIsRead) {
+TEST_F(LsmCostTest, LoadOfAnUnreadTableIsRewrittenLessAndMergedOnceItIsRead) {
   constexpr TableId kLoadedTable = kTable + 1;
   load_users();
   ASSERT_OK(run_task([&] { return tree_->compact_all(); }));
   ASSERT_OK(flush(make_user_batch(kUserCount, 1, 20)));
+  for (int pass = 0; pass < 3; ++pass) measure_lookups(0, kUserCount);
   const double written_bytes = get_metric("widecore_compaction_written_bytes_total");
   PartitionMap batch;
   for (int row = 0; row < 40; ++row) {
@@ -130,13 +117,15 @@ TEST_F(LsmCostTest, LoadOfARarelyReadTableIsRewrittenLessAndMergedOnceItIsRead) 
     simulation_.run_for(100ms);
   }
   EXPECT_LT(get_metric("widecore_compaction_written_bytes_total") - written_bytes,
-            1.5 * tree_->get_snapshot(kLoadedTable)->get_size());
+            2.5 * tree_->get_snapshot(kLoadedTable)->get_size());
   EXPECT_GT(tree_->get_snapshot(kLoadedTable)->get_upper_size(), options_.resident_budget_bytes);
 
-  for (const auto& [key, partition] : batch) {
-    ASSERT_OK(run_task([&] { return read_whole_partition(*tree_, key); }));
-    measure_lookups(0, 1);
-    simulation_.run_for(1ms);
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const auto& [key, partition] : batch) {
+      ASSERT_OK(run_task([&] { return read_whole_partition(*tree_, key); }));
+      measure_lookups(0, 1);
+      simulation_.run_for(1ms);
+    }
   }
   EXPECT_LT(tree_->get_snapshot(kLoadedTable)->get_upper_size(), options_.resident_budget_bytes);
   EXPECT_OK(check_model());

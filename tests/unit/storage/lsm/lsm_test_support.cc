@@ -94,6 +94,15 @@ std::string make_partition(int group_count, int rows_per_group, int first_row) {
   return std::string(output.view());
 }
 
+std::string make_row(int group, int row, Timestamp timestamp) {
+  ByteBuffer output;
+  append_header(output);
+  EntryWriter writer(output);
+  append_value_row(writer, group, row, timestamp, std::string(72, 'w'));
+  writer.finish();
+  return std::string(output.view());
+}
+
 PartitionMap make_user_batch(int user_count, int group_count, int row) {
   const std::string partition = make_partition(group_count, 1, row);
   PartitionMap batch;
@@ -147,6 +156,7 @@ Task<Result<>> flush_batch(LsmTree& tree, const PartitionMap& batch, std::string
 }
 
 Task<Result<std::string>> read_partition(LsmTree& tree, ReadCommand command) {
+  tree.record_lookup(command.key);
   PartitionReader reader;
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree.get_snapshot(command.key.table_id),
                                                     command.key, command.slice));

@@ -31,6 +31,8 @@ void merge_into(PartitionMap& model, const PartitionMap& batch);
 OwnedKey make_user_key(uint64_t index);
 // Has `rows_per_group` rows of about 100 bytes in each group, numbered from `first_row`.
 std::string make_partition(int group_count, int rows_per_group, int first_row = 0);
+// Has one row of about 100 bytes.
+std::string make_row(int group, int row, Timestamp timestamp);
 // The users [0, user_count), each with make_partition(group_count, 1, row).
 PartitionMap make_user_batch(int user_count, int group_count, int row = 0);
 std::string make_prefix(std::initializer_list<int> components);

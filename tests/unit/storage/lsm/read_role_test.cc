@@ -1,0 +1,183 @@
+#include "unit/storage/lsm/lsm_test_support.h"
+
+// Compaction by read role, in a steady state: flushes overwrite rows, so the data keeps its size.
+namespace widecore::storage {
+namespace {
+
+constexpr int kRowsPerUser = 40;
+constexpr uint64_t kRowSize = 100;
+constexpr const char* kWrittenBytes = "widecore_compaction_written_bytes_total";
+constexpr const char* kFlushedBytes = "widecore_lsm_flushed_bytes_total";
+constexpr const char* kDataBytes = "widecore_lsm_data_bytes";
+constexpr const char* kStandbyBytes = "widecore_lsm_standby_bytes";
+constexpr const char* kDiskReads = "widecore_sstable_disk_reads_total";
+
+// Sixths of a range: bit `i` selects the tokens of the `i`th.
+using SixthMask = uint32_t;
+constexpr SixthMask kPreferred = 0b001100;
+constexpr SixthMask kOfFailedPeer = 0b000010;
+constexpr SixthMask kAllTokens = 0b111111;
+
+class ReadRoleTest : public LsmTest {
+ protected:
+  struct Cost {
+    double write_amplification = 0;
+    double reads_per_lookup = 0;
+    double max_space_ratio = 0;  // Of the used disk space to the SSTable bytes in use.
+  };
+
+  void load_table(uint64_t data_bytes, uint64_t resident_bytes, int range_count) {
+    options_.resident_budget_bytes = resident_bytes;
+    options_.min_file_size = 256_KiB;
+    range_count_ = range_count;
+    user_count_ = data_bytes / (kRowsPerUser * kRowSize);
+    ASSERT_OK(restart_tree());
+    ASSERT_OK(flush(make_user_batch(user_count_, kRowsPerUser)));
+  }
+
+  OwnedKey draw_key(SixthMask mask) {
+    while (true) {
+      OwnedKey key = make_user_key(random_.draw_below(user_count_));
+      const uint64_t range_offset = static_cast<uint64_t>(key.token) * range_count_;
+      if ((mask >> get_core_at_offset(range_offset, 6) & 1) != 0) return key;
+    }
+  }
+
+  // Returns the disk reads per lookup.
+  double look_up_keys(SixthMask mask, int count) {
+    const double read_count = get_metric(kDiskReads);
+    run_task([&]() -> Task<> {
+      for (int index = 0; index < count; ++index) {
+        const OwnedKey key = draw_key(mask);
+        CO_ASSERT_OK_AND_ASSIGN(const std::string stored, co_await read_whole_partition(*tree_, key));
+        EXPECT_TRUE(stored == model_.at(key)) << "key " << key.bytes;
+      }
+    });
+    return (get_metric(kDiskReads) - read_count) / count;
+  }
+
+  // Flushes `data_fraction` of the data, a tenth of the resident budget at a time, as a store does.
+  // Each flush is followed by lookups of `mask`, and a twentieth as many of all tokens.
+  Cost run_traffic(SixthMask mask, double data_fraction) {
+    const int row_count = options_.resident_budget_bytes / 10 / kRowSize;
+    const int flush_count = data_fraction * user_count_ * kRowsPerUser / row_count;
+    const double written_bytes = get_metric(kWrittenBytes);
+    const double flushed_bytes = get_metric(kFlushedBytes);
+    Cost cost;
+    for (int index = 0; index < flush_count; ++index) {
+      EXPECT_OK(flush(draw_overwrites(row_count)));
+      wait_until_idle();
+      simulation_.run_for(1s);
+      if (mask != 0) {
+        cost.reads_per_lookup += look_up_keys(mask, row_count / 8) / flush_count;
+        look_up_keys(kAllTokens, row_count / 160);
+      }
+      cost.max_space_ratio =
+          std::max(cost.max_space_ratio, disk_.get_used_bytes() / get_metric(kDataBytes));
+    }
+    cost.write_amplification = 1 + (get_metric(kWrittenBytes) - written_bytes) /
+                                       (get_metric(kFlushedBytes) - flushed_bytes);
+    return cost;
+  }
+
+  PartitionMap draw_overwrites(int row_count) {
+    PartitionMap batch;
+    ++timestamp_;
+    for (int row = 0; row < row_count; ++row) {
+      merge_into(batch, draw_key(kAllTokens),
+                 make_row(random_.draw_below(kRowsPerUser), 0, timestamp_));
+    }
+    return batch;
+  }
+
+  double get_read_fraction() { return 1 - get_metric(kStandbyBytes) / get_metric(kDataBytes); }
+
+  Random random_{1};
+  uint64_t user_count_ = 0;
+  int range_count_ = 1;
+  Timestamp timestamp_ = 1;
+};
+
+TEST_F(ReadRoleTest, ReadSpansKeepOneReadAndTheOthersAreRewrittenLess) {
+  load_table(48_MiB, 2_MiB, 3);
+  run_traffic(kPreferred, 0.2);
+  const Cost cost = run_traffic(kPreferred, 0.25);
+  EXPECT_NEAR(get_read_fraction(), 1.0 / 3, 0.04);
+  EXPECT_LT(cost.reads_per_lookup, 1.05);
+  EXPECT_LT(cost.write_amplification, 10);
+  EXPECT_LT(cost.max_space_ratio, 1.2);
+  EXPECT_LT(look_up_keys(kOfFailedPeer, 200), 3);
+  ASSERT_OK(restart_tree());
+  EXPECT_OK(check_model());
+}
+
+TEST_F(ReadRoleTest, SpansOfAFailedPeerGainTheReadRoleAndLoseItAgain) {
+  load_table(16_MiB, 1_MiB, 2);
+  run_traffic(kPreferred, 0.2);
+  EXPECT_GT(look_up_keys(kOfFailedPeer, 200), 1.5);
+  EXPECT_NEAR(get_read_fraction(), 1.0 / 3, 0.07) << "a short outage must cause no merge";
+
+  look_up_keys(kPreferred | kOfFailedPeer, 10'000);
+  wait_until_idle();
+  EXPECT_NEAR(get_read_fraction(), 1.0 / 2, 0.07);
+  EXPECT_LT(look_up_keys(kOfFailedPeer, 200), 1.1);
+
+  look_up_keys(kPreferred, 30'000);
+  EXPECT_NEAR(get_read_fraction(), 1.0 / 3, 0.07);
+  run_traffic(0, 0.1);
+  EXPECT_OK(check_model());
+}
+
+TEST_F(ReadRoleTest, ExpectedSpansAreMergedBeforeTheFirstLookupAndYieldToObservedOnes) {
+  load_table(16_MiB, 1_MiB, 1);
+  constexpr Token kSixth = kMaxToken / 3;
+  run_task([&] {
+    tree_->set_expected_reads([](TableId) { return SpanList{{2 * kSixth, kMaxToken}}; });
+  });
+  run_traffic(0, 0.2);
+  EXPECT_LT(look_up_keys(0b000100, 200), 1.05);
+  EXPECT_GT(look_up_keys(0b100000, 200), 1.5);
+
+  look_up_keys(0b100000, 10'000);
+  wait_until_idle();
+  EXPECT_LT(look_up_keys(0b100000, 200), 1.1);
+  EXPECT_NEAR(get_read_fraction(), 1.0 / 6, 0.05);
+}
+
+TEST_F(ReadRoleTest, WriteBudgetLimitsTheReadSpans) {
+  load_table(48_MiB, 512_KiB, 1);
+  look_up_keys(kAllTokens, 10'000);
+  EXPECT_NEAR(get_read_fraction(), 0.5, 0.05);
+}
+
+// Roles change while steps run, and steps cut files of all kinds of partitions.
+TEST_F(ReadRoleTest, ChangingRolesAndCrashesKeepAllData) {
+  options_.resident_budget_bytes = 300_KiB;
+  options_.min_file_size = 32_KiB;
+  options_.max_run_count = 12;
+  ASSERT_OK(restart_tree());
+  for (int round = 1; round <= 150; ++round) {
+    std::set<Token> boundaries;
+    for (size_t count = 2 * random_.draw_below(8); boundaries.size() < count;) {
+      boundaries.insert(make_user_key(random_.draw_below(60)).token + random_.draw_between(-1, 1));
+    }
+    SpanList spans;
+    for (auto boundary = boundaries.begin(); boundary != boundaries.end();) {
+      spans.push_back({*boundary++, *boundary++});
+    }
+    if (random_.draw_bool(0.3)) {
+      run_task([&] { tree_->set_expected_reads([spans](TableId) { return spans; }); });
+    }
+    ASSERT_OK(flush(draw_batch(random_)));
+    simulation_.run_for(Duration(random_.draw_below(5'000'000)));
+    if (random_.draw_bool(0.05)) ASSERT_OK(restart_tree());
+    if (round % 30 == 0) ASSERT_OK(check_model()) << "round " << round;
+  }
+  wait_until_idle();
+  ASSERT_OK(run_task([&] { return tree_->compact_all(); }));
+  EXPECT_EQ(tree_->get_snapshot(kTable)->runs.size(), 1);
+  EXPECT_OK(check_model());
+}
+
+}  // namespace
+}  // namespace widecore::storage
