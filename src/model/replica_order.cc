@@ -15,7 +15,8 @@ std::vector<std::pair<Token, Token>> list_preferred_spans(const ReplicaMap& repl
     const __uint128_t part_width = __uint128_t{2} * division.half_part_width;
     if (index == replicas.size() || index * part_width > division.max_offset) continue;
     const auto get_token = [&](__uint128_t offset) {
-      return static_cast<Token>(division.first_token + std::min<__uint128_t>(offset, division.max_offset));
+      return static_cast<Token>(division.first_token +
+                                std::min<__uint128_t>(offset, division.max_offset));
     };
     const Token first = get_token(index * part_width);
     const Token last = get_token((index + 1) * part_width - 1);

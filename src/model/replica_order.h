@@ -22,7 +22,9 @@ struct ReplicaOrder {
 // A range, cut into one part for each replica. Unsigned arithmetic wraps as range 0 does.
 struct RangeDivision {
   RangeDivision(const TokenRing& ring, size_t range_index, size_t replica_count)
-      : first_token(static_cast<uint64_t>(range_index == 0 ? ring.get_tokens().back() : ring.get_tokens()[range_index - 1]) + 1),
+      : first_token(static_cast<uint64_t>(range_index == 0 ? ring.get_tokens().back()
+                                                           : ring.get_tokens()[range_index - 1]) +
+                    1),
         max_offset(static_cast<uint64_t>(ring.get_tokens()[range_index]) - first_token),
         half_part_width(max_offset / (2 * replica_count) + 1) {}
 
@@ -39,11 +41,13 @@ inline ReplicaOrder get_replica_order(const ReplicaMap& replica_map, Token token
   const std::span<const NodeId> replicas = replica_map.get_range_replicas(range_index);
   if (replicas.empty()) return {};
   const RangeDivision division(replica_map.get_ring(), range_index, replicas.size());
-  const uint64_t half_index = (static_cast<uint64_t>(token) - division.first_token) / division.half_part_width;
+  const uint64_t half_index =
+      (static_cast<uint64_t>(token) - division.first_token) / division.half_part_width;
   return {replicas, half_index / 2, half_index % 2 == 0 ? replicas.size() - 1 : 1};
 }
 
 // Returns the first and last tokens of the spans for which `node` is preferred, in ascending order.
-std::vector<std::pair<Token, Token>> list_preferred_spans(const ReplicaMap& replica_map, NodeId node);
+std::vector<std::pair<Token, Token>> list_preferred_spans(const ReplicaMap& replica_map,
+                                                          NodeId node);
 
 }  // namespace widecore

@@ -16,7 +16,8 @@ storage::SpanList list_table_spans(const cluster::ClusterMetadata& metadata, Tab
     }
     const auto replica_map = metadata.find_replica_map(keyspace_name);
     if (replica_map == nullptr) continue;
-    for (const auto& [first, last] : list_preferred_spans(*replica_map, metadata.get_local_node_id())) {
+    for (const auto& [first, last] :
+         list_preferred_spans(*replica_map, metadata.get_local_node_id())) {
       // A range of one token holds too little data to need files of its own.
       if (first != last) spans.push_back({first, last});
     }

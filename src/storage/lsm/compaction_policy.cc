@@ -27,7 +27,8 @@ constexpr double kStandbySizeRatio = 8;
 // The same for a table with neither lookups nor a read part, such as one under a bulk load beside
 // the lookups of another. It has no middle run.
 constexpr double kUnreadSizeRatio = 2;
-// Reached when the upper runs are as large as the base run. Only disk space depends on these merges.
+// Reached when the upper runs are as large as the base run. Only disk space depends on these
+// merges.
 constexpr double kMaxStandbyUrgency = 0.25;
 // A pass finds twice the mean ratio of sizes at its cursor. Requiring nearly that keeps a partition
 // that no step can split from being rewritten more often than other data.
@@ -39,7 +40,7 @@ constexpr uint64_t kMaxFileSize = 256_MiB;
 
 constexpr size_t kMinTierRunCount = 8;
 constexpr uint64_t kMaxTierSizeRatio = 4;
-constexpr uint64_t kMinTierRunSize = 256_KiB;     // All smaller runs count as this size.
+constexpr uint64_t kMinTierRunSize = 256_KiB;  // All smaller runs count as this size.
 
 // A step ends when its output file is full, so it never passes more files of its target run.
 constexpr size_t kMaxStepFileCount = 64;
@@ -143,7 +144,8 @@ CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& 
     uint64_t& resident_bytes = part->is_observed ? observed_bytes : expected_bytes;
     for (const auto& run : part->get_upper_runs()) resident_bytes += measure_resident_size(*run);
   }
-  const uint64_t budget = std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio);
+  const uint64_t budget =
+      std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio);
   backlog.observed_ratio = divide_sizes(observed_bytes, budget);
   backlog.expected_ratio = divide_sizes(expected_bytes, budget);
   return backlog;
@@ -198,7 +200,8 @@ Task<std::optional<TokenSpan>> select_rolling_span(const RollingMerge& merge, To
   const RunList runs = merge.list_inputs();
   const auto sources = std::span(runs).subspan(1);
   for (const TokenSpan searched : {TokenSpan{.first = cursor}, TokenSpan{.last = cursor}}) {
-    for (Token first = searched.first; const TokenSpan* span = find_span_from(merge.part->spans, first);) {
+    for (Token first = searched.first;
+         const TokenSpan* span = find_span_from(merge.part->spans, first);) {
       const TokenSpan window = get_file_window(*runs.front(), *span, first);
       if (measure_span(sources, window) >
           merge.min_size_ratio * measure_span(std::span(runs).first(1), window)) {
@@ -242,11 +245,14 @@ std::optional<TokenSpan> select_sparse_span(const TableVersion& version,
                                        kMaxUnusedFileCount * target_file_size)) {
     return std::nullopt;
   }
-  return std::ranges::min_element(base.files, {}, [&](const RunFile& file) {
-           return file.is_partial() ? divide_sizes(used_bytes[file.sstable.get()],
-                                                   file.sstable->get_index().data_size)
-                                    : 1.0;
-         })->span;
+  return std::ranges::min_element(base.files, {},
+                                  [&](const RunFile& file) {
+                                    return file.is_partial()
+                                               ? divide_sizes(used_bytes[file.sstable.get()],
+                                                              file.sstable->get_index().data_size)
+                                               : 1.0;
+                                  })
+      ->span;
 }
 
 std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options) {

@@ -188,7 +188,8 @@ Task<Result<bool>> Compactor::run_next_step() {
   if (jobs_.empty() || get_tier_urgency(backlog_, options_) == 0) {
     CO_RETURN_IF_DONE(co_await resident_set_.load_missing_chunk(ReadRole::read));
     CO_RETURN_IF_DONE(co_await rewrite_sparse_file());
-    if (!std::exchange(was_last_step_rolling_, false) || !select_garbage_table(versions_.get_tables())) {
+    if (!std::exchange(was_last_step_rolling_, false) ||
+        !select_garbage_table(versions_.get_tables())) {
       CO_RETURN_IF_DONE(co_await advance_rolling_merges(true));
     }
   }
@@ -213,7 +214,8 @@ void Compactor::plan_tier_jobs() {
       });
     });
     std::set<RunId> run_ids = select_tier_runs(free_runs, options_);
-    if (!run_ids.empty()) jobs_.push_back({part->table_id, part->role, part->spans, std::move(run_ids)});
+    if (!run_ids.empty())
+      jobs_.push_back({part->table_id, part->role, part->spans, std::move(run_ids)});
   }
 }
 
@@ -261,7 +263,8 @@ Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
 
 Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
   for (const RollingMerge& merge : std::vector(rolling_merges_)) {
-    if (only_for_lookups && (merge.kind != MergeKind::rolling || !merge.part->is_observed)) continue;
+    if (only_for_lookups && (merge.kind != MergeKind::rolling || !merge.part->is_observed))
+      continue;
     const TableId table_id = merge.part->table_id;
     const std::optional<TokenSpan> span = co_await select_rolling_span(
         merge, get_cursor(table_id, merge.kind), get_target_file_size(backlog_, options_));
@@ -284,8 +287,9 @@ Task<Result<bool>> Compactor::purge_garbage() {
   const std::optional<TableId> table_id = select_garbage_table(versions_.get_tables());
   if (!table_id) co_return false;
   for (const Token cursor : {get_cursor(*table_id, MergeKind::reclaim), kMinToken}) {
-    const auto span = select_step_span(versions_.get_snapshot(*table_id)->runs, cursor,
-                                       get_target_file_size(backlog_, options_), GarbageRule::substantial);
+    const auto span =
+        select_step_span(versions_.get_snapshot(*table_id)->runs, cursor,
+                         get_target_file_size(backlog_, options_), GarbageRule::substantial);
     if (!span) continue;
     CO_ASSIGN_OR_RETURN(const Token next_cursor, co_await reclaim_span(*table_id, *span));
     cursors_[{*table_id, MergeKind::reclaim}] = next_cursor;
@@ -313,16 +317,18 @@ Task<Result<Token>> Compactor::run_step(Step step) {
   uint64_t file_size = std::min(get_target_file_size(backlog_, options_),
                                 std::max<uint64_t>(input_size + input_size / 16, kChunkSize));
   if (step.is_resident) {
-    file_size = std::min(file_size, std::max(options_.resident_budget_bytes / kBudgetToResidentFileRatio,
-                                             options_.min_file_size));
+    file_size =
+        std::min(file_size, std::max(options_.resident_budget_bytes / kBudgetToResidentFileRatio,
+                                     options_.min_file_size));
   }
   SSTableWriterOptions writer_options{.expected_size = file_size, .is_resident = step.is_resident};
   if (is_base) writer_options.max_slack_fraction = kMaxBaseSlackFraction;
-  Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, step.inputs, step.span);
-  CO_ASSIGN_OR_RETURN(const CompactionOutput output,
-                      co_await CompactionStep(context_, step.inputs, step.span,
-                                              writer_options, purger)
-                          .merge_inputs());
+  Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, step.inputs,
+                step.span);
+  CO_ASSIGN_OR_RETURN(
+      const CompactionOutput output,
+      co_await CompactionStep(context_, step.inputs, step.span, writer_options, purger)
+          .merge_inputs());
 
   if (output.sstable && is_base && purge_environment_) {
     output.sstable->get_garbage() = {
@@ -335,7 +341,8 @@ Task<Result<Token>> Compactor::run_step(Step step) {
     for (const auto& input : step.inputs) {
       Run run = version.copy_run(input->id);
       for (const TokenSpan included : step.included_spans) {
-        if (included.overlaps_span(output.span)) run.remove_span(included.intersect_with(output.span));
+        if (included.overlaps_span(output.span))
+          run.remove_span(included.intersect_with(output.span));
       }
       if (run.id == target_id && output.sstable) {
         for (RunFile& file : split_file(RunFile(output.sstable), step.included_spans)) {

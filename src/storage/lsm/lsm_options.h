@@ -30,7 +30,8 @@ struct LsmOptions {
   // Files grow from this size with the data, so that a core has about 100 of them, up to 256 MiB
   // each.
   uint64_t min_file_size = 4_MiB;
-  // Flushes wait while the tokens of a table that have one read role have this many runs. It must be at least 8.
+  // Flushes wait while the tokens of a table that have one read role have this many runs. It must
+  // be at least 8.
   size_t max_run_count = 48;
   // If set, a tree whose manifest is lost opens empty, with this checkpoint, instead of failing.
   std::optional<std::string> checkpoint_after_loss;

@@ -65,12 +65,12 @@ void LsmTree::register_metrics() {
   register_metric_function("widecore_lsm_standby_bytes",
                            "SSTable bytes of tokens with few lookups, which are merged less often",
                            [this] {
-    double sum = 0;
-    for (const auto& part : compactor_->get_read_roles().get_parts()) {
-      if (part->role == ReadRole::standby) sum += part->get_size();
-    }
-    return sum;
-  });
+                             double sum = 0;
+                             for (const auto& part : compactor_->get_read_roles().get_parts()) {
+                               if (part->role == ReadRole::standby) sum += part->get_size();
+                             }
+                             return sum;
+                           });
   register_metric_function("widecore_lsm_resident_bytes", "Memory of resident runs",
                            [this] { return get_resident_bytes(); });
   register_metric_function("widecore_lsm_free_file_bytes", "Size of the files kept for recycling",
@@ -85,7 +85,9 @@ void LsmTree::register_metrics() {
       [this] { return get_lag_ratio(compactor_->get_backlog(), options_); });
 }
 
-bool LsmTree::has_compaction_backlog() const { return compactor_->get_backlog().get_resident_ratio() > 1; }
+bool LsmTree::has_compaction_backlog() const {
+  return compactor_->get_backlog().get_resident_ratio() > 1;
+}
 
 void LsmTree::record_lookup(const PartitionKey& key) const {
   compactor_->record_lookup(key.table_id, key.token);

@@ -46,7 +46,8 @@ double estimate_covered_width(const Run& run) {
 
 void ReadHistogram::adapt_to_table(const TableVersion& version, uint64_t min_file_size) {
   const uint64_t size_bytes = version.get_size();
-  max_cell_count_ = std::clamp<size_t>(2 * size_bytes / min_file_size, kMinCellCount, kMaxCellCount);
+  max_cell_count_ =
+      std::clamp<size_t>(2 * size_bytes / min_file_size, kMinCellCount, kMaxCellCount);
   half_life_event_count_ = std::max(kMinHalfLifeEventsPerCell * max_cell_count_,
                                     size_bytes / kTableBytesPerHalfLifeEvent);
   // If few keys are looked up, narrower cells would cut the files into small pieces.

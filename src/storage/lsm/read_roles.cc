@@ -96,8 +96,8 @@ bool ReadRoles::update_parts(const TableMap& tables) {
       for (const ReadRole role : {ReadRole::read, ReadRole::standby}) {
         SpanList spans = role == ReadRole::read ? table.read_spans : invert_spans(table.read_spans);
         if (spans.empty()) continue;
-        table.parts.push_back(
-            std::make_shared<TablePart>(table_id, role, table.is_observed, std::move(spans), *table.version));
+        table.parts.push_back(std::make_shared<TablePart>(table_id, role, table.is_observed,
+                                                          std::move(spans), *table.version));
       }
     }
     parts_.insert(parts_.end(), table.parts.begin(), table.parts.end());

@@ -9,8 +9,8 @@
 namespace widecore::storage {
 
 // Divides each table into a read part and a standby part, by the lookups that its tokens receive.
-// While no large table has many, it uses the expected ones. The roles are not stored: they only steer compaction, and no result depends on them.
-// Ownership: one core.
+// While no large table has many, it uses the expected ones. The roles are not stored: they only
+// steer compaction, and no result depends on them. Ownership: one core.
 class ReadRoles {
  public:
   explicit ReadRoles(const LsmOptions& options) : options_(options) {}

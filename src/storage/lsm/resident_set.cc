@@ -33,7 +33,8 @@ uint64_t measure_added_chunks(const Run& run, size_t index) {
 
 uint64_t measure_resident_size(const Run& run) {
   uint64_t size = 0;
-  for (size_t index = 0; index < run.files.size(); ++index) size += measure_added_chunks(run, index);
+  for (size_t index = 0; index < run.files.size(); ++index)
+    size += measure_added_chunks(run, index);
   return size;
 }
 
@@ -59,7 +60,8 @@ void ResidentSet::select_role(const TablePartList& parts, ReadRole role, uint64_
   std::vector<std::pair<bool, const Run*>> upper_runs;
   for (const auto& part : parts) {
     if (part->role != role) continue;
-    for (const auto& run : part->get_upper_runs()) upper_runs.emplace_back(!part->is_observed, run.get());
+    for (const auto& run : part->get_upper_runs())
+      upper_runs.emplace_back(!part->is_observed, run.get());
   }
   std::ranges::sort(upper_runs, {}, [](const auto& entry) {
     return std::tuple(entry.first, entry.second->size_bytes, entry.second->id);

@@ -38,7 +38,7 @@ class ResidentSet {
 
   const ResidentBudget& budget_;
   std::vector<std::weak_ptr<SSTable>> tracked_;  // All that may have resident chunks.
-  std::array<Selection, 2> selections_;  // By role.
+  std::array<Selection, 2> selections_;          // By role.
 };
 
 }  // namespace widecore::storage

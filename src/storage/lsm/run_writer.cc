@@ -8,9 +8,7 @@
 namespace widecore::storage {
 
 RunWriter::RunWriter(LsmTree& tree, uint64_t expected_size)
-    : tree_(tree),
-      target_file_size_(tree.get_target_file_size()),
-      remaining_size_(expected_size) {}
+    : tree_(tree), target_file_size_(tree.get_target_file_size()), remaining_size_(expected_size) {}
 
 void RunWriter::begin_table(TableId table_id) {
   for (Lane& lane : lanes_) close_output(lane);

@@ -10,8 +10,9 @@ namespace widecore::storage {
 
 class LsmTree;
 
-// Writes a flush: one new run for each table in it, in which the tokens of each read role have files of their own. Partitions are added in ascending PartitionKey
-// order, each once, either whole or as blocks:
+// Writes a flush: one new run for each table in it, in which the tokens of each read role have
+// files of their own. Partitions are added in ascending PartitionKey order, each once, either whole
+// or as blocks:
 //
 //   RunWriter writer(tree, expected_size);
 //   for each partition or block:

@@ -79,10 +79,8 @@ Task<Result<Run>> SpanExport::merge_into_files(RunList inputs, TokenSpan& span) 
   Run merged_files;
   for (TokenSpan unmerged = span; !inputs.empty();) {
     Purger purger(nullptr, tree_.versions_, inputs, unmerged);
-    CompactionStep step(
-        tree_.context_, inputs, unmerged,
-        {.expected_size = tree_.get_target_file_size()},
-        purger);
+    CompactionStep step(tree_.context_, inputs, unmerged,
+                        {.expected_size = tree_.get_target_file_size()}, purger);
     step.set_token_filter(filter_);
     CO_ASSIGN_OR_RETURN(const CompactionOutput output, co_await step.merge_inputs());
     if (output.sstable) merged_files.add_file(RunFile(output.sstable));

@@ -12,9 +12,8 @@ bool is_inside_span(const RunFile& file, TokenSpan span) {
 void append_file_parts(const RunFile& file, const SpanList& spans, std::vector<RunFile>& parts) {
   for (auto span = std::ranges::lower_bound(spans, file.span.first, {}, &TokenSpan::last);
        span != spans.end() && span->first <= file.span.last; ++span) {
-    RunFile part = is_inside_span(file, *span)
-                       ? file
-                       : RunFile(file.sstable, file.span.intersect_with(*span));
+    RunFile part =
+        is_inside_span(file, *span) ? file : RunFile(file.sstable, file.span.intersect_with(*span));
     if (part.size_bytes != 0) parts.push_back(std::move(part));
   }
 }

@@ -33,7 +33,8 @@ enum class ReadRole : uint8_t {
 
 // The data of one table that has one role. Compaction treats it as a tree of its own.
 struct TablePart {
-  TablePart(TableId id, ReadRole part_role, bool has_lookups, SpanList part_spans, const TableVersion& version);
+  TablePart(TableId id, ReadRole part_role, bool has_lookups, SpanList part_spans,
+            const TableVersion& version);
 
   std::span<const std::shared_ptr<const Run>> get_upper_runs() const {
     return std::span(runs).subspan(1);

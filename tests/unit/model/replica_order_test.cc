@@ -15,9 +15,9 @@ ReplicaMap make_replica_map(const std::vector<std::vector<Token>>& tokens_by_nod
 
 void expect_spans_agree(const ReplicaMap& map, Token token) {
   for (const NodeId node : map.get_replicas(token)) {
-    const auto count = std::ranges::count_if(list_preferred_spans(map, node), [&](const auto& span) {
-      return span.first <= token && token <= span.second;
-    });
+    const auto count = std::ranges::count_if(
+        list_preferred_spans(map, node),
+        [&](const auto& span) { return span.first <= token && token <= span.second; });
     ASSERT_EQ(count, node == get_replica_order(map, token).get_replica(0) ? 1 : 0) << token;
   }
 }
@@ -41,8 +41,9 @@ TEST(ReplicaOrderTest, EachReplicaIsPreferredForOneEqualSpanOfEachRange) {
 }
 
 TEST(ReplicaOrderTest, NarrowAndWholeRingRangesListEachReplicaOnce) {
-  for (const ReplicaMap& map : {make_replica_map({{0}, {1}, {2}}), make_replica_map({{0}}), make_replica_map({{0}, {2}, {2}}),
-                                make_replica_map({{kMaxToken}, {kMinToken + 1}})}) {
+  for (const ReplicaMap& map :
+       {make_replica_map({{0}, {1}, {2}}), make_replica_map({{0}}),
+        make_replica_map({{0}, {2}, {2}}), make_replica_map({{kMaxToken}, {kMinToken + 1}})}) {
     for (const Token token : {kMinToken + 1, Token{0}, Token{1}, Token{2}, Token{3}, kMaxToken}) {
       const ReplicaOrder order = get_replica_order(map, token);
       ASSERT_LT(order.first_index, order.replicas.size());

@@ -49,7 +49,8 @@ class ReadRoleTest : public LsmTest {
     run_task([&]() -> Task<> {
       for (int index = 0; index < count; ++index) {
         const OwnedKey key = draw_key(mask);
-        CO_ASSERT_OK_AND_ASSIGN(const std::string stored, co_await read_whole_partition(*tree_, key));
+        CO_ASSERT_OK_AND_ASSIGN(const std::string stored,
+                                co_await read_whole_partition(*tree_, key));
         EXPECT_TRUE(stored == model_.at(key)) << "key " << key.bytes;
       }
     });
