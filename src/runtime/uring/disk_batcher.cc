@@ -12,6 +12,7 @@ void DiskBatcher::Request::prepare_entry(io_uring_sqe* entry) const {
     case DiskOperation::synced_write:
       io_uring_prep_write(entry, descriptor_, request_.data, request_.size, request_.offset);
       if (request_.operation == DiskOperation::synced_write) entry->rw_flags = RWF_DSYNC;
+      if (can_write_block_) entry->flags |= IOSQE_ASYNC;
       return;
     case DiskOperation::sync:
       return io_uring_prep_fsync(entry, descriptor_, IORING_FSYNC_DATASYNC);

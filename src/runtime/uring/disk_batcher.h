@@ -13,8 +13,9 @@ class DiskBatcher {
   // Awaitable: executes the request and returns its result, or a negative errno.
   class [[nodiscard]] Request final : public CompletionHandler, public ListNode {
    public:
-    Request(DiskBatcher& batcher, int descriptor, const DiskRequest& request)
-        : batcher_(batcher), descriptor_(descriptor), request_(request) {}
+    // With `can_write_block`, a kernel worker submits a write instead of the core.
+    Request(DiskBatcher& batcher, int descriptor, const DiskRequest& request, bool can_write_block)
+        : batcher_(batcher), descriptor_(descriptor), can_write_block_(can_write_block), request_(request) {}
 
     bool await_ready() const noexcept { return false; }
     void await_suspend(std::coroutine_handle<> handle) {
@@ -34,6 +35,7 @@ class DiskBatcher {
 
     DiskBatcher& batcher_;
     const int descriptor_;
+    const bool can_write_block_;
     const DiskRequest& request_;
     Waiter waiter_;
     int result_ = 0;

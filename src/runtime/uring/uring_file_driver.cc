@@ -5,10 +5,13 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <filesystem>
+#include <fstream>
 
 #include "base/logging.h"
 #include "runtime/core/core.h"
@@ -27,10 +30,22 @@ SystemResult<FileDescriptor> open_directory(const std::string& path) {
   return descriptor;
 }
 
+// On ext4 with a journal, a write updates the file's timestamps in a transaction, and waits for a
+// running commit to do so, although io_uring asks it not to block. See journal/disk-scheduler.md.
+bool has_ext4_journal(dev_t device) {
+  std::error_code error;
+  const std::filesystem::path device_path = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)), error);
+  if (error) return false;
+  std::ifstream file("/sys/fs/ext4" / device_path.filename() / "journal_task");
+  std::string task_id;
+  return file >> task_id && task_id != "<none>";
+}
+
 class UringFile final : public FileHandle {
  public:
-  UringFile(DiskBatcher& batcher, WorkerClient& worker, FileDescriptor descriptor)
-      : batcher_(batcher), worker_(worker), descriptor_(std::move(descriptor)) {}
+  UringFile(DiskBatcher& batcher, WorkerClient& worker, FileDescriptor descriptor, bool can_write_block)
+      : batcher_(batcher), worker_(worker), descriptor_(std::move(descriptor)), can_write_block_(can_write_block) {}
 
   ~UringFile() override {
     if (current_core == nullptr) return;
@@ -44,7 +59,7 @@ class UringFile final : public FileHandle {
 
   Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
     while (true) {
-      const int result = co_await DiskBatcher::Request(batcher_, descriptor_.get(), request);
+      const int result = co_await DiskBatcher::Request(batcher_, descriptor_.get(), request, can_write_block_);
       if (result >= 0) co_return result;
       if (result != -EINTR && result != -EAGAIN) co_return std::unexpected(-result);
     }
@@ -58,6 +73,7 @@ class UringFile final : public FileHandle {
   DiskBatcher& batcher_;
   WorkerClient& worker_;
   FileDescriptor descriptor_;
+  const bool can_write_block_;
 };
 
 }  // namespace
@@ -83,7 +99,7 @@ SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::
   struct stat status{};
   RETURN_IF_ERROR(check_call(fstat(descriptor.get(), &status)));
   if (S_ISDIR(status.st_mode)) return std::unexpected(EISDIR);
-  auto file = std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor));
+  auto file = std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor), mode != OpenMode::read_only && has_ext4_journal(status.st_dev));
   file->size_bytes = status.st_size;
   // A device that accepts 512-byte sectors usually emulates them, and reads whole pages faster.
   file->alignment = kDiskAlignment;
