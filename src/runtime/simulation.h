@@ -40,6 +40,9 @@ struct MachineOptions {
   uint32_t core_count = 1;
   size_t memory_bytes_per_core = 64_MiB;
   DiskOptions disk;
+  // The virtual CPU time of a task. A send costs twice as much, and a yield check a quarter. With 0
+  // the clock stands still while a core runs, so its load reads as 0.
+  Duration task_cost{};
 };
 
 // A machine with one disk, one IP address and at most one process.

@@ -29,6 +29,7 @@ bool EventQueue::run_next_event(MonotonicTime limit) {
   Action action = std::move(actions_[entry.action_index]);
   free_action_indexes_.push_back(entry.action_index);
   action();
+  now_ = entry.time;
   return true;
 }
 

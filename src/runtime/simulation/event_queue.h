@@ -18,6 +18,9 @@ class EventQueue {
   explicit EventQueue(uint64_t seed) : random_(seed) {}
 
   MonotonicTime get_time() const { return now_; }
+  // Advances the time for the rest of the running event only. Other events are not delayed, as if
+  // they ran on other CPUs.
+  void charge_time(Duration duration) { now_ += duration; }
   Random& get_random() { return random_; }
   Duration draw_duration(Duration low, Duration high) {
     return Duration(random_.draw_between(low.count(), high.count()));

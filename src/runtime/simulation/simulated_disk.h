@@ -14,11 +14,22 @@ namespace widecore {
 
 class SimulatedFilesystem;
 
+// Serves the requests of all cores and disks that share it in FIFO order. Each takes
+// 1 / operations_per_second + bytes / bytes_per_second; freed bytes count as transferred.
+struct SimulatedDevice {
+  double operations_per_second = 0;
+  double bytes_per_second = 0;
+  MonotonicTime busy_until{};
+};
+
 struct DiskOptions {
   // Writes beyond it fail with disk_full.
   uint64_t capacity_bytes = 1024_GiB;
   // 512 or 4096; 0 lets the seed choose.
   size_t sector_bytes = 0;
+  // Without a device, any number of requests run in parallel.
+  std::shared_ptr<SimulatedDevice> device{};
+  // A random latency, which follows the time in the device.
   Duration min_latency = 20us;
   Duration max_latency = 400us;
   // The probability that one operation fails with io_error. A failed write may be partly applied,

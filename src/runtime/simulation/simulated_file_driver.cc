@@ -23,6 +23,7 @@ class SimulatedFileDriver::Handle final : public FileHandle {
 
   SystemResult<> truncate_to(uint64_t size) override {
     if (!is_writable_) return std::unexpected(EINVAL);
+    driver_.occupy_device(inode_->data.get_size() - std::min(size, inode_->data.get_size()));
     inode_->data.set_size(size);
     return {};
   }
@@ -35,6 +36,16 @@ class SimulatedFileDriver::Handle final : public FileHandle {
 
 Duration SimulatedFileDriver::draw_latency() {
   return events_.draw_duration(disk_.options_.min_latency, disk_.options_.max_latency);
+}
+
+Duration SimulatedFileDriver::occupy_device(uint64_t size_bytes) {
+  SimulatedDevice* const device = disk_.options_.device.get();
+  if (device == nullptr) return {};
+  const std::chrono::duration<double> service_time(1 / device->operations_per_second +
+                                                   size_bytes / device->bytes_per_second);
+  device->busy_until = std::max(device->busy_until, events_.get_time()) +
+                       std::chrono::duration_cast<Duration>(service_time);
+  return device->busy_until - events_.get_time();
 }
 
 bool SimulatedFileDriver::draw_failure(double probability) {
@@ -56,7 +67,7 @@ Task<SystemResult<size_t>> SimulatedFileDriver::execute_request(SimulatedFileDat
     // A sync covers only the writes that completed before it started.
     const bool has_failed = draw_failure(disk_.options_.sync_error_probability);
     has_failed ? file.fail_sync() : file.sync_data();
-    co_await sleep_for(draw_latency());
+    co_await sleep_for(occupy_device(0) + draw_latency());
     co_return has_failed ? SystemResult<size_t>(std::unexpect, EIO) : 0;
   }
   PendingWrite write{.file = &file, .request = request};
@@ -64,7 +75,8 @@ Task<SystemResult<size_t>> SimulatedFileDriver::execute_request(SimulatedFileDat
       request.operation == DiskOperation::synced_write) {
     pending_writes_.push_back(write);
   }
-  co_await sleep_for(draw_latency());
+  const size_t transferred_bytes = request.operation == DiskOperation::allocate ? 0 : request.size;
+  co_await sleep_for(occupy_device(transferred_bytes) + draw_latency());
   if (request.operation == DiskOperation::read) {
     if (draw_failure(disk_.options_.read_error_probability) ||
         !file.is_readable(request.offset, request.size)) {
@@ -122,6 +134,7 @@ SystemResult<std::unique_ptr<FileHandle>> SimulatedFileDriver::open_file(const s
 }
 
 SystemResult<> SimulatedFileDriver::remove_file(const std::string& path) {
+  if (const auto inode = disk_.filesystem_->find_inode(path)) occupy_device((*inode)->data.get_size());
   return disk_.filesystem_->remove_entry(path, false);
 }
 

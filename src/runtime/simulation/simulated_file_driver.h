@@ -39,6 +39,8 @@ class SimulatedFileDriver final : public FileDriver {
   };
 
   Duration draw_latency();
+  // Returns the time until the device has served a new request of `size_bytes`.
+  Duration occupy_device(uint64_t size_bytes);
   bool draw_failure(double probability);
   bool has_space_for(const SimulatedFileData& file, uint64_t new_size) const;
   Task<SystemResult<size_t>> execute_request(SimulatedFileData& file, DiskRequest request);

@@ -21,12 +21,30 @@ SimulatedBackend::SimulatedBackend(SimulatedMachine& machine, SimulatedProcess& 
   core_.random = Random(events_.get_random()());
 }
 
+void SimulatedBackend::charge_finished_tasks() {
+  uint64_t task_count = 0;
+  for (size_t index = 0; index < kSchedulingClassCount; ++index) {
+    task_count += core_.get_statistics(static_cast<SchedulingClass>(index)).task_count;
+  }
+  events_.charge_time(machine_.options_.task_cost *
+                      (task_count - std::exchange(charged_task_count_, task_count)));
+}
+
+MonotonicTime SimulatedBackend::read_clock() {
+  if (machine_.options_.task_cost != Duration::zero()) charge_finished_tasks();
+  return events_.get_time();
+}
+
 WallTime SimulatedBackend::read_wall_clock() {
   return kWallStartTime + std::chrono::floor<std::chrono::microseconds>(
                               events_.get_time() - kSimulationStartTime + machine_.clock_skew_);
 }
 
-bool SimulatedBackend::is_slice_expired(MonotonicTime /*deadline*/, bool /*is_preemptible*/) {
+bool SimulatedBackend::is_slice_expired(MonotonicTime deadline, bool /*is_preemptible*/) {
+  if (machine_.options_.task_cost != Duration::zero()) {
+    events_.charge_time(machine_.options_.task_cost / 4);
+    if (events_.get_time() >= deadline) return true;
+  }
   if (!events_.get_random().draw_bool(kYieldProbability)) return false;
   iteration_cost_ += kSliceCost;
   return true;
@@ -53,7 +71,7 @@ void SimulatedBackend::run_iteration() {
   core_.begin_iteration();
   iteration_cost_ = kTaskCost;
   size_t task_count = core_.run_foreground();
-  core_.flush_sockets();
+  events_.charge_time(2 * machine_.options_.task_cost * core_.flush_sockets());
   task_count += core_.run_background_slice();
   current_core = nullptr;
   if (core_.is_stopped()) return;

@@ -18,7 +18,7 @@ class SimulatedBackend final : public Backend {
   Core& get_core() { return core_; }
   const SimulatedMachine& get_machine() const { return machine_; }
 
-  MonotonicTime read_clock() override { return events_.get_time(); }
+  MonotonicTime read_clock() override ;
   WallTime read_wall_clock() override;
   bool is_slice_expired(MonotonicTime deadline, bool is_preemptible) override;
   void handle_external_wakeup() override;
@@ -31,6 +31,7 @@ class SimulatedBackend final : public Backend {
  private:
   void schedule_iteration(MonotonicTime time);
   void run_iteration();
+  void charge_finished_tasks();
 
   SimulatedMachine& machine_;
   SimulatedProcess& process_;
@@ -38,9 +39,10 @@ class SimulatedBackend final : public Backend {
   Core core_;
   // The times of the pending iteration events, latest first.
   std::vector<MonotonicTime> iteration_times_;
-  // The clock stands still during an iteration, whose cost delays the next one instead.
+  // An iteration delays the next one by `iteration_cost_`, also if its clock stood still.
   MonotonicTime busy_until_;
   Duration iteration_cost_{};
+  uint64_t charged_task_count_ = 0;
   MonotonicTime last_message_arrival_;
 };
 

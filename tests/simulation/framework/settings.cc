@@ -134,6 +134,9 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   settings.uses_tracked_reads = random.draw_bool(0.85);
   settings.coalesces_reads = settings.has_fault(FaultKind::hot_partition);
   settings.has_fast_purging = random.draw_bool(0.5) && !can_delay_requests_past_purge(settings);
+  // The workload is light, so only slow cores and devices reach the branches that depend on load.
+  settings.task_cost = draw_element<Duration>(random, {0us, 0us, 2us, 30us});
+  settings.disk_operations_per_second = draw_element(random, {0, 0, 100'000, 5'000});
   return settings;
 }
 
@@ -143,10 +146,10 @@ std::string format_settings(const Settings& settings) {
     faults += fmt::format(" {}", get_fault_name(kind));
   return fmt::format(
       "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} batches={} "
-      "faults:{}",
+      "task_cost_us={} disk_operations_per_second={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
-      settings.has_logged_batches, faults);
+      settings.has_logged_batches, to_microseconds(settings.task_cost), settings.disk_operations_per_second, faults);
 }
 
 }  // namespace widecore::simulation

@@ -63,6 +63,9 @@ struct Settings {
   bool coalesces_reads = false;
   NetworkOptions network;
   Duration max_disk_latency{};
+  // Of each node: see MachineOptions and SimulatedDevice. 0 is free.
+  Duration task_cost{};
+  int disk_operations_per_second = 0;
   Duration request_timeout{};
   Duration max_clock_skew{};
   // Automatic repair runs constantly, and tombstones are purged after seconds.

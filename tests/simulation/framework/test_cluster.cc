@@ -25,12 +25,17 @@ TestCluster::TestCluster(Simulation& simulation, const Settings& settings)
 }
 
 void TestCluster::add_machine(uint32_t core_count) {
+  std::shared_ptr<SimulatedDevice> device;
+  if (const double rate = settings_.disk_operations_per_second; rate != 0) {
+    device = std::make_shared<SimulatedDevice>(SimulatedDevice{rate, rate * 32_KiB});
+  }
   members_.push_back({&simulation_.add_machine({
       .name = fmt::format("node{}", members_.size()),
       .address = make_ipv4_address(10, 0, 2, members_.size()),
       .core_count = core_count,
       .memory_bytes_per_core = kMemoryBytesPerCore,
-      .disk = {.max_latency = settings_.max_disk_latency},
+      .disk = {.device = std::move(device), .max_latency = settings_.max_disk_latency},
+      .task_cost = settings_.task_cost,
   })});
 }
 

@@ -51,7 +51,7 @@ Task<> keep_core_busy() {
 }
 
 TEST_P(SocketTest, BusyCoreHoldsOutputUntilItIsExpeditedOrLarge) {
-  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "a simulated core measures no load";
+  task_cost = 5us;
   run_with_connection([](Socket& client, Socket& server) -> Task<> {
     client.set_batching_intervals({.send = 1h});
     co_await keep_core_busy();
@@ -68,7 +68,7 @@ TEST_P(SocketTest, BusyCoreHoldsOutputUntilItIsExpeditedOrLarge) {
 }
 
 TEST_P(SocketTest, EarlySendDoesNotEndTheReceiveInterval) {
-  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "a simulated core measures no load";
+  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "the simulator does not batch receives";
   for (const Duration interval : {Duration(1h), Duration(1ms)}) {
     run_with_connection([interval](Socket& client, Socket& server) -> Task<> {
       server.set_batching_intervals({.receive = interval});
@@ -85,7 +85,7 @@ TEST_P(SocketTest, EarlySendDoesNotEndTheReceiveInterval) {
 }
 
 TEST_P(SocketTest, ExpeditedOutputLeavesAtItsDeadline) {
-  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "a simulated core measures no load";
+  task_cost = 5us;
   run_with_connection([](Socket& client, Socket& server) -> Task<> {
     client.set_batching_intervals({.send = 1h});
     co_await keep_core_busy();
