@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "runtime/clock.h"
+#include "runtime/scheduling/disk_budget.h"
 
 namespace widecore::replication {
 
@@ -15,15 +15,15 @@ class ReadRepairBudget {
   bool is_exhausted(MonotonicTime now) const { return refill_time_ > now + kMaxBurstDuration; }
 
   // Call before a repair reads its partition, so that concurrent repairs count.
-  void record_start(MonotonicTime now) { record_bytes(kStartCostBytes, now); }
+  void record_start(MonotonicTime now) { record_bytes(0, now); }
   void record_bytes(size_t size_bytes, MonotonicTime now) {
-    const std::chrono::microseconds cost(size_bytes * 1'000'000 / kBytesPerSecond);
+    const Duration cost = estimate_disk_time(size_bytes) * kDiskTimeDivisor;
     refill_time_ = std::min(std::max(refill_time_, now) + cost, now + 2 * kMaxBurstDuration);
   }
 
  private:
-  static constexpr size_t kBytesPerSecond = 1_MiB;
-  static constexpr size_t kStartCostBytes = 16_KiB;
+  // The budget is the disk's time divided by this. Each replica also flushes and compacts a repair.
+  static constexpr int kDiskTimeDivisor = 1024;
   static constexpr Duration kMaxBurstDuration = 250ms;
 
   MonotonicTime refill_time_;  // When all repairs so far are paid for.

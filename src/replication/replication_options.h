@@ -27,7 +27,7 @@ struct ReplicationOptions {
   // core's share of the free disk space, the backlog is dropped and the replica is repaired.
   uint64_t max_backlog_bytes = 16_GiB;
   // The rate at which this core accepts replayed writes while it serves reads. 0 is unlimited.
-  uint64_t max_replay_bytes_per_second = 18_MiB;
+  uint64_t max_replay_bytes_per_second = 0;
 };
 
 struct RequestTrace;

@@ -119,15 +119,16 @@ Task<Result<>> File::write_synced_at(uint64_t offset, Bytes data) {
 }
 
 Task<Result<>> File::sync_data() {
-  const SystemResult<size_t> result = co_await handle_->execute_request({DiskOperation::sync});
+  const SystemResult<size_t> result =
+      co_await get_current_core().disk_scheduler.execute_command(*handle_, {DiskOperation::sync});
   if (!result) co_return make_file_error("sync", path_, result.error());
   co_return {};
 }
 
 Task<Result<>> File::allocate_space(uint64_t size) {
   if (size == 0) co_return {};
-  const SystemResult<size_t> result =
-      co_await handle_->execute_request({.operation = DiskOperation::allocate, .size = size});
+  const SystemResult<size_t> result = co_await get_current_core().disk_scheduler.execute_command(
+      *handle_, {.operation = DiskOperation::allocate, .size = size});
   if (!result && result.error() == EOPNOTSUPP) {
     // The filesystem cannot reserve space, so a later write may find it full.
     if (size > get_size()) co_return co_await truncate_to(size);

@@ -1,6 +1,5 @@
 #include "runtime/scheduler.h"
 
-#include <algorithm>
 #include <array>
 
 #include "runtime/core/core.h"
@@ -17,10 +16,6 @@ SchedulingClass get_scheduling_class() { return get_current_core().current_class
 
 SchedulingClass scheduler_detail::exchange_scheduling_class(SchedulingClass scheduling_class) {
   return std::exchange(get_current_core().current_class, scheduling_class);
-}
-
-void set_scheduling_shares(SchedulingClass scheduling_class, uint32_t shares) {
-  get_current_core().shares[std::to_underlying(scheduling_class)] = std::clamp(shares, 1U, 1000U);
 }
 
 double get_foreground_load() { return get_current_core().get_foreground_load(); }

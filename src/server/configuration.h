@@ -65,11 +65,11 @@ struct Configuration {
   bool tracked_reads = true;
   uint32_t hot_key_rate = 4000;
   ByteSize max_backlog_size{16_GiB};
-  ByteSize max_replay_rate{18_MiB};
+  ByteSize max_replay_rate{0};
   std::chrono::microseconds min_sync_interval_us{6000};
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
-  ByteSize repair_bytes_per_second{16_MiB};
-  ByteSize streaming_bytes_per_second{16_MiB};
+  ByteSize repair_bytes_per_second{0};
+  ByteSize streaming_bytes_per_second{0};
   std::chrono::seconds dropped_table_retention_s = std::chrono::hours(24);
   std::chrono::milliseconds slow_request_threshold_ms{10};
   LogLevel log_level = LogLevel::info;

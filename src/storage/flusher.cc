@@ -46,6 +46,7 @@ Flusher::Flusher(MemtableSet& memtables, LsmTree& tree, CommitLog& log,
 }
 
 Task<Result<>> Flusher::flush_memtables() {
+  const BacklogReporter backlog_reporter(SchedulingClass::flush, 0.5);  // The caller waits.
   memtables_.seal_active();
   const LogSequence sequence = memtables_.get_sealed_sequence();
   const uint64_t initial_error_count = error_count_.get_value();

@@ -9,6 +9,7 @@ import argparse
 import json
 import os
 import sys
+from contextlib import ExitStack
 from dataclasses import asdict, fields
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from scenarios.monitor import fetch_metrics
 from scenarios.plot import draw_recording
 from scenarios.report import check_answers, format_report
 from scenarios.runner import SCENARIOS, record_scenario
+from scenarios.throttling import throttle_disk
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -50,6 +52,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--spread-rate", type=float, default=600_000, help="reads/s of viral-key-spread")
     add("--excess-rate", type=float, default=400_000, help="operations/s of key-past-capacity-*")
     add("--size-factor", type=float, default=1, help="scales partitions and connection counts")
+    add("--disk-iops", type=int, default=0, help="limits each node's disk, after the load")
+    add("--disk-mib-s", type=int, default=0, help="limits each node's disk, after the load")
     add("--soak-s", type=int, default=3600, help="seconds of the soak")
     arguments = parser.parse_args()
     if "soak" in arguments.scenarios:
@@ -126,12 +130,18 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
     ]
     if arguments.scenarios == ["soak"]:
         bench_arguments += soak.DATASET_OPTIONS
+    disk_limits = ExitStack()
     try:
         start_cluster(cluster, arguments)
         run_widecore(
             *bench_arguments, "--rate=100", "--warmup=0", "--duration=1"
         )  # Loads the users.
         wait_for_backlogs(cluster)
+        if arguments.disk_iops or arguments.disk_mib_s:
+            for node in cluster.nodes:
+                disk_limits.enter_context(
+                    throttle_disk(node, arguments.disk_iops, arguments.disk_mib_s)
+                )
         # Fills the caches.
         run_widecore(
             *bench_arguments,
@@ -149,6 +159,7 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
             for name in arguments.scenarios
         ]
     finally:
+        disk_limits.close()
         cluster.close_sessions()
         cluster.run_cluster_command("stop")
     return all(outcomes)

@@ -20,29 +20,30 @@ def find_disk_number(directory: Path) -> str:
 
 
 @contextmanager
-def throttle_disk(node: Node, requests_per_second: int) -> Iterator[None]:
-    """Limits the reads and the writes of the node's process, in a cgroup of its own."""
+def throttle_disk(node: Node, requests_per_second: int, mib_per_second: int = 0) -> Iterator[None]:
+    """Limits the reads and the writes of the node's process, in a cgroup. 0 is unlimited."""
     disk = find_disk_number(node.data_directory)
     is_version_1 = (CGROUP_ROOT / "blkio").exists()
     root = CGROUP_ROOT / "blkio" if is_version_1 else CGROUP_ROOT
-    group = root / f"widecore-scenario-{os.getpid()}"
+    group = root / f"widecore-scenario-{os.getpid()}-{node.get_pid()}"
 
-    def set_limit(limit: int | None) -> None:
-        if is_version_1:
-            for operation in ("read", "write"):
-                (group / f"blkio.throttle.{operation}_iops_device").write_text(
-                    f"{disk} {limit or 0}"
-                )
-        else:
-            (group / "io.max").write_text(f"{disk} riops={limit or 'max'} wiops={limit or 'max'}")
+    def set_limits(iops: int, bps: int) -> None:
+        for unit, limit in {"iops": iops, "bps": bps}.items():
+            if is_version_1:
+                for operation in ("read", "write"):
+                    path = group / f"blkio.throttle.{operation}_{unit}_device"
+                    path.write_text(f"{disk} {limit}")
+            else:
+                value = limit or "max"
+                (group / "io.max").write_text(f"{disk} r{unit}={value} w{unit}={value}")
 
     group.mkdir()
     try:
         (group / "cgroup.procs").write_text(str(node.get_pid()))
-        set_limit(requests_per_second)
+        set_limits(requests_per_second, mib_per_second << 20)
         yield
     finally:
-        set_limit(None)
+        set_limits(0, 0)
         with suppress(ProcessLookupError):
             (root / "cgroup.procs").write_text(str(node.get_pid()))
         group.rmdir()

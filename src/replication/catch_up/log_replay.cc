@@ -7,6 +7,9 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "replication/catch_up/catch_up_service.h"
+#include "runtime/scheduling/backlog.h"
+#include "runtime/scheduling/disk_budget.h"
+#include "runtime/scheduling/rate_limiter.h"
 #include "storage/log/log_cursor.h"
 #include "storage/lsm/lsm_tree.h"
 
@@ -26,10 +29,11 @@ constexpr LogSequence kLargeBacklogSpan = 2048;
 // A restarted node sends the writes of its last seconds again, which a healthy peer already has.
 constexpr LogSequence kMaxUnconfirmedSpan = 262'144;
 constexpr Duration kBatchTimeout = 10s;
-constexpr Duration kMaxBurstDuration = 50ms;
+// A stale replica leaves no slack for another failure, but no request waits for its replay.
+constexpr double kReplayBacklog = 0.5;
 constexpr Duration kCompactionPollInterval = 500ms;
 // In multiples of the replay's duration. A longer compaction backlog has another cause.
-constexpr int kMaxCompactionWaitFactor = 4;
+constexpr int kMaxCompactionWaitFactor = 10;
 constexpr size_t kMaxSentCopyCount = 14'000;  // 144 KiB of memory.
 
 struct ReplayRequest {
@@ -86,6 +90,7 @@ class ReplayReceiver {
       : context_(context), catch_up_(catch_up) {}
 
   Task<Result<uint32_t>> handle_request(ReplayRequest request) {
+    const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kReplayBacklog);
     if (request.has_large_backlog) {
       context_.mark_behind();
       last_large_batch_time_ = get_cached_time();
@@ -93,7 +98,10 @@ class ReplayReceiver {
       // A restarted replica serves no reads until it has these writes.
       ByteReader reader(request.writes);
       if (context_.local_replica.can_serve_reads(read_mutation(reader).key)) {
-        co_await wait_for_rate_limit(request.writes.size());
+        co_await rate_limiter_.wait_for_bytes(request.writes.size(),
+                                              context_.options.max_replay_bytes_per_second);
+        // The foreground logs these writes, and they are flushed later.
+        co_await wait_for_disk_budget(SchedulingClass::catch_up, 2 * request.writes.size());
       }
     }
     CO_RETURN_IF_ERROR(co_await mark_for_repair(request.unnamed_replicas));
@@ -132,20 +140,9 @@ class ReplayReceiver {
     is_awaiting_compaction_ = false;
   }
 
-  Task<> wait_for_rate_limit(size_t size_bytes) {
-    const uint64_t rate = context_.options.max_replay_bytes_per_second;
-    if (rate == 0) co_return;
-    const MonotonicTime now = get_monotonic_time();
-    // A batch that has timed out is sent again, so a longer delay would prevent all progress.
-    const MonotonicTime start_time =
-        std::clamp(next_batch_time_, now - kMaxBurstDuration, now + kBatchTimeout / 2);
-    next_batch_time_ = start_time + std::chrono::microseconds(size_bytes * 1'000'000 / rate);
-    if (start_time > now) co_await sleep_until(start_time);
-  }
-
   CoordinatorContext& context_;
   CatchUpService& catch_up_;
-  MonotonicTime next_batch_time_;
+  RateLimiter rate_limiter_{kBatchTimeout / 2};
   MonotonicTime last_large_batch_time_;
   bool is_awaiting_compaction_ = false;
 };
@@ -460,6 +457,7 @@ void register_replay_handler(CoordinatorContext& context, CatchUpService& catch_
 }
 
 Task<Result<>> replay_backlog(CoordinatorContext& context, NodeId peer) {
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kReplayBacklog);
   BacklogSender sender(context, peer);
   co_return co_await sender.send_backlog();
 }

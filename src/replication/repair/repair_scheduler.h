@@ -18,8 +18,8 @@ struct RepairSchedulerOptions {
   std::string state_path;
   // Each range is repaired automatically this long after its last repair. 0 disables that.
   Duration interval = 24h;
-  // The pace of automatic repair on each core. 0 is unlimited.
-  uint64_t max_bytes_per_second = 16_MiB;
+  // An upper bound for automatic repair on each core. 0 is unlimited.
+  uint64_t max_bytes_per_second = 0;
 };
 
 // What an operator asks for.

@@ -10,6 +10,12 @@
 // The messages of file streaming, from a receiving core to a source core. See docs/topology.md.
 namespace widecore::replication {
 
+// What both sides report: a copy comes before repair, and after the replay to a serving replica.
+inline constexpr double kStreamBacklog = 0.25;
+// For opening a stream and for each batch. The source may have to merge and write some large files
+// first.
+inline constexpr Duration kStreamBatchTimeout = 50s;
+
 constexpr rpc::Verb make_stream_verb(uint8_t id) {
   return {id, rpc::Lane::bulk, SchedulingClass::catch_up};
 }

@@ -3,6 +3,7 @@
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/recovery/concurrent_copies.h"
 #include "runtime/process.h"
+#include "runtime/scheduling/backlog.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/sstable/sstable_receiver.h"
 
@@ -10,9 +11,6 @@ namespace widecore::replication {
 namespace {
 
 constexpr Duration kRequestTimeout = 10s;
-// The source may have to merge and write some large files first, at the pace of its background
-// work.
-constexpr Duration kBatchTimeout = 50s;
 // A smaller span than this fraction of a core's memory is not worth a flush and files of its own.
 constexpr size_t kMemoryToMinSpanRatio = 16384;
 
@@ -58,6 +56,7 @@ Task<Result<bool>> StreamReceiver::check_should_stream() const {
 }
 
 Task<Result<>> StreamReceiver::copy_files() {
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kStreamBacklog);
   const auto [first_core, last_core] =
       storage::find_overlapping_cores(get_core_id(), get_core_count(), source_core_count_);
   for (CoreId source_core = first_core; source_core <= last_core; ++source_core) {
@@ -83,8 +82,9 @@ Task<Result<>> StreamReceiver::copy_from_core(CoreId source_core) {
   endpoint_ = {source_address_, source_core};
   const OpenStreamRequest request{part_.table_id,   part_.span,         get_core_id(),
                                   get_core_count(), source_core_count_, part_.other_replicas};
-  CO_ASSIGN_OR_RETURN(const OpenStreamResponse opened,
-                      co_await core_.rpc->call(endpoint_, request, get_deadline(kBatchTimeout)));
+  CO_ASSIGN_OR_RETURN(
+      const OpenStreamResponse opened,
+      co_await core_.rpc->call(endpoint_, request, get_deadline(kStreamBatchTimeout)));
   stream_id_ = opened.stream_id;
   // The files bypass the commit log, so nothing else records that a peer may lack their rows.
   for (const NodeId peer : opened.lagging_peers) core_.coordinator->request_repair(peer);
@@ -92,7 +92,7 @@ Task<Result<>> StreamReceiver::copy_from_core(CoreId source_core) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<StreamedBatch> description,
                         co_await core_.rpc->call(endpoint_, NextBatchRequest{stream_id_},
-                                                 get_deadline(kBatchTimeout)));
+                                                 get_deadline(kStreamBatchTimeout)));
     if (!description) co_return Result<>();
     CO_ASSIGN_OR_RETURN(storage::FileBatch batch, co_await receive_batch(*description));
     CO_RETURN_IF_ERROR(

@@ -2,6 +2,7 @@
 
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/recovery/redundancy_check.h"
+#include "runtime/scheduling/backlog.h"
 #include "storage/lsm/lsm_tree.h"
 
 namespace widecore::replication {
@@ -10,7 +11,7 @@ namespace {
 constexpr Duration kIdleTimeout = 1min;
 // The core counts as busy for this long after a lookup has read from disk.
 constexpr Duration kBusyWindow = 100ms;
-// Well below the receiver's timeout. With a longer queue, the rate is exceeded instead.
+// Well below the receiver's timeout.
 constexpr Duration kMaxPacingDelay = 5s;
 // Each stream keeps the files of its span from being freed.
 constexpr size_t kMaxStreamCount = 256;
@@ -18,7 +19,7 @@ constexpr size_t kMaxStreamCount = 256;
 }  // namespace
 
 StreamSource::StreamSource(const RecoveryCore& core, uint64_t busy_bytes_per_second)
-    : core_(core), busy_bytes_per_second_(busy_bytes_per_second) {
+    : core_(core), busy_bytes_per_second_(busy_bytes_per_second), rate_limiter_(kMaxPacingDelay) {
   core.rpc->register_call_handler<SpanSizeRequest>(
       [this](rpc::Endpoint, SpanSizeRequest request) -> Task<Result<uint64_t>> {
         co_return core_.store->get_stored_bytes(request.table_id, request.span);
@@ -85,6 +86,10 @@ Task<std::vector<NodeId>> StreamSource::list_lagging_peers(std::vector<NodeId> p
 
 Task<Result<std::optional<StreamedBatch>>> StreamSource::prepare_next_batch(
     NextBatchRequest request) {
+  BacklogReporter backlog_reporter(SchedulingClass::catch_up, kStreamBacklog);
+  // The receiver would request a batch that times out again.
+  Timer urgency_timer([&backlog_reporter] { backlog_reporter.set_backlog(1); });
+  urgency_timer.arm_after(kStreamBatchTimeout / 4);
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Stream> stream, use_stream(request.stream_id));
   const Semaphore::Permit permit = co_await stream->batch_mutex.acquire();
   stream->batch_files.clear();
@@ -113,18 +118,13 @@ Task<Result<ByteBuffer>> StreamSource::read_file_part(FilePartRequest request) {
                          request.size, request.file_number);
   }
   const std::shared_ptr<storage::SSTable> sstable = file->second;
-  co_await pace_transfer(request.size);
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kStreamBacklog);
+  if (core_.store->get_tree().get_context().last_foreground_read_time >
+      get_monotonic_time() - kBusyWindow) {
+    co_await rate_limiter_.wait_for_bytes(request.size, busy_bytes_per_second_);
+  }
   sent_bytes_.increment(request.size);
   co_return co_await sstable->read_verified_bytes(request.offset, request.size);
-}
-
-Task<> StreamSource::pace_transfer(size_t size_bytes) {
-  const MonotonicTime now = get_monotonic_time();
-  const MonotonicTime lookup_time = core_.store->get_tree().get_context().last_foreground_read_time;
-  if (busy_bytes_per_second_ == 0 || lookup_time <= now - kBusyWindow) co_return;
-  const MonotonicTime start_time = std::clamp(next_transfer_time_, now, now + kMaxPacingDelay);
-  next_transfer_time_ = start_time + Duration(1s) * size_bytes / busy_bytes_per_second_;
-  co_await sleep_until(start_time);
 }
 
 Result<std::shared_ptr<StreamSource::Stream>> StreamSource::use_stream(uint64_t stream_id) {

@@ -4,6 +4,7 @@
 
 #include "replication/recovery/recovery_context.h"
 #include "replication/streaming/stream_messages.h"
+#include "runtime/scheduling/rate_limiter.h"
 #include "storage/lsm/span_export.h"
 
 namespace widecore::replication {
@@ -32,12 +33,11 @@ class StreamSource {
   Task<Result<std::optional<StreamedBatch>>> prepare_next_batch(NextBatchRequest request);
   Task<Result<ByteBuffer>> read_file_part(FilePartRequest request);
   Result<std::shared_ptr<Stream>> use_stream(uint64_t stream_id);
-  Task<> pace_transfer(size_t size_bytes);
   void close_idle_streams();
 
   const RecoveryCore core_;
   uint64_t busy_bytes_per_second_;
-  MonotonicTime next_transfer_time_;
+  RateLimiter rate_limiter_;
   std::map<uint64_t, std::shared_ptr<Stream>> streams_;
   Timer idle_timer_{[this] { close_idle_streams(); }};
   Counter& sent_bytes_ = register_counter("widecore_streaming_sent_bytes_total",

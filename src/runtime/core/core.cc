@@ -24,16 +24,12 @@ constexpr double kMinBatchingLoad = 0.3;
 constexpr double kFullBatchingLoad = 0.8;
 // The intervals keep growing beyond that load, since queueing would add more latency than they do.
 constexpr double kMaxBatchingFactor = 1.3;
-constexpr uint32_t kForegroundShares = 1000;
-constexpr uint32_t kDefaultShares = 100;
 constexpr size_t kFirstBackgroundIndex = std::to_underlying(SchedulingClass::flush);
 
 }  // namespace
 
 Core::Core(Backend& backend, const CoreIdentity& identity)
-    : backend_(backend), identity_(identity) {
-  shares.fill(kDefaultShares);
-}
+    : backend_(backend), identity_(identity) {}
 
 void Core::schedule_task(ReadyTask task) {
   if (this != current_core) [[unlikely]]
@@ -69,9 +65,9 @@ bool Core::has_ready_work() const {
 void Core::run_task(ReadyTask task) {
   current_class = task.scheduling_class;
   task.handle.resume();
-  const MonotonicTime start = std::exchange(cached_time_, backend_.read_clock());
   ClassStatistics& statistics = statistics_[std::to_underlying(task.scheduling_class)];
-  ++statistics.task_count;
+  ++statistics.task_count;  // The simulator's clock includes the cost of the counted tasks.
+  const MonotonicTime start = std::exchange(cached_time_, backend_.read_clock());
   const Duration run_time = cached_time_ - start;
   statistics.run_time += run_time;
   if (run_time > longest_task_.run_time) longest_task_ = {run_time, task.scheduling_class};
@@ -179,12 +175,13 @@ size_t Core::run_background_slice() {
   if (background_task_count_ == 0) return 0;
   const size_t class_index = select_class_index(kFirstBackgroundIndex, kSchedulingClassCount);
   ClassQueue* const queue = &queues_[class_index];
+  const uint32_t shares = backlogs.get_cpu_shares(static_cast<SchedulingClass>(class_index));
   const bool has_had_share = queue->virtual_time > foreground_virtual_time_;
   if (has_had_share && has_run_foreground_) return 0;
   // After a long iteration, one short slice would be far less than the class's share.
-  const Duration time_deficit = std::min(
-      (foreground_virtual_time_ - queue->virtual_time) * shares[class_index] / kForegroundShares,
-      (cached_time_ - iteration_start_) / kIterationToSliceRatio);
+  const Duration time_deficit =
+      std::min((foreground_virtual_time_ - queue->virtual_time) * shares / kForegroundShares,
+               (cached_time_ - iteration_start_) / kIterationToSliceRatio);
   // Idle time is free, but it is given back as soon as I/O completes.
   foreground_virtual_time_ = std::max(foreground_virtual_time_, queue->virtual_time);
   is_slice_preemptible_ = has_had_share;
@@ -207,8 +204,8 @@ size_t Core::run_background_slice() {
   const Duration run_time = cached_time_ - start;
   // A task that yields has advanced the virtual time as if its class had been without work.
   queue->virtual_time =
-      std::max(queue->virtual_time, virtual_start + std::max(run_time, kMinChargedTime) *
-                                                        kForegroundShares / shares[class_index]);
+      std::max(queue->virtual_time,
+               virtual_start + std::max(run_time, kMinChargedTime) * kForegroundShares / shares);
   if (slice_histogram_ != nullptr) slice_histogram_->record_value(to_microseconds(run_time));
   return task_count;
 }

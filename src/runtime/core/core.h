@@ -5,11 +5,10 @@
 
 #include "base/assert.h"
 #include "runtime/core/backend.h"
-#include "runtime/core/disk_scheduler.h"
 #include "runtime/core/metric_registry.h"
 #include "runtime/core/socket_stream.h"
 #include "runtime/core/timer_queue.h"
-#include "runtime/scheduling/backlog_table.h"
+#include "runtime/scheduling/disk_scheduler.h"
 
 namespace widecore {
 
@@ -87,8 +86,7 @@ class Core {
 
   SchedulingClass current_class = SchedulingClass::system;
   BacklogTable backlogs;
-  SchedulingShares shares;
-  DiskScheduler disk_scheduler{shares};
+  DiskScheduler disk_scheduler{backlogs};
   MetricRegistry metrics;
   Random random{0};
   Event termination_signal;

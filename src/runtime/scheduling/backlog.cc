@@ -12,7 +12,7 @@ void BacklogTable::replace_report(SchedulingClass scheduling_class, double old_b
   if (old_backlog != 0) state.reports.erase(std::ranges::find(state.reports, old_backlog));
   if (new_backlog != 0) state.reports.push_back(new_backlog);
   state.backlog = state.reports.empty() ? 0 : std::ranges::max(state.reports);
-  set_scheduling_shares(scheduling_class, std::lround(interpolate_share(state.backlog, 50, 1000)));
+  state.cpu_shares = std::lround(interpolate_share(state.backlog, kMinShares, kForegroundShares));
 }
 
 BacklogReporter::~BacklogReporter() {

@@ -18,7 +18,7 @@ class SimulatedBackend final : public Backend {
   Core& get_core() { return core_; }
   const SimulatedMachine& get_machine() const { return machine_; }
 
-  MonotonicTime read_clock() override ;
+  MonotonicTime read_clock() override;
   WallTime read_wall_clock() override;
   bool is_slice_expired(MonotonicTime deadline, bool is_preemptible) override;
   void handle_external_wakeup() override;

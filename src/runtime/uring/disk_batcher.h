@@ -15,7 +15,10 @@ class DiskBatcher {
    public:
     // With `can_write_block`, a kernel worker submits a write instead of the core.
     Request(DiskBatcher& batcher, int descriptor, const DiskRequest& request, bool can_write_block)
-        : batcher_(batcher), descriptor_(descriptor), can_write_block_(can_write_block), request_(request) {}
+        : batcher_(batcher),
+          descriptor_(descriptor),
+          can_write_block_(can_write_block),
+          request_(request) {}
 
     bool await_ready() const noexcept { return false; }
     void await_suspend(std::coroutine_handle<> handle) {

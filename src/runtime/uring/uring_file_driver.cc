@@ -44,8 +44,12 @@ bool has_ext4_journal(dev_t device) {
 
 class UringFile final : public FileHandle {
  public:
-  UringFile(DiskBatcher& batcher, WorkerClient& worker, FileDescriptor descriptor, bool can_write_block)
-      : batcher_(batcher), worker_(worker), descriptor_(std::move(descriptor)), can_write_block_(can_write_block) {}
+  UringFile(DiskBatcher& batcher, WorkerClient& worker, FileDescriptor descriptor,
+            bool can_write_block)
+      : batcher_(batcher),
+        worker_(worker),
+        descriptor_(std::move(descriptor)),
+        can_write_block_(can_write_block) {}
 
   ~UringFile() override {
     if (current_core == nullptr) return;
@@ -59,7 +63,8 @@ class UringFile final : public FileHandle {
 
   Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
     while (true) {
-      const int result = co_await DiskBatcher::Request(batcher_, descriptor_.get(), request, can_write_block_);
+      const int result =
+          co_await DiskBatcher::Request(batcher_, descriptor_.get(), request, can_write_block_);
       if (result >= 0) co_return result;
       if (result != -EINTR && result != -EAGAIN) co_return std::unexpected(-result);
     }
@@ -99,7 +104,9 @@ SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::
   struct stat status{};
   RETURN_IF_ERROR(check_call(fstat(descriptor.get(), &status)));
   if (S_ISDIR(status.st_mode)) return std::unexpected(EISDIR);
-  auto file = std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor), mode != OpenMode::read_only && has_ext4_journal(status.st_dev));
+  auto file =
+      std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor),
+                                  mode != OpenMode::read_only && has_ext4_journal(status.st_dev));
   file->size_bytes = status.st_size;
   // A device that accepts 512-byte sectors usually emulates them, and reads whole pages faster.
   file->alignment = kDiskAlignment;

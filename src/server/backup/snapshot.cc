@@ -17,8 +17,6 @@ using storage::LostSpanPolicy;
 
 constexpr size_t kRecordBytes = 128_KiB;
 constexpr size_t kIndexRecordEntryCount = 4096;
-// For each core. Faster writes to new files delay the commit log's syncs.
-constexpr int64_t kMaxBytesPerSecond = 16_MiB;
 // The read that discovers a corrupt block fails, and the store then quarantines it in the
 // background.
 constexpr Duration kQuarantinePollInterval = 50ms;
@@ -66,7 +64,6 @@ class CoreSnapshotWriter {
     SnapshotRecord record{table_id};
     size_t record_bytes = 0;
     for (std::optional start = replication::DataBoundary(); start;) {
-      const MonotonicTime start_time = get_monotonic_time();
       const uint64_t previous_size = data_file_.get_offset() + index_file_.get_offset();
       CO_ASSIGN_OR_RETURN(replication::DataChunk chunk,
                           co_await read_chunk({.table_id = table_id, .start = *start}));
@@ -91,8 +88,6 @@ class CoreSnapshotWriter {
       }
       co_await progress_.add_bytes(data_file_.get_offset() + index_file_.get_offset() -
                                    previous_size);
-      co_await sleep_until(start_time + Duration(1s) * static_cast<int64_t>(chunk.byte_count) /
-                                            kMaxBytesPerSecond);
     }
     co_return Result<>();
   }

@@ -5,6 +5,8 @@
 #include "base/logging.h"
 #include "runtime/cross_core.h"
 #include "runtime/process.h"
+#include "runtime/scheduling/backlog.h"
+#include "runtime/scheduling/disk_budget.h"
 
 namespace widecore::storage {
 namespace {
@@ -16,7 +18,6 @@ constexpr Duration kSegmentRetryDelay = 500ms;
 constexpr Duration kRepackDelay = 5s;
 // During a backlog, segments are repacked in time to be recycled.
 constexpr Duration kRepackInterval = 100ms;
-constexpr int64_t kMaxFreedBytesPerSecond = 4_MiB;
 
 // The last write of a process may have failed and still be readable. After a failed sync, a later
 // successful one does not make it durable; writing the same bytes again does.
@@ -340,7 +341,11 @@ Task<> CommitLog::maintain_spare_segments() {
       retire_segment(std::move(segment));
       continue;
     }
-    co_await add_spare_segment();
+    {
+      // Writes stop if the active segment fills first.
+      const BacklogReporter backlog_reporter(SchedulingClass::flush, 1);
+      co_await add_spare_segment();
+    }
     if (spare_error_) co_await sleep_for(kSegmentRetryDelay);
   }
 }
@@ -360,7 +365,7 @@ Task<> CommitLog::remove_obsolete_segments() {
     const Result<DiskSpace> space = co_await get_disk_space(options_.directory);
     if (space && space->available_bytes / get_core_count() >
                      obsolete_segments_.size() * options_.segment_bytes) {
-      co_await sleep_for(Duration(1s) * static_cast<int64_t>(size_bytes) / kMaxFreedBytesPerSecond);
+      co_await wait_for_discard_budget(size_bytes);
     }
   }
 }

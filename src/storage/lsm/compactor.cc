@@ -132,7 +132,11 @@ Task<> Compactor::update_garbage_estimates(bool includes_residual) {
   }
 }
 
-Task<Semaphore::Permit> Compactor::pause_steps() { co_return co_await step_mutex_.acquire(); }
+Task<Semaphore::Permit> Compactor::pause_steps() {
+  // An import or a discard waits for the end of the current step.
+  const BacklogReporter backlog_reporter(SchedulingClass::compaction, 0.5);
+  co_return co_await step_mutex_.acquire();
+}
 
 Task<> Compactor::wait_for_capacity() {
   if (backlog_.max_run_count >= options_.max_run_count) flush_wait_count_.increment();
@@ -145,6 +149,7 @@ Task<> Compactor::wait_until_idle() {
 
 Task<Result<>> Compactor::compact_table(TableId table_id) {
   ++requested_job_count_;
+  const BacklogReporter backlog_reporter(SchedulingClass::compaction, 0.25);  // The caller waits.
   // A running step would write a file that has no estimate.
   Semaphore::Permit permit = co_await pause_steps();
   if (purge_environment_) co_await update_garbage_estimates(true);

@@ -3,19 +3,14 @@
 #include <charconv>
 
 #include "base/logging.h"
-#include "runtime/timer.h"
+#include "runtime/scheduling/disk_budget.h"
 
 namespace widecore::storage {
 namespace {
 
 constexpr size_t kMaxFreeFileCount = 64;
-constexpr Duration kRemovalInterval = 10ms;
 // A filesystem may discard freed blocks at once, which delays the other requests of the disk.
 constexpr uint64_t kTruncationStepBytes = 4_MiB;
-// Within these limits, the rate is the one that would free all free files in kFreeingSeconds.
-constexpr int64_t kMinFreedBytesPerSecond = 4_MiB;
-constexpr int64_t kMaxFreedBytesPerSecond = 32_MiB;
-constexpr uint64_t kFreeingSeconds = 60;
 
 std::string format_file_name(uint64_t number) { return fmt::format("{:08}.sst", number); }
 
@@ -105,15 +100,12 @@ Task<Result<>> FilePool::sync_file_names() {
 Task<> FilePool::truncate_gradually(File& file) {
   while (file.get_size() != 0) {
     const uint64_t step_bytes = std::min(file.get_size(), kTruncationStepBytes);
-    if (!co_await file.truncate_to(file.get_size() - step_bytes)) co_return;
     if (uncompensated_bytes_ >= step_bytes) {
       uncompensated_bytes_ -= step_bytes;
     } else {
-      const int64_t rate =
-          std::clamp(static_cast<int64_t>((free_bytes_ + file.get_size()) / kFreeingSeconds),
-                     kMinFreedBytesPerSecond, kMaxFreedBytesPerSecond);
-      co_await sleep_for(Duration(1s) * static_cast<int64_t>(step_bytes) / rate);
+      co_await wait_for_discard_budget(step_bytes);
     }
+    if (!co_await file.truncate_to(file.get_size() - step_bytes)) co_return;
   }
 }
 
@@ -126,7 +118,6 @@ Task<> FilePool::remove_surplus_files(uint64_t max_free_bytes) {
     if (const Result<> removed = co_await remove_file(get_path(number)); !removed) {
       log_warning("cannot remove a free SSTable file: {}", removed.error().message);
     }
-    co_await sleep_for(kRemovalInterval);
   }
 }
 

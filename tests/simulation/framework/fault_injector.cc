@@ -296,7 +296,9 @@ void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
   if (kind != FaultKind::slow_disk) allow_failure_exit(node);
   schedule_recovery([this, &options, node] {
     log_info("the disk of node{} is healthy", node);
-    options = {.sector_bytes = options.sector_bytes, .device = options.device, .max_latency = settings_.max_disk_latency};
+    options = {.sector_bytes = options.sector_bytes,
+               .device = options.device,
+               .max_latency = settings_.max_disk_latency};
   });
 }
 

@@ -149,7 +149,8 @@ std::string format_settings(const Settings& settings) {
       "task_cost_us={} disk_operations_per_second={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
-      settings.has_logged_batches, to_microseconds(settings.task_cost), settings.disk_operations_per_second, faults);
+      settings.has_logged_batches, to_microseconds(settings.task_cost),
+      settings.disk_operations_per_second, faults);
 }
 
 }  // namespace widecore::simulation

@@ -29,7 +29,8 @@ class BackendTest : public testing::TestWithParam<BackendType> {
   }
 
   void run_test(const std::function<Task<>()>& test) {
-    if (GetParam() == BackendType::simulation) return run_in_simulation(test, {.core_count = 2, .task_cost = task_cost});
+    if (GetParam() == BackendType::simulation)
+      return run_in_simulation(test, {.core_count = 2, .task_cost = task_cost});
     EXPECT_OK(run_runtime({.core_count = 2}, [&]() -> Task<int> {
       co_await test();
       co_return 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "backend_test.h"
-#include "runtime/core/disk_scheduler.h"
 
 namespace widecore {
 namespace {
@@ -80,64 +79,6 @@ TEST_P(FileTest, ManagesDirectories) {
     CO_ASSERT_OK(co_await remove_directory_tree(directory + "/a"));
     EXPECT_EQ(co_await check_path_exists(nested), false);
     EXPECT_EQ(co_await check_path_exists(directory), true);
-  });
-}
-
-// A device that takes 1 ms for each request and records the bytes in flight.
-class RecordingFile final : public FileHandle {
- public:
-  Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
-    bytes_in_flight += request.size;
-    max_bytes_in_flight = std::max(max_bytes_in_flight, bytes_in_flight);
-    co_await sleep_for(1ms);
-    bytes_in_flight -= request.size;
-    co_return request.size;
-  }
-  SystemResult<> truncate_to(uint64_t /*size*/) override { return {}; }
-
-  size_t bytes_in_flight = 0;
-  size_t max_bytes_in_flight = 0;
-};
-
-TEST(DiskSchedulerTest, UrgentBackgroundClassKeepsItsShareOfASaturatedDevice) {
-  run_in_simulation([]() -> Task<> {
-    File file("device", std::make_unique<RecordingFile>());
-    const AlignedBuffer data(128_KiB);
-    set_scheduling_shares(SchedulingClass::compaction, 1000);
-    WaitGroup requests;
-    for (int index = 0; index < 1000; ++index) {
-      requests.spawn(file.read_at(0, 100));
-      requests.spawn(run_in_class(SchedulingClass::compaction, file.write_at(0, data.view())));
-    }
-    co_await sleep_for(20ms);
-    EXPECT_NEAR(get_metric_value("widecore_disk_requests_total", {{"class", "compaction"}}) /
-                    get_metric_value("widecore_disk_requests_total", {{"operation", "read"}}),
-                10.0 / 32, 0.1);
-    co_await requests.wait();
-  });
-}
-
-TEST(DiskSchedulerTest, BoundsBackgroundBytesAndDoesNotDelayForegroundReads) {
-  run_in_simulation([]() -> Task<> {
-    auto handle = std::make_unique<RecordingFile>();
-    const RecordingFile& device = *handle;
-    File file("device", std::move(handle));
-    const AlignedBuffer data(4_MiB);
-    set_scheduling_shares(SchedulingClass::flush, 300);
-    WaitGroup writes;
-    for (int index = 0; index < 4; ++index) {
-      writes.spawn(run_in_class(SchedulingClass::flush, file.write_at(0, data.view())));
-      writes.spawn(run_in_class(SchedulingClass::compaction, file.write_at(0, data.view())));
-    }
-    co_await sleep_for(40ms);
-    EXPECT_EQ(device.max_bytes_in_flight, DiskScheduler::kMaxBackgroundBytes);
-    EXPECT_NEAR(get_metric_value("widecore_disk_bytes_total", {{"class", "flush"}}) /
-                    get_metric_value("widecore_disk_bytes_total", {{"class", "compaction"}}),
-                3, 0.4);
-    const MonotonicTime start = get_monotonic_time();
-    EXPECT_OK(co_await file.read_at(0, 100));
-    EXPECT_LT(get_monotonic_time() - start, 1100us);
-    co_await writes.wait();
   });
 }
 

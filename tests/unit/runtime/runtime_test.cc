@@ -13,6 +13,7 @@
 #include "runtime/file.h"
 #include "runtime/metrics.h"
 #include "runtime/process.h"
+#include "runtime/scheduling/backlog.h"
 #include "runtime/synchronization.h"
 #include "support/coroutine_test.h"
 
@@ -47,7 +48,7 @@ TEST(RuntimeTest, SaturatedCoreBatchesDiskRequestsAndLengthensBackgroundSlices) 
     bool is_stopped = false;
     WaitGroup load;
     load.spawn(saturate_core(is_stopped));
-    set_scheduling_shares(SchedulingClass::compaction, 250);
+    const BacklogReporter backlog_reporter(SchedulingClass::compaction, 0.54);  // 252 shares.
     EXPECT_GT(co_await run_in_class(SchedulingClass::compaction, measure_slices()), 160us);
     for (int count = 0; count < 100; ++count) co_await yield_now();
     const MonotonicTime start = get_monotonic_time();

@@ -5,6 +5,7 @@
 #include "backend_test.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
+#include "runtime/scheduling/backlog.h"
 #include "runtime/synchronization.h"
 
 namespace widecore {
@@ -97,7 +98,7 @@ TEST_P(SchedulerTest, BusyClassesDoNotStarveEachOtherOrTimers) {
 TEST(SchedulingSharesTest, BackgroundClassesRunInProportionToTheirShares) {
   std::array<double, 2> slice_counts{};
   run_in_simulation([&]() -> Task<> {
-    set_scheduling_shares(SchedulingClass::flush, 400);
+    const BacklogReporter backlog_reporter(SchedulingClass::flush, 0.463);  // 200 shares.
     const auto count_slices = [](double& count) -> Task<> {
       while (true) {
         while (!should_yield()) {

@@ -68,7 +68,8 @@ TEST_P(SocketTest, BusyCoreHoldsOutputUntilItIsExpeditedOrLarge) {
 }
 
 TEST_P(SocketTest, EarlySendDoesNotEndTheReceiveInterval) {
-  if (GetParam() == BackendType::simulation) GTEST_SKIP() << "the simulator does not batch receives";
+  if (GetParam() == BackendType::simulation)
+    GTEST_SKIP() << "the simulator does not batch receives";
   for (const Duration interval : {Duration(1h), Duration(1ms)}) {
     run_with_connection([interval](Socket& client, Socket& server) -> Task<> {
       server.set_batching_intervals({.receive = interval});

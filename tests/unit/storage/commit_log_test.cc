@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "storage/log/log_cursor.h"
+#include "support/foreground_reads.h"
 #include "unit/storage/store_test_support.h"
 
 namespace widecore::storage {
@@ -372,6 +373,7 @@ TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
 }
 
 TEST_F(CommitLogTest, RemovesAReleasedBacklogGradually) {
+  disk_.get_options().device = std::make_shared<SimulatedDevice>(SimulatedDevice{10'000, 10_MiB});
   options_.retains_log_at_open = true;
   ASSERT_OK(reopen_store());
   for (int count = 0; count < 100; ++count) {
@@ -379,6 +381,7 @@ TEST_F(CommitLogTest, RemovesAReleasedBacklogGradually) {
   }
   ASSERT_OK(flush_memtables());
   const size_t file_count = disk_.list_files("/data/log").size();
+  run_task(start_foreground_reads);
   run_task([&] { store_->set_log_retention(kRetainNothing); });
   simulation_.run_for(500ms);
   EXPECT_GT(disk_.list_files("/data/log").size(), file_count / 2);

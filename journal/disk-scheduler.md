@@ -1,0 +1,67 @@
+# One disk scheduler and one backlog curve
+
+## Problem
+
+Eight kinds of background work each slept on a byte rate of its own, per core, fitted to six cores on one disk. A 32-core node
+could compact at 8 GiB/s. On disks capped at 100 MiB/s, a compaction raised read p99 from 9 to 41 ms. None of it ran in the
+simulator, whose clock stood still while a core worked and whose disk served any number of requests at once.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Calibrate IOPS and bandwidth, then use a token bucket | Not built: the result is wrong once the device is shared or throttled |
+| A token bucket in cost per second, steered by latency | Not built: it needs an initial rate and a floor, and both are absolute rates |
+| Limit the mean cost in flight, steered by latency | Chosen. The rate is the allowance divided by the latency, so it falls on a slow device before the controller reacts, and the limits have no unit |
+| Give the whole budget to whichever class has work | Not built: compaction would run in bursts at the latency target. Instead the curve runs from the budget at a backlog of 0 to the old queue depth at 1, so a full backlog ignores the controller and cannot starve |
+
+A request costs `bytes + 16 KiB`. That is `1 / IOPS + bytes / bandwidth` with only their ratio fixed: it is 23 KB on the test machine.
+
+## Simulated results
+
+`DiskSchedulerTest`: a FIFO device of 100,000 operations/s and 2,000 MiB/s, open-loop reads, and background work that takes all it may.
+Late is over 1.5 ms. These are deterministic.
+
+| Case | Late reads | Background |
+|---|---|---|
+| No foreground, one core | | 1,595 MiB/s |
+| 32 cores, 16,000 reads/s | 0.00% | 1,206 MiB/s |
+| The same from 0.2 s after throttling to a quarter; the reads use 77% | 0.00% | 43 MiB/s |
+| 4 s after the throttling ends | 0.00% | 1,197 MiB/s |
+| Six nodes of 4 cores on the throttled device | 0.32% | 91 MiB/s |
+| A device of 100 MiB/s, where one unit takes 1.45 ms | 2.7% | 5 MiB/s |
+| Reads overload the throttled device; backlog 1, and 0 | 100% | 283 and 3 MiB/s |
+
+## What went wrong
+
+- **A floor of 1/32 for the device.** Beside compilers, the latency never met the target, and a requested compaction ran at about 2 MB/s
+  per core. The floor is now 1/16, grows beyond 16 classes, and a caller that waits reports a backlog. On the slowest device above,
+  the higher floor raised late reads from 1.0 to 2.2%.
+- **Convoys.** At the floor, 32 cores each waited exactly 100 ms, so requests that had queued together stayed together: 4.0% late reads
+  at 40 MiB/s. The floor was the wrong guess. With jitter it is 0.00% at 43 MiB/s.
+- **A faster replay shortened the time that a replica stays behind**, which is a multiple of the replay's duration. It is now 10, not 4.
+
+## Constants
+
+| Removed | Added |
+|---|---|
+| Compaction: 256 MiB/s, the ratio 0.9, 5 doublings, the fractions 0.25 and 0.3, the pacing unit, 3 of its share formula | The curve's 50 shares (moved), and five backlogs: replay, streaming, and three callers that wait |
+| File freeing: 4 and 32 MiB/s, 60 s, 10 ms. Log freeing: 4 MiB/s | Target: 1 ms, twice that for writes, 0.5% |
+| Replay: 18 MiB/s, 50 ms. Streaming, repair and snapshots: 16 MiB/s each | Controller: 20 ms, a gain of 0.02, the floors 1/16 and 1/256, the ceiling 1/8 |
+| Read repair: 1 MiB/s, 16 KiB | Pacing: a burst of 10 ms, a wait of 100 ms, smoothing over 32 |
+| Flush: 2 share limits. The default of 100 shares | Read repair: 1/1024 of the disk's time. Replay is charged twice its bytes; a stream's batch is urgent after a quarter of its timeout |
+
+That is 24 removed, nine of them byte rates, and 20 added, none a byte rate. The unit of 128 KiB, its overhead, the depth of a full backlog and
+the limit of 32 foreground reads per core are the old ones, from the starvation measurements in `compaction.md`; they were not measured again.
+
+## ext4 with a journal
+
+A direct write updates the file's timestamps in a journal transaction, and waits for a running commit even when io_uring asks it not to block.
+On a loop device, with a second thread creating and syncing files, 3,000 synced writes, three alternating runs on a busy machine:
+
+| | Submissions that slept | Submission p99 | Write p50 |
+|---|---|---|---|
+| Inline | 123, 77, 75 | 4.0, 3.8, 3.3 ms | 2.5, 1.5, 2.4 ms |
+| `IOSQE_ASYNC` | 0, 0, 0 | 0.05, 0.09, 0.22 ms | 2.0, 3.1, 3.0 ms |
+
+A kernel worker costs a wake-up, so it is used only where sysfs shows an ext4 journal.

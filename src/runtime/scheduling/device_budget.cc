@@ -1,0 +1,51 @@
+#include "runtime/scheduling/device_budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace widecore {
+namespace {
+
+// Half of what a 99th percentile allows.
+constexpr double kTargetLateFraction = 0.005;
+// In a period without a late request, the budget grows by this fraction.
+constexpr double kGain = 0.02;
+// Other users of the device, or busy cores, may keep the latency above the target. A daily repair
+// must still end within the day, whatever the number of cores.
+constexpr double kMinBudget = 1.0 / 16;
+constexpr double kMinClassBudget = 1.0 / 256;
+
+}  // namespace
+
+DiskGrant DeviceBudget::handle_report(CoreId core, const DiskReport& report, MonotonicTime now) {
+  if (core >= demands_.size()) demands_.resize(core + 1);
+  if (report.waiting_class_count != 0) {
+    demands_[core] = {report.waiting_class_count, now + 2 * kMaxDelay};
+  }
+  uint32_t class_count = 0;
+  for (const Demand& demand : demands_) {
+    if (demand.expiry_time > now) class_count += demand.class_count;
+  }
+  class_count = std::max(class_count, 1U);
+
+  total_.foreground_request_count += report.foreground_request_count;
+  total_.late_request_count += report.late_request_count;
+  total_.last_foreground_time = std::max(total_.last_foreground_time, report.last_foreground_time);
+  if (now >= next_adjustment_time_) {
+    next_adjustment_time_ = now + kReportPeriod;
+    adjust_budget(class_count);
+  }
+  return {std::min(budget_ / class_count, kMaxClassBudget), total_.last_foreground_time};
+}
+
+// The logarithm of the budget integrates the error, so the mean late fraction settles at the target
+// whether late requests are spread out or come in stalls.
+void DeviceBudget::adjust_budget(uint32_t class_count) {
+  const double late_fraction = static_cast<double>(std::exchange(total_.late_request_count, 0)) /
+                               std::max(std::exchange(total_.foreground_request_count, 0), 1U);
+  const double factor = std::exp(kGain * (1 - late_fraction / kTargetLateFraction));
+  budget_ = std::clamp(budget_ * factor, std::max(kMinBudget, class_count * kMinClassBudget),
+                       class_count * kMaxClassBudget);
+}
+
+}  // namespace widecore

@@ -1,0 +1,239 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "runtime/file.h"
+#include "runtime/scheduling/backlog.h"
+#include "runtime/scheduling/disk_budget.h"
+#include "support/coroutine_test.h"
+
+namespace widecore {
+namespace {
+
+constexpr double kOperationsPerSecond = 100'000;
+constexpr double kBytesPerSecond = 2000.0 * 1_MiB;
+constexpr size_t kFileBytes = 512_KiB;
+
+// Nodes on one simulated device. Foreground reads arrive in an open loop.
+class DiskSchedulerTest : public testing::Test {
+ protected:
+  struct Measurement {
+    double late_fraction = 0;  // Of the foreground reads: over 1.5 ms.
+    double background_bytes_per_second = 0;
+  };
+
+  SimulatedMachine& add_node(uint32_t core_count) {
+    SimulatedMachine& machine = simulation.add_machine(
+        {.core_count = core_count,
+         .disk = {
+             .sector_bytes = 4096, .device = device, .min_latency = 50us, .max_latency = 100us}});
+    machine.get_disk().write_file("/data", std::string(kFileBytes, 'x'));
+    machine.start_process();
+    return machine;
+  }
+
+  void throttle_device(double factor) {
+    device->operations_per_second = factor * kOperationsPerSecond;
+    device->bytes_per_second = factor * kBytesPerSecond;
+  }
+
+  void start_reads(SimulatedMachine& machine, CoreId core, double reads_per_second) {
+    const auto issue_reads = [](DiskSchedulerTest& test, double rate) -> Task<> {
+      const File file = (co_await open_file("/data", OpenMode::read_only)).value();
+      while (true) {
+        co_await sleep_for(Duration(get_random().draw_below(static_cast<uint64_t>(2e9 / rate))));
+        spawn(SchedulingClass::read, test.time_read(file));
+      }
+    };
+    machine.spawn_task([=, this] { return issue_reads(*this, reads_per_second); }, core);
+  }
+
+  // The tasks transfer as much as they may.
+  void start_background_work(SimulatedMachine& machine, CoreId core, double backlog) {
+    for (int index = 0; index < 12; ++index) {
+      machine.spawn_task(
+          [=, this] {
+            return run_in_class(SchedulingClass::compaction, read_in_background(backlog));
+          },
+          core);
+    }
+  }
+
+  void start_busy_node(uint32_t core_count, double reads_per_second, double backlog) {
+    SimulatedMachine& machine = add_node(core_count);
+    for (CoreId core = 0; core < core_count; ++core) {
+      start_reads(machine, core, reads_per_second / core_count);
+      start_background_work(machine, core, backlog);
+    }
+  }
+
+  Measurement measure_after(Duration warm_up, Duration duration = 1s) {
+    simulation.run_for(warm_up);
+    read_count = late_count = background_bytes = 0;
+    simulation.run_for(duration);
+    const Measurement result{late_count / std::max(read_count, 1.0),
+                             background_bytes / to_seconds(duration)};
+    fmt::print("late reads: {:.2f}%, background: {:.0f} MiB/s\n", 100 * result.late_fraction,
+               result.background_bytes_per_second / 1_MiB);
+    return result;
+  }
+
+  Task<> time_read(const File& file) {
+    const MonotonicTime start_time = get_monotonic_time();
+    EXPECT_OK(co_await file.read_at(0, 4_KiB));
+    ++read_count;
+    late_count += get_monotonic_time() - start_time > 1500us;
+  }
+
+  Task<> read_in_background(double backlog) {
+    const File file = (co_await open_file("/data", OpenMode::read_only)).value();
+    const BacklogReporter backlog_reporter(get_scheduling_class(), backlog);
+    while (true) {
+      EXPECT_OK(co_await file.read_at(0, 128_KiB));
+      background_bytes += 128_KiB;
+    }
+  }
+
+  Simulation simulation{1};
+  const std::shared_ptr<SimulatedDevice> device =
+      std::make_shared<SimulatedDevice>(SimulatedDevice{kOperationsPerSecond, kBytesPerSecond});
+  double read_count = 0;
+  double late_count = 0;
+  double background_bytes = 0;
+};
+
+TEST_F(DiskSchedulerTest, BackgroundWorkUsesAnIdleDevice) {
+  start_background_work(add_node(1), 0, 0);
+  EXPECT_GT(measure_after(10ms, 100ms).background_bytes_per_second, 0.7 * kBytesPerSecond);
+}
+
+TEST_F(DiskSchedulerTest, BudgetFallsWhenTheDeviceIsThrottledAndRisesAfterwards) {
+  start_busy_node(32, 16'000, 0);
+  const Measurement healthy = measure_after(4s);
+  EXPECT_LT(healthy.late_fraction, 0.01);
+  EXPECT_GT(healthy.background_bytes_per_second, 0.3 * kBytesPerSecond);
+
+  throttle_device(0.25);
+  const Measurement throttled = measure_after(200ms, 2s);
+  EXPECT_LT(throttled.late_fraction, 0.01);
+  // The reads leave 23% of the device's time.
+  EXPECT_GT(throttled.background_bytes_per_second, 0.02 * device->bytes_per_second);
+
+  throttle_device(1);
+  EXPECT_GT(measure_after(4s).background_bytes_per_second, 0.3 * kBytesPerSecond);
+}
+
+TEST_F(DiskSchedulerTest, NodesOnOneThrottledDeviceHoldTheTarget) {
+  throttle_device(0.25);
+  for (int index = 0; index < 6; ++index) start_busy_node(4, 2000, 0);
+  const Measurement measurement = measure_after(2s, 3s);
+  EXPECT_LT(measurement.late_fraction, 0.01);
+  EXPECT_GT(measurement.background_bytes_per_second, 0.1 * device->bytes_per_second);
+}
+
+TEST_F(DiskSchedulerTest, BackgroundWorkYieldsToTheReadsOfAnotherCore) {
+  throttle_device(0.05);
+  SimulatedMachine& machine = add_node(3);
+  start_reads(machine, 1, 2000);
+  start_background_work(machine, 2, 0);
+  EXPECT_LT(measure_after(1s, 3s).background_bytes_per_second, 0.1 * device->bytes_per_second);
+}
+
+TEST_F(DiskSchedulerTest, FullBacklogKeepsItsShareOfAnOverloadedDevice) {
+  throttle_device(0.25);
+  start_busy_node(2, 30'000, 1);
+  const Measurement measurement = measure_after(200ms, 300ms);
+  EXPECT_GT(measurement.late_fraction, 0.9);
+  EXPECT_GT(measurement.background_bytes_per_second, 0.4 * device->bytes_per_second);
+}
+
+TEST_F(DiskSchedulerTest, WorkWithoutBacklogProgressesOnAnOverloadedDevice) {
+  throttle_device(0.25);
+  start_busy_node(2, 30'000, 0);
+  EXPECT_GT(measure_after(500ms, 500ms).background_bytes_per_second, 2 * 9 * 128_KiB);
+}
+
+TEST_F(DiskSchedulerTest, BacklogSettlesWhereTheWorkKeepsUp) {
+  throttle_device(0.25);
+  constexpr double kArrivalBytesPerSecond = 150_MiB;
+  constexpr double kLimitBytes = 100_MiB;
+  double max_backlog = 0;
+  SimulatedMachine& machine = add_node(1);
+  start_reads(machine, 0, 8000);
+  const auto work_off_arrivals = [&]() -> Task<> {
+    const File file = (co_await open_file("/data", OpenMode::read_only)).value();
+    BacklogReporter backlog_reporter(SchedulingClass::compaction);
+    for (double done_bytes = 0;; done_bytes += 128_KiB) {
+      const double backlog =
+          (to_seconds(simulation.get_elapsed_time()) * kArrivalBytesPerSecond - done_bytes) /
+          kLimitBytes;
+      max_backlog = std::max(max_backlog, backlog);
+      backlog_reporter.set_backlog(backlog);
+      EXPECT_OK(co_await file.read_at(0, 128_KiB));
+      background_bytes += 128_KiB;
+    }
+  };
+  machine.spawn_task(
+      [&] { return run_in_class(SchedulingClass::compaction, work_off_arrivals()); });
+  const Measurement measurement = measure_after(3s);
+  EXPECT_NEAR(measurement.background_bytes_per_second / kArrivalBytesPerSecond, 1, 0.1);
+  EXPECT_LT(max_backlog, 0.9);
+  EXPECT_LT(measurement.late_fraction, 0.01);
+}
+
+TEST_F(DiskSchedulerTest, SyncsAndDiscardsAreCharged) {
+  SimulatedMachine& machine = add_node(1);
+  start_reads(machine, 0, 1000);
+  simulation.run_for(100ms);
+  const auto run_background_work = []() -> Task<> {
+    File file = (co_await open_file("/data", OpenMode::read_write)).value();
+    EXPECT_OK(co_await file.read_at(0, 128_KiB));
+    MonotonicTime start_time = get_monotonic_time();
+    co_await wait_for_discard_budget(100 * 128_KiB);
+    EXPECT_GT(get_monotonic_time() - start_time, 5 * 100 * estimate_disk_time(128_KiB));
+
+    for (int index = 0; index < 100; ++index) EXPECT_OK(co_await file.sync_data());
+    start_time = get_monotonic_time();
+    EXPECT_OK(co_await file.read_at(0, 4_KiB));
+    EXPECT_GT(get_monotonic_time() - start_time, 30ms);
+  };
+  simulation.run_task(machine,
+                      [&] { return run_in_class(SchedulingClass::scan, run_background_work()); });
+}
+
+// Returns the fraction of a saturated core that a background class gets.
+double measure_cpu_share(double backlog) {
+  double background_count = 0;
+  double total_count = 0;
+  const auto count_checks = [&](bool is_counted) -> Task<> {
+    while (true) {
+      ++total_count;
+      background_count += is_counted;
+      co_await yield_if_needed();
+    }
+  };
+  run_in_simulation(
+      [&]() -> Task<> {
+        const BacklogReporter other_reporter(SchedulingClass::flush, backlog / 2);
+        const BacklogReporter backlog_reporter(SchedulingClass::flush, backlog);
+        {
+          const BacklogReporter withdrawn_reporter(SchedulingClass::flush, 1);
+        }
+        spawn(SchedulingClass::flush, count_checks(true));
+        spawn(SchedulingClass::read, count_checks(false));
+        co_await sleep_for(200ms);
+        EXPECT_GT(get_foreground_load(), 0.45);
+      },
+      {.task_cost = 8us});
+  return background_count / total_count;
+}
+
+TEST(BacklogTest, CpuShareFollowsTheLargestReportedBacklog) {
+  EXPECT_NEAR(measure_cpu_share(0), 50.0 / 1050, 0.01);
+  EXPECT_NEAR(measure_cpu_share(0.5), 224.0 / 1224, 0.03);
+  EXPECT_GT(measure_cpu_share(1), 0.35);
+}
+
+}  // namespace
+}  // namespace widecore
