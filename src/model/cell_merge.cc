@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <vector>
 
 namespace widecore {
 namespace {
@@ -18,6 +19,19 @@ bool precedes(const Cell& left, const Cell& right) {
          std::pair(get_rank(right.liveness, right.is_deleted), right.value);
 }
 
+// The cells of a merged row are a few ascending runs, one for each version.
+void sort_cells(std::span<Cell> cells) {
+  constexpr size_t kMinMergedCellCount = 64;
+  if (std::ranges::is_sorted(cells, precedes)) return;
+  if (cells.size() < kMinMergedCellCount) return void(std::ranges::sort(cells, precedes));
+  const size_t middle = cells.size() / 2;
+  sort_cells(cells.first(middle));
+  sort_cells(cells.subspan(middle));
+  std::vector<Cell> merged(cells.size());
+  std::ranges::merge(cells.first(middle), cells.subspan(middle), merged.begin(), precedes);
+  std::ranges::copy(merged, cells.begin());
+}
+
 }  // namespace
 
 bool is_newer(const Liveness& left, const Liveness& right) {
@@ -25,7 +39,7 @@ bool is_newer(const Liveness& left, const Liveness& right) {
 }
 
 std::span<Cell> reconcile_cells(std::span<Cell> cells, Tombstone covering_tombstone) {
-  if (!std::ranges::is_sorted(cells, precedes)) std::ranges::sort(cells, precedes);
+  sort_cells(cells);
   size_t kept_count = 0;
   Cell previous;
   Timestamp covered_timestamp = kMissingTimestamp;

@@ -76,6 +76,7 @@ class BlockList::Block {
 BlockList::Slot BlockList::create_block(BlockView contents, bool is_used) {
   const size_t size = get_allocation_size(Block::get_required_size(contents));
   block_bytes_ += size;
+  max_block_size_ = std::max(max_block_size_, size);
   return {get_boundary_prefix(contents.range.end),
           std::unique_ptr<Block, BlockDeleter>(new (::operator new(size)) Block(contents)),
           static_cast<uint32_t>(size), is_used};

@@ -51,6 +51,8 @@ class BlockList {
   void remove_unused_blocks();
   size_t get_block_count() const { return slots_.size(); }
   size_t get_memory_bytes() const;
+  // The most that a block has ever allocated. Only a large row makes a large block.
+  size_t get_max_block_size() const { return max_block_size_; }
 
  private:
   class Block;
@@ -77,6 +79,7 @@ class BlockList {
 
   std::vector<Slot> slots_;
   size_t block_bytes_ = 0;
+  size_t max_block_size_ = 0;
 };
 
 }  // namespace widecore::storage

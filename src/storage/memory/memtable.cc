@@ -102,7 +102,7 @@ void Memtable::apply_mutation(const Mutation& mutation) {
   Leaf* leaf = &table.leaves[index];
   const size_t version_limit = mutation.partition.size() > kMaxUnmergedSize ? 1 : kMaxVersionCount;
   const size_t version_count = leaf->count_tags(token);
-  if (version_count >= version_limit && try_consolidate(*leaf, mutation)) return;
+  if (version_count >= version_limit && try_consolidate(*leaf, mutation, version_limit)) return;
   if (leaf->size == kLeafCapacity) leaf = &split_leaf(table, index, token);
   // Merging cannot free a version in the arena, so a busy key puts only its first one there.
   leaf->append_slot(create_version(mutation.key, mutation.partition, version_count == 0));
@@ -124,7 +124,7 @@ void Memtable::destroy_version(Slot slot) {
   PackedPartition::destroy(&slot.get_partition());
 }
 
-bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation) {
+bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation, size_t version_limit) {
   prefetch_bytes(leaf.data->slots.data(), leaf.size * sizeof(Slot));
   absl::InlinedVector<Slot*, kMaxVersionCount> versions;
   for (Slot& slot : leaf.get_slots()) {
@@ -134,10 +134,11 @@ bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation) {
   }
   const auto excluded = std::ranges::remove_if(versions, [&](const Slot* slot) {
     return slot->get_partition().get_key().bytes != mutation.key.bytes ||
-           slot->get_partition().get_block_count() >= kMaxBlocksPerVersion;
+           slot->get_partition().get_block_count() >= kMaxBlocksPerVersion ||
+           slot->get_partition().is_merge_expensive(mutation.partition);
   });
   versions.erase(excluded.begin(), excluded.end());
-  if (versions.empty()) return false;
+  if (versions.size() < version_limit) return false;
   Slot* target = std::ranges::max(
       versions, {}, [](const Slot* slot) { return slot->get_partition().get_memory_bytes(); });
   target->get_partition().prefetch_contents();

@@ -15,8 +15,8 @@ namespace widecore::storage {
 // A table is a sorted directory of leaves, each an unsorted array of partition versions. A write
 // appends a version to a leaf and reads no other partition. A leaf is sorted when it splits or is
 // iterated, and the versions of a key are merged when it has several. The first version of a key is
-// in an arena, if it is small. A version that reaches a maximum number of blocks stays as it is,
-// which bounds the time of a write or a deallocation. Ownership: one core. The views of a key are
+// in an arena, if it is small. A version that reaches a maximum number of blocks, or has a row far
+// larger than the write, stays as it is, which bounds the time of a write or a deallocation. Ownership: one core. The views of a key are
 // valid until the next write of that key.
 class Memtable {
  public:
@@ -86,8 +86,9 @@ class Memtable {
   Leaf& insert_leaf(Table& table, size_t index, Token first_token);
   // Returns the half that takes insertions of `token`.
   Leaf& split_leaf(Table& table, size_t index, Token token);
-  // Merges the mutation and the key's small versions in `leaf` into its largest one, if any.
-  bool try_consolidate(Leaf& leaf, const Mutation& mutation);
+  // Merges the mutation and the key's small versions in `leaf` into its largest one, if at least
+  // `version_limit` of them can take the mutation.
+  bool try_consolidate(Leaf& leaf, const Mutation& mutation, size_t version_limit);
 
   std::map<TableId, Table> tables_;
   Arena arena_;

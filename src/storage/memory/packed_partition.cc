@@ -41,6 +41,15 @@ bool PackedPartition::try_set_contents(Bytes contents) {
   return true;
 }
 
+bool PackedPartition::is_merge_expensive(Bytes change) const {
+  constexpr size_t kMaxCheapSize = 32_KiB;
+  constexpr size_t kMaxAmplification = 8;
+  if (!has_blocks_) return false;
+  const size_t limit = std::max(kMaxCheapSize, kMaxAmplification * change.size());
+  return get_blocks()->get_max_block_size() > limit ||
+         (contents_size_ > limit && get_header().static_cells.size() > limit);
+}
+
 bool PackedPartition::try_splice_contents(const Splice& splice) {
   const size_t new_size = splice.get_new_size(contents_size_);
   if (!is_allocation_reusable(allocation_size_, key_offset_ + key_size_ + new_size)) return false;

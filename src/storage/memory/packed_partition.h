@@ -69,6 +69,9 @@ class PackedPartition {
     return create<T>(partition.get_key(), scratch);
   }
 
+  // Tells whether merge_change() may rewrite a row, or static cells, far larger than `change`.
+  bool is_merge_expensive(Bytes change) const;
+
   // Applies `splice` to the contents, unless that needs another allocation.
   bool try_splice_contents(const Splice& splice);
 

@@ -12,6 +12,7 @@ class PartitionVersions {
  public:
   void add_version(const PackedPartition& version) { versions_.push_back(&version); }
 
+  std::span<const PackedPartition* const> get_versions() const { return versions_; }
   bool is_empty() const { return versions_.empty(); }
   // If all versions are small, returns their merge with the encoded partitions `stored`. It may be
   // in `buffer`.

@@ -15,6 +15,8 @@ constexpr size_t kMaxBlockCount = 2048;
 // Blocks and group heads make hits faster, but take half as much memory again. Up to this size only
 // a hot partition has them.
 constexpr size_t kMaxUnsplitSize = 32_KiB;
+// A partition with a large row is evicted after this many small writes without a read.
+constexpr uint8_t kMaxExpensiveMergeCount = 8;
 // Compression must save an eighth of at least this many bytes.
 constexpr size_t kMinCompressedSize = 512;
 constexpr size_t kMinSavingDivisor = 8;
@@ -115,6 +117,8 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
     update_size(*entry);
   }
   const bool is_large = entry->get_blocks() != nullptr;
+  if (is_large && entry->expensive_merge_count != 0) [[unlikely]]
+    entry->expensive_merge_count = 0;
   const bool suits_heads = is_large && GroupHeads::can_serve_slice(command.slice);
   if (suits_heads && entry->heads.should_build(command)) {
     store_heads(entry, entry->heads.build_heads(*entry, command, heads_));
@@ -141,6 +145,7 @@ void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
   replacement->next_in_bucket = entry->next_in_bucket;
   replacement->heads = entry->heads;
   replacement->is_incompressible = entry->is_incompressible;
+  replacement->expensive_merge_count = entry->expensive_merge_count;
   CachePolicy::replace_node(*entry, *replacement);
   PackedPartition::destroy(std::exchange(entry, replacement));
 }
@@ -226,6 +231,10 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
 void RowCache::apply_change(const HashedKey& key, Bytes change) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return;
+  if (entry->is_merge_expensive(change) &&
+      ++entry->expensive_merge_count > kMaxExpensiveMergeCount) [[unlikely]] {
+    return remove_entry(*entry);
+  }
   decompress_entry(entry);
   if (entry->heads.is_valid() && !entry->heads.try_splice_row(*entry, change, scratch_)) {
     store_heads(entry, entry->heads.merge_change(entry->get_contents(), change, scratch_, heads_));

@@ -104,6 +104,7 @@ class RowCache {
     // If valid, they are the contents of a large partition.
     GroupHeads heads;
     bool is_incompressible = false;
+    uint8_t expensive_merge_count = 0;  // Since the last read.
 
     bool is_compressed() const { return saved_bytes != 0; }
   };
