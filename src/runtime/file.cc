@@ -84,6 +84,7 @@ File::~File() = default;
 
 uint64_t File::get_size() const { return handle_->size_bytes; }
 size_t File::get_alignment() const { return handle_->alignment; }
+bool File::has_other_links() const { return handle_->has_other_links; }
 
 Task<Result<AlignedBuffer>> File::read_at(uint64_t offset, size_t size) const {
   const size_t alignment = get_alignment();

@@ -45,6 +45,8 @@ class File {
   uint64_t get_size() const;
   // The device's sector size, 512 or 4096: the least valid alignment for this file.
   size_t get_alignment() const;
+  // Whether the file had more than one name at opening.
+  bool has_other_links() const;
 
   // Reads exactly `size` bytes at any `offset`; only the sectors that hold them are transferred.
   // Errors: corruption: the file ends before `offset + size`.

@@ -1,5 +1,7 @@
 #include "server/node.h"
 
+#include <unistd.h>
+
 #include <cmath>
 
 #include "base/assert.h"
@@ -125,6 +127,9 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
   co_return options;
 }
 
+// Half of the process's descriptors are left to connections and to the commit log.
+size_t get_max_open_sstable_count() { return sysconf(_SC_OPEN_MAX) / 2 / get_core_count(); }
+
 Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& configuration) {
   const std::string directory = get_store_directory(configuration.data_directory, get_core_id());
   CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Store> store,
@@ -132,6 +137,7 @@ Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& co
                           .directory = directory,
                           .memory_bytes = get_storage_memory(configuration),
                           .min_sync_interval = configuration.min_sync_interval_us,
+                          .max_open_sstable_count = get_max_open_sstable_count(),
                           .retains_log_at_open = true,
                           .compaction_strategy = configuration.tiered_compaction
                                                      ? storage::CompactionStrategy::tiered

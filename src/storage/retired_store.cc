@@ -14,6 +14,8 @@ class RetiredTables {
       : directory_(get_sstable_directory(store_directory)) {}
 
   Task<Result<Checkpoint>> open_tables() {
+    // A merge reads one file of each run.
+    context_.descriptors.set_capacity(LsmOptions().max_run_count);
     CO_RETURN_IF_ERROR(co_await create_directories(directory_));
     CO_RETURN_IF_ERROR(co_await versions_.recover_tables(
         std::string(serialize(Checkpoint{.has_lost_data = true}).view())));

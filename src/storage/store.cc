@@ -334,6 +334,7 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
   LsmOptions lsm_options{.directory = get_sstable_directory(options.directory),
                          .resident_budget_bytes = Budget(options).resident_run_bytes,
                          .compaction_strategy = options.compaction_strategy};
+  lsm_options.max_open_sstable_count = options.max_open_sstable_count;
   lsm_options.checkpoint_after_loss = serialize(Checkpoint{.has_lost_data = true}).view();
   lsm_options.min_file_size = std::min(lsm_options.min_file_size, options.memory_bytes / 16);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<LsmTree> tree, co_await LsmTree::open_tree(lsm_options));

@@ -25,6 +25,8 @@ struct StoreOptions {
   // The time between log syncs while writes arrive steadily, and the most that it adds to a write's
   // latency: see SyncPacer. 0 syncs at once.
   std::chrono::microseconds min_sync_interval{6000};
+  // Further SSTables are opened when they are read.
+  size_t max_open_sstable_count = SIZE_MAX;
   // Keeps all log segments from opening until the first Store::set_log_retention().
   bool retains_log_at_open = false;
   CompactionStrategy compaction_strategy = CompactionStrategy::rolling;

@@ -45,6 +45,7 @@ class FileHandle {
 
   size_t alignment = kDiskAlignment;
   uint64_t size_bytes = 0;
+  bool has_other_links = false;
 };
 
 class FileDriver {

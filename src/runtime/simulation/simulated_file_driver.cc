@@ -12,6 +12,7 @@ class SimulatedFileDriver::Handle final : public FileHandle {
       : driver_(driver), inode_(std::move(inode)), is_writable_(is_writable) {
     alignment = driver.disk_.options_.sector_bytes;
     size_bytes = inode_->data.get_size();
+    has_other_links = inode_->was_linked;
   }
 
   Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
@@ -146,6 +147,8 @@ SystemResult<> SimulatedFileDriver::rename_file(const std::string& old_path,
 
 SystemResult<> SimulatedFileDriver::link_file(const std::string& old_path,
                                               const std::string& new_path) {
+  ASSIGN_OR_RETURN(const auto inode, disk_.filesystem_->find_inode(old_path));
+  inode->was_linked = true;
   return disk_.filesystem_->move_entry(old_path, new_path, true);
 }
 

@@ -235,6 +235,7 @@ std::shared_ptr<SimulatedFilesystem> SimulatedFilesystem::apply_power_loss(
     if (copy) return copy;
     copy = std::make_shared<SimulatedInode>(inode->is_directory,
                                             inode->data.apply_power_loss(random, sector_bytes));
+    copy->was_linked = inode->was_linked;
     for (const auto& [name, child] : inode->durable_entries)
       copy->entries[name] = copy_inode(child);
     copy->durable_entries = copy->entries;

@@ -58,6 +58,7 @@ struct SimulatedInode {
   SimulatedFileData data;
   Entries entries;
   Entries durable_entries;
+  bool was_linked = false;  // It stays set after the removal of the link.
 };
 
 // A directory tree whose changes are durable only after a sync of their directory.

@@ -108,6 +108,7 @@ SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::
       std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor),
                                   mode != OpenMode::read_only && has_ext4_journal(status.st_dev));
   file->size_bytes = status.st_size;
+  file->has_other_links = status.st_nlink > 1;
   // A device that accepts 512-byte sectors usually emulates them, and reads whole pages faster.
   file->alignment = kDiskAlignment;
   return file;

@@ -33,6 +33,7 @@ struct LsmOptions {
   // Flushes wait while the tokens of a table that have one read role have this many runs. It must
   // be at least 8.
   size_t max_run_count = 48;
+  size_t max_open_sstable_count = SIZE_MAX;
   // If set, a tree whose manifest is lost opens empty, with this checkpoint, instead of failing.
   std::optional<std::string> checkpoint_after_loss;
 };

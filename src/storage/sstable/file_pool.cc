@@ -27,39 +27,40 @@ std::string FilePool::get_path(uint64_t number) const {
   return fmt::format("{}/{}", directory_, format_file_name(number));
 }
 
-Task<Result<std::set<uint64_t>>> FilePool::list_files() const {
+Task<Result<std::map<uint64_t, uint64_t>>> FilePool::list_files() const {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory_));
-  std::set<uint64_t> numbers;
+  std::map<uint64_t, uint64_t> sizes;
   for (const DirectoryEntry& entry : entries) {
     uint64_t number = 0;
     std::from_chars(entry.name.data(), entry.name.data() + entry.name.size(), number);
-    if (entry.name == format_file_name(number)) numbers.insert(number);
+    if (entry.name == format_file_name(number)) sizes[number] = entry.size_bytes;
   }
-  co_return numbers;
+  co_return sizes;
 }
 
 Task<Result<>> FilePool::recover_free_files(const std::set<uint64_t>& used_numbers) {
   if (!used_numbers.empty()) next_number_ = *used_numbers.rbegin() + 1;
-  CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_files());
-  for (const uint64_t number : numbers) {
+  CO_ASSIGN_OR_RETURN(const auto sizes, co_await list_files());
+  for (const auto [number, size_bytes] : sizes) {
     next_number_ = std::max(next_number_, number + 1);
-    if (used_numbers.contains(number)) continue;
-    CO_ASSIGN_OR_RETURN(File file, co_await open_file(get_path(number), OpenMode::read_write));
-    release_file({number, std::move(file)});
+    if (!used_numbers.contains(number)) release_file(number, size_bytes);
   }
   co_return {};
 }
 
 Task<Result<PooledFile>> FilePool::acquire_file(uint64_t expected_size) {
   expected_size = align_up(expected_size, kDiskAlignment);
-  const auto get_size_ratio = [&](const PooledFile& candidate) {
-    const uint64_t size = std::max<uint64_t>(candidate.file.get_size(), kDiskAlignment);
+  const auto get_size_ratio = [&](const FreeFile& candidate) {
+    const uint64_t size = std::max<uint64_t>(candidate.size_bytes, kDiskAlignment);
     return static_cast<double>(std::max(size, expected_size)) / std::min(size, expected_size);
   };
   const auto closest = std::ranges::min_element(free_files_, {}, get_size_ratio);
   PooledFile acquired;
   if (closest != free_files_.end() && get_size_ratio(*closest) <= 2) {
-    acquired = take_free_file(closest);
+    acquired = co_await take_free_file(closest);
+    if (!acquired.file.is_open()) co_await remove_free_file(acquired.number);
+  }
+  if (acquired.file.is_open()) {
     recycled_count_.increment();
   } else {
     acquired.number = next_number_++;
@@ -85,9 +86,9 @@ Task<Result<>> FilePool::extend_file(File& file, uint64_t size) {
   co_return allocated;
 }
 
-void FilePool::release_file(PooledFile file) {
-  free_bytes_ += file.file.get_size();
-  free_files_.push_back(std::move(file));
+void FilePool::release_file(uint64_t number, uint64_t size_bytes) {
+  free_bytes_ += size_bytes;
+  free_files_.push_back({number, size_bytes});
 }
 
 Task<Result<>> FilePool::sync_file_names() {
@@ -112,20 +113,25 @@ Task<> FilePool::truncate_gradually(File& file) {
 Task<> FilePool::remove_surplus_files(uint64_t max_free_bytes) {
   uncompensated_bytes_ = 0;
   while (free_bytes_ > max_free_bytes || free_files_.size() > kMaxFreeFileCount) {
-    auto [number, file] = take_free_file(free_files_.begin());
-    if (max_free_bytes != 0) co_await truncate_gradually(file);
+    auto [number, file] = co_await take_free_file(free_files_.begin());
+    if (max_free_bytes != 0 && file.is_open()) co_await truncate_gradually(file);
     file = {};
-    if (const Result<> removed = co_await remove_file(get_path(number)); !removed) {
-      log_warning("cannot remove a free SSTable file: {}", removed.error().message);
-    }
+    co_await remove_free_file(number);
   }
 }
 
-PooledFile FilePool::take_free_file(const std::deque<PooledFile>::iterator& file) {
-  PooledFile taken = std::move(*file);
+Task<PooledFile> FilePool::take_free_file(std::deque<FreeFile>::iterator file) {
+  const uint64_t number = file->number;
+  free_bytes_ -= file->size_bytes;
   free_files_.erase(file);
-  free_bytes_ -= taken.file.get_size();
-  return taken;
+  Result<File> opened = co_await open_file(get_path(number), OpenMode::read_write);
+  co_return PooledFile{number, opened && !opened->has_other_links() ? std::move(*opened) : File()};
+}
+
+Task<> FilePool::remove_free_file(uint64_t number) {
+    if (const Result<> removed = co_await remove_file(get_path(number)); !removed) {
+      log_warning("cannot remove a free SSTable file: {}", removed.error().message);
+    }
 }
 
 }  // namespace widecore::storage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 #include <string>
 
@@ -16,14 +17,14 @@ struct PooledFile {
 
 // The SSTable files of one directory. A file that is no longer used is overwritten by a later
 // SSTable, because creating, extending and removing files stalls other I/O on the filesystem.
-// Ownership: one core.
+// A file that has another hard link, as in a snapshot, is only unlinked. Ownership: one core.
 class FilePool {
  public:
   explicit FilePool(std::string directory);
 
   std::string get_path(uint64_t number) const;
-  // Returns the numbers of the SSTable files in the directory.
-  Task<Result<std::set<uint64_t>>> list_files() const;
+  // Returns the sizes of the SSTable files in the directory, by number.
+  Task<Result<std::map<uint64_t, uint64_t>>> list_files() const;
   // Call once, before acquire_file(): all files but `used_numbers` become free.
   Task<Result<>> recover_free_files(const std::set<uint64_t>& used_numbers);
 
@@ -32,7 +33,8 @@ class FilePool {
   // Allocates an acquired file up to `size`, unless it is larger.
   Task<Result<>> extend_file(File& file, uint64_t size);
   // No manifest on disk may refer to `file`.
-  void release_file(PooledFile file);
+  void release_file(PooledFile file) { release_file(file.number, file.file.get_size()); }
+  void release_file(uint64_t number, uint64_t size_bytes);
   // Makes the names of all acquired files durable. Calls must not overlap.
   Task<Result<>> sync_file_names();
   // Removes the oldest free files, until at most `max_free_bytes` remain. The rate is
@@ -42,11 +44,18 @@ class FilePool {
   uint64_t get_free_bytes() const { return free_bytes_; }
 
  private:
+  struct FreeFile {
+    uint64_t number = 0;
+    uint64_t size_bytes = 0;
+  };
+
   Task<> truncate_gradually(File& file);
-  PooledFile take_free_file(const std::deque<PooledFile>::iterator& file);
+  // The result is not open if its contents must not or cannot be changed.
+  Task<PooledFile> take_free_file(std::deque<FreeFile>::iterator file);
+  Task<> remove_free_file(uint64_t number);
 
   const std::string directory_;
-  std::deque<PooledFile> free_files_;
+  std::deque<FreeFile> free_files_;
   uint64_t free_bytes_ = 0;
   // Allocated during the current removal. As much is freed without pacing, so that it keeps up.
   uint64_t uncompensated_bytes_ = 0;

@@ -42,7 +42,7 @@ SSTable::SSTable(SSTableContext& context, SSTableDescriptor descriptor, File fil
                  SSTableIndex index, ResidentCopy resident_copy)
     : context_(context),
       descriptor_(descriptor),
-      file_(std::move(file)),
+      file_(context.descriptors, std::move(file)),
       index_(std::move(index)),
       resident_copy_(std::move(resident_copy)) {
   context_.index_bytes.add_value(index_.get_memory_size());
@@ -50,13 +50,18 @@ SSTable::SSTable(SSTableContext& context, SSTableDescriptor descriptor, File fil
 
 SSTable::~SSTable() {
   context_.index_bytes.add_value(-static_cast<int64_t>(index_.get_memory_size()));
-  context_.file_pool.release_file({descriptor_.file_number, std::move(file_)});
+  context_.file_pool.release_file(descriptor_.file_number, file_.get_size());
 }
 
 Task<Result<std::shared_ptr<SSTable>>> SSTable::open_existing(SSTableContext& context,
                                                               SSTableDescriptor descriptor) {
-  const std::string path = context.file_pool.get_path(descriptor.file_number);
-  CO_ASSIGN_OR_RETURN(File file, co_await open_file(path, OpenMode::read_write));
+  return open_at_path(context, descriptor, context.file_pool.get_path(descriptor.file_number));
+}
+
+Task<Result<std::shared_ptr<SSTable>>> SSTable::open_at_path(SSTableContext& context,
+                                                             SSTableDescriptor descriptor,
+                                                             std::string path) {
+  CO_ASSIGN_OR_RETURN(File file, co_await open_file(path, OpenMode::read_only));
   CO_ASSIGN_OR_RETURN(
       const AlignedBuffer stored,
       co_await read_or_salvage_range(file, descriptor.index_offset, descriptor.index_size));
@@ -74,7 +79,7 @@ Task<Result<std::shared_ptr<SSTable>>> SSTable::open_existing(SSTableContext& co
 Task<Result<>> SSTable::load_chunk(size_t chunk_index) {
   const uint64_t offset = chunk_index * kChunkSize;
   const size_t size = std::min(kChunkSize, index_.data_size - offset);
-  CO_ASSIGN_OR_RETURN(AlignedBuffer data, co_await read_or_salvage_range(file_, offset, size));
+  CO_ASSIGN_OR_RETURN(AlignedBuffer data, co_await file_.read_at(offset, size));
   context_.background_read_bytes.increment(size);
   if (resident_copy_.is_selected(chunk_index)) {
     resident_copy_.offer_chunk(chunk_index, std::move(data));
@@ -92,7 +97,7 @@ Task<Result<>> SSTable::verify_stored_data(BlockSpan blocks) const {
     }
   }
   const auto stored =
-      co_await read_or_salvage_range(file_, descriptor_.index_offset, descriptor_.index_size);
+      co_await file_.read_at(descriptor_.index_offset, descriptor_.index_size);
   if (!stored && stored.error().code != ErrorCode::corruption)
     co_return std::unexpected(stored.error());
   if (!stored || !verify_checksum(stored->view(), descriptor_.salt, descriptor_.index_offset)) {
@@ -157,12 +162,9 @@ Task<Result<>> Extent::load_from_disk() {
   }
   const uint64_t offset = sstable_->index_.get_offset(blocks_.first);
   Result<AlignedBuffer> data = co_await sstable_->file_.read_at(offset, size);
-  if (!data && data.error().code == ErrorCode::io_error) [[unlikely]] {
-    data = co_await salvage_range(sstable_->file_, offset, size);
-  }
   if (!data) [[unlikely]] {
     if (data.error().code != ErrorCode::corruption) co_return std::unexpected(data.error());
-    co_return report_corruption(blocks_, "the file ends");
+    co_return report_corruption(blocks_, "the file ends or is missing");
   }
   data_ = std::move(*data);
   co_return {};

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "runtime/clock.h"
+#include "storage/sstable/cached_file.h"
 #include "storage/sstable/file_pool.h"
 #include "storage/sstable/resident_copy.h"
 #include "storage/sstable/sstable_index.h"
@@ -19,6 +20,7 @@ struct SSTableContext {
   SSTableContext(std::string directory, size_t resident_budget_bytes);
 
   FilePool file_pool;
+  DescriptorCache descriptors;
   ResidentBudget resident_budget;
   // Called for each read that finds `span` of `sstable` corrupt.
   std::function<void(const SSTable& sstable, TokenSpan span)> report_corruption;
@@ -90,8 +92,13 @@ class SSTable {
   // unsupported_version; io_error.
   static Task<Result<std::shared_ptr<SSTable>>> open_existing(SSTableContext& context,
                                                               SSTableDescriptor descriptor);
+  // The same for a file outside of the pool. `context` must then not write or remove files.
+  static Task<Result<std::shared_ptr<SSTable>>> open_at_path(SSTableContext& context,
+                                                             SSTableDescriptor descriptor,
+                                                             std::string path);
 
   const SSTableDescriptor& get_descriptor() const { return descriptor_; }
+  const std::string& get_path() const { return file_.get_path(); }
   const SSTableIndex& get_index() const { return index_; }
   GarbageEstimate& get_garbage() { return garbage_; }
   ResidentCopy& get_resident_copy() { return resident_copy_; }
@@ -109,7 +116,7 @@ class SSTable {
 
   SSTableContext& context_;
   const SSTableDescriptor descriptor_;
-  File file_;
+  mutable CachedFile file_;
   const SSTableIndex index_;
   ResidentCopy resident_copy_;
   GarbageEstimate garbage_;

@@ -48,6 +48,7 @@ class StoreModelTest : public StoreFixture,
  protected:
   StoreModelTest() : StoreFixture(GetParam()) {
     options_.memory_bytes = 1_MiB;
+    options_.max_open_sstable_count = 3;
     // Leaves the cache smaller than the data.
     options_.memtable_fraction = random_.draw_bool(0.5) ? 0.1 : 0.4;
     options_.resident_run_fraction = 0.8 - options_.memtable_fraction;
