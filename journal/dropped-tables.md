@@ -11,7 +11,8 @@ but ours are overwritten when they are recycled, and a link would keep that from
 |---|---|---|
 | Copy before the statement returns | Simple | The statement takes as long as a backup, and a node that is down never copies. |
 | Keep the table in the stores until it expires | No I/O | Its indexes stay in memory for a day. Topology changes discard its ranges, and a change of core count must move it. Restore needs a second source. |
-| Keep it in the stores until a background copy is complete (chosen) | The result is an ordinary snapshot, which can be moved and restored anywhere. | The table needs its space twice for a while. |
+| Keep it in the stores until a background copy is complete (first choice, now for another filesystem) | The result is an ordinary snapshot, which can be moved and restored anywhere. | The table needs its space twice for a while. |
+| Link the files, and never recycle one that has another link (chosen) | No copy and no space, at any size. | A second restore path. Corruption is found only by the restore. |
 
 The copy waits until three times the table's size is free, since a `DROP` is often a reaction to a full
 disk, and must not be what makes the node refuse writes. `delete-snapshot` discards a pending table.
@@ -33,6 +34,14 @@ per core. **Which of the two caused it is not established**: a repetition on a b
 event above its noise. A probe of one reader and one syncing writer saw no effect of freeing 192 MB either
 (3.1 ms for each 16 MiB, 1.4 ms for 4 MiB), or of syncing 190 MB.
 
-Renaming the SSTables into the snapshot would save the copy, since a dropped table's files need not be recycled.
-It was rejected without a trial: reads already held during the copy, the snapshot would need a second format and
-restore path, and `snapshots` may be another filesystem. The deletion of an expired snapshot is not paced.
+## Links
+
+Keeping the files was first rejected because of recycling. But the copy wrote the whole table again, and never started on
+a disk that was more than a quarter full of that table.
+
+Renaming would need the core's manifest and the snapshot's to change together, and a list of linked files would need its own
+recovery. The link count needs neither: the pool opens a free file before it reuses or truncates it, and only unlinks one that has
+another name. A link is cut to the SSTable's end, because the rest of a recycled file has rows of other tables.
+
+A restore merges the runs, since a tombstone and the row that it covers may be in different files. It opens one file of each run
+at a time: all indexes of a 70 GB core would take 1 GB. The deletion of an expired snapshot is not paced.

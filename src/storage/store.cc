@@ -443,6 +443,11 @@ Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, Lost
   co_return co_await components_.read_path.scan_partitions(command, policy);
 }
 
+bool Store::has_unflushed_data(TableId table_id) const {
+  const auto key = MemtableSet::Pin(components_.memtables).find_next_key({table_id, kMinToken, {}});
+  return key && key->table_id == table_id;
+}
+
 Task<Result<>> Store::flush_memtables() { return components_.flusher.flush_memtables(); }
 
 Task<> Store::save_cache_keys() {

@@ -97,6 +97,7 @@ class Store {
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& command,
                                            LostSpanPolicy policy = LostSpanPolicy::fail);
 
+  bool has_unflushed_data(TableId table_id) const;
   // Completes when every write that was durable at the call is in an SSTable.
   Task<Result<>> flush_memtables();
   // Saves the keys that the next start loads into the cache. It may stall the core, so call it

@@ -7,11 +7,13 @@
 #include "server/backup/restore_ledger.h"
 #include "server/backup/snapshot_format.h"
 #include "server/node.h"
+#include "storage/table_archive.h"
 
 namespace widecore::server {
 namespace {
 
 constexpr size_t kMutationBytes = 16_KiB;
+constexpr size_t kArchiveChunkBytes = 128_KiB;
 // For each core. It is a small part of a replica's commit log queue, which clients share. A larger
 // mutation is sent alone.
 constexpr size_t kMaxInFlightBytes = 256_KiB;
@@ -169,6 +171,31 @@ class FileRestorer {
     co_return Result<>();
   }
 
+  // Returns false if it skipped corrupt data.
+  Task<Result<bool>> restore_archive(const Snapshot& snapshot, size_t archive_index) {
+    const storage::ManifestTable& archive = snapshot.manifest.archives[archive_index];
+    const auto target = targets_.find(archive.id);
+    if (target == targets_.end()) co_return true;
+    replication::ChunkData chunk;
+    size_t chunk_bytes = 0;
+    const auto write_chunk = [&]() -> Task<Result<>> {
+      co_await progress_.add_bytes(std::exchange(chunk_bytes, 0));
+      const replication::ChunkData partitions = std::exchange(chunk, {});
+      co_return co_await write_partitions(target->second, partitions);
+    };
+    const auto add_partition = [&](PartitionKey key, Bytes partition) -> Task<Result<>> {
+      chunk.push_back({key.token, std::string(key.bytes), ByteBuffer(partition)});
+      chunk_bytes += key.bytes.size() + partition.size();
+      if (chunk_bytes < kArchiveChunkBytes) co_return Result<>();
+      co_return co_await write_chunk();
+    };
+    CO_ASSIGN_OR_RETURN(const bool is_intact,
+                        co_await storage::read_table_archive(
+                            archive, snapshot.get_archive_prefix(archive_index), add_partition));
+    CO_RETURN_IF_ERROR(co_await write_chunk());
+    co_return is_intact;
+  }
+
  private:
   Task<Result<>> write_partitions(const RestoreTarget& target,
                                   const replication::ChunkData& partitions) {
@@ -257,20 +284,29 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   RestoreLedger& ledger = node.get_restore_ledger();
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));
   ProgressCounter progress(request.report_progress);
-  for (const Result<>& result : co_await run_on_all_cores([&]() -> Task<Result<>> {
+  RestoreReceipt receipt = make_receipt(manifest, targets, true);
+  for (const Result<bool>& is_intact : co_await run_on_all_cores([&]() -> Task<Result<bool>> {
          FileRestorer restorer(node.get_services(), targets, progress);
          for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
               index += get_core_count()) {
            CO_RETURN_IF_ERROR(co_await restorer.restore_files(chain, index));
          }
-         co_return Result<>();
+         bool are_archives_intact = true;
+         for (size_t index = get_core_id(); index < manifest.archives.size();
+              index += get_core_count()) {
+           CO_ASSIGN_OR_RETURN(const bool is_archive_intact,
+                               co_await restorer.restore_archive(chain[0], index));
+           are_archives_intact &= is_archive_intact;
+         }
+         co_return are_archives_intact;
        })) {
-    CO_RETURN_IF_ERROR(result);
+    CO_RETURN_IF_ERROR(is_intact);
+    if (!*is_intact && receipt.origin) receipt.origin->is_intact = false;
   }
   for (const auto& table : summary.targets) {
     CO_RETURN_IF_ERROR(check_target_is_unchanged(node.get_services(), *table));
   }
-  CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, true)));
+  CO_RETURN_IF_ERROR(co_await ledger.record_receipt(std::move(receipt)));
   summary.byte_count = progress.get_byte_count();
   co_return summary;
 }

@@ -39,6 +39,7 @@ void merge_receipt(Receipts& receipts, RestoreReceipt receipt) {
       existing->tables.push_back(std::move(table));
     } else if (table.is_finished) {
       *earlier = std::move(table);
+      existing->origin = receipt.origin;  // The restore may have found corruption.
     }
   }
 }

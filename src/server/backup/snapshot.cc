@@ -1,5 +1,6 @@
 #include "server/backup/snapshot.h"
 
+#include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "cql/system/describe.h"
 #include "replication/purge/purge_gate.h"
@@ -9,6 +10,7 @@
 #include "server/backup/snapshot_format.h"
 #include "server/node.h"
 #include "storage/store.h"
+#include "storage/table_archive.h"
 
 namespace widecore::server {
 namespace {
@@ -108,6 +110,11 @@ Result<std::string> format_schema_script(const Schema& schema) {
   return script;
 }
 
+Task<Result<>> write_schema_script(const Snapshot& snapshot) {
+  CO_ASSIGN_OR_RETURN(const std::string script, format_schema_script(snapshot.manifest.schema));
+  co_return co_await replace_file(snapshot.directory + "/schema.cql", script);
+}
+
 // A table that is dropped or truncated, or a range that moves or is lost, leaves holes in the
 // files.
 Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMetadata& original,
@@ -146,8 +153,31 @@ Task<Result<>> write_content_files(Node& node, Snapshot& snapshot, const Snapsho
     manifest.data_file_sizes.push_back(sizes->first);
     manifest.index_file_sizes.push_back(sizes->second);
   }
-  CO_ASSIGN_OR_RETURN(const std::string script, format_schema_script(manifest.schema));
-  co_return co_await replace_file(snapshot.directory + "/schema.cql", script);
+  co_return co_await write_schema_script(snapshot);
+}
+
+// Writes everything but the manifest, and sets its archives.
+Task<Result<>> link_table_files(Node& node, Snapshot& snapshot, TableId table_id) {
+  CO_RETURN_IF_ERROR(co_await create_directories(snapshot.directory));
+  std::vector<storage::ManifestTable> archives;
+  bool is_intact = true;
+  for (auto& archive : co_await run_on_all_cores([&] {
+         return storage::create_table_archive(*node.get_services().store, table_id,
+                                              snapshot.get_archive_prefix(get_core_id()));
+       })) {
+    CO_RETURN_IF_ERROR(archive);
+    is_intact &= archive->lost_spans.empty();
+    archives.push_back(std::move(*archive));
+  }
+  for (const bool has_lost_data :
+       co_await run_on_all_cores([&] { return node.get_services().store->has_lost_data(); })) {
+    is_intact &= !has_lost_data;
+  }
+  // This also makes the links durable.
+  CO_RETURN_IF_ERROR(co_await write_schema_script(snapshot));
+  snapshot.manifest.archives = std::move(archives);
+  snapshot.manifest.origin->is_intact &= is_intact;
+  co_return Result<>();
 }
 
 // Makes `manifest` refer to the snapshot `name`, and returns that snapshot.
@@ -187,6 +217,19 @@ Task<Result<>> check_space_for_copy(Node& node, const std::string& directory, Ta
                        "{} has {} bytes available, and needs {}; the admin command "
                        "delete-snapshot discards the data instead",
                        directory, space.available_bytes, required_bytes);
+}
+
+// For a directory that cannot have links to the table's files, as on another filesystem.
+Task<Result<>> copy_table_rows(Node& node, Snapshot& snapshot, TableId table_id) {
+  CO_RETURN_IF_ERROR(co_await remove_directory_tree(snapshot.directory));
+  CO_RETURN_IF_ERROR(
+      co_await check_space_for_copy(node, get_parent_directory(snapshot.directory), table_id));
+  ProgressCounter progress;
+  const Result<> result =
+      co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::fail, progress);
+  if (result || result.error().code != ErrorCode::corruption) co_return result;
+  snapshot.manifest.origin->is_intact = false;
+  co_return co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
 }
 
 }  // namespace
@@ -229,8 +272,6 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
   if (is_complete) co_return Result<>();
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
-  CO_RETURN_IF_ERROR(
-      co_await check_space_for_copy(node, get_parent_directory(directory), table.table_id));
   CoreServices& services = node.get_services();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
   // The end of that second, so that it is later than every other snapshot of the table.
@@ -239,13 +280,10 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   SnapshotOrigin& origin = snapshot.manifest.origin.emplace(
       co_await describe_origin(*metadata, *table.schema, table.snapshot_name, drop_microseconds));
 
-  ProgressCounter progress;
-  Result<> result =
-      co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::fail, progress);
-  if (!result && result.error().code == ErrorCode::corruption) {
-    origin.is_intact = false;
-    result =
-        co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
+  Result<> result = co_await link_table_files(node, snapshot, table.table_id);
+  if (!result && result.error().code != ErrorCode::disk_full) {
+    log_info("snapshot {} is written as a copy: {}", table.snapshot_name, result.error().message);
+    result = co_await copy_table_rows(node, snapshot, table.table_id);
   }
   // `table` is a copy from before any loss during the writing.
   const std::optional<uint64_t> intact_epoch =

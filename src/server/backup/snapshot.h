@@ -30,8 +30,8 @@ struct SnapshotSummary {
 //         meanwhile. Those of storage. After an error, no files remain.
 Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request);
 
-// Writes what the stores still have of `table`, unless the snapshot is complete already. The caller
-// holds the node's snapshot mutex.
+// Links the files that the stores still have of `table`, or else copies its rows, unless the
+// snapshot is complete already. The caller holds the node's snapshot mutex.
 // Errors: disk_full: the copy would leave little space. Those of storage.
 Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table);
 

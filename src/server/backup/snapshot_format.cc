@@ -6,11 +6,12 @@
 
 #include "runtime/preemptible_serialization.h"
 #include "runtime/record_file.h"
+#include "storage/table_archive.h"
 
 namespace widecore::server {
 namespace {
 
-constexpr RecordFormat kManifestFormat{"WCSNAPMF", 2};
+constexpr RecordFormat kManifestFormat{"WCSNAPMF", 3};
 // One sync of a whole file could occupy the disk for seconds.
 constexpr uint64_t kSyncStepBytes = 8_MiB;
 constexpr size_t kMaxNameSize = 200;
@@ -161,6 +162,10 @@ template class SnapshotFile<SnapshotIndexRecord>;
 Task<Result<>> check_data_files(const Snapshot& snapshot) {
   for (size_t index = 0; index < snapshot.manifest.data_file_sizes.size(); ++index) {
     CO_RETURN_IF_ERROR(co_await SnapshotFile<SnapshotRecord>::open(snapshot, index));
+  }
+  for (size_t index = 0; index < snapshot.manifest.archives.size(); ++index) {
+    CO_RETURN_IF_ERROR(co_await storage::check_archive_files(snapshot.manifest.archives[index],
+                                                             snapshot.get_archive_prefix(index)));
   }
   co_return Result<>();
 }

@@ -9,8 +9,9 @@
 #include "replication/repair/data_chunk.h"
 #include "runtime/file.h"
 #include "server/backup/snapshot_origin.h"
+#include "storage/lsm/manifest.h"
 
-// The files of a snapshot, which docs/backup.md specifies. They hold partitions and not SSTables,
+// The files of a snapshot, which docs/backup.md specifies. They are restored by partition,
 // so they fit any ring and any core count.
 namespace widecore::server {
 
@@ -23,12 +24,18 @@ struct SnapshotManifest {
   // The data files of an incremental snapshot omit what its base, or a base of that, has.
   std::optional<uint64_t> base_id;
   std::string base_name;
-  WIDECORE_FIELDS(schema, data_file_sizes, origin, index_file_sizes, base_id, base_name)
+  // From version 3 on, by core. A snapshot that has them has no data files and no index files.
+  std::vector<storage::ManifestTable> archives;
+  WIDECORE_FIELDS(schema, data_file_sizes, origin, index_file_sizes, base_id, base_name, archives)
 };
 
 struct Snapshot {
   std::string directory;
   SnapshotManifest manifest;
+
+  std::string get_archive_prefix(size_t archive_index) const {
+    return fmt::format("{}/core{}-", directory, archive_index);
+  }
 };
 
 struct SnapshotRecord {
@@ -54,12 +61,14 @@ struct SnapshotIndexRecord {
   WIDECORE_FIELDS(table_id, partition_hashes, file_id)
 };
 
-// Also accepts format version 1, if later versions only appended members.
+// Also accepts earlier format versions, if later versions only appended members.
 template <typename T>
 Result<T> unseal_extended_record(RecordFormat format, Bytes contents, std::string_view path) {
   Result<T> value = unseal_record<T>(format, contents, path);
-  if (value || value.error().code != ErrorCode::unsupported_version) return value;
-  Result<T> old_value = unseal_record<T>({format.magic, 1}, contents, path);
+  if (value || value.error().code != ErrorCode::unsupported_version || format.version == 1) {
+    return value;
+  }
+  Result<T> old_value = unseal_extended_record<T>({format.magic, format.version - 1}, contents, path);
   return old_value ? std::move(old_value) : std::move(value);
 }
 
@@ -73,7 +82,7 @@ Task<Result<bool>> check_snapshot_is_complete(const std::string& directory);
 Task<Result<>> write_snapshot_manifest(const Snapshot& snapshot);
 // Errors: invalid_argument, not_found: it is absent or incomplete. Those of the manifest's file.
 Task<Result<Snapshot>> load_snapshot(std::string data_directory, std::string name);
-// Fails unless each data file has the size that the manifest lists.
+// Fails unless each data file and SSTable has the size that the manifest lists.
 Task<Result<>> check_data_files(const Snapshot& snapshot);
 // Omits the snapshots that cannot be loaded.
 Task<Result<std::vector<Snapshot>>> load_all_snapshots(std::string data_directory);

@@ -55,6 +55,18 @@ Task<Result<DecodedCopy>> read_copy(std::string path) {
 
 }  // namespace
 
+ManifestTable describe_table(TableId table_id, const TableVersion& version) {
+  ManifestTable table{table_id, {}, version.lost_spans, version.compaction_cursor};
+  for (const auto& run : version.runs) {
+    auto& files = table.runs.emplace_back(ManifestRun{.id = run->id}).files;
+    files.reserve(run->files.size());
+    for (const RunFile& file : run->files) {
+      files.push_back({file.sstable->get_descriptor(), file.span});
+    }
+  }
+  return table;
+}
+
 std::string Manifest::get_path(size_t copy_index) const {
   return fmt::format("{}/manifest-{}", directory_, copy_index);
 }

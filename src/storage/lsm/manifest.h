@@ -28,6 +28,8 @@ struct ManifestTable {
   WIDECORE_FIELDS(id, runs, lost_spans, compaction_cursor)
 };
 
+ManifestTable describe_table(TableId table_id, const TableVersion& version);
+
 struct ManifestContents {
   std::string checkpoint;
   std::vector<ManifestTable> tables;

@@ -8,15 +8,7 @@ namespace {
 ManifestContents describe_tables(const TableMap& tables, std::string checkpoint) {
   ManifestContents contents{.checkpoint = std::move(checkpoint)};
   for (const auto& [table_id, version] : tables) {
-    ManifestTable& table = contents.tables.emplace_back(
-        ManifestTable{table_id, {}, version->lost_spans, version->compaction_cursor});
-    for (const auto& run : version->runs) {
-      auto& files = table.runs.emplace_back(ManifestRun{.id = run->id}).files;
-      files.reserve(run->files.size());
-      for (const RunFile& file : run->files) {
-        files.push_back({file.sstable->get_descriptor(), file.span});
-      }
-    }
+    contents.tables.push_back(describe_table(table_id, *version));
   }
   return contents;
 }

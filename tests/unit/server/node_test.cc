@@ -319,7 +319,7 @@ TEST_F(NodeTest, RefusesToStartWithOtherStripes) {
   EXPECT_THAT(result.error().message, HasSubstr("was written with sharding_ignore_msb="));
 }
 
-TEST_F(NodeTest, SnapshotOfDroppedTableWaitsForSpaceSurvivesPowerLossAndExpires) {
+TEST_F(NodeTest, SnapshotOfDroppedTableNeedsNoSpaceSurvivesPowerLossAndExpires) {
   start_nodes(1, {.dropped_table_retention_s = 10min});
   SimulatedDisk& disk = machines_[0]->get_disk();
   const auto run_admin_command = [&](std::string command, AdminArguments arguments = {}) {
@@ -347,18 +347,12 @@ TEST_F(NodeTest, SnapshotOfDroppedTableWaitsForSpaceSurvivesPowerLossAndExpires)
   simulation_.run_for(2min);
   Json snapshots = run_admin_command("list-snapshots").value();
   ASSERT_EQ(snapshots.size(), 1);
-  EXPECT_EQ(snapshots.front().at("state"), "pending");
-  EXPECT_THAT(run_admin_command("status")->at("problems").dump(), HasSubstr("1 pending snapshots"));
-
-  disk.get_options().capacity_bytes = 1024_GiB;
-  simulation_.run_for(2min);
-  snapshots = run_admin_command("list-snapshots").value();
   EXPECT_EQ(snapshots.front().at("state"), "complete");
   EXPECT_GT(snapshots.front().at("byte_count"), 100 * 10'000);
   EXPECT_EQ(read_metric("widecore_lsm_data_bytes"), 0);
 
   machines_[0]->restart_process();
-  simulation_.run_for(5min);
+  simulation_.run_for(7min);
   EXPECT_THAT(disk.list_files("/data/snapshots"), testing::Not(testing::IsEmpty()));
   simulation_.run_for(2min);
   EXPECT_THAT(disk.list_files("/data/snapshots"), testing::IsEmpty());

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+
+#include "storage/lsm/manifest.h"
+
+// An archive is a set of hard links to the SSTables of one table on one core, each named by
+// `path_prefix` and its number, and the ManifestTable that describes them.
+namespace widecore::storage {
+
+class Store;
+
+// Flushes the memtables and links the table's files, not durably. It copies no data.
+// Errors: those of a flush and of link_file(), as on another filesystem.
+Task<Result<ManifestTable>> create_table_archive(Store& store, TableId table_id,
+                                                 std::string path_prefix);
+
+// Errors: not_found; corruption: a file is truncated.
+Task<Result<>> check_archive_files(const ManifestTable& table, std::string path_prefix);
+
+// Takes a key and an encoded partition, or a part of a large one.
+using ArchiveConsumer = absl::FunctionRef<Task<Result<>>(PartitionKey, Bytes)>;
+
+// Passes the merged partitions to `consume_partition`. Returns false if it skipped corrupt tokens;
+// others may then have been passed twice.
+// Errors: io_error, unsupported_version, and those of `consume_partition`.
+Task<Result<bool>> read_table_archive(const ManifestTable& table, std::string path_prefix,
+                                  ArchiveConsumer consume_partition);
+
+}  // namespace widecore::storage
