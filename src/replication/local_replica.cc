@@ -1,5 +1,7 @@
 #include "replication/local_replica.h"
 
+#include <absl/strings/escaping.h>
+
 #include "model/partition_format.h"
 #include "replication/scan_merge.h"
 
@@ -15,6 +17,19 @@ uint32_t get_core_limit(uint32_t limit, uint32_t min_limit) {
 
 Task<Result<ByteBuffer>> refuse_request() {
   co_return make_error(ErrorCode::overloaded, "too many reads are waiting for the replica's disk");
+}
+
+// A page ends with the partition that exceeds its byte limit.
+Error describe_oversized_scan(Bytes response) {
+  const Result<ScanResult> page = deserialize<ScanResult>(response);
+  if (!page) return page.error();
+  const ScannedPartition& partition = page->partitions.back();
+  return make_error(ErrorCode::invalid_argument,
+                    "the partition with token {} and key 0x{} has a row above the limit of {} "
+                    "bytes; delete from that row, or exclude the token from the scan",
+                    partition.token, absl::BytesToHexString(partition.key.substr(0, 64)),
+                    rpc::kMaxPayloadSize)
+      .error();
 }
 
 }  // namespace
@@ -153,6 +168,9 @@ void LocalReplica::append_read_response(ByteBuffer& output, const ReadRequest& r
 Task<> LocalReplica::serve_request(rpc::Responder responder, rpc::Verb verb, ByteBuffer request) {
   const Result<ByteBuffer> response = co_await execute_request(verb, std::move(request));
   if (!response) co_return responder.send_error(response.error());
+  if (verb.id == kScanVerb.id && response->size() > rpc::kMaxPayloadSize) [[unlikely]] {
+    co_return responder.send_error(describe_oversized_scan(*response));
+  }
   responder.send_response([&](ByteBuffer& output) { output.append(*response); });
 }
 
