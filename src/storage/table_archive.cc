@@ -75,8 +75,8 @@ class ArchiveReader {
       if (const auto previous = previous_files.find(number); previous != previous_files.end()) {
         open_files_.insert(*previous);
       } else if (!open_files_.contains(number)) {
-        auto sstable = co_await SSTable::open_at_path(context_, file->descriptor,
-                                                      get_link_path(path_prefix_, file->descriptor));
+        auto sstable = co_await SSTable::open_at_path(
+            context_, file->descriptor, get_link_path(path_prefix_, file->descriptor));
         if (!sstable) co_return skip_corrupt_span(sstable.error(), file->span);
         opened_files_.push_back(open_files_[number] = *sstable);
       }
@@ -95,8 +95,8 @@ class ArchiveReader {
     if (!corrupt_span_) co_return std::unexpected(result.error());
     const TokenSpan corrupt = *corrupt_span_;
     if (corrupt.first <= window.first) {
-      co_return skip_corrupt_span(result.error(),
-                                  {window.first, std::clamp(corrupt.last, window.first, window.last)});
+      co_return skip_corrupt_span(
+          result.error(), {window.first, std::clamp(corrupt.last, window.first, window.last)});
     }
     if (corrupt.first > window.last) co_return std::unexpected(result.error());
     co_return co_await read_intact_tokens(std::move(version), {window.first, corrupt.first - 1});
@@ -162,8 +162,9 @@ Task<Result<ManifestTable>> create_table_archive(Store& store, TableId table_id,
 Task<Result<>> check_archive_files(const ManifestTable& table, std::string path_prefix) {
   for (const ManifestRun& run : table.runs) {
     for (const ManifestFile& stored : run.files) {
-      CO_ASSIGN_OR_RETURN(const File file, co_await open_file(get_link_path(path_prefix, stored.descriptor),
-                                                              OpenMode::read_only));
+      CO_ASSIGN_OR_RETURN(
+          const File file,
+          co_await open_file(get_link_path(path_prefix, stored.descriptor), OpenMode::read_only));
       if (file.get_size() >= get_used_size(stored.descriptor)) continue;
       co_return make_error(ErrorCode::corruption, "{} has {} bytes, expected at least {}",
                            file.get_path(), file.get_size(), get_used_size(stored.descriptor));
@@ -173,7 +174,7 @@ Task<Result<>> check_archive_files(const ManifestTable& table, std::string path_
 }
 
 Task<Result<bool>> read_table_archive(const ManifestTable& table, std::string path_prefix,
-                                  ArchiveConsumer consume_partition) {
+                                      ArchiveConsumer consume_partition) {
   ArchiveReader reader(table, std::move(path_prefix), consume_partition);
   co_return co_await reader.read_all_windows();
 }

@@ -27,6 +27,6 @@ using ArchiveConsumer = absl::FunctionRef<Task<Result<>>(PartitionKey, Bytes)>;
 // others may then have been passed twice.
 // Errors: io_error, unsupported_version, and those of `consume_partition`.
 Task<Result<bool>> read_table_archive(const ManifestTable& table, std::string path_prefix,
-                                  ArchiveConsumer consume_partition);
+                                      ArchiveConsumer consume_partition);
 
 }  // namespace widecore::storage

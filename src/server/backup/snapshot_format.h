@@ -68,7 +68,8 @@ Result<T> unseal_extended_record(RecordFormat format, Bytes contents, std::strin
   if (value || value.error().code != ErrorCode::unsupported_version || format.version == 1) {
     return value;
   }
-  Result<T> old_value = unseal_extended_record<T>({format.magic, format.version - 1}, contents, path);
+  Result<T> old_value =
+      unseal_extended_record<T>({format.magic, format.version - 1}, contents, path);
   return old_value ? std::move(old_value) : std::move(value);
 }
 

@@ -16,8 +16,8 @@ namespace widecore::storage {
 // appends a version to a leaf and reads no other partition. A leaf is sorted when it splits or is
 // iterated, and the versions of a key are merged when it has several. The first version of a key is
 // in an arena, if it is small. A version that reaches a maximum number of blocks, or has a row far
-// larger than the write, stays as it is, which bounds the time of a write or a deallocation. Ownership: one core. The views of a key are
-// valid until the next write of that key.
+// larger than the write, stays as it is, which bounds the time of a write or a deallocation.
+// Ownership: one core. The views of a key are valid until the next write of that key.
 class Memtable {
  public:
   Memtable() = default;

@@ -231,8 +231,8 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
 void RowCache::apply_change(const HashedKey& key, Bytes change) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return;
-  if (entry->is_merge_expensive(change) &&
-      ++entry->expensive_merge_count > kMaxExpensiveMergeCount) [[unlikely]] {
+  if (entry->is_merge_expensive(change) && ++entry->expensive_merge_count > kMaxExpensiveMergeCount)
+      [[unlikely]] {
     return remove_entry(*entry);
   }
   decompress_entry(entry);

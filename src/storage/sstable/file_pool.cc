@@ -129,9 +129,9 @@ Task<PooledFile> FilePool::take_free_file(std::deque<FreeFile>::iterator file) {
 }
 
 Task<> FilePool::remove_free_file(uint64_t number) {
-    if (const Result<> removed = co_await remove_file(get_path(number)); !removed) {
-      log_warning("cannot remove a free SSTable file: {}", removed.error().message);
-    }
+  if (const Result<> removed = co_await remove_file(get_path(number)); !removed) {
+    log_warning("cannot remove a free SSTable file: {}", removed.error().message);
+  }
 }
 
 }  // namespace widecore::storage

@@ -96,8 +96,7 @@ Task<Result<>> SSTable::verify_stored_data(BlockSpan blocks) const {
       if (loaded) std::ignore = extent.get_payload(blocks.first);
     }
   }
-  const auto stored =
-      co_await file_.read_at(descriptor_.index_offset, descriptor_.index_size);
+  const auto stored = co_await file_.read_at(descriptor_.index_offset, descriptor_.index_size);
   if (!stored && stored.error().code != ErrorCode::corruption)
     co_return std::unexpected(stored.error());
   if (!stored || !verify_checksum(stored->view(), descriptor_.salt, descriptor_.index_offset)) {
