@@ -91,13 +91,6 @@ void plan_read_merge(const TablePartList& parts, bool is_observed, double reside
     best_ratio = get_upper_ratio(*part);
   }
   if (!best_part) return;
-  if (best_part->has_middle_run()) {
-    const uint64_t middle_bytes = best_part->runs[1]->size_bytes;
-    merges.push_back({MergeKind::middle, best_part,
-                      divide_sizes(best_part->upper_bytes - middle_bytes, middle_bytes) / 2,
-                      get_rolling_urgency(resident_ratio)});
-    return;
-  }
   // After a change of roles, this skips the spans that had the role before.
   merges.push_back({MergeKind::rolling, best_part, best_ratio / 2,
                     is_observed ? get_rolling_urgency(resident_ratio)
@@ -149,7 +142,7 @@ CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& 
     backlog.max_run_count = std::max(backlog.max_run_count, part->runs.size());
     if (part->role != ReadRole::read) continue;
     uint64_t& resident_bytes = part->is_observed ? observed_bytes : expected_bytes;
-    for (const auto& run : part->get_resident_runs()) resident_bytes += measure_resident_size(*run);
+    for (const auto& run : part->get_upper_runs()) resident_bytes += measure_resident_size(*run);
   }
   const uint64_t budget =
       std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio);
@@ -195,15 +188,6 @@ std::vector<RollingMerge> plan_rolling_merges(const TablePartList& parts,
   plan_read_merge(parts, false, backlog.expected_ratio, merges);
   for (const auto& part : parts) {
     if (part->role == ReadRole::standby) plan_standby_merges(part, merges);
-    if (!part->has_middle_run()) continue;
-    // At this size of the middle run, both merges write equally much.
-    const double start_ratio = std::sqrt(
-        divide_sizes(static_cast<uint64_t>(kStartResidentRatio * options.resident_budget_bytes),
-                     part->get_size()));
-    if (const double ratio = divide_sizes(part->runs[1]->size_bytes, part->runs[0]->size_bytes);
-        ratio >= start_ratio) {
-      merges.push_back({MergeKind::standby, part, start_ratio, get_standby_urgency(*part, ratio)});
-    }
   }
   std::ranges::sort(merges, {}, [](const RollingMerge& merge) {
     return std::tuple(-merge.urgency, merge.kind, merge.part->table_id);

@@ -268,8 +268,7 @@ Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
 
 Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
   for (const RollingMerge& merge : std::vector(rolling_merges_)) {
-    if (only_for_lookups &&
-        (merge.part->role != ReadRole::read || merge.kind == MergeKind::standby))
+    if (only_for_lookups && (merge.kind != MergeKind::rolling || !merge.part->is_observed))
       continue;
     const TableId table_id = merge.part->table_id;
     const std::optional<TokenSpan> span = co_await select_rolling_span(

@@ -96,11 +96,8 @@ bool ReadRoles::update_parts(const TableMap& tables) {
       for (const ReadRole role : {ReadRole::read, ReadRole::standby}) {
         SpanList spans = role == ReadRole::read ? table.read_spans : invert_spans(table.read_spans);
         if (spans.empty()) continue;
-        auto part = std::make_shared<TablePart>(table_id, role, table.is_observed, std::move(spans),
-                                                *table.version);
-        part->keeps_middle_run =
-            part->get_size() > kMaxSmallTableFraction * options_.resident_budget_bytes;
-        table.parts.push_back(std::move(part));
+        table.parts.push_back(std::make_shared<TablePart>(table_id, role, table.is_observed,
+                                                          std::move(spans), *table.version));
       }
     }
     parts_.insert(parts_.end(), table.parts.begin(), table.parts.end());
@@ -114,8 +111,7 @@ bool ReadRoles::update_table(TableState& table, const TableSnapshot& version) co
     table.read_spans.clear();
     return false;
   }
-  if (options_.resident_budget_bytes != 0 ||
-      version->get_size() <= kMaxSmallTableFraction * options_.resident_budget_bytes) {
+  if (version->get_size() <= kMaxSmallTableFraction * options_.resident_budget_bytes) {
     table.read_spans = {TokenSpan()};
     table.is_observed = true;
     return std::exchange(table.histogram, std::nullopt).has_value();

@@ -60,7 +60,7 @@ void ResidentSet::select_role(const TablePartList& parts, ReadRole role, uint64_
   std::vector<std::pair<bool, const Run*>> upper_runs;
   for (const auto& part : parts) {
     if (part->role != role) continue;
-    for (const auto& run : part->get_resident_runs())
+    for (const auto& run : part->get_upper_runs())
       upper_runs.emplace_back(!part->is_observed, run.get());
   }
   std::ranges::sort(upper_runs, {}, [](const auto& entry) {

@@ -39,13 +39,6 @@ struct TablePart {
   std::span<const std::shared_ptr<const Run>> get_upper_runs() const {
     return std::span(runs).subspan(1);
   }
-  // A read part of a large table keeps its largest upper run on disk.
-  bool has_middle_run() const {
-    return role == ReadRole::read && keeps_middle_run && runs.size() > 1;
-  }
-  std::span<const std::shared_ptr<const Run>> get_resident_runs() const {
-    return std::span(runs).subspan(has_middle_run() ? 2 : 1);
-  }
   uint64_t get_size() const { return runs.front()->size_bytes + upper_bytes; }
   bool is_whole_table() const { return spans.front() == TokenSpan(); }
 
@@ -56,7 +49,6 @@ struct TablePart {
   SpanList spans;  // Not empty.
   RunList runs;    // As restrict_runs() returns them; the first is the base run.
   uint64_t upper_bytes = 0;
-  bool keeps_middle_run = false;
 };
 
 // It keeps the part's files readable.
