@@ -9,9 +9,10 @@
 namespace widecore::storage {
 namespace {
 
-// The rolling merge of the read parts starts at this fraction of the resident budget. The rest is
-// for the next flush, and for the output of a tier merge.
-constexpr double kStartResidentRatio = 0.8;
+// The rolling merge of the read parts starts at this fraction of the resident budget, less their
+// share of the next flush. The rest is for the output of a tier merge.
+constexpr double kMaxStartResidentRatio = 0.89;
+constexpr double kFlushToBudgetRatio = 0.1;
 // Its urgency at a full budget, and at twice the budget or more. It stays below 1, at which the
 // merge after a change of roles would delay lookups more than the extra reads do.
 constexpr double kFullBudgetUrgency = 0.5;
@@ -22,8 +23,8 @@ constexpr double kMaxRollingAmplification = 16;
 constexpr uint64_t kMaxDataToUpperRatio = 256;
 
 // In a standby part, the base run has this many bytes for each byte of the upper runs, and so has
-// the middle run for the remaining ones. Each of the two merges writes a byte about 5 times.
-constexpr double kStandbySizeRatio = 8;
+// the middle run for the remaining ones. Each of the two merges writes a byte about 4 times.
+constexpr double kStandbySizeRatio = 6;
 // The same for a table with neither lookups nor a read part, such as one under a bulk load beside
 // the lookups of another. It has no middle run.
 constexpr double kUnreadSizeRatio = 2;
@@ -65,8 +66,8 @@ double get_upper_ratio(const TablePart& part) {
   return divide_sizes(part.upper_bytes, part.runs.front()->size_bytes);
 }
 
-double get_rolling_urgency(double resident_ratio) {
-  return kFullBudgetUrgency * normalize_value(resident_ratio, kStartResidentRatio, 1) +
+double get_rolling_urgency(double resident_ratio, double start_ratio) {
+  return kFullBudgetUrgency * normalize_value(resident_ratio, start_ratio, 1) +
          (kMaxRollingUrgency - kFullBudgetUrgency) * normalize_value(resident_ratio, 1, 2);
 }
 
@@ -76,9 +77,11 @@ double get_standby_urgency(const TablePart& part, double size_ratio) {
   return kMaxStandbyUrgency * normalize_value(size_ratio, start_ratio, 1);
 }
 
-void plan_read_merge(const TablePartList& parts, bool is_observed, double resident_ratio,
+void plan_read_merge(const TablePartList& parts, bool is_observed, const CompactionBacklog& backlog,
                      std::vector<RollingMerge>& merges) {
-  if (resident_ratio < kStartResidentRatio) return;
+  const double resident_ratio = is_observed ? backlog.observed_ratio : backlog.expected_ratio;
+  const double start_ratio = kMaxStartResidentRatio - kFlushToBudgetRatio * divide_sizes(backlog.read_bytes, backlog.total_bytes);
+  if (resident_ratio < start_ratio) return;
   // The best part frees the most memory for each byte that is written.
   std::shared_ptr<const TablePart> best_part;
   double best_ratio = 0;
@@ -93,7 +96,7 @@ void plan_read_merge(const TablePartList& parts, bool is_observed, double reside
   if (!best_part) return;
   // After a change of roles, this skips the spans that had the role before.
   merges.push_back({MergeKind::rolling, best_part, best_ratio / 2,
-                    is_observed ? get_rolling_urgency(resident_ratio)
+                    is_observed ? get_rolling_urgency(resident_ratio, start_ratio)
                                 : get_standby_urgency(*best_part, best_ratio)});
 }
 
@@ -141,6 +144,7 @@ CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& 
     backlog.total_bytes += part->get_size();
     backlog.max_run_count = std::max(backlog.max_run_count, part->runs.size());
     if (part->role != ReadRole::read) continue;
+    backlog.read_bytes += part->get_size();
     uint64_t& resident_bytes = part->is_observed ? observed_bytes : expected_bytes;
     for (const auto& run : part->get_upper_runs()) resident_bytes += measure_resident_size(*run);
   }
@@ -171,7 +175,7 @@ uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions
 // A pass rewrites the read bytes, and frees twice the mean size of their upper runs. These receive
 // the fraction read_bytes / total_bytes of the flushed bytes.
 double get_max_read_bytes(uint64_t total_bytes, const LsmOptions& options) {
-  return std::sqrt(kMaxRollingAmplification * 2 * kStartResidentRatio *
+  return std::sqrt(kMaxRollingAmplification * 2 * (kMaxStartResidentRatio - kFlushToBudgetRatio) *
                    options.resident_budget_bytes * total_bytes);
 }
 
@@ -184,8 +188,8 @@ std::vector<RollingMerge> plan_rolling_merges(const TablePartList& parts,
                                               const LsmOptions& options) {
   std::vector<RollingMerge> merges;
   if (options.compaction_strategy == CompactionStrategy::tiered) return merges;
-  plan_read_merge(parts, true, backlog.observed_ratio, merges);
-  plan_read_merge(parts, false, backlog.expected_ratio, merges);
+  plan_read_merge(parts, true, backlog, merges);
+  plan_read_merge(parts, false, backlog, merges);
   for (const auto& part : parts) {
     if (part->role == ReadRole::standby) plan_standby_merges(part, merges);
   }

@@ -10,6 +10,8 @@ namespace widecore::storage {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+// Until the runs of a read part are resident, as after a restart, each costs a lookup a disk read.
+constexpr double kLoadUrgency = 0.75;
 // The inputs of a step stay resident until it ends, so its resident output is at most this fraction
 // of the budget.
 constexpr uint64_t kBudgetToResidentFileRatio = 16;
@@ -77,14 +79,25 @@ void Compactor::update_plan() {
   resident_set_.select_runs(parts);
   backlog_ = measure_backlog(parts, options_);
   rolling_merges_ = plan_rolling_merges(parts, backlog_, options_);
-  backlog_reporter_.set_backlog(
-      std::max(get_tier_urgency(backlog_, options_),
-               rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency));
+  report_backlog();
   std::erase_if(cursors_, [&](const auto& entry) {
     return !versions_.get_tables().contains(entry.first.first);
   });
   wake_loop();
   has_progressed_.notify_all();
+}
+
+void Compactor::report_backlog() {
+  backlog_reporter_.set_backlog(std::max({get_tier_urgency(backlog_, options_),
+                                          rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency,
+                                          is_loading_ ? kLoadUrgency : 0}));
+}
+
+Task<Result<bool>> Compactor::load_read_chunk() {
+  Result<bool> has_loaded = co_await resident_set_.load_missing_chunk(ReadRole::read);
+  const bool is_loading = has_loaded.value_or(false);
+  if (std::exchange(is_loading_, is_loading) != is_loading) report_backlog();
+  co_return has_loaded;
 }
 
 void Compactor::record_flush(TableId table_id, const Run& run) {
@@ -191,7 +204,7 @@ Task<Result<bool>> Compactor::run_next_step() {
   plan_tier_jobs();
   // Lookups gain most from resident runs, unless the runs are so many that flushes may soon wait.
   if (jobs_.empty() || get_tier_urgency(backlog_, options_) == 0) {
-    CO_RETURN_IF_DONE(co_await resident_set_.load_missing_chunk(ReadRole::read));
+    CO_RETURN_IF_DONE(co_await load_read_chunk());
     CO_RETURN_IF_DONE(co_await rewrite_sparse_file());
     if (!std::exchange(was_last_step_rolling_, false) ||
         !select_garbage_table(versions_.get_tables())) {
@@ -199,6 +212,7 @@ Task<Result<bool>> Compactor::run_next_step() {
     }
   }
   if (!jobs_.empty()) {
+    if (std::exchange(is_loading_, false)) report_backlog();
     CO_RETURN_IF_ERROR(co_await advance_job(std::prev(jobs_.end())));
     co_return true;
   }

@@ -75,6 +75,7 @@ class Compactor {
   Task<> run_role_loop();
   // Each of these returns false if there was nothing to do.
   Task<Result<bool>> run_next_step();
+  Task<Result<bool>> load_read_chunk();
   Task<Result<bool>> advance_rolling_merges(bool only_for_lookups);
   Task<Result<bool>> purge_garbage();
   Task<Result<bool>> rewrite_sparse_file();
@@ -87,6 +88,7 @@ class Compactor {
   Task<Result<Token>> run_step(Step step);
   Token get_cursor(TableId table_id, MergeKind kind) const;
   void update_plan();
+  void report_backlog();
   void wake_loop();
   Task<> run_garbage_loop();
   Task<> update_garbage_estimates(bool includes_residual);
@@ -99,6 +101,7 @@ class Compactor {
   Event is_role_update_due_;
   CompactionBacklog backlog_;
   BacklogReporter backlog_reporter_{SchedulingClass::compaction};
+  bool is_loading_ = false;
   std::vector<RollingMerge> rolling_merges_;
   // Where the passes continue. That of the read part is in the manifest; the others find their
   // position again after a restart, because they skip what was merged recently.

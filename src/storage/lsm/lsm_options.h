@@ -24,7 +24,7 @@ struct LsmOptions {
   // Private to one core. It is created if it is missing.
   std::string directory;
   // Memory for the runs that are not yet merged into a base run. Compaction rewrites the data
-  // that is read about once for each 1.6 times this many bytes that flushes add to it.
+  // that is read about once for each 1.7 times this many bytes that flushes add to it.
   size_t resident_budget_bytes = 0;
   CompactionStrategy compaction_strategy = CompactionStrategy::rolling;
   // Files grow from this size with the data, so that a core has about 100 of them, up to 256 MiB
