@@ -80,7 +80,9 @@ double get_standby_urgency(const TablePart& part, double size_ratio) {
 void plan_read_merge(const TablePartList& parts, bool is_observed, const CompactionBacklog& backlog,
                      std::vector<RollingMerge>& merges) {
   const double resident_ratio = is_observed ? backlog.observed_ratio : backlog.expected_ratio;
-  const double start_ratio = kMaxStartResidentRatio - kFlushToBudgetRatio * divide_sizes(backlog.read_bytes, backlog.total_bytes);
+  const double start_ratio =
+      kMaxStartResidentRatio -
+      kFlushToBudgetRatio * divide_sizes(backlog.read_bytes, backlog.total_bytes);
   if (resident_ratio < start_ratio) return;
   // The best part frees the most memory for each byte that is written.
   std::shared_ptr<const TablePart> best_part;
@@ -162,7 +164,8 @@ double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options
 
 double get_tier_urgency(const CompactionBacklog& backlog, const LsmOptions& options) {
   const double urgent_run_count = get_urgent_run_count(options);
-  return normalize_value(backlog.max_run_count, urgent_run_count / 2, urgent_run_count);
+  // It reaches 1 before the lag ratio does.
+  return normalize_value(backlog.max_run_count, 0.5 * urgent_run_count, 0.85 * urgent_run_count);
 }
 
 // The size grows steadily. If it doubled, the next pass would delete half of the files and allocate

@@ -11,7 +11,7 @@ namespace widecore::storage {
 
 struct CompactionBacklog {
   uint64_t total_bytes = 0;
-  uint64_t read_bytes = 0;  // Of the read parts.
+  uint64_t read_bytes = 0;   // Of the read parts.
   size_t max_run_count = 0;  // Of any part.
   // The upper runs of the observed read parts as a fraction of what fits in memory. Above 1,
   // lookups need extra disk reads.

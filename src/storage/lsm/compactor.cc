@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 // Until the runs of a read part are resident, as after a restart, each costs a lookup a disk read.
 constexpr double kLoadUrgency = 0.75;
+// This long after the last flush, the merge for expected lookups precedes the tier merges.
+constexpr Duration kBulkLoadTimeout = 2s;
 // The inputs of a step stay resident until it ends, so its resident output is at most this fraction
 // of the budget.
 constexpr uint64_t kBudgetToResidentFileRatio = 16;
@@ -88,9 +90,10 @@ void Compactor::update_plan() {
 }
 
 void Compactor::report_backlog() {
-  backlog_reporter_.set_backlog(std::max({get_tier_urgency(backlog_, options_),
-                                          rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency,
-                                          is_loading_ ? kLoadUrgency : 0}));
+  backlog_reporter_.set_backlog(
+      std::max({jobs_.empty() ? 0 : get_tier_urgency(backlog_, options_),
+                rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency,
+                is_loading_ ? kLoadUrgency : 0}));
 }
 
 Task<Result<bool>> Compactor::load_read_chunk() {
@@ -101,6 +104,7 @@ Task<Result<bool>> Compactor::load_read_chunk() {
 }
 
 void Compactor::record_flush(TableId table_id, const Run& run) {
+  last_flush_time_ = get_monotonic_time();
   read_roles_.record_flush(table_id, run.size_bytes);
   const SSTable* previous = nullptr;
   for (const RunFile& file : run.files) {
@@ -202,8 +206,8 @@ Task<> Compactor::run_step_loop() {
 
 Task<Result<bool>> Compactor::run_next_step() {
   plan_tier_jobs();
-  // Lookups gain most from resident runs, unless the runs are so many that flushes may soon wait.
-  if (jobs_.empty() || get_tier_urgency(backlog_, options_) == 0) {
+  report_backlog();
+  if (!is_tier_job_urgent()) {
     CO_RETURN_IF_DONE(co_await load_read_chunk());
     CO_RETURN_IF_DONE(co_await rewrite_sparse_file());
     if (!std::exchange(was_last_step_rolling_, false) ||
@@ -222,6 +226,15 @@ Task<Result<bool>> Compactor::run_next_step() {
 }
 
 #undef CO_RETURN_IF_DONE
+
+// Lookups gain more from the rolling merge, unless the runs are so many that flushes may soon wait.
+// A large job takes long to remove any.
+bool Compactor::is_tier_job_urgent() const {
+  const double urgency = get_tier_urgency(backlog_, options_);
+  if (jobs_.empty() || urgency == 0) return false;
+  return urgency == 1 ||
+         measure_span(list_job_inputs(jobs_.back()), TokenSpan()) <= options_.resident_budget_bytes;
+}
 
 void Compactor::plan_tier_jobs() {
   for (const auto& part : read_roles_.get_parts()) {
@@ -281,9 +294,12 @@ Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
 }
 
 Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
+  const bool has_recent_flush = last_flush_time_ > get_monotonic_time() - kBulkLoadTimeout;
   for (const RollingMerge& merge : std::vector(rolling_merges_)) {
-    if (only_for_lookups && (merge.kind != MergeKind::rolling || !merge.part->is_observed))
+    if (only_for_lookups &&
+        (merge.kind != MergeKind::rolling || (!merge.part->is_observed && has_recent_flush))) {
       continue;
+    }
     const TableId table_id = merge.part->table_id;
     const std::optional<TokenSpan> span = co_await select_rolling_span(
         merge, get_cursor(table_id, merge.kind), get_target_file_size(backlog_, options_));

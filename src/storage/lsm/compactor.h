@@ -80,6 +80,7 @@ class Compactor {
   Task<Result<bool>> purge_garbage();
   Task<Result<bool>> rewrite_sparse_file();
 
+  bool is_tier_job_urgent() const;
   void plan_tier_jobs();
   RunList list_job_inputs(const MergeJob& job) const;
   Task<Result<>> advance_job(std::list<MergeJob>::iterator job);
@@ -113,6 +114,7 @@ class Compactor {
   size_t requested_job_count_ = 0;
   // A rolling merge that is behind alternates with purging.
   bool was_last_step_rolling_ = false;
+  MonotonicTime last_flush_time_ = MonotonicTime::min();
   Event has_work_;
   bool is_idle_ = false;
   ConditionVariable has_progressed_;
