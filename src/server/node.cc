@@ -13,6 +13,7 @@
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/coordinator.h"
 #include "replication/preferred_spans.h"
+#include "replication/purge/purge_scheduler.h"
 #include "replication/purge/purge_service.h"
 #include "replication/recovery/recovery_service.h"
 #include "replication/repair/repair_scheduler.h"
@@ -258,6 +259,8 @@ Task<Result<>> Node::start() {
   register_health_handler(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());
   repair_scheduler_->start_schedule();
+  purge_scheduler_ = std::make_unique<replication::PurgeScheduler>(
+      get_services().recovery->get_context(), configuration_.purge_margin_s);
   spawn(drain_after_removal());
   co_return Result<>();
 }

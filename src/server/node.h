@@ -21,6 +21,7 @@ class Coordinator;
 class RepairScheduler;
 class RepairService;
 class PurgeGate;
+class PurgeScheduler;
 class PurgeService;
 class RecoveryGate;
 class RecoveryService;
@@ -117,6 +118,7 @@ class Node {
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<replication::RepairScheduler> repair_scheduler_;
+  std::unique_ptr<replication::PurgeScheduler> purge_scheduler_;
   std::unique_ptr<DroppedTableService> dropped_tables_;
   std::unique_ptr<RestoreLedger> restore_ledger_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;

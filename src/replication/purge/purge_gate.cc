@@ -6,6 +6,9 @@
 
 namespace widecore::replication {
 
+// The type history starts once every node has confirmed that it can record it.
+bool are_all_nodes_upgraded(const Schema& schema) { return schema.type_history != nullptr; }
+
 uint64_t PurgeGate::get_purge_epoch(TableId /*table_id*/, Token token) const {
   return state_.get_range_state(token).epoch;
 }

@@ -15,6 +15,9 @@ struct Schema;
 
 namespace widecore::replication {
 
+// False while a node may run version 0.1.0.
+bool are_all_nodes_upgraded(const Schema& schema);
+
 // One core's copy of the node's purge state. It decides which mutations the core may store and
 // which tombstones it may purge. A new gate admits everything and purges nothing.
 class PurgeGate final : public PurgeHooks {

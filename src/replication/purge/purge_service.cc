@@ -280,8 +280,11 @@ Task<Result<>> PurgeService::raise_replicas(const PurgeRound& round, RangePurgeS
 }
 
 Task<Result<>> PurgeService::merge_state(PurgeState addition) {
+  queued_additions_.merge_from(addition);
   const Semaphore::Permit lock = co_await state_mutex_.acquire();
   PurgeState state = get_state();
+  state.merge_from(std::exchange(queued_additions_, {}));
+  // An earlier caller may have failed to save it.
   state.merge_from(addition);
   if (state == get_state() && cores_[0].gate->is_state_known()) co_return Result<>();
   CO_RETURN_IF_ERROR(co_await save_record_file(kStateFormat, options_.state_path, state));

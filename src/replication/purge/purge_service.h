@@ -60,7 +60,8 @@ class PurgeService {
   // range of the ring. Errors: those of a call to any of the replicas.
   Task<Result<PurgeRound>> begin_round(Token first_token, Token last_token);
   // Advances the horizon. Call it only after a repair that started after begin_round() returned has
-  // synced the round's tokens, in all tables of round.metadata that still exist, on all replicas.
+  // synced the round's tokens, in all tables of round.metadata that still exist, on all replicas,
+  // or after catch-up has delivered all that any replica had then.
   // Errors: as begin_round(). conflict: a replica has restarted, or the replicas have changed.
   Task<Result<>> complete_round(PurgeRound round);
 
@@ -119,6 +120,8 @@ class PurgeService {
   const uint64_t process_id_ = get_random()();
   ConfirmedClock clock_;
   Semaphore state_mutex_{1};
+  // What the callers that wait for the mutex will add. One save stores all of it.
+  PurgeState queued_additions_;
   SettleFunction settle_batches_;
   Semaphore settle_mutex_{1};
   uint64_t settle_attempt_count_ = 0;

@@ -29,6 +29,21 @@ bool has_replica(const cluster::ClusterMetadata& metadata, Token token,
 
 }  // namespace
 
+std::vector<TokenSpan> list_owned_spans(const cluster::ClusterMetadata& metadata) {
+  const TokenRing& ring = metadata.get_ring();
+  std::vector<TokenSpan> spans;
+  for (const Token token : metadata.get_local_node().tokens) {
+    const size_t index = ring.find_range_index(token);
+    if (index != 0) {
+      spans.push_back({ring.get_tokens()[index - 1] + 1, token});
+      continue;
+    }
+    spans.push_back({kMinToken, token});
+    if (ring.get_tokens().back() != kMaxToken) spans.push_back({ring.get_tokens().back() + 1});
+  }
+  return spans;
+}
+
 RepairScheduler::RepairScheduler(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                                  std::vector<RepairService*> services, PurgeService& purge,
                                  RepairSchedulerOptions options)
@@ -56,29 +71,13 @@ void RepairScheduler::start_schedule() {
   if (options_.interval != 0s) spawn(SchedulingClass::catch_up, run_schedule());
 }
 
-std::vector<TokenSpan> RepairScheduler::list_owned_spans() const {
-  const cluster::ClusterMetadata& metadata = *cluster_.get_metadata();
-  const TokenRing& ring = metadata.get_ring();
-  std::vector<TokenSpan> spans;
-  for (const Token token : metadata.get_local_node().tokens) {
-    const size_t index = ring.find_range_index(token);
-    if (index != 0) {
-      spans.push_back({ring.get_tokens()[index - 1] + 1, token});
-      continue;
-    }
-    spans.push_back({kMinToken, token});
-    if (ring.get_tokens().back() != kMaxToken) spans.push_back({ring.get_tokens().back() + 1});
-  }
-  return spans;
-}
-
 Task<> RepairScheduler::run_schedule() {
   co_await load_repair_times();
   const int64_t interval_us = to_microseconds(options_.interval);
   while (true) {
     // A span that is new, or whose time lies in the future, becomes due at a random moment within
     // one interval, so that the nodes of a cluster do not all repair at once.
-    std::vector<TokenSpan> spans = list_owned_spans();
+    std::vector<TokenSpan> spans = list_owned_spans(*cluster_.get_metadata());
     const int64_t now = get_wall_microseconds();
     RepairTimes times;
     for (const TokenSpan span : spans) {

@@ -34,6 +34,9 @@ struct RingRepairRequest {
       report_progress;
 };
 
+// The ring ranges that end at one of the local node's tokens. One that wraps around is two spans.
+std::vector<TokenSpan> list_owned_spans(const cluster::ClusterMetadata& metadata);
+
 // Repairs ring ranges on all cores and for all keyspaces: automatically those that end at one of
 // this node's tokens, the most overdue first, and any on request. One instance per node, which is
 // used on core 0 and lives as long as the process.
@@ -59,7 +62,6 @@ class RepairScheduler {
   Task<> run_schedule();
   Task<> load_repair_times();
   Task<> store_repair_times();
-  std::vector<TokenSpan> list_owned_spans() const;
   Task<Result<RepairSummary>> repair_whole_span(TokenSpan span, uint64_t max_bytes_per_second);
   // `scope.span` lies in one ring range.
   Task<Result<RepairSummary>> synchronize_span(RepairMode mode, RepairScope scope);

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "simulation/framework/fault_injector.h"
+#include "simulation/framework/purge_checker.h"
 #include "simulation/framework/replica_inspector.h"
 
 namespace widecore::simulation {
@@ -127,6 +128,7 @@ class Scenario {
       RETURN_IF_ERROR(faults_.advance_round());
       cold_keys_.start_writes(kColdKeysPerRound);
       simulation_.run_for(draw_duration(random, 2ms, settings_.max_round_gap));
+      if (settings_.has_fast_purging) RETURN_IF_ERROR(purge_checker_.check_replicas());
       RETURN_IF_ERROR(get_verdict());
     }
     return {};
@@ -288,6 +290,7 @@ class Scenario {
   ClientEventCounts client_events_;
   InsertWorkload inserts_{cluster_, settings_, client_events_};
   FaultInjector faults_{cluster_, workload_, cold_keys_, inserts_, settings_, client_events_};
+  PurgeChecker purge_checker_{cluster_, settings_};
   std::optional<ReplicaInspector> inspector_;
   std::vector<ClusterSnapshot> snapshots_;
   decltype(ScenarioOutcome::coverage_counts) coverage_counts_{};

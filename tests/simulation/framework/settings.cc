@@ -137,6 +137,10 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   // The workload is light, so only slow cores and devices reach the branches that depend on load.
   settings.task_cost = draw_element<Duration>(random, {0us, 0us, 2us, 30us});
   settings.disk_operations_per_second = draw_element(random, {0, 0, 100'000, 5'000});
+  if (settings.has_fast_purging) {
+    settings.has_constant_repair = random.draw_bool(0.4);
+    settings.gc_grace_seconds = draw_element(random, {0, 0, 3600});
+  }
   return settings;
 }
 
@@ -145,11 +149,11 @@ std::string format_settings(const Settings& settings) {
   for (const FaultKind kind : settings.fault_kinds)
     faults += fmt::format(" {}", get_fault_name(kind));
   return fmt::format(
-      "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} batches={} "
-      "task_cost_us={} disk_operations_per_second={} faults:{}",
+      "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} "
+      "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} disk_operations_per_second={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
-      settings.has_logged_batches, to_microseconds(settings.task_cost),
+      settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches, to_microseconds(settings.task_cost),
       settings.disk_operations_per_second, faults);
 }
 

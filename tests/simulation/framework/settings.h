@@ -68,8 +68,12 @@ struct Settings {
   int disk_operations_per_second = 0;
   Duration request_timeout{};
   Duration max_clock_skew{};
-  // Automatic repair runs constantly, and tombstones are purged after seconds.
+  // Purge rounds run constantly, with a margin of seconds.
   bool has_fast_purging = false;
+  // So does automatic repair. Otherwise all rounds rely on delivery cursors.
+  bool has_constant_repair = false;
+  // Of the main table. Within it, expired values are dropped and dead blocks are skipped.
+  uint32_t gc_grace_seconds = 0;
 
   int partition_count = 1;
   bool has_descending_items = false;

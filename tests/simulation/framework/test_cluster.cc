@@ -86,8 +86,8 @@ server::Configuration TestCluster::make_configuration(size_t index) const {
   if (settings_.coalesces_reads) configuration.hot_key_rate = 0;
   configuration.read_timeout_ms = configuration.write_timeout_ms =
       std::chrono::floor<std::chrono::milliseconds>(settings_.request_timeout);
+  if (settings_.has_constant_repair) configuration.repair_interval_s = 2s;
   if (settings_.has_fast_purging) {
-    configuration.repair_interval_s = 2s;
     configuration.purge_margin_s =
         1s + std::chrono::ceil<std::chrono::seconds>(2 * settings_.max_clock_skew);
   }

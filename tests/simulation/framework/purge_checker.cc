@@ -1,0 +1,89 @@
+#include "simulation/framework/purge_checker.h"
+
+#include "cluster/cluster_service.h"
+#include "model/merge.h"
+#include "replication/purge/purge_gate.h"
+#include "replication/recovery/recovery_gate.h"
+#include "simulation/framework/statements.h"
+#include "storage/store.h"
+
+namespace widecore::simulation {
+namespace {
+
+std::string merge_versions(std::initializer_list<Bytes> versions, WallSeconds horizon) {
+  ByteBuffer merged;
+  merge_partitions(std::span(versions.begin(), versions.size()), merged, horizon);
+  return std::string(merged.view());
+}
+
+bool is_serving_replica(server::CoreServices& services, const PartitionKey& key) {
+  const cluster::ClusterMetadata& metadata = *services.cluster->get_metadata();
+  return !metadata.get_topology().transition &&
+         std::ranges::count(metadata.find_replica_map(kKeyspace)->get_replicas(key.token),
+                            metadata.get_local_node_id()) != 0 &&
+         services.recovery_gate->can_serve_reads(key.table_id, key.token, key.token);
+}
+
+}  // namespace
+
+Result<> PurgeChecker::check_replicas() {
+  const auto previous = std::exchange(samples_, std::make_shared<SamplesByPartition>());
+  for (const auto& [partition, samples] : *previous) {
+    for (const Sample& holder : samples) {
+      for (const Sample& other : samples) {
+        if (holder.topology_epoch != other.topology_epoch) continue;
+        const WallSeconds horizon = std::max(holder.horizon, other.horizon);
+        const std::string purged = merge_versions({holder.partition}, horizon);
+        if (merge_versions({purged, other.partition}, horizon) ==
+            merge_versions({holder.partition, other.partition}, horizon)) {
+          continue;
+        }
+        return make_error(ErrorCode::internal,
+                          "purging partition {} below {} on node{} would resurrect data of node{}",
+                          partition, horizon, holder.node, other.node);
+      }
+    }
+  }
+  for (const size_t node : cluster_.list_active_nodes()) {
+    if (cluster_.is_serving(node)) start_reads(node);
+  }
+  return {};
+}
+
+void PurgeChecker::start_reads(size_t node) {
+  const server::CoreServices& first_core = cluster_.get_first_core(node);
+  const cluster::ClusterMetadata& metadata = *first_core.cluster->get_metadata();
+  const auto table = metadata.get_schema().find_table(kKeyspace, kTable);
+  if (table == nullptr) return;
+  std::vector<WallSeconds> horizons;
+  for (int partition = 0; partition < settings_.partition_count; ++partition) {
+    const Token token = compute_token(encode_integer(partition));
+    horizons.push_back(first_core.purge_gate->get_state()
+                           .get_range_state(token)
+                           .horizon.get_table_horizon(table->table_id, 0));
+  }
+  cluster_.spawn_on_cores(
+      node,
+      [node, horizons, samples = samples_, table_id = table->table_id,
+       topology_epoch = metadata.get_topology().epoch](server::CoreServices& services) -> Task<> {
+        for (int partition = 0; partition < std::ssize(horizons); ++partition) {
+          const std::string key = encode_integer(partition);
+          const ReadCommand command{.key = {table_id, compute_token(key), key},
+                                    .byte_limit = std::numeric_limits<uint32_t>::max(),
+                                    .bypass_cache = true};
+          const auto can_read = [&] {
+            return services.store->owns_token(command.key.token) &&
+                   services.cluster->get_metadata()->get_topology().epoch == topology_epoch &&
+                   is_serving_replica(services, command.key);
+          };
+          ReadResult result;
+          if (can_read() && co_await services.store->read_partition(command, result) &&
+              can_read()) {
+            (*samples)[partition].push_back(
+                {node, topology_epoch, horizons[partition], std::string(result.partition.view())});
+          }
+        }
+      });
+}
+
+}  // namespace widecore::simulation

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "model/cell.h"
+#include "simulation/framework/test_cluster.h"
+
+namespace widecore::simulation {
+
+// Checks the promise of a purge horizon without waiting for a compaction and a read to expose a
+// violation: no replica has data that a tombstone or an expired cell from before the horizon covers
+// on another replica only.
+class PurgeChecker {
+ public:
+  PurgeChecker(TestCluster& cluster, const Settings& settings)
+      : cluster_(cluster), settings_(settings) {}
+
+  // Compares the reads that the previous call started, and starts to read every serving replica.
+  // Errors: internal, which names the violation.
+  Result<> check_replicas();
+
+ private:
+  struct Sample {
+    size_t node = 0;
+    cluster::Epoch topology_epoch = 0;
+    WallSeconds horizon = 0;  // Of the node, from before the read of any replica.
+    std::string partition;
+  };
+  using SamplesByPartition = std::map<int, std::vector<Sample>>;
+
+  void start_reads(size_t node);
+
+  TestCluster& cluster_;
+  const Settings& settings_;
+  // Shared with the reads, which may end late or never.
+  std::shared_ptr<SamplesByPartition> samples_ = std::make_shared<SamplesByPartition>();
+};
+
+}  // namespace widecore::simulation
