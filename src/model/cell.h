@@ -28,12 +28,17 @@ struct Tombstone {
 
 // When a cell or row marker was written, and when it expires. The default is none.
 struct Liveness {
+  // In place of the TTL: the item has expired by every clock, and its value is no longer stored.
+  static constexpr uint32_t kValueDropped = std::numeric_limits<uint32_t>::max();
+
   Timestamp timestamp = kMissingTimestamp;
   WallSeconds expiry = 0;  // 0 means never. In a deleted cell it is the deletion time.
   uint32_t ttl_seconds = 0;
 
   explicit operator bool() const { return timestamp != kMissingTimestamp; }
-  bool is_live(WallSeconds now) const { return *this && (expiry == 0 || expiry > now); }
+  bool is_live(WallSeconds now) const {
+    return *this && (expiry == 0 || (expiry > now && ttl_seconds != kValueDropped));
+  }
   bool operator==(const Liveness&) const = default;
 };
 

@@ -6,7 +6,7 @@
 
 namespace widecore {
 
-ByteBuffer transform_partition(Bytes partition, const PartitionTransform& transform) {
+ByteBuffer transform_partition(const PartitionView& partition, const PartitionTransform& transform) {
   std::vector<Cell> cells;
   const auto transform_cells = [&](CellCursor cursor) -> std::span<Cell> {
     cells.clear();
@@ -15,12 +15,11 @@ ByteBuffer transform_partition(Bytes partition, const PartitionTransform& transf
     }
     return cells;
   };
-  const PartitionView view = parse_partition(partition);
   ByteBuffer output;
-  append_header(output, transform.transform_tombstone(view.header.tombstone),
-                transform_cells(CellCursor(view.header.static_cells)));
+  append_header(output, transform.transform_tombstone(partition.header.tombstone),
+                transform_cells(CellCursor(partition.header.static_cells)));
   EntryWriter writer(output);
-  for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
+  for (EntryCursor entry(partition.entries); entry.is_valid(); entry.advance()) {
     const Tombstone range_tombstone = transform.transform_tombstone(entry.get_range_tombstone());
     if (!entry.is_row()) {
       writer.append_marker(entry.get_position(), range_tombstone);

@@ -14,6 +14,6 @@ struct PartitionTransform {
 };
 
 // Returns the canonical encoding of `partition`, which must be valid, after `transform`.
-ByteBuffer transform_partition(Bytes partition, const PartitionTransform& transform);
+ByteBuffer transform_partition(const PartitionView& partition, const PartitionTransform& transform);
 
 }  // namespace widecore

@@ -120,13 +120,15 @@ class RangeScan {
         })) {
       return true;
     }
-    const WallSeconds horizon =
-        context_.local_replica.get_purge_hooks().get_purge_horizon(command_.table_id, first.token);
+    const auto normalize_result = [&](Bytes partition) {
+      return context_.local_replica.get_purge_hooks().normalize_result(command_.table_id,
+                                                                       first.token, partition);
+    };
     const ByteBuffer expected =
-        purge_partition(is_on_all_replicas ? first.result.partition : Bytes(), horizon);
+        normalize_result(is_on_all_replicas ? first.result.partition : Bytes());
     return std::ranges::all_of(versions, [&](const ScannedPartition* version) {
       return !version->result.has_more &&
-             purge_partition(version->result.partition, horizon).view() == expected.view();
+             normalize_result(version->result.partition).view() == expected.view();
     });
   }
 

@@ -219,8 +219,8 @@ Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconcil
 
 ByteBuffer MismatchResolver::get_required_data(Bytes partition) const {
   const PartitionKey& key = command_.key;
-  return purge_partition(partition, context_.local_replica.get_purge_hooks().get_purge_horizon(
-                                        key.table_id, key.token));
+  return context_.local_replica.get_purge_hooks().normalize_result(key.table_id, key.token,
+                                                                   partition);
 }
 
 Task<MismatchResolver::Differences> MismatchResolver::compute_differences(

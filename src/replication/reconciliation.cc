@@ -134,12 +134,6 @@ bool widen_slice(Slice& slice, std::span<const ReadResult* const> versions) {
   return true;
 }
 
-ByteBuffer purge_partition(Bytes partition, WallSeconds purge_horizon) {
-  ByteBuffer purged;
-  merge_partitions({&partition, 1}, purged, purge_horizon);
-  return purged;
-}
-
 ByteBuffer compute_repair(Bytes reconciled, const ReadResult& version) {
   // `version` may extend beyond `reconciled`, which compute_difference() does not allow.
   ByteBuffer merged;

@@ -20,9 +20,6 @@ ReadResult reconcile_results(const ReadCommand& command, const Slice& requested_
 // if neither restricted any of `versions`.
 bool widen_slice(Slice& slice, std::span<const ReadResult* const> versions);
 
-// Returns `partition` without the tombstones and expired cells from before `purge_horizon`.
-ByteBuffer purge_partition(Bytes partition, WallSeconds purge_horizon);
-
 // Returns an encoded partition with the parts of `reconciled` that `version` lacks, or no bytes.
 ByteBuffer compute_repair(Bytes reconciled, const ReadResult& version);
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/serialization.h"
-#include "model/cell.h"
+#include "model/partition_cleanup.h"
 #include "model/token.h"
 
 // The decisions that recovery and tombstone purging make for a core's replica. The functions run on
@@ -55,9 +55,19 @@ class PurgeHooks {
                                   const MutationStamp& /*stamp*/) const {
     return {};
   }
-  // Replicas may differ in tombstones and expired cells from before this time, so read repair does
-  // not write them back.
+  // Replicas may differ in tombstones and expired cells from before this time, so repair does not
+  // write them back.
   virtual WallSeconds get_purge_horizon(TableId /*table_id*/, Token /*token*/) const { return 0; }
+  // Replicas may also differ in what this rule removes.
+  virtual CleanupRule get_cleanup_rule(TableId /*table_id*/, Token /*token*/) const { return {}; }
+
+  // Returns the part of a read's result that all replicas must have. A read may omit what is dead
+  // since before CleanupRule::replicated_horizon.
+  ByteBuffer normalize_result(TableId table_id, Token token, Bytes partition) const {
+    const CleanupRule rule = get_cleanup_rule(table_id, token);
+    return normalize_partition(
+        partition, std::max(rule.replicated_horizon, get_purge_horizon(table_id, token)), rule);
+  }
 };
 
 }  // namespace widecore::replication

@@ -32,6 +32,7 @@
 #include "server/event_publisher.h"
 #include "server/http/http_server.h"
 #include "server/node_security.h"
+#include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
 
 namespace widecore::server {
@@ -307,6 +308,11 @@ Task<Result<>> Node::create_replica_services() {
     services.purge_gate = std::make_unique<replication::PurgeGate>();
     services.store->set_purge_horizon(
         std::bind_front(&replication::PurgeGate::get_purge_horizon, services.purge_gate.get()));
+    storage::SSTableContext& sstables = services.store->get_tree().get_context();
+    sstables.get_cleanup_rule =
+        std::bind_front(&replication::PurgeGate::get_cleanup_rule, services.purge_gate.get());
+    sstables.may_write_latest_format =
+        std::bind_front(&replication::PurgeGate::is_cluster_upgraded, services.purge_gate.get());
     services.recovery_gate = std::make_unique<replication::RecoveryGate>(*services.purge_gate);
     services.coordinator = std::make_unique<replication::Coordinator>(
         *services.rpc, *services.cluster, *services.store,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "model/partition_format.h"
 
@@ -19,6 +20,9 @@ struct DataItem {
   WallSeconds purge_time = 0;
   // The estimated bytes that purging the item frees.
   uint32_t size = 0;
+  // For a cell: its column, and the part of `size` that is its value.
+  std::optional<ColumnId> column_id;
+  uint32_t value_size = 0;
 };
 
 template <typename Visitor>
@@ -32,7 +36,8 @@ template <typename Visitor>
 void visit_cell_items(CellCursor cursor, Visitor& visit_item) {
   for (Cell cell; cursor.read_next(cell);) {
     const uint32_t size = DataItem::kRowOverhead + cell.path.size() + cell.value.size();
-    visit_item(DataItem{cell.liveness.timestamp, cell.liveness.expiry, size});
+    visit_item(DataItem{cell.liveness.timestamp, cell.liveness.expiry, size, cell.column_id,
+ static_cast<uint32_t>(cell.value.size())});
   }
 }
 

@@ -14,6 +14,18 @@ bool has_live_static_cell(Bytes partition, WallSeconds now) {
   return CellCursor(parse_partition(partition).header.static_cells).has_live_cell(now);
 }
 
+// Advances `builder` over the leading part of `dead_range` in which no memtable has an entry.
+bool try_skip_range(PositionRange dead_range, const PartitionVersions& versions, ReadPoint point,
+                    ResultBuilder& builder) {
+  if (dead_range.is_empty()) return false;
+  ByteBuffer buffer;
+  const BlockView unflushed = versions.merge_blocks({.range = dead_range}, point, {}, buffer);
+  const OwnedRange gap = find_leading_gap(unflushed.entries, unflushed.range, point.is_reversed);
+  if (gap.get_view().is_empty()) return false;
+  builder.consume_block({}, gap.get_view());
+  return true;
+}
+
 }  // namespace
 
 ReadPath::ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree)
@@ -31,8 +43,19 @@ bool ReadPath::try_read_cached(const ReadCommand& command, ReadResult& result) {
       !cache_.read_partition(cache_.hash_key(command.key), command, result)) {
     return false;
   }
-  hit_count_.increment();
+  record_hit(command, result);
   return true;
+}
+
+// Rows that were cached before they became dead would keep every read from skipping them.
+void ReadPath::record_hit(const ReadCommand& command, const ReadResult& result) {
+  hit_count_.increment();
+  if (result.has_more && result.live_row_count == 0) [[unlikely]] {
+    const PartitionKey& key = command.key;
+    if (has_dead_block_at(*tree_.get_snapshot(key.table_id), key, result.resume_position)) {
+      cache_.remove_partition(cache_.hash_key(key));
+    }
+  }
 }
 
 bool ReadPath::try_read_absent(const ReadCommand& command, ReadResult& result) {
@@ -57,7 +80,7 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   const HashedKey key = cache_.hash_key(command.key);
   ByteBuffer uncached_ranges;
   if (cache_.read_partition(key, command, result, &uncached_ranges)) {
-    hit_count_.increment();
+    record_hit(command, result);
     co_return {};
   }
   // The other load may be for another slice, so a read waits only once.
@@ -88,6 +111,8 @@ Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefet
   const MemtableSet::Pin pin(memtables_);
   const uint64_t removal_count = removal_count_;
   PartitionReader reader;
+  // Repair and streaming, which must copy all tombstones, bypass the cache.
+  if (!command.bypass_cache) reader.enable_dead_ranges();
   memtables_.prefetch_unflushed(command.key);
   tree_.record_lookup(command.key);
   CO_RETURN_IF_ERROR(co_await reader.open_partition(tree_.get_snapshot(command.key.table_id),
@@ -153,6 +178,7 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
     const PartitionVersions versions = pin.collect_versions(command.key);
     versions.merge_headers(reader ? reader->get_header() : PartitionHeader(), encoded_header);
     const PartitionHeader header = parse_partition(encoded_header).header;
+    if (reader != nullptr && header.tombstone) reader->omit_covered_versions(header.tombstone);
     ResultBuilder builder(command, header, result);
     if (uses_cache() && builder.is_finished()) {
       cache_.insert_block(key, encoded_header, {.range = {kMinPosition, kMinPosition}}, {});
@@ -169,6 +195,13 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
       }
       if (!is_first_block && !retained_blocks) co_await yield_if_needed();
       const ReadPoint point = get_read_point(builder, is_reversed);
+      if (reader != nullptr && reader->may_have_dead_range() && !command.bypass_cache &&
+          !retained_blocks) [[unlikely]] {
+        CO_ASSIGN_OR_RETURN(const OwnedRange dead_range,
+                            co_await reader->find_dead_range(builder.get_needed_range()));
+        if (get_write_count(key.hash) != write_count) break;
+        if (try_skip_range(dead_range.get_view(), versions, point, builder)) continue;
+      }
       std::optional<BlockView> stored;
       if (retained_blocks) stored = retained_blocks->find_block(point);
       if (!stored && reader != nullptr) {

@@ -55,7 +55,7 @@ std::optional<ByteBuffer> convert_partition(Bytes partition, const TableSchema& 
     return match != nullptr;
   };
   ByteBuffer converted =
-      transform_partition(partition, {convert_cell, [](Tombstone tombstone) { return tombstone; },
+      transform_partition(parse_partition(partition), {convert_cell, [](Tombstone tombstone) { return tombstone; },
                                       [](Liveness marker) { return marker; }});
   if (!is_equivalent) return std::nullopt;
   return converted;

@@ -5,6 +5,21 @@
 #include "model/schema.h"
 
 namespace widecore::replication {
+namespace {
+
+// Returns null if there are none.
+std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSchema& table) {
+  if (table.next_column_id <= table.columns.size()) return nullptr;
+  std::vector<bool> is_present(table.next_column_id);
+  for (const ColumnSchema& column : table.columns) is_present[column.id] = true;
+  auto ids = std::make_shared<std::vector<ColumnId>>();
+  for (ColumnId id = 0; id < table.next_column_id; ++id) {
+    if (!is_present[id]) ids->push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
 
 // The type history starts once every node has confirmed that it can record it.
 bool are_all_nodes_upgraded(const Schema& schema) { return schema.type_history != nullptr; }
@@ -35,14 +50,22 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key, const MutationStamp&
                     stamp.creation_time, min_time);
 }
 
+const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {
+  const auto table = std::ranges::lower_bound(tables_, table_id, {}, &Table::id);
+  return table != tables_.end() && table->id == table_id ? &*table : nullptr;
+}
+
 WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
-  const PurgeHorizon& horizon = state_.get_range_state(token).horizon;
-  const auto grace_seconds =
-      std::ranges::lower_bound(grace_seconds_by_table_, std::pair(table_id, 0U));
-  if (grace_seconds == grace_seconds_by_table_.end() || grace_seconds->first != table_id) {
-    return 0;
-  }
-  return horizon.get_table_horizon(table_id, grace_seconds->second);
+  const Table* table = find_table(table_id);
+  if (table == nullptr) return 0;
+  return state_.get_range_state(token).horizon.get_table_horizon(table_id, table->gc_grace_seconds);
+}
+
+CleanupRule PurgeGate::get_cleanup_rule(TableId table_id, Token token) const {
+  const Table* table = find_table(table_id);
+  if (table == nullptr || !is_cluster_upgraded_) return {};
+  return {state_.get_range_state(token).horizon.get_table_horizon(table_id, 0),
+          table->dropped_columns};
 }
 
 void PurgeGate::install_state(std::optional<PurgeState> state) {
@@ -50,14 +73,16 @@ void PurgeGate::install_state(std::optional<PurgeState> state) {
   state_ = std::move(state).value_or(PurgeState());
 }
 
-void PurgeGate::install_grace_periods(const Schema& schema) {
-  grace_seconds_by_table_.clear();
+void PurgeGate::install_schema(const Schema& schema) {
+  is_cluster_upgraded_ = are_all_nodes_upgraded(schema);
+  tables_.clear();
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) {
-      grace_seconds_by_table_.emplace_back(table->table_id, table->options.gc_grace_seconds);
+      tables_.emplace_back(table->table_id, table->options.gc_grace_seconds,
+                           list_dropped_columns(*table));
     }
   }
-  std::ranges::sort(grace_seconds_by_table_);
+  std::ranges::sort(tables_, {}, &Table::id);
 }
 
 }  // namespace widecore::replication

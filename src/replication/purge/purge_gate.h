@@ -35,17 +35,29 @@ class PurgeGate final : public PurgeHooks {
   // The MergeOptions::purge_before of a partition, after the table's gc_grace_seconds. It is valid
   // on every replica, so a repair or a read may use the value of one node for all.
   WallSeconds get_purge_horizon(TableId table_id, Token token) const override;
+  // It removes nothing until all nodes are upgraded: an earlier version would copy the data back.
+  CleanupRule get_cleanup_rule(TableId table_id, Token token) const override;
+  bool is_cluster_upgraded() const { return is_cluster_upgraded_; }
 
   const PurgeState& get_state() const { return state_; }
   bool is_state_known() const { return is_state_known_; }
   // These are for PurgeService. While `state` is absent, the gate admits nothing.
   void install_state(std::optional<PurgeState> state);
-  void install_grace_periods(const Schema& schema);
+  void install_schema(const Schema& schema);
 
  private:
+  struct Table {
+    TableId id = 0;
+    uint32_t gc_grace_seconds = 0;
+    std::shared_ptr<const std::vector<ColumnId>> dropped_columns;
+  };
+
+  const Table* find_table(TableId table_id) const;
+
+  bool is_cluster_upgraded_ = false;
   bool is_state_known_ = true;
   PurgeState state_;
-  std::vector<std::pair<TableId, uint32_t>> grace_seconds_by_table_;  // Sorted.
+  std::vector<Table> tables_;  // Sorted by id.
   Counter& refused_mutations_ =
       register_counter("widecore_purge_refused_mutations_total",
                        "Mutations refused because they were made before a purge fence.");

@@ -77,10 +77,10 @@ Task<Result<>> PurgeService::load_state() {
 Task<> PurgeService::start_service() {
   co_await run_on_all_cores([this] {
     const PurgeCore& core = cores_[get_core_id()];
-    core.gate->install_grace_periods(core.cluster->get_metadata()->get_schema());
+    core.gate->install_schema(core.cluster->get_metadata()->get_schema());
     core.cluster->add_metadata_listener(
         [&core](const auto& /*old_metadata*/, const auto& metadata) {
-          core.gate->install_grace_periods(metadata.get_schema());
+          core.gate->install_schema(metadata.get_schema());
         });
   });
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {

@@ -100,12 +100,10 @@ class ChunkLoader {
     cursor_.position = result.has_more ? result.resume_position.view() : end_position;
     chunk_.byte_count += kPartitionOverheadBytes + cursor_.key.size() + result.partition.size();
     ByteBuffer data = std::move(result.partition);
-    if (const WallSeconds horizon =
-            purge_hooks_.get_purge_horizon(bounds_.table_id, cursor_.token)) {
-      const Bytes unpurged = data;
-      ByteBuffer purged;
-      merge_partitions({&unpurged, 1}, purged, horizon);
-      data = std::move(purged);
+    const WallSeconds horizon = purge_hooks_.get_purge_horizon(bounds_.table_id, cursor_.token);
+    const CleanupRule rule = purge_hooks_.get_cleanup_rule(bounds_.table_id, cursor_.token);
+    if (horizon != 0 || needs_cleanup(parse_partition(data), rule)) {
+      data = normalize_partition(data, horizon, rule);
     }
     if (parse_partition(data).is_empty()) return;
     chunk_.partitions.push_back({cursor_.token, cursor_.key, std::move(data)});

@@ -322,20 +322,25 @@ Task<Result<>> SliceSynchronizer::apply_greatest_horizon(Step& step) {
     if (state) peer_states.push_back(std::move(*state));
   }
   // Each token's horizon is computed once, because the local one may rise while this yields.
-  std::map<Token, WallSeconds> horizons;
-  const auto get_horizon = [&](Token token) {
-    WallSeconds horizon =
-        context_.coordinator.get_purge_hooks().get_purge_horizon(job_.table_id, token);
+  std::map<Token, std::pair<WallSeconds, CleanupRule>> rules;
+  const auto get_rules = [&](Token token) {
+    const PurgeHooks& hooks = context_.coordinator.get_purge_hooks();
+    WallSeconds horizon = hooks.get_purge_horizon(job_.table_id, token);
+    CleanupRule rule = hooks.get_cleanup_rule(job_.table_id, token);
     for (const PurgeState& state : peer_states) {
-      horizon = std::max(horizon, state.get_range_state(token).horizon.get_table_horizon(
-                                      job_.table_id, job_.gc_grace_seconds));
+      const PurgeHorizon& peer_horizon = state.get_range_state(token).horizon;
+      horizon =
+          std::max(horizon, peer_horizon.get_table_horizon(job_.table_id, job_.gc_grace_seconds));
+      rule.replicated_horizon =
+          std::max(rule.replicated_horizon, peer_horizon.get_table_horizon(job_.table_id, 0));
     }
-    return horizons.try_emplace(token, horizon).first->second;
+    return rules.try_emplace(token, horizon, std::move(rule)).first->second;
   };
   const auto purge_fragments = [&](FragmentSet& fragments) -> Task<> {
     ChunkData data;
     for (const ChunkPartition& partition : fragments.get_partitions()) {
-      ByteBuffer purged = purge_partition(partition.data, get_horizon(partition.token));
+      const auto [horizon, rule] = get_rules(partition.token);
+      ByteBuffer purged = normalize_partition(partition.data, horizon, rule);
       if (!parse_partition(purged).is_empty()) {
         data.push_back({partition.token, partition.key, std::move(purged)});
       }

@@ -52,12 +52,26 @@ void CompactionStep::add_whole_partition(std::span<const Bytes> versions) {
     for (const Bytes version : versions) parts.push_back(parse_partition(version));
     purge_before = purger_.find_purge_bound(parts);
   }
+  Bytes partition;
   if (versions.size() == 1 && purge_before == 0) {
-    return writer_.add_partition(scanner_.get_key(), versions.front());
+    partition = versions.front();
+  } else {
+    merged_.clear();
+    merge_partitions(versions, merged_, purge_before);
+    partition = merged_;
   }
-  merged_.clear();
-  merge_partitions(versions, merged_, purge_before);
-  if (!parse_partition(merged_).is_empty()) writer_.add_partition(scanner_.get_key(), merged_);
+  if (const PartitionView view = parse_partition(partition);
+      needs_cleanup(view, purger_.get_cleanup_rule())) {
+    partition = cleaned_ = clean_partition(view, purger_.get_cleanup_rule());
+  }
+  if (!parse_partition(partition).is_empty()) writer_.add_partition(scanner_.get_key(), partition);
+}
+
+// The result is valid until the next call.
+PartitionView CompactionStep::clean_data(const PartitionView& data) {
+  if (!needs_cleanup(data, purger_.get_cleanup_rule())) return data;
+  cleaned_ = clean_partition(data, purger_.get_cleanup_rule());
+  return parse_partition(cleaned_);
 }
 
 // Each block is purged by itself, which is valid because a block is self-contained.
@@ -67,7 +81,7 @@ Task<Result<>> CompactionStep::stream_partition() {
   merged_.clear();
   merge_headers({&header.header, 1}, merged_, purger_.find_purge_bound({&header, 1}));
   writer_.reserve_space(reader.get_stored_size());
-  writer_.begin_partition(scanner_.get_key(), parse_partition(merged_).header);
+  writer_.begin_partition(scanner_.get_key(), clean_data(parse_partition(merged_)).header);
   for (PositionRange unread; !unread.is_empty();) {
     CO_ASSIGN_OR_RETURN(MergedBlock block, co_await reader.read_block(unread));
     co_await yield_if_needed();
@@ -78,7 +92,7 @@ Task<Result<>> CompactionStep::stream_partition() {
                     merged_);
       block.entries = merged_;
     }
-    writer_.add_block(block.entries, block.range);
+    writer_.add_block(clean_data({.entries = block.entries}).entries, block.range);
     unread.start = block.range.end;
     if (writer_.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer_.write_buffered());
     co_await yield_if_needed();

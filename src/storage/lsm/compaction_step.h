@@ -26,6 +26,7 @@ class CompactionStep {
 
  private:
   void add_whole_partition(std::span<const Bytes> versions);
+  PartitionView clean_data(const PartitionView& data);
   Task<Result<>> stream_partition();
 
   TokenSpan span_;
@@ -35,6 +36,7 @@ class CompactionStep {
   TableScanner scanner_;
   SSTableWriter writer_;
   ByteBuffer merged_;
+  ByteBuffer cleaned_;
   std::optional<Token> previous_token_;
 };
 

@@ -16,6 +16,8 @@ constexpr uint64_t kEstimatedRowSize = 160;
 constexpr uint64_t kMaxPrefetchSize = 256_KiB;
 // Bounds the index entries that one grouped prefetch examines.
 constexpr size_t kMaxPrefetchBlockCount = 128;
+// Bounds the index entries that one find_dead_range() examines in each run.
+constexpr BlockIndex kMaxDeadBlockCount = 8192;
 
 // Returns the first block after `block` that may hold the start of a group.
 BlockIndex find_next_group_block(const SSTableIndex& index, const LargePartition& partition,
@@ -37,6 +39,37 @@ bool has_entries_in(Bytes block, PositionRange range) {
 
 }  // namespace
 
+OwnedRange find_leading_gap(Bytes block, PositionRange range, bool is_reversed) {
+  OwnedRange gap{std::string(range.start), std::string(range.end)};
+  EntryCursor entry(block);
+  if (is_reversed) {
+    std::optional<EntryCursor> previous;
+    for (; entry.is_valid() && entry.get_position() < range.end; entry.advance()) previous = entry;
+    if (entry.is_valid() && entry.get_range_tombstone()) return {};
+    if (!previous) return gap;
+    const Bytes position = previous->get_position();
+    gap.start = std::max(gap.start, previous->is_row()
+                                        ? std::string(get_row_prefix(position)) + kAfterSuffix
+                                        : std::string(position));
+    return gap;
+  }
+  entry.advance_past(range.start);
+  if (!entry.is_valid()) return gap;
+  if (entry.get_range_tombstone()) return {};
+  const Bytes position = entry.get_position();
+  gap.end = std::min(range.end, entry.is_row() ? get_row_prefix(position) : position);
+  return gap;
+}
+
+bool has_dead_block_at(const TableVersion& version, const PartitionKey& key, Bytes boundary) {
+  return std::ranges::any_of(version.find_sstables(key.token), [&](const SSTable* sstable) {
+    const SSTableIndex& index = sstable->get_index();
+    const LargePartition* large = index.find_large_partition(key.token, key.bytes);
+    return large && index.is_dead_before(*large, index.find_row_block(*large, boundary, false),
+                                         sstable->get_cleanup_rule(key.token).replicated_horizon);
+  });
+}
+
 Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, PartitionKey key,
                                                Slice slice, LostSpanPolicy policy) {
   reset_partition(slice);
@@ -45,7 +78,7 @@ Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, Partition
     CO_RETURN_IF_ERROR(snapshot_->check_span_is_intact({key.token, key.token}));
   }
   for (const SSTable* sstable : snapshot_->find_sstables(key.token)) plan_lookup(*sstable, key);
-  if (extents_.empty()) co_return {};
+  if (extents_.empty() && sources_.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await load_extents({extents_.data(), extents_.size()}));
   CO_RETURN_IF_ERROR(add_loaded_records(key));
   merge_source_headers();
@@ -60,6 +93,7 @@ void PartitionReader::reset_partition(const Slice& slice) {
   stored_size_ = 0;
   header_ = {};
   has_limited_range_ = false;
+  dead_horizon_ = 0;
   const uint64_t row_size = slice.group_component_count == 0 ? kEstimatedRowSize : 8_KiB;
   prefetch_size_ = std::min(slice.row_limit * row_size, kMaxPrefetchSize);
 }
@@ -78,11 +112,15 @@ void PartitionReader::plan_lookup(const SSTable& sstable, const PartitionKey& ke
                                         ? index.find_large_partition(key.token, key.bytes)
                                         : nullptr) {
     add_source({.sstable = &sstable, .large = large});
+    if (finds_dead_ranges_) {
+      const WallSeconds horizon = sstable.get_cleanup_rule(key.token).replicated_horizon;
+      if (index.purge_statistics.min_purge_time < horizon) dead_horizon_ = horizon;
+    }
     const BlockIndex first_row_block = large->row_blocks.first;
     if (large->has_header) {
       extents_.emplace_back(sstable, BlockSpan{first_row_block - 1, first_row_block});
     }
-    return plan_row_reads(sources_.back(), {});
+    return plan_row_reads(sources_.back(), {}, /*omits_dead_blocks=*/true);
   }
   for (BlockIndex block = blocks.first; block < blocks.end; ++block) {
     if (!index.has_flag(block, kIsRowBlock)) {
@@ -118,10 +156,69 @@ void PartitionReader::merge_source_headers() {
     if (!header.is_empty()) headers.push_back(header);
   }
   if (headers.size() == 1) header_ = headers.front();
-  if (headers.size() <= 1) return;
-  merged_header_.clear();
-  merge_headers(headers, merged_header_);
-  header_ = parse_partition(merged_header_).header;
+  if (headers.size() > 1) {
+    merged_header_.clear();
+    merge_headers(headers, merged_header_);
+    header_ = parse_partition(merged_header_).header;
+  }
+  if (header_.tombstone) omit_covered_versions(header_.tombstone);
+}
+
+void PartitionReader::omit_covered_versions(Tombstone tombstone) {
+  for (Source& source : sources_) {
+    // What remains is the record, which has only the header.
+    if (source.large && source.sstable->get_index().is_covered(*source.large, tombstone)) {
+      stored_size_ -= source.sstable->get_index().get_size(source.large->row_blocks);
+      source.large = nullptr;
+    }
+  }
+}
+
+bool PartitionReader::is_block_dead(const Source& source, BlockIndex block) const {
+  return source.large &&
+         source.sstable->get_index().is_dead_before(*source.large, block, dead_horizon_);
+}
+
+// Returns the positions of the consecutive dead blocks from the current block of `source` on.
+PositionRange PartitionReader::find_dead_blocks(const Source& source) const {
+  const SSTableIndex& index = source.sstable->get_index();
+  BlockIndex last = source.current_block;
+  for (BlockIndex count = 1; count < kMaxDeadBlockCount; ++count) {
+    const BlockIndex next = slice_.is_reversed ? last - 1 : last + 1;
+    if (!source.large->row_blocks.contains_block(next) || !is_block_dead(source, next)) break;
+    last = next;
+  }
+  const auto [low, high] = std::minmax(source.current_block, last);
+  return {index.get_position_range(*source.large, low).start,
+          index.get_position_range(*source.large, high).end};
+}
+
+Task<Result<OwnedRange>> PartitionReader::find_dead_range(PositionRange needed) {
+  boundary_ = slice_.is_reversed ? needed.end : needed.start;
+  bool has_dead_block = false;
+  for (Source& source : sources_) {
+    if (!source.large) continue;
+    const SSTableIndex& index = source.sstable->get_index();
+    source.current_block = index.find_row_block(*source.large, boundary_, slice_.is_reversed);
+    const bool is_dead = is_block_dead(source, source.current_block);
+    has_dead_block |= is_dead;
+    needed = intersect_range(needed,
+                             is_dead ? find_dead_blocks(source)
+                                     : index.get_position_range(*source.large, source.current_block));
+  }
+  if (!has_dead_block) co_return OwnedRange();
+  OwnedRange range{std::string(needed.start), std::string(needed.end)};
+  CO_RETURN_IF_ERROR(co_await load_current_blocks(/*omits_dead_blocks=*/true));
+  for (const Source& source : sources_) {
+    if (is_block_dead(source, source.current_block)) continue;
+    Bytes block = parse_partition(source.record_partition).entries;
+    if (source.large) {
+      CO_ASSIGN_OR_RETURN(block, find_extent(source)->get_payload(source.current_block));
+    }
+    range = find_leading_gap(block, range.get_view(), slice_.is_reversed);
+    if (range.get_view().is_empty()) break;
+  }
+  co_return range;
 }
 
 std::optional<std::span<const Bytes>> PartitionReader::get_whole_versions() {
@@ -135,7 +232,7 @@ std::optional<std::span<const Bytes>> PartitionReader::get_whole_versions() {
 }
 
 // Appends extents for the blocks of `source` that the slice probably needs next within `unread`.
-void PartitionReader::plan_row_reads(const Source& source, PositionRange unread) {
+void PartitionReader::plan_row_reads(const Source& source, PositionRange unread, bool omits_dead_blocks) {
   absl::InlinedVector<PositionRange, 2> ranges;
   if (slice_.ranges.empty()) ranges.push_back(unread);
   for (ByteReader reader(slice_.ranges); !reader.is_at_end();) {
@@ -170,6 +267,11 @@ void PartitionReader::plan_row_reads(const Source& source, PositionRange unread)
     }
   }
 
+  if (dead_horizon_ != 0 && omits_dead_blocks) {
+    const auto removed = std::ranges::remove_if(
+        blocks, [&](BlockIndex block) { return is_block_dead(source, block); });
+    blocks.erase(removed.begin(), removed.end());
+  }
   std::ranges::sort(blocks);
   for (size_t position = 0; position < blocks.size();) {
     BlockSpan span{blocks[position], blocks[position] + 1};
@@ -192,7 +294,7 @@ const Extent* PartitionReader::find_extent(const Source& source) const {
 }
 
 // Replaces the row extents of each source that lacks its current block.
-Task<Result<>> PartitionReader::load_current_blocks() {
+Task<Result<>> PartitionReader::load_current_blocks(bool omits_dead_blocks) {
   const auto remove_row_extents = [&](const Source& source) {
     const auto removed = std::ranges::remove_if(extents_, [&](const Extent& extent) {
       return extent.get_sstable() == source.sstable &&
@@ -203,9 +305,10 @@ Task<Result<>> PartitionReader::load_current_blocks() {
   prefetch_size_ = std::min(prefetch_size_ * 2, kMaxPrefetchSize);
   for (const Source& source : sources_) {
     if (!source.large || find_extent(source)) continue;
+    if (omits_dead_blocks && is_block_dead(source, source.current_block)) continue;
     remove_row_extents(source);
     plan_row_reads(source, slice_.is_reversed ? PositionRange{.end = boundary_}
-                                              : PositionRange{.start = boundary_});
+                                              : PositionRange{.start = boundary_}, omits_dead_blocks || !is_block_dead(source, source.current_block));
     if (!find_extent(source)) {
       extents_.emplace_back(*source.sstable,
                             BlockSpan{source.current_block, source.current_block + 1});

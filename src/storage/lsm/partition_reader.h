@@ -22,6 +22,22 @@ struct BlockVersions {
   std::span<const Bytes> blocks;
 };
 
+// A PositionRange that owns its boundaries.
+struct OwnedRange {
+  std::string start;
+  std::string end;
+
+  PositionRange get_view() const { return {start, end}; }
+};
+
+// Returns the longest part of `range`, from its start (its end, if `is_reversed`), in which `block`
+// has neither a row nor a deletion. It may be empty.
+OwnedRange find_leading_gap(Bytes block, PositionRange range, bool is_reversed);
+
+// Whether a run has a *dead block* of the partition just after `boundary`: a row block that has
+// only tombstones and expired cells from before CleanupRule::replicated_horizon.
+bool has_dead_block_at(const TableVersion& version, const PartitionKey& key, Bytes boundary);
+
 // Reads one partition from all runs of a table, in bounded memory:
 //
 //   co_await reader.open_partition(tree.get_snapshot(table_id), command.key, command.slice);
@@ -57,6 +73,18 @@ class PartitionReader {
   // As read_block(), for a caller that merges further inputs.
   Task<Result<BlockVersions>> read_block_versions(PositionRange needed);
 
+  // Stops reading the large versions that the partition tombstone `tombstone` covers entirely.
+  void omit_covered_versions(Tombstone tombstone);
+
+  // Call before open_partition(), if the caller will use find_dead_range().
+  void enable_dead_ranges() { finds_dead_ranges_ = true; }
+  bool may_have_dead_range() const { return dead_horizon_ != 0; }
+  // Returns the part of `needed`, from its start (its end, if the slice is reversed), in which all
+  // entries of all runs are in dead blocks, which are not read. It may be empty. The dead entries
+  // hide nothing in any run, and all replicas have them, so a query may omit them unless a memtable
+  // has entries in the range. It must not cache that, because they would hide a later backfill.
+  Task<Result<OwnedRange>> find_dead_range(PositionRange needed);
+
  private:
   friend class TableScanner;
 
@@ -74,9 +102,11 @@ class PartitionReader {
   void plan_lookup(const SSTable& sstable, const PartitionKey& key);
   Result<> add_loaded_records(const PartitionKey& key);
   void merge_source_headers();
-  void plan_row_reads(const Source& source, PositionRange unread);
+  void plan_row_reads(const Source& source, PositionRange unread, bool omits_dead_blocks);
   const Extent* find_extent(const Source& source) const;
-  Task<Result<>> load_current_blocks();
+  bool is_block_dead(const Source& source, BlockIndex block) const;
+  PositionRange find_dead_blocks(const Source& source) const;
+  Task<Result<>> load_current_blocks(bool omits_dead_blocks = false);
   void limit_merge_size(PositionRange& range);
 
   TableSnapshot snapshot_;
@@ -87,6 +117,8 @@ class PartitionReader {
   ByteBuffer merged_header_;
   absl::InlinedVector<Extent, 8> extents_;
   uint64_t prefetch_size_ = 0;
+  bool finds_dead_ranges_ = false;
+  WallSeconds dead_horizon_ = 0;
 
   std::string boundary_;  // The side of the needed range that the current block includes.
   absl::InlinedVector<Bytes, 8> versions_;

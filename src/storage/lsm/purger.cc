@@ -10,6 +10,7 @@ Purger::Purger(const PurgeEnvironment* environment, const VersionSet& versions,
   for (const auto& run : inputs) {
     for (const RunFile& file : run->get_files_from(span.first)) {
       if (file.span.first > span.last) break;
+      if (first_input_ == nullptr) first_input_ = file.sstable.get();
       min_purge_time_ =
           std::min(min_purge_time_, file.sstable->get_index().purge_statistics.min_purge_time);
     }
@@ -17,7 +18,10 @@ Purger::Purger(const PurgeEnvironment* environment, const VersionSet& versions,
 }
 
 void Purger::begin_partition(const PartitionKey& key) {
-  if (environment_ == nullptr || min_purge_time_ == PurgeStatistics::kNever) return;
+  if (environment_ == nullptr) return;
+  cleanup_rule_ = first_input_->get_cleanup_rule(key.token);
+  if (cleanup_rule_.replicated_horizon <= min_purge_time_) cleanup_rule_.replicated_horizon = 0;
+  if (min_purge_time_ == PurgeStatistics::kNever) return;
   key_ = key;
   is_key_recorded_ = false;
   const WallSeconds horizon = environment_->get_horizon(key.table_id, key.token);
@@ -74,12 +78,17 @@ uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& enviro
   // The horizon differs between token ranges, and is known only for tokens that the node stores.
   constexpr size_t kSampleCount = 8;
   const SSTableIndex& index = sstable.get_index();
-  if (index.purge_statistics.buckets.empty()) return 0;
+  const PurgeStatistics& statistics = index.purge_statistics;
   uint64_t sum = 0;
   for (size_t sample = 0; sample < kSampleCount; ++sample) {
     const Token token =
         index.first_tokens[(2 * sample + 1) * index.get_block_count() / (2 * kSampleCount)];
-    sum += index.purge_statistics.estimate_garbage(environment.get_horizon(index.table_id, token));
+    const WallSeconds horizon = environment.get_horizon(index.table_id, token);
+    const CleanupRule rule = sstable.get_cleanup_rule(token);
+    sum += statistics.estimate_garbage(horizon) + statistics.estimate_cleanup(horizon, rule);
+    // Version 1 has no such statistics. One byte makes a requested compaction rewrite the file.
+    sum += index.format_version == 1 &&
+           (rule.dropped_columns || statistics.min_purge_time < rule.replicated_horizon);
   }
   return (sum + kSampleCount - 1) / kSampleCount;
 }

@@ -33,6 +33,7 @@ class Purger {
   // is 0 if they have nothing to purge.
   WallSeconds find_purge_bound(std::span<const PartitionView> parts);
   bool may_purge_partition() const { return horizon_ != 0; }
+  const CleanupRule& get_cleanup_rule() const { return cleanup_rule_; }
 
   // Tells whether the step should end, to bound the memory of the purged keys.
   bool is_full() const { return purged_keys_.size() >= kMaxPurgedKeysSize; }
@@ -50,11 +51,13 @@ class Purger {
   WallSeconds min_purge_time_ = PurgeStatistics::kNever;
   PartitionKey key_;
   WallSeconds horizon_ = 0;
+  const SSTable* first_input_ = nullptr;
+  CleanupRule cleanup_rule_;
   bool is_key_recorded_ = false;
   ByteBuffer purged_keys_;
 };
 
-// Estimates the bytes of `sstable` that are below the horizon.
+// Estimates the bytes of `sstable` that are below the horizon, or that its CleanupRule removes.
 uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& environment);
 
 }  // namespace widecore::storage

@@ -12,41 +12,77 @@ uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon) const {
   return size;
 }
 
+uint64_t PurgeStatistics::estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const {
+  uint64_t size = 0;
+  for (const PurgeBucket& bucket : value_buckets) {
+    if (horizon <= bucket.max_time && bucket.max_time < rule.replicated_horizon) size += bucket.size;
+  }
+  for (const ColumnSize& column : column_sizes) {
+    if (rule.is_dropped_column(column.column_id)) size += column.size;
+  }
+  return size;
+}
+
 size_t PurgeStatisticsBuilder::get_bucket_index(WallSeconds time) const {
   const uint32_t distance = time > now_ ? time - now_ : now_ - time;
   const int shift = std::max(0, static_cast<int>(std::bit_width(distance)) - kMantissaBits - 1);
   return (time > now_ ? kBucketsPerDirection : 0) + (shift << kMantissaBits) + (distance >> shift);
 }
 
-void PurgeStatisticsBuilder::add_data(const PartitionView& data) {
+ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
   // Consecutive items mostly have the same purge time, and are added together.
   Timestamp min_timestamp = statistics_.min_timestamp;
+  ItemBounds bounds;
   WallSeconds purge_time = 0;
   uint64_t size = 0;
+  uint64_t value_size = 0;
   visit_items(data, [&](DataItem item) {
     min_timestamp = std::min(min_timestamp, item.timestamp);
+    bounds.max_timestamp = std::max(bounds.max_timestamp, item.timestamp);
+    bounds.max_purge_time = std::max(
+        bounds.max_purge_time, item.purge_time == 0 ? PurgeStatistics::kNever : item.purge_time);
     if (item.purge_time != purge_time) {
-      add_to_bucket(std::exchange(purge_time, item.purge_time), std::exchange(size, 0));
+      add_to_buckets(std::exchange(purge_time, item.purge_time), std::exchange(size, 0),
+                     std::exchange(value_size, 0));
     }
     size += item.size;
+    value_size += item.value_size;
+    if (item.column_id) add_to_column(*item.column_id, item.size);
   });
-  add_to_bucket(purge_time, size);
+  add_to_buckets(purge_time, size, value_size);
   statistics_.min_timestamp = min_timestamp;
+  return bounds;
 }
 
-void PurgeStatisticsBuilder::add_to_bucket(WallSeconds purge_time, uint64_t size) {
+void PurgeStatisticsBuilder::add_to_buckets(WallSeconds purge_time, uint64_t size,
+                                            uint64_t value_size) {
   if (purge_time == 0) return;
   statistics_.min_purge_time = std::min(statistics_.min_purge_time, purge_time);
-  PurgeBucket& bucket = buckets_[get_bucket_index(purge_time)];
-  bucket.max_time = std::max<uint64_t>(bucket.max_time, purge_time);
-  bucket.size += size;
+  const size_t index = get_bucket_index(purge_time);
+  buckets_[index].max_time = std::max<uint64_t>(buckets_[index].max_time, purge_time);
+  buckets_[index].size += size;
+  value_sizes_[index] += value_size;
+}
+
+void PurgeStatisticsBuilder::add_to_column(ColumnId column_id, uint64_t size) {
+  std::vector<ColumnSize>& columns = statistics_.column_sizes;
+  auto column = std::ranges::lower_bound(columns, column_id, {}, &ColumnSize::column_id);
+  if (column == columns.end() || column->column_id != column_id) [[unlikely]] {
+    column = columns.insert(column, {column_id});
+  }
+  column->size += size;
 }
 
 PurgeStatistics PurgeStatisticsBuilder::build_statistics() const {
   PurgeStatistics statistics = statistics_;
-  std::ranges::copy_if(buckets_, std::back_inserter(statistics.buckets),
-                       [](const PurgeBucket& bucket) { return bucket.size != 0; });
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    if (buckets_[index].size != 0) statistics.buckets.push_back(buckets_[index]);
+    if (value_sizes_[index] != 0) {
+      statistics.value_buckets.push_back({buckets_[index].max_time, value_sizes_[index]});
+    }
+  }
   statistics.buckets.shrink_to_fit();
+  statistics.value_buckets.shrink_to_fit();
   return statistics;
 }
 

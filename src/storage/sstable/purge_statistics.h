@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "model/partition_cleanup.h"
 #include "storage/data_item.h"
 
 namespace widecore::storage {
@@ -13,6 +14,11 @@ struct PurgeBucket {
   uint64_t size = 0;
 };
 
+struct ColumnSize {
+  uint64_t column_id = 0;
+  uint64_t size = 0;
+};
+
 // What purging needs to know about an SSTable without reading it.
 struct PurgeStatistics {
   static constexpr WallSeconds kNever = std::numeric_limits<WallSeconds>::max();
@@ -20,9 +26,20 @@ struct PurgeStatistics {
   Timestamp min_timestamp = kMaxTimestamp;
   WallSeconds min_purge_time = kNever;
   std::vector<PurgeBucket> buckets;
+  // These are empty in format version 1.
+  std::vector<PurgeBucket> value_buckets;  // The values of the expiring cells.
+  std::vector<ColumnSize> column_sizes;    // Ascending by id.
 
   // Estimates the bytes that purging below `horizon` frees. It is 0 only if there are none.
   uint64_t estimate_garbage(WallSeconds horizon) const;
+  // Estimates the further bytes that `rule` frees.
+  uint64_t estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const;
+};
+
+// Upper bounds over the items of some data.
+struct ItemBounds {
+  Timestamp max_timestamp = kMissingTimestamp;
+  WallSeconds max_purge_time = 0;  // PurgeStatistics::kNever if an item is live for ever.
 };
 
 // Collects PurgeStatistics. A bucket covers an eighth of its distance from `now`.
@@ -30,7 +47,7 @@ class PurgeStatisticsBuilder {
  public:
   explicit PurgeStatisticsBuilder(WallSeconds now) : now_(now) {}
 
-  void add_data(const PartitionView& data);
+  ItemBounds add_data(const PartitionView& data);
   PurgeStatistics build_statistics() const;
 
  private:
@@ -38,11 +55,13 @@ class PurgeStatisticsBuilder {
   static constexpr size_t kBucketsPerDirection = 32 << kMantissaBits;
 
   size_t get_bucket_index(WallSeconds time) const;
-  void add_to_bucket(WallSeconds purge_time, uint64_t size);
+  void add_to_buckets(WallSeconds purge_time, uint64_t size, uint64_t value_size);
+  void add_to_column(ColumnId column_id, uint64_t size);
 
   const WallSeconds now_;
   PurgeStatistics statistics_;
   std::array<PurgeBucket, 2 * kBucketsPerDirection> buckets_{};
+  std::array<uint64_t, 2 * kBucketsPerDirection> value_sizes_{};
 };
 
 }  // namespace widecore::storage

@@ -24,6 +24,12 @@ struct SSTableContext {
   ResidentBudget resident_budget;
   // Called for each read that finds `span` of `sstable` corrupt.
   std::function<void(const SSTable& sstable, TokenSpan span)> report_corruption;
+  // What compaction may remove from a partition, and reads may skip.
+  std::function<CleanupRule(TableId, Token)> get_cleanup_rule = [](TableId, Token) {
+    return CleanupRule();
+  };
+  // While it is false, new SSTables have format version 1, which every release reads.
+  std::function<bool()> may_write_latest_format = [] { return false; };
   MonotonicTime last_foreground_read_time = MonotonicTime::min();
   Gauge& index_bytes;
   Counter& resident_read_count;
@@ -100,6 +106,9 @@ class SSTable {
   const SSTableDescriptor& get_descriptor() const { return descriptor_; }
   const std::string& get_path() const { return file_.get_path(); }
   const SSTableIndex& get_index() const { return index_; }
+  CleanupRule get_cleanup_rule(Token token) const {
+    return context_.get_cleanup_rule(index_.table_id, token);
+  }
   GarbageEstimate& get_garbage() { return garbage_; }
   ResidentCopy& get_resident_copy() { return resident_copy_; }
   // Reads a selected chunk into the resident copy.

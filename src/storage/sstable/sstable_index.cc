@@ -7,7 +7,6 @@ namespace widecore::storage {
 namespace {
 
 constexpr Bytes kMagic = "WCSSTABL";
-constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kBlocksPerSlot = 4;
 constexpr size_t kSlotsPerExtension = 256;
 constexpr BlockIndex kMaxLinearSearchLength = 16;
@@ -24,6 +23,11 @@ void visit_arrays(Index& index, Visitor visit_array) {
   visit_array(index.string_bytes);
   visit_array(index.filter.words);
   visit_array(index.purge_statistics.buckets);
+  if (index.format_version == 1) return;
+  visit_array(index.purge_statistics.value_buckets);
+  visit_array(index.purge_statistics.column_sizes);
+  visit_array(index.max_timestamps);
+  visit_array(index.max_purge_times);
 }
 
 template <typename T>
@@ -79,6 +83,10 @@ bool is_consistent(const SSTableIndex& index) {
       index.get_offset(block_count - 1) > index.data_size ||
       !std::ranges::is_sorted(index.string_ends) ||
       (!index.string_ends.empty() && index.string_ends.back() > index.string_bytes.size())) {
+    return false;
+  }
+  if (index.format_version != 1 && (index.max_timestamps.size() != index.large_partitions.size() ||
+                                    index.max_purge_times.size() != index.string_ends.size())) {
     return false;
   }
   return std::ranges::all_of(index.large_partitions, [&](const LargePartition& partition) {
@@ -197,9 +205,17 @@ Bytes SSTableIndex::get_string(uint32_t index) const {
   return {string_bytes.data() + start, string_ends[index] - start};
 }
 
+void SSTableIndex::convert_to_version_1() {
+  format_version = 1;
+  purge_statistics.value_buckets = std::vector<PurgeBucket>();
+  purge_statistics.column_sizes = std::vector<ColumnSize>();
+  max_timestamps = std::vector<Timestamp>();
+  max_purge_times = std::vector<WallSeconds>();
+}
+
 absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) const {
   header.assign(kMagic);
-  append_little_endian(header, kFormatVersion);
+  append_little_endian(header, format_version);
   append_little_endian(header, filter.probe_count);
   append_little_endian(header, table_id);
   append_little_endian(header, last_token);
@@ -220,12 +236,13 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
   if (reader.read_bytes(kMagic.size()) != kMagic) {
     return make_error(ErrorCode::corruption, "SSTable index does not start with {}", kMagic);
   }
-  if (const auto version = reader.read_little_endian<uint32_t>(); version != kFormatVersion) {
-    return make_error(ErrorCode::unsupported_version,
-                      "SSTable format version is {}, but this build reads version {}", version,
-                      kFormatVersion);
-  }
   SSTableIndex index;
+  index.format_version = reader.read_little_endian<uint32_t>();
+  if (index.format_version == 0 || index.format_version > kLatestFormatVersion) {
+    return make_error(ErrorCode::unsupported_version,
+                      "SSTable format version is {}, but this build reads versions 1 to {}",
+                      index.format_version, kLatestFormatVersion);
+  }
   index.filter.probe_count = reader.read_little_endian<uint32_t>();
   index.table_id = reader.read_little_endian<TableId>();
   index.last_token = reader.read_little_endian<Token>();

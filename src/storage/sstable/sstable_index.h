@@ -42,7 +42,9 @@ struct LargePartition {
 
 struct SSTableIndex {
   static constexpr int kFlagBits = 8;
+  static constexpr uint32_t kLatestFormatVersion = 2;
 
+  uint32_t format_version = kLatestFormatVersion;
   TableId table_id = 0;
   Token first_token = 0;  // Repeats first_tokens[0], which saves a lookup one cache miss.
   Token last_token = 0;
@@ -57,6 +59,9 @@ struct SSTableIndex {
   std::vector<uint32_t> string_ends;
   std::vector<char> string_bytes;
   PurgeStatistics purge_statistics;
+  // These are empty in format version 1. They have the ItemBounds of the row blocks.
+  std::vector<Timestamp> max_timestamps;     // One for each large partition.
+  std::vector<WallSeconds> max_purge_times;  // One for each string, and thus for each row block.
 
   BlockIndex get_block_count() const { return first_tokens.size(); }
   // `block` may equal get_block_count().
@@ -89,10 +94,22 @@ struct SSTableIndex {
   // Returns the row block that holds the positions just after `boundary`, or just before it.
   BlockIndex find_row_block(const LargePartition& partition, Bytes boundary, bool is_before) const;
   PositionRange get_position_range(const LargePartition& partition, BlockIndex block) const;
+  // Whether `tombstone` is known to cover all row blocks of `partition`.
+  bool is_covered(const LargePartition& partition, Tombstone tombstone) const {
+    return !max_timestamps.empty() && tombstone &&
+           tombstone.covers(max_timestamps[&partition - large_partitions.data()]);
+  }
+  // Whether all of the row block is known to have expired, or been deleted, before `time`.
+  bool is_dead_before(const LargePartition& partition, BlockIndex block, WallSeconds time) const {
+    return !max_purge_times.empty() &&
+           max_purge_times[partition.key_string + (block - partition.row_blocks.first)] < time;
+  }
   // Returns the index of the new string.
   uint32_t append_string(Bytes bytes);
   Bytes get_string(uint32_t index) const;
 
+  // Discards what format version 1 cannot store.
+  void convert_to_version_1();
   // Returns the consecutive parts of the encoding. They point into this object and into `header`.
   absl::InlinedVector<Bytes, 8> encode_parts(ByteBuffer& header) const;
   // `encoded` must have passed its checksum. Errors: corruption, unsupported_version.

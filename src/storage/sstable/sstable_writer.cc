@@ -162,8 +162,11 @@ void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
                                        .row_blocks = {.first = index_.get_block_count()},
                                        .key_string = index_.append_string(partition_.key.bytes),
                                        .has_header = partition_.has_header});
+    index_.max_timestamps.push_back(kMissingTimestamp);
   }
-  purge_statistics_.add_data({.entries = entries});
+  const ItemBounds bounds = purge_statistics_.add_data({.entries = entries});
+  index_.max_timestamps.back() = std::max(index_.max_timestamps.back(), bounds.max_timestamp);
+  index_.max_purge_times.push_back(bounds.max_purge_time);
   open_block(partition_.key.token, kIsRowBlock);
   append_bytes(entries);
   close_block();
@@ -270,6 +273,7 @@ Task<Result<>> SSTableWriter::write_buffered() {
     co_await grow_if_nearly_full(index_.offsets_and_flags);
     co_await grow_if_nearly_full(index_.string_ends);
     co_await grow_if_nearly_full(index_.string_bytes);
+    co_await grow_if_nearly_full(index_.max_purge_times);
   }
   if (!output_->pooled.file.is_open()) {
     CO_ASSIGN_OR_RETURN(output_->pooled,
@@ -309,6 +313,9 @@ Task<Result<>> SSTableWriter::append_index() {
   index_.large_partitions.shrink_to_fit();
   co_await set_capacity(index_.string_ends, index_.string_ends.size());
   co_await set_capacity(index_.string_bytes, index_.string_bytes.size());
+  index_.max_timestamps.shrink_to_fit();
+  co_await set_capacity(index_.max_purge_times, index_.max_purge_times.size());
+  if (!context_.may_write_latest_format()) index_.convert_to_version_1();
 
   start_checksum();
   ByteBuffer header;

@@ -4,6 +4,7 @@
 #include "model/merge.h"
 #include "replication/purge/purge_gate.h"
 #include "replication/recovery/recovery_gate.h"
+#include "runtime/unix_time.h"
 #include "simulation/framework/statements.h"
 #include "storage/store.h"
 
@@ -14,6 +15,22 @@ std::string merge_versions(std::initializer_list<Bytes> versions, WallSeconds ho
   ByteBuffer merged;
   merge_partitions(std::span(versions.begin(), versions.size()), merged, horizon);
   return std::string(merged.view());
+}
+
+// Returns the latest expiry of a row marker or a regular cell whose value was dropped, or 0.
+WallSeconds find_last_dropped_expiry(Bytes partition) {
+  WallSeconds expiry = 0;
+  const auto add_item = [&](const Liveness& liveness) {
+    if (liveness.ttl_seconds == Liveness::kValueDropped) expiry = std::max(expiry, liveness.expiry);
+  };
+  for (EntryCursor entry(parse_partition(partition).entries); entry.is_valid(); entry.advance()) {
+    if (!entry.is_row()) continue;
+    const Row row = entry.get_row();
+    add_item(row.marker);
+    CellCursor cells = row.get_cells();
+    for (Cell cell; cells.read_next(cell);) add_item(cell.liveness);
+  }
+  return expiry;
 }
 
 bool is_serving_replica(server::CoreServices& services, const PartitionKey& key) {
@@ -30,6 +47,13 @@ Result<> PurgeChecker::check_replicas() {
   const auto previous = std::exchange(samples_, std::make_shared<SamplesByPartition>());
   for (const auto& [partition, samples] : *previous) {
     for (const Sample& holder : samples) {
+      // A horizon is two margins behind a clock, and each exceeds twice the skew by a second.
+      const WallSeconds expiry = find_last_dropped_expiry(holder.partition);
+      if (expiry + 2 * settings_.max_clock_skew / 1s + 1 >= holder.end_time) {
+        return make_error(ErrorCode::internal,
+                          "at {}, node{} has dropped a value of partition {} that expires at {}",
+                          holder.end_time, holder.node, partition, expiry);
+      }
       for (const Sample& other : samples) {
         if (holder.topology_epoch != other.topology_epoch) continue;
         const WallSeconds horizon = std::max(holder.horizon, other.horizon);
@@ -80,7 +104,8 @@ void PurgeChecker::start_reads(size_t node) {
           if (can_read() && co_await services.store->read_partition(command, result) &&
               can_read()) {
             (*samples)[partition].push_back(
-                {node, topology_epoch, horizons[partition], std::string(result.partition.view())});
+                {node, topology_epoch, horizons[partition], std::string(result.partition.view()),
+ get_wall_seconds()});
           }
         }
       });

@@ -10,7 +10,7 @@ namespace widecore::simulation {
 
 // Checks the promise of a purge horizon without waiting for a compaction and a read to expose a
 // violation: no replica has data that a tombstone or an expired cell from before the horizon covers
-// on another replica only.
+// on another replica only, and no value is dropped while any clock may show it as live.
 class PurgeChecker {
  public:
   PurgeChecker(TestCluster& cluster, const Settings& settings)
@@ -26,6 +26,7 @@ class PurgeChecker {
     cluster::Epoch topology_epoch = 0;
     WallSeconds horizon = 0;  // Of the node, from before the read of any replica.
     std::string partition;
+    WallSeconds end_time = 0;  // Of the read, by the node's clock.
   };
   using SamplesByPartition = std::map<int, std::vector<Sample>>;
 

@@ -34,6 +34,9 @@ class ReplayPostponement final : public replication::PurgeHooks {
   WallSeconds get_purge_horizon(TableId table_id, Token token) const override {
     return gate_.get_purge_horizon(table_id, token);
   }
+  CleanupRule get_cleanup_rule(TableId table_id, Token token) const override {
+    return gate_.get_cleanup_rule(table_id, token);
+  }
 
  private:
   const replication::PurgeHooks& gate_;

@@ -101,7 +101,7 @@ TEST(PurgeGateTest, LimitsHorizonByGracePeriodAndTableAge) {
     state.raise_range_state(0, 9, {.horizon = {.time = 1000, .table_id_limit = 3}});
     PurgeGate gate;
     gate.install_state(state);
-    gate.install_grace_periods(schema);
+    gate.install_schema(schema);
     EXPECT_EQ(gate.get_purge_horizon(1, 9), 970U);
     EXPECT_EQ(gate.get_purge_horizon(1, 10), 0U);
     EXPECT_EQ(gate.get_purge_horizon(2, 9), 0U);
