@@ -22,6 +22,7 @@ struct RequestTrace {
   Duration disk_wait{};               // For this node's storage.
   Duration peer_wait{};               // For other nodes, including their queues and disks.
   std::optional<rpc::Endpoint> peer;  // The one that ended the last such wait.
+  uint32_t dead_row_count = 0;        // Of a query that succeeded.
 
   // `awaited_peer` is null for this node's storage.
   void record_wait(Duration duration, const rpc::Endpoint* awaited_peer) {

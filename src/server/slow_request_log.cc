@@ -61,6 +61,7 @@ void SlowRequestLog::record_request(const SlowRequest& request) {
     line += " table=" + find_table_name(cluster_.get_metadata()->get_schema(), trace.table_id);
   }
   if (trace.token) line += fmt::format(" token={}", *trace.token);
+  if (trace.dead_row_count != 0) line += fmt::format(" dead_rows={}", trace.dead_row_count);
   log_warning("{} consistency={} client={} result={} omitted={}", line,
               get_consistency_level_name(context.consistency), format_ip_address(request.client.ip),
               request.result ? "ok" : get_error_code_name(request.result.error().code),

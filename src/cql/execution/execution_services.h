@@ -19,6 +19,9 @@ struct ExecutionServices {
   PauseDetector pause_detector;
   LongJobRunner long_jobs;
   BatchLog batch_log{cluster, coordinator, options};
+  Counter& dead_rows = register_counter(
+      "widecore_cql_dead_rows_total",
+      "Deleted or expired rows, and deleted ranges, that queries read and did not return.");
 
   // Returns the time of a write request in microseconds. Call it once, at the start of the request.
   int64_t read_write_time(std::optional<Timestamp> client_timestamp, ClientClock& client) {

@@ -215,7 +215,10 @@ bool PageBuilder::test_filter() {
 }
 
 [[gnu::always_inline]] inline bool PageBuilder::consume_entry(const EntryCursor& entry) {
-  if (!entry.is_row()) return true;
+  if (!entry.is_row()) {
+    dead_row_count_ += static_cast<bool>(entry.get_range_tombstone());
+    return true;
+  }
   const Bytes position = entry.get_position();
   if (!emitted_group_prefix_.empty() && position.starts_with(emitted_group_prefix_)) return true;
   const Row row = entry.get_row();
@@ -223,6 +226,7 @@ bool PageBuilder::test_filter() {
     has_partition_rows_ = true;
     return consume_row(position);
   }
+  ++dead_row_count_;
   if (!plan_.pushes_down_groups || !Row(row).is_live(now_)) return true;
   // Only a dropped column or an exact key keeps the row live, so a replica may have skipped the
   // rest of its group.

@@ -40,6 +40,8 @@ class PageBuilder {
 
   bool is_page_complete() const { return is_page_complete_; }
   bool needs_partition_rows() const { return !is_page_complete_ && !is_partition_finished_; }
+  // The rows that were read but are deleted or expired, and the deleted ranges.
+  uint32_t get_dead_row_count() const { return dead_row_count_; }
   // Where reading of the current partition stopped.
   Bytes get_boundary() const { return boundary_; }
   // The slice for the next read of the current partition, or else of a new one.
@@ -112,6 +114,7 @@ class PageBuilder {
   std::vector<Accumulator> accumulators_;
 
   std::vector<SortEntry> sort_entries_;
+  uint32_t dead_row_count_ = 0;
 };
 
 }  // namespace widecore::cql

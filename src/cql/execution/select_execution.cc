@@ -67,7 +67,11 @@ class SelectExecution {
   Task<Result<>> continue_partition();
 
   PageBuilder& get_page() { return *page_; }
-  Result<> finish_page() { return page_->finish_page(has_more_partitions_); }
+  Result<> finish_page() {
+    trace_.dead_row_count = page_->get_dead_row_count();
+    if (trace_.dead_row_count != 0) services_.dead_rows.increment(trace_.dead_row_count);
+    return page_->finish_page(has_more_partitions_);
+  }
 
  private:
   bool is_scan() const { return plan_.restrictions.partition_key.empty(); }
