@@ -48,3 +48,39 @@ last-write-wins for later writes with older timestamps, which backfills rely on.
   89). It missed a removed time fence in 600 seeds: a seed lasts about 9 virtual seconds, and the
   fence matters only if a write is delayed across a whole round and a compaction. The directed tests
   in `tests/unit/purge` cover the fences.
+
+## Rounds without a repair
+
+With a TTL of 5 s and 30 MB of live rows, a disk grew to 2.2 GB in 330 s: the horizon moved only with the daily repair,
+and expired values then stayed for `gc_grace_seconds`.
+
+| Option for the repair step | Outcome |
+|---|---|
+| Repair every few minutes | It reads all data each time. Not built |
+| Require one full repair after every topology change, and trust cursors from then on | A new cluster would repair during its first load, and one join would repair every range. Not built |
+| Ask each replica whether catch-up has delivered its log to each other one (chosen) | Streaming already used that request to skip a source. It refuses while a repair mark exists, and every event that voids a cursor sets a mark or a loss |
+
+The rounds of one node run together. They share the confirmations of each pair of nodes, and the saves of `purge_state`.
+Data that diverged silently under version 0.1.0 is not detected by cursors; tracked reads have the same assumption.
+
+A resurrection needs a purge, a compaction and a read in one short seed, so the random simulation rarely showed one. It now
+compares the replicas directly in each round: purging one of them below the horizon must not change the merge with any other.
+
+## Expired values
+
+| Representation of a cell without its value | Outcome |
+|---|---|
+| A cell tombstone, as in Cassandra | It outranks a later expiry with the same timestamp, which changes a result |
+| An empty value | A coordinator with a slow clock returns the empty value as live |
+| Expiry 1, with the true expiry in the TTL field | Never live, even on old nodes, but it loses a tie to an earlier expiry |
+| A reserved TTL that is never live (chosen) | The rank stays, and the partition format is unchanged. The row marker gets it too, so cells still inherit their liveness |
+
+Old nodes would treat such a cell as live under a slow clock, so nothing is dropped until all nodes are upgraded.
+The index needs separate statistics of values: with only the purge buckets, a cleaned file would look like garbage for ten days.
+
+## Skipping dead blocks
+
+Below the horizon every replica has every expired cell, whatever the grace period, so each hides older data by itself and
+a reply need not carry the cell. Within one replica, timestamps were the first idea for "hides nothing", but one old row
+without a TTL, or one block that is half expired, then blocks all skipping. Positions are local: a dead range ends at the next
+entry of any other run or memtable. The skipped range is not cached, because a backfill would become visible there.

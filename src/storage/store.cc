@@ -8,6 +8,7 @@
 #include "storage/cache_warmer.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
+#include "storage/lsm/erasure.h"
 #include "storage/read_path.h"
 #include "storage/store_paths.h"
 #include "storage/sync_pacer.h"
@@ -461,6 +462,14 @@ Task<> Store::wait_for_warm_cache(MonotonicTime deadline) {
 Task<Result<>> Store::compact_sstables() {
   CO_RETURN_IF_ERROR(co_await flush_memtables());
   co_return co_await components_.tree->compact_all();
+}
+
+Task<Result<>> Store::erase_deleted_data() {
+  CO_RETURN_IF_ERROR(co_await components_.log.begin_erasure());
+  co_await wait_for_accepted_writes();
+  CO_RETURN_IF_ERROR(co_await flush_memtables());
+  CO_RETURN_IF_ERROR(co_await components_.log.wait_for_erasure());
+  co_return co_await erase_old_sstables(*components_.tree);
 }
 
 void Store::retain_tables(std::vector<TableId> live_table_ids, TableId next_table_id) {

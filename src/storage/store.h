@@ -107,6 +107,9 @@ class Store {
   Task<> wait_for_warm_cache(MonotonicTime deadline);
   // Flushes, then merges all SSTables into one run, and purges.
   Task<Result<>> compact_sstables();
+  // Rewrites all SSTables and replaces all log segments, so that no file holds data that a durable
+  // write has deleted or overwritten. Errors: as compact_sstables(). timeout: a file is in use.
+  Task<Result<>> erase_deleted_data();
   // Discards the present and future data of each table below `next_table_id` that is not in
   // `live_table_ids`. Call it after opening and after each schema change.
   void retain_tables(std::vector<TableId> live_table_ids, TableId next_table_id);

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from cassandra.concurrent import execute_concurrent_with_args
 
-from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows, wait_until
 
 VALUE_BYTES = 4096
 ROWS_PER_SECOND = 250
@@ -27,7 +27,7 @@ def measure_directory(directory: Path) -> int:
 def test_disk_use_levels_off_under_steady_ttl_load(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
-    settings = {"purge_margin_s": 1, "repair_interval_s": 2, "storage_memory_percent": 4}
+    settings = {"purge_margin_s": 1, "storage_memory_percent": 4}
     cluster = start_cluster(ClusterOptions(cores_per_node=1, settings=settings))
     session = cluster.open_session()
     create_keyspace(session, "ks")
@@ -50,3 +50,34 @@ def test_disk_use_levels_off_under_steady_ttl_load(
     print(f"MB on disk each second: {[round(size / 1e6) for size in sizes]}")
     assert max(sizes[DURATION_S * 2 // 3 :]) < written_bytes / 2
     assert select_rows(session, "SELECT value FROM events WHERE key = -1") == [(b"\x01",)]
+
+
+def test_expired_values_leave_the_disk_within_the_grace_period(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    settings = {"purge_margin_s": 1, "slow_request_threshold_ms": 1}
+    cluster = start_cluster(ClusterOptions(cores_per_node=1, settings=settings))
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    session.execute("CREATE TABLE events (key int, id int, value blob, PRIMARY KEY (key, id))")
+    insert = session.prepare("INSERT INTO events (key, id, value) VALUES (?, ?, ?) USING TTL 1")
+    row_count = 2000
+    rows = [(index % 20, index, os.urandom(VALUE_BYTES)) for index in range(row_count)]
+    execute_concurrent_with_args(session, insert, rows)
+    for node in cluster.nodes:
+        node.run_admin_command("flush")
+
+    def get_data_bytes() -> float:
+        return max(node.sum_metric("widecore_lsm_data_bytes") for node in cluster.nodes)
+
+    def count_dead_rows() -> float:
+        return sum(node.sum_metric("widecore_cql_dead_rows_total") for node in cluster.nodes)
+
+    wait_until(lambda: get_data_bytes() < row_count * 100, "the removal of the expired values")
+    assert select_rows(session, "SELECT id FROM events WHERE key = 0") == []
+    assert count_dead_rows() == row_count / 20
+    wait_until(
+        lambda: select_rows(session, "SELECT id FROM events") == []
+        and any(f"dead_rows={row_count} " in node.read_log() for node in cluster.nodes),
+        "a slow scan",
+    )

@@ -18,6 +18,9 @@ constexpr Duration kSegmentRetryDelay = 500ms;
 constexpr Duration kRepackDelay = 5s;
 // During a backlog, segments are repacked in time to be recycled.
 constexpr Duration kRepackInterval = 100ms;
+constexpr Duration kErasurePollInterval = 100ms;
+// A healthy replica confirms its cursor within seconds.
+constexpr Duration kErasureTimeout = 1min;
 
 // The last write of a process may have failed and still be readable. After a failed sync, a later
 // successful one does not make it durable; writing the same bytes again does.
@@ -195,7 +198,7 @@ Result<> CommitLog::start_batch(size_t record_size) {
 
 Task<const QueuedBatch*> CommitLog::commit_batch() {
   QueuedBatch& batch = queue_.front();
-  if (segments_.empty() ||
+  if (segments_.empty() || segments_.back().is_marked_for_erasure ||
       append_offset_ + get_padded_size(batch.size) > segments_.back().file.get_size()) {
     co_await switch_segment(batch.first_sequence);
   }
@@ -255,6 +258,55 @@ void CommitLog::set_retention(LogSequence first_retained_sequence) {
   release_segments();
 }
 
+Task<Result<>> CommitLog::begin_erasure() {
+  // It is created first, so that a full disk does not leave the log without a spare segment.
+  CO_ASSIGN_OR_RETURN(LogSegment new_segment,
+                      co_await create_log_segment(options_.directory, options_.segment_bytes));
+  std::ranges::move(std::exchange(spare_segments_, {}), std::back_inserter(obsolete_segments_));
+  for (std::deque<LogSegment>* segments : {&segments_, &obsolete_segments_}) {
+    for (LogSegment& segment : *segments) {
+      segment.is_marked_for_erasure = true;
+      erased_paths_.insert(segment.file.get_path());
+    }
+  }
+  retire_segment(std::move(new_segment));
+  co_return {};
+}
+
+Task<Result<>> CommitLog::wait_for_erasure() {
+  const MonotonicTime deadline = get_monotonic_time() + kErasureTimeout;
+  const auto has_marked_segment = [](const std::deque<LogSegment>& segments) {
+    return std::ranges::any_of(segments, &LogSegment::is_marked_for_erasure);
+  };
+  for (; has_marked_segment(segments_); co_await sleep_for(kErasurePollInterval)) {
+    // Without further writes, no batch would end the last segment.
+    if (segments_.size() == 1 && queue_.empty() &&
+        next_sequence_ <= std::min(flushed_sequence_ + 1, first_retained_sequence_)) {
+      LogSegment segment = std::move(segments_.front());
+      segments_.clear();
+      retire_segment(std::move(segment));
+    } else if (get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::timeout,
+                           "the commit log is retained from record {} on, for a replica that has "
+                           "not caught up",
+                           first_retained_sequence_);
+    }
+  }
+  while (has_marked_segment(obsolete_segments_)) co_await sleep_for(kErasurePollInterval);
+  const MonotonicTime removal_deadline = get_monotonic_time() + kErasureTimeout;
+  for (const std::string& path : std::exchange(erased_paths_, {})) {
+    while (true) {
+      const Result<File> file = co_await open_file(path, OpenMode::read_only);
+      if (!file && file.error().code == ErrorCode::not_found) break;
+      if (get_monotonic_time() >= removal_deadline) {
+        co_return make_error(ErrorCode::io_error, "{} could not be removed", path);
+      }
+      co_await sleep_for(kErasurePollInterval);
+    }
+  }
+  co_return co_await sync_directory(options_.directory);
+}
+
 std::optional<SegmentLocation> CommitLog::locate_record(LogSequence sequence) const {
   if (sequence > durable_sequence_) return std::nullopt;
   // Flushed records may have no segment at all, if the log's files were removed.
@@ -286,7 +338,7 @@ void CommitLog::retire_segment(LogSegment segment) {
   const bool is_surplus =
       !spare_segments_.empty() && segments_.size() > allowed_count &&
       segments_[segments_.size() - allowed_count - 1].file.get_size() == options_.segment_bytes;
-  if (is_surplus || segment.file.get_size() != options_.segment_bytes) {
+  if (is_surplus || segment.is_marked_for_erasure || segment.file.get_size() != options_.segment_bytes) {
     obsolete_segments_.push_back(std::move(segment));
   } else {
     segment.payload_bytes = 0;
@@ -334,7 +386,7 @@ Task<> CommitLog::add_spare_segment() {
 Task<> CommitLog::maintain_spare_segments() {
   while (true) {
     while (!spare_segments_.empty()) co_await spares_changed_.wait();
-    if (!obsolete_segments_.empty() &&
+    if (!obsolete_segments_.empty() && !obsolete_segments_.back().is_marked_for_erasure &&
         obsolete_segments_.back().file.get_size() == options_.segment_bytes) {
       LogSegment segment = std::move(obsolete_segments_.back());
       obsolete_segments_.pop_back();
@@ -417,6 +469,8 @@ Task<Result<>> CommitLog::repack_segment(size_t index) {
                       co_await repack_log_segment(options_.directory, source, end_sequence));
   const auto original = std::ranges::find(segments_, source.id, &LogSegment::id);
   if (original != segments_.end() && original->first_sequence == source.first_sequence) {
+    repacked.is_marked_for_erasure = original->is_marked_for_erasure;
+    if (repacked.is_marked_for_erasure) erased_paths_.insert(repacked.file.get_path());
     std::swap(*original, repacked);
   }
   retire_segment(std::move(repacked));

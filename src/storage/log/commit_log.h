@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "runtime/metrics.h"
 #include "runtime/synchronization.h"
@@ -97,6 +98,12 @@ class CommitLog {
   // A segment is reused once all its records are flushed and below `first_retained_sequence`.
   void set_flushed_sequence(LogSequence sequence);
   void set_retention(LogSequence first_retained_sequence);
+  // Makes all present segments be deleted once they are released, and later batches go to new ones.
+  // Errors: disk_full, io_error.
+  Task<Result<>> begin_erasure();
+  // Waits until those segments are deleted. Their records must be flushed.
+  // Errors: timeout: they are retained. io_error.
+  Task<Result<>> wait_for_erasure();
   // Returns the segment that holds `sequence`, or the oldest one if that was released. Returns
   // nothing if `sequence` is not durable yet.
   std::optional<SegmentLocation> locate_record(LogSequence sequence) const;
@@ -150,6 +157,7 @@ class CommitLog {
   uint64_t append_offset_ = 0;
   std::deque<LogSegment> spare_segments_;
   std::deque<LogSegment> obsolete_segments_;
+  std::set<std::string> erased_paths_;  // Of the segments that are marked for erasure.
   ConditionVariable spares_changed_;
   std::optional<Error> spare_error_;
 

@@ -53,6 +53,8 @@ struct LogSegment {
   LogSequence first_sequence = 0;
   // The size of its records, as far as this process wrote them.
   uint64_t payload_bytes = 0;
+  // It takes no further batch, and is deleted instead of recycled.
+  bool is_marked_for_erasure = false;
 };
 
 // Creates an empty segment of `size` bytes, durably.

@@ -79,7 +79,7 @@ uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& enviro
   constexpr size_t kSampleCount = 8;
   const SSTableIndex& index = sstable.get_index();
   const PurgeStatistics& statistics = index.purge_statistics;
-  uint64_t sum = 0;
+  uint64_t sum = sstable.get_garbage().must_be_rewritten;
   for (size_t sample = 0; sample < kSampleCount; ++sample) {
     const Token token =
         index.first_tokens[(2 * sample + 1) * index.get_block_count() / (2 * kSampleCount)];

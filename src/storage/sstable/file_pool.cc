@@ -56,7 +56,7 @@ Task<Result<PooledFile>> FilePool::acquire_file(uint64_t expected_size) {
   };
   const auto closest = std::ranges::min_element(free_files_, {}, get_size_ratio);
   PooledFile acquired;
-  if (closest != free_files_.end() && get_size_ratio(*closest) <= 2) {
+  if (suspension_count_ == 0 && closest != free_files_.end() && get_size_ratio(*closest) <= 2) {
     acquired = co_await take_free_file(closest);
     if (!acquired.file.is_open()) co_await remove_free_file(acquired.number);
   }

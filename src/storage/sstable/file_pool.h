@@ -41,6 +41,12 @@ class FilePool {
   // limited unless that is 0, which is for a full disk.
   Task<> remove_surplus_files(uint64_t max_free_bytes);
 
+  // Between these calls, which may nest, acquired files are new and empty.
+  void suspend_recycling() { ++suspension_count_; }
+  void resume_recycling() { --suspension_count_; }
+  // The number of the next new file. It exceeds those of all present files.
+  uint64_t get_next_number() const { return next_number_; }
+  const std::string& get_directory() const { return directory_; }
   uint64_t get_free_bytes() const { return free_bytes_; }
 
  private:
@@ -60,6 +66,7 @@ class FilePool {
   // Allocated during the current removal. As much is freed without pacing, so that it keeps up.
   uint64_t uncompensated_bytes_ = 0;
   uint64_t next_number_ = 1;
+  uint32_t suspension_count_ = 0;
   // Initially true, since a killed process may have left names that are not durable.
   bool has_unsynced_names_ = true;
   Counter& created_count_;

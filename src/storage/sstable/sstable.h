@@ -83,6 +83,7 @@ struct GarbageEstimate {
   // What the step that wrote the SSTable could not purge. It does not count until `retry_time`.
   uint64_t residual_bytes = 0;
   MonotonicTime retry_time;
+  bool must_be_rewritten = false;  // By the next requested compaction, even without garbage.
 };
 
 // An immutable file of the partitions of one table, in (token, key) order.
@@ -110,6 +111,7 @@ class SSTable {
     return context_.get_cleanup_rule(index_.table_id, token);
   }
   GarbageEstimate& get_garbage() { return garbage_; }
+  const GarbageEstimate& get_garbage() const { return garbage_; }
   ResidentCopy& get_resident_copy() { return resident_copy_; }
   // Reads a selected chunk into the resident copy.
   Task<Result<>> load_chunk(size_t chunk_index);

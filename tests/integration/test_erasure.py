@@ -1,0 +1,71 @@
+"""After `admin erase-deleted-data`, no file has the values that were deleted."""
+
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from cassandra.concurrent import execute_concurrent_with_args
+
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+
+SECRET = b"value-of-the-erased-user"
+USER_COUNT = 2000
+ERASED_USERS = range(0, USER_COUNT, 50)
+
+
+def find_files_with_secret(cluster: LocalCluster) -> list[Path]:
+    paths = []
+    for node in cluster.nodes:
+        for path in node.data_directory.rglob("*"):
+            with suppress(FileNotFoundError, IsADirectoryError):
+                if SECRET in path.read_bytes():
+                    paths.append(path)
+    return paths
+
+
+def test_erasure_leaves_no_deleted_value_and_loses_nothing(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(cores_per_node=1))
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    session.execute("CREATE TABLE users (id int, version int, value blob, PRIMARY KEY (id, version))")
+    insert = session.prepare("INSERT INTO users (id, version, value) VALUES (?, ?, ?)")
+    for version in range(3):
+        rows = [
+            (user, version, SECRET * 20 if user in ERASED_USERS else os.urandom(480))
+            for user in range(USER_COUNT)
+        ]
+        execute_concurrent_with_args(session, insert, rows)
+        cluster.nodes[0].run_admin_command("compact")
+        cluster.nodes[1].run_admin_command("flush")
+    for user in ERASED_USERS:
+        session.execute(f"DELETE FROM users WHERE id = {user}")
+    cluster.nodes[0].run_admin_command("compact")
+    assert find_files_with_secret(cluster)
+
+    # One node erases under writes, and the others while idle.
+    written_count = 0
+    with ThreadPoolExecutor() as executor:
+        erasure = executor.submit(cluster.nodes[0].run_admin_command, "erase-deleted-data")
+        while not erasure.done():
+            session.execute(insert, (-1, written_count, b"new"))
+            written_count += 1
+        erasure.result()
+        list(executor.map(lambda node: node.run_admin_command("erase-deleted-data"), cluster.nodes[1:]))
+    assert find_files_with_secret(cluster) == []
+
+    cluster.close_sessions()
+    for node in cluster.nodes:
+        node.kill_process()
+    cluster.start_all_nodes()
+    for node in cluster.nodes:
+        node.wait_until_recovered()
+        assert node.sum_metric("widecore_recovery_disk_losses_total") == 0
+        assert node.sum_metric("widecore_catch_up_dropped_records_total") == 0
+    session = cluster.open_session()
+    session.execute("INSERT INTO ks.users (id, version) VALUES (-2, 0)")
+    expected_count = 3 * (USER_COUNT - len(ERASED_USERS)) + written_count + 1
+    assert select_rows(session, "SELECT count(*) FROM ks.users") == [(expected_count,)]
