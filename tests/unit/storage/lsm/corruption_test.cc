@@ -48,7 +48,7 @@ class LsmCorruptionTest : public LsmTest {
   // Sets the version at `offset` + 8 to 2, and corrects the checksum that ends at `end`.
   void set_future_version(const std::string& path, size_t offset, size_t end, uint32_t seed) {
     std::string contents = *disk_.read_file(path);
-    contents[offset + 8] = 2;
+    contents[offset + 8] = 99;
     const size_t size = end - kChecksumSize - offset;
     store_little_endian(&contents[offset + size],
                         compute_crc32c(Bytes(contents).substr(offset, size), seed));
