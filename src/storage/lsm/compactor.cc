@@ -22,6 +22,7 @@ constexpr double kMaxBaseSlackFraction = 0.125;
 constexpr Duration kGarbageEstimatePeriod = 5s;
 // Data that a step could not purge, because of older data elsewhere, is retried after this long.
 constexpr Duration kResidualRetryDelay = 10min;
+constexpr double kMinUnproductiveOutputRatio = 0.9;
 
 Counter& register_output_counter(std::string kind) {
   return register_counter("widecore_compaction_written_bytes_total", "Bytes written by compaction",
@@ -365,7 +366,10 @@ Task<Result<Token>> Compactor::run_step(Step step) {
       co_await CompactionStep(context_, step.inputs, step.span, writer_options, purger)
           .merge_inputs());
 
-  if (output.sstable && is_base && purge_environment_) {
+  // After a step that freed much, the estimate is mostly of ranges whose horizon is about to pass.
+  if (output.sstable && is_base && purge_environment_ &&
+      output.sstable->get_index().data_size >
+          kMinUnproductiveOutputRatio * measure_span(step.inputs, output.span)) {
     output.sstable->get_garbage() = {
         .residual_bytes = estimate_garbage(*output.sstable, *purge_environment_),
         .retry_time = get_monotonic_time() + kResidualRetryDelay};
