@@ -6,7 +6,8 @@
 
 namespace widecore {
 
-ByteBuffer transform_partition(const PartitionView& partition, const PartitionTransform& transform) {
+ByteBuffer transform_partition(const PartitionView& partition,
+                               const PartitionTransform& transform) {
   std::vector<Cell> cells;
   const auto transform_cells = [&](CellCursor cursor) -> std::span<Cell> {
     cells.clear();

@@ -37,7 +37,7 @@ void visit_cell_items(CellCursor cursor, Visitor& visit_item) {
   for (Cell cell; cursor.read_next(cell);) {
     const uint32_t size = DataItem::kRowOverhead + cell.path.size() + cell.value.size();
     visit_item(DataItem{cell.liveness.timestamp, cell.liveness.expiry, size, cell.column_id,
- static_cast<uint32_t>(cell.value.size())});
+                        static_cast<uint32_t>(cell.value.size())});
   }
 }
 

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kScannedPartitionOverhead = 16;
 // Of a smaller partition, a grouped read caches the blocks, which also serve other reads.
 constexpr size_t kMinHeadsOnlySize = 64_KiB;
+// A result with more bytes for each live row is probably mostly dead.
+constexpr size_t kMinSparseBytesPerLiveRow = 1_KiB;
 
 bool has_live_static_cell(Bytes partition, WallSeconds now) {
   return CellCursor(parse_partition(partition).header.static_cells).has_live_cell(now);
@@ -43,18 +45,18 @@ bool ReadPath::try_read_cached(const ReadCommand& command, ReadResult& result) {
       !cache_.read_partition(cache_.hash_key(command.key), command, result)) {
     return false;
   }
-  record_hit(command, result);
+  hit_count_.increment();
+  if (result.has_more) evict_dead_rows(command, result);
   return true;
 }
 
 // Rows that were cached before they became dead would keep every read from skipping them.
-void ReadPath::record_hit(const ReadCommand& command, const ReadResult& result) {
-  hit_count_.increment();
-  if (result.has_more && result.live_row_count == 0) [[unlikely]] {
-    const PartitionKey& key = command.key;
-    if (has_dead_block_at(*tree_.get_snapshot(key.table_id), key, result.resume_position)) {
-      cache_.remove_partition(cache_.hash_key(key));
-    }
+void ReadPath::evict_dead_rows(const ReadCommand& command, const ReadResult& result) {
+  const PartitionKey& key = command.key;
+  if (result.live_row_count < command.slice.row_limit &&
+      result.live_row_count < result.partition.size() / kMinSparseBytesPerLiveRow &&
+      has_dead_block_at(*tree_.get_snapshot(key.table_id), key, result.resume_position)) {
+    cache_.remove_partition(cache_.hash_key(key));
   }
 }
 
@@ -80,7 +82,8 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   const HashedKey key = cache_.hash_key(command.key);
   ByteBuffer uncached_ranges;
   if (cache_.read_partition(key, command, result, &uncached_ranges)) {
-    record_hit(command, result);
+    hit_count_.increment();
+    if (result.has_more) evict_dead_rows(command, result);
     co_return {};
   }
   // The other load may be for another slice, so a read waits only once.
@@ -102,6 +105,7 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   const bool is_registered = loads_.emplace(key.hash, &is_loaded).second;
   Result<> loaded = co_await load_partition(command, prefetch_slice, policy, result);
   if (is_registered) loads_.erase(key.hash);
+  if (loaded && result.has_more) evict_dead_rows(command, result);
   is_loaded.set();
   co_return loaded;
 }

@@ -40,7 +40,7 @@ class ReadPath {
   uint64_t get_shared_miss_count() const { return shared_miss_count_.get_value(); }
 
  private:
-  void record_hit(const ReadCommand& command, const ReadResult& result);
+  void evict_dead_rows(const ReadCommand& command, const ReadResult& result);
   uint32_t& get_write_count(uint64_t key_hash) {
     return write_counts_[key_hash % write_counts_.size()];
   }

@@ -31,7 +31,9 @@ def test_erasure_leaves_no_deleted_value_and_loses_nothing(
     cluster = start_cluster(ClusterOptions(cores_per_node=1))
     session = cluster.open_session()
     create_keyspace(session, "ks")
-    session.execute("CREATE TABLE users (id int, version int, value blob, PRIMARY KEY (id, version))")
+    session.execute(
+        "CREATE TABLE users (id int, version int, value blob, PRIMARY KEY (id, version))"
+    )
     insert = session.prepare("INSERT INTO users (id, version, value) VALUES (?, ?, ?)")
     for version in range(3):
         rows = [
@@ -54,7 +56,11 @@ def test_erasure_leaves_no_deleted_value_and_loses_nothing(
             session.execute(insert, (-1, written_count, b"new"))
             written_count += 1
         erasure.result()
-        list(executor.map(lambda node: node.run_admin_command("erase-deleted-data"), cluster.nodes[1:]))
+        list(
+            executor.map(
+                lambda node: node.run_admin_command("erase-deleted-data"), cluster.nodes[1:]
+            )
+        )
     assert find_files_with_secret(cluster) == []
 
     cluster.close_sessions()

@@ -77,7 +77,9 @@ def test_expired_values_leave_the_disk_within_the_grace_period(
     assert select_rows(session, "SELECT id FROM events WHERE key = 0") == []
     assert count_dead_rows() == row_count / 20
     wait_until(
-        lambda: select_rows(session, "SELECT id FROM events") == []
-        and any(f"dead_rows={row_count} " in node.read_log() for node in cluster.nodes),
+        lambda: (
+            select_rows(session, "SELECT id FROM events") == []
+            and any(f"dead_rows={row_count} " in node.read_log() for node in cluster.nodes)
+        ),
         "a slow scan",
     )

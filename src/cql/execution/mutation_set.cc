@@ -54,9 +54,9 @@ std::optional<ByteBuffer> convert_partition(Bytes partition, const TableSchema& 
     if (match != nullptr) cell.column_id = match->id;
     return match != nullptr;
   };
-  ByteBuffer converted =
-      transform_partition(parse_partition(partition), {convert_cell, [](Tombstone tombstone) { return tombstone; },
-                                      [](Liveness marker) { return marker; }});
+  ByteBuffer converted = transform_partition(
+      parse_partition(partition), {convert_cell, [](Tombstone tombstone) { return tombstone; },
+                                   [](Liveness marker) { return marker; }});
   if (!is_equivalent) return std::nullopt;
   return converted;
 }

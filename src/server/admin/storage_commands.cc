@@ -71,7 +71,8 @@ AdminCommand make_erase_command() {
   return {
       .name = "erase-deleted-data",
       .description = "Rewrite the SSTables and the commit log, so that no file has deleted data",
-      .execute = [](AdminCall& call) { return run_on_all_stores(call, &Store::erase_deleted_data); },
+      .execute =
+          [](AdminCall& call) { return run_on_all_stores(call, &Store::erase_deleted_data); },
       .format_result = format_storage_result};
 }
 

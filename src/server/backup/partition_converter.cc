@@ -94,7 +94,8 @@ ByteBuffer PartitionConverter::convert_partition(Bytes partition, WallSeconds no
       cell = {cell.column_id, true, {cell.liveness.timestamp, now}, cell.path};
     return true;
   };
-  return transform_partition(parse_partition(partition),
+  return transform_partition(
+      parse_partition(partition),
       {convert_cell, [&](Tombstone tombstone) { return renew_tombstone(tombstone, now); },
        [&](Liveness marker) { return renew_liveness(marker, now); }});
 }

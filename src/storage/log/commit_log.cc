@@ -338,7 +338,8 @@ void CommitLog::retire_segment(LogSegment segment) {
   const bool is_surplus =
       !spare_segments_.empty() && segments_.size() > allowed_count &&
       segments_[segments_.size() - allowed_count - 1].file.get_size() == options_.segment_bytes;
-  if (is_surplus || segment.is_marked_for_erasure || segment.file.get_size() != options_.segment_bytes) {
+  if (is_surplus || segment.is_marked_for_erasure ||
+      segment.file.get_size() != options_.segment_bytes) {
     obsolete_segments_.push_back(std::move(segment));
   } else {
     segment.payload_bytes = 0;

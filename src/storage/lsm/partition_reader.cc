@@ -202,9 +202,9 @@ Task<Result<OwnedRange>> PartitionReader::find_dead_range(PositionRange needed) 
     source.current_block = index.find_row_block(*source.large, boundary_, slice_.is_reversed);
     const bool is_dead = is_block_dead(source, source.current_block);
     has_dead_block |= is_dead;
-    needed = intersect_range(needed,
-                             is_dead ? find_dead_blocks(source)
-                                     : index.get_position_range(*source.large, source.current_block));
+    needed = intersect_range(
+        needed, is_dead ? find_dead_blocks(source)
+                        : index.get_position_range(*source.large, source.current_block));
   }
   if (!has_dead_block) co_return OwnedRange();
   OwnedRange range{std::string(needed.start), std::string(needed.end)};
@@ -232,7 +232,8 @@ std::optional<std::span<const Bytes>> PartitionReader::get_whole_versions() {
 }
 
 // Appends extents for the blocks of `source` that the slice probably needs next within `unread`.
-void PartitionReader::plan_row_reads(const Source& source, PositionRange unread, bool omits_dead_blocks) {
+void PartitionReader::plan_row_reads(const Source& source, PositionRange unread,
+                                     bool omits_dead_blocks) {
   absl::InlinedVector<PositionRange, 2> ranges;
   if (slice_.ranges.empty()) ranges.push_back(unread);
   for (ByteReader reader(slice_.ranges); !reader.is_at_end();) {
@@ -307,8 +308,10 @@ Task<Result<>> PartitionReader::load_current_blocks(bool omits_dead_blocks) {
     if (!source.large || find_extent(source)) continue;
     if (omits_dead_blocks && is_block_dead(source, source.current_block)) continue;
     remove_row_extents(source);
-    plan_row_reads(source, slice_.is_reversed ? PositionRange{.end = boundary_}
-                                              : PositionRange{.start = boundary_}, omits_dead_blocks || !is_block_dead(source, source.current_block));
+    plan_row_reads(
+        source,
+        slice_.is_reversed ? PositionRange{.end = boundary_} : PositionRange{.start = boundary_},
+        omits_dead_blocks || !is_block_dead(source, source.current_block));
     if (!find_extent(source)) {
       extents_.emplace_back(*source.sstable,
                             BlockSpan{source.current_block, source.current_block + 1});

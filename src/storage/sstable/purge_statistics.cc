@@ -15,7 +15,8 @@ uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon) const {
 uint64_t PurgeStatistics::estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const {
   uint64_t size = 0;
   for (const PurgeBucket& bucket : value_buckets) {
-    if (horizon <= bucket.max_time && bucket.max_time < rule.replicated_horizon) size += bucket.size;
+    if (horizon <= bucket.max_time && bucket.max_time < rule.replicated_horizon)
+      size += bucket.size;
   }
   for (const ColumnSize& column : column_sizes) {
     if (rule.is_dropped_column(column.column_id)) size += column.size;

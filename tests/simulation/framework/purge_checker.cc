@@ -82,9 +82,9 @@ void PurgeChecker::start_reads(size_t node) {
   std::vector<WallSeconds> horizons;
   for (int partition = 0; partition < settings_.partition_count; ++partition) {
     const Token token = compute_token(encode_integer(partition));
-    horizons.push_back(first_core.purge_gate->get_state()
-                           .get_range_state(token)
-                           .horizon.get_table_horizon(table->table_id, 0));
+    horizons.push_back(
+        first_core.purge_gate->get_state().get_range_state(token).horizon.get_table_horizon(
+            table->table_id, 0));
   }
   cluster_.spawn_on_cores(
       node,
@@ -103,9 +103,9 @@ void PurgeChecker::start_reads(size_t node) {
           ReadResult result;
           if (can_read() && co_await services.store->read_partition(command, result) &&
               can_read()) {
-            (*samples)[partition].push_back(
-                {node, topology_epoch, horizons[partition], std::string(result.partition.view()),
- get_wall_seconds()});
+            (*samples)[partition].push_back({node, topology_epoch, horizons[partition],
+                                             std::string(result.partition.view()),
+                                             get_wall_seconds()});
           }
         }
       });

@@ -150,11 +150,12 @@ std::string format_settings(const Settings& settings) {
     faults += fmt::format(" {}", get_fault_name(kind));
   return fmt::format(
       "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} "
-      "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} disk_operations_per_second={} faults:{}",
+      "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} "
+      "disk_operations_per_second={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
-      settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches, to_microseconds(settings.task_cost),
-      settings.disk_operations_per_second, faults);
+      settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches,
+      to_microseconds(settings.task_cost), settings.disk_operations_per_second, faults);
 }
 
 }  // namespace widecore::simulation

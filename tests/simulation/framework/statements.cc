@@ -186,7 +186,7 @@ std::vector<std::string> list_schema_statements(const Settings& settings) {
                       "PRIMARY KEY (partition_key, group_key, item_key)) WITH CLUSTERING ORDER BY "
                       "(group_key ASC, item_key {}) AND gc_grace_seconds = {}",
                       kKeyspace, kTable, settings.has_descending_items ? "DESC" : "ASC",
- settings.gc_grace_seconds)};
+                      settings.gc_grace_seconds)};
 }
 
 WriteStatement draw_write_statement(Random& random, const Settings& settings, int partition,

@@ -33,8 +33,7 @@ class DeadDataTest : public PurgeFixture {
     }
   }
   void insert_live_row(int row, std::string_view options = "") {
-    write_to_all(
-        fmt::format("INSERT INTO t (k, c, v) VALUES ('a', {0}, '{0}') {1}", row, options));
+    write_to_all(fmt::format("INSERT INTO t (k, c, v) VALUES ('a', {0}, '{0}') {1}", row, options));
   }
   void flush_all_nodes() {
     for (size_t node = 0; node < kNodeCount; ++node) flush_node(node);
@@ -53,15 +52,11 @@ class DeadDataTest : public PurgeFixture {
     for (size_t node = 0; node < kNodeCount; ++node) sum += cluster.read_metric(node, name);
     return sum;
   }
-  // Returns the replica reads that `query` takes. Each returns at most 256 KiB.
-  double count_reads(std::string_view query, const std::vector<std::string>& expected_values) {
-    const auto count_all_reads = [this] {
-      return sum_metric("widecore_cache_hits_total") + sum_metric("widecore_cache_misses_total");
-    };
-    const double initial_count = count_all_reads();
-    const auto values = execute_query(0, query, ConsistencyLevel::one);
-    EXPECT_EQ(values.value(), expected_values) << query;
-    return count_all_reads() - initial_count;
+  // Returns the dead rows that `query` reads.
+  double count_dead_rows(std::string_view query, const std::vector<std::string>& expected_values) {
+    const double initial_count = sum_metric("widecore_cql_dead_rows_total");
+    EXPECT_EQ(execute_query(0, query, ConsistencyLevel::one).value(), expected_values) << query;
+    return sum_metric("widecore_cql_dead_rows_total") - initial_count;
   }
   void expect_no_repairs() {
     select_values("a");
@@ -167,13 +162,16 @@ TEST_F(DeadBlockTest, SkipsExpiredRowsOfSeveralRunsInBothDirections) {
   advance_clocks(1min);
   const std::string query = "SELECT v FROM t WHERE k = 'a'";
   std::vector<std::string> values = {"-1", "15000", "20000", "30000"};
-  EXPECT_GT(count_reads(query, values), 2) << "a replica may still lack the expired rows";
+  EXPECT_EQ(count_dead_rows(query, values), kDeadRowCount - 2)
+      << "a replica may still lack the expired rows";
   advance_horizon("a");
-  count_reads(query, values);  // It finds the dead rows in the cache.
-  EXPECT_EQ(count_reads(query, values), 1);
+  // Each live row shares blocks with dead ones.
+  constexpr int kMaxDeadRowCount = 1000;
+  count_dead_rows(query, values);  // It finds the dead rows in the cache.
+  EXPECT_LT(count_dead_rows(query, values), kMaxDeadRowCount);
   std::ranges::reverse(values);
-  EXPECT_EQ(count_reads(query + " ORDER BY c DESC", values), 1);
-  EXPECT_EQ(count_reads(query + " AND c > 0 LIMIT 1", {"15000"}), 1);
+  EXPECT_LT(count_dead_rows(query + " ORDER BY c DESC", values), kMaxDeadRowCount);
+  EXPECT_LT(count_dead_rows(query + " AND c > 0 LIMIT 1", {"15000"}), kMaxDeadRowCount);
   expect_no_repairs();
 }
 
@@ -212,7 +210,7 @@ TEST_F(DeadDataTest, SkipsADeletedPartition) {
   };
   for (int pass = 0; pass < 2; ++pass) {
     const double initial_count = count_block_reads();
-    count_reads("SELECT v FROM t WHERE k = 'a' LIMIT 1 BYPASS CACHE", {"6000"});
+    count_dead_rows("SELECT v FROM t WHERE k = 'a' LIMIT 1 BYPASS CACHE", {"6000"});
     EXPECT_LE(count_block_reads() - initial_count, 2);
     flush_all_nodes();
   }
