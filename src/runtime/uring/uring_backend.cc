@@ -8,6 +8,7 @@
 
 #include "runtime/idle_polling.h"
 #include "runtime/process.h"
+#include "runtime/uring/standard_error.h"
 
 namespace widecore {
 namespace {
@@ -35,7 +36,7 @@ void print_log_record(const LogRecord& record) {
       fmt::format("{:%FT%T}.{:06}Z {} {}{}\n", fmt::gmtime(static_cast<time_t>(since_epoch / 1s)),
                   (since_epoch % 1s).count(), get_log_level_name(record.level),
                   record.core ? fmt::format("[core {}] ", *record.core) : "", record.message);
-  std::fwrite(line.data(), 1, line.size(), stderr);
+  write_standard_error(line);
 }
 
 void pause_cpu() {
