@@ -11,6 +11,11 @@ constexpr Duration kQueueTimeout = 10s;
 // the auxiliary thread, which all cores share and which TLS handshakes need too.
 constexpr Duration kFailureDelayPerCore = 100ms;
 constexpr Duration kMaxFailureDelay = 2s;
+constexpr size_t kMaxRefusedFingerprintCount = 1024;
+
+Duration get_failure_delay() {
+  return std::min(get_core_count() * kFailureDelayPerCore, kMaxFailureDelay);
+}
 
 }  // namespace
 
@@ -31,7 +36,7 @@ bool Authenticator::is_verified(const std::string& name, Bytes fingerprint) cons
 }
 
 Task<Result<Role>> Authenticator::authenticate_role(std::shared_ptr<const Schema> schema,
-                                                    std::string name, std::string password) {
+                                                    std::string name, std::string password, IpAddress client_address) {
   const Role* role = name == kBuiltInRoleName ? &built_in_role_
                      : schema != nullptr      ? schema->find_role(name)
                                               : nullptr;
@@ -39,23 +44,46 @@ Task<Result<Role>> Authenticator::authenticate_role(std::shared_ptr<const Schema
   // An unknown name takes as long as a wrong password.
   const std::string hash = (can_login ? *role : built_in_role_).password_hash;
   password.resize(std::min(password.size(), security::kMaxPasswordSize + 1));
-  const std::string fingerprint = security::compute_mac(fingerprint_key_, hash + password);
+  const std::string fingerprint = security::compute_mac(
+      fingerprint_key_, fmt::format("{}:{}{}:{}{}", name.size(), name, can_login, hash, password));
+  const MonotonicTime failure_time = get_monotonic_time() + get_failure_delay();
+  co_await verify_password(name, hash, password, fingerprint, can_login, client_address);
   if (can_login && is_verified(name, fingerprint)) co_return *role;
-
-  const Semaphore::Permit permit =
-      co_await verification_slot_.acquire(1, get_monotonic_time() + kQueueTimeout);
-  if (can_login && is_verified(name, fingerprint)) co_return *role;
-  if (!permit) co_return make_error(ErrorCode::overloaded, "too many logins await verification");
-  verifications_.increment();
-  const bool is_match =
-      co_await run_on_auxiliary_thread([&] { return security::verify_password(hash, password); });
-  if (!is_match || !can_login) {
-    failures_.increment();
-    co_await sleep_for(std::min(get_core_count() * kFailureDelayPerCore, kMaxFailureDelay));
-    co_return make_error(ErrorCode::unauthorized, "the role name or the password is incorrect");
+  if (!refused_fingerprints_.contains(fingerprint)) {
+    co_return make_error(ErrorCode::overloaded, "too many logins await verification");
   }
-  verified_fingerprints_[name] = fingerprint;
-  co_return *role;
+  failures_.increment();
+  co_await sleep_until(failure_time);
+  co_return make_error(ErrorCode::unauthorized, "the role name or the password is incorrect");
+}
+
+Task<> Authenticator::verify_password(const std::string& name, const std::string& hash,
+                                      const std::string& password, const std::string& fingerprint,
+                                      bool can_login, IpAddress client_address) {
+  const auto is_known = [&] {
+    return is_verified(name, fingerprint) || refused_fingerprints_.contains(fingerprint);
+  };
+  if (is_known()) co_return;
+  const MonotonicTime deadline = get_monotonic_time() + kQueueTimeout;
+  std::shared_ptr<Semaphore>& entry = slots_by_address_[client_address];
+  if (entry == nullptr) entry = std::make_shared<Semaphore>(1);
+  const std::shared_ptr<Semaphore> address_slot = entry;
+  const Semaphore::Permit address_permit = co_await address_slot->acquire(1, deadline);
+  Semaphore::Permit permit;
+  if (address_permit && !is_known()) permit = co_await verification_slot_.acquire(1, deadline);
+  if (permit && !is_known()) {
+    verifications_.increment();
+    const bool is_match =
+        co_await run_on_auxiliary_thread([&] { return security::verify_password(hash, password); });
+    if (is_match && can_login) {
+      verified_fingerprints_[name] = fingerprint;
+    } else {
+      co_await sleep_for(get_failure_delay());
+      if (refused_fingerprints_.size() == kMaxRefusedFingerprintCount) refused_fingerprints_.clear();
+      refused_fingerprints_.insert(fingerprint);
+    }
+  }
+  if (address_slot.use_count() == 2) slots_by_address_.erase(client_address);
 }
 
 }  // namespace widecore::server
