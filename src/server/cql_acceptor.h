@@ -24,15 +24,15 @@ class CqlAcceptor {
 
   void start_accepting(Listener listener, CoreSelection selection);
   void close_listeners();
-  // Open connections beyond `count` remain.
-  void set_max_connection_count(size_t count) { max_connection_count_ = count; }
+  // Open connections beyond `count` remain. The process's limit on open files may lower `count`.
+  void set_max_connection_count(size_t count);
 
  private:
   Task<> accept_connections(Listener& listener, CoreSelection selection);
   Task<> serve_on_core(CoreId core, AcceptedConnection connection);
 
   const std::vector<CqlServer*> servers_;
-  size_t max_connection_count_;
+  size_t max_connection_count_ = 0;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::vector<size_t> connection_counts_;  // By core.
   Counter& refused_connections_;
