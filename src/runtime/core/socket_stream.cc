@@ -1,10 +1,45 @@
 #include "runtime/core/socket_stream.h"
 
 #include <cerrno>
+#include <vector>
 
 #include "runtime/core/core.h"
 
 namespace widecore {
+namespace {
+
+// Holds the empty buffers of a thread's sockets, so that an idle connection has none.
+class SpareBuffers {
+ public:
+  // Gives `buffer` the storage that was released last, unless it has some.
+  void provide_storage(ByteBuffer& buffer) {
+    if (buffer.capacity() != 0 || buffers_.empty()) return;
+    buffer.swap(buffers_.back());
+    buffers_.pop_back();
+    capacity_bytes_ -= buffer.capacity();
+  }
+  // Discards the content of `buffer`, and takes or frees its storage.
+  void release_storage(ByteBuffer& buffer) {
+    ByteBuffer storage = std::move(buffer);
+    if (storage.capacity() == 0 || storage.capacity() > kMaxCapacityBytes / 4 ||
+        capacity_bytes_ + storage.capacity() > kMaxCapacityBytes) {
+      return;
+    }
+    storage.clear();
+    capacity_bytes_ += storage.capacity();
+    buffers_.push_back(std::move(storage));
+  }
+
+ private:
+  static constexpr size_t kMaxCapacityBytes = 2_MiB;
+
+  std::vector<ByteBuffer> buffers_;
+  size_t capacity_bytes_ = 0;
+};
+
+thread_local SpareBuffers spare_buffers;
+
+}  // namespace
 
 SocketStream::SocketStream(const SocketAddress& local_address, const SocketAddress& remote_address)
     : core_(get_current_core()),
@@ -16,10 +51,10 @@ SocketStream::SocketStream(const SocketAddress& local_address, const SocketAddre
 
 void SocketStream::prepare_input() {
   const size_t remaining = get_input_size();
-  if (remaining == 0 && input_.capacity() > kMaxRetainedBytes) {
-    input_ = {};
+  if (remaining == 0) {
+    spare_buffers.release_storage(input_);
   } else if (consumed_bytes_ >= remaining) {
-    if (remaining > 0) std::memcpy(input_.data(), input_.data() + consumed_bytes_, remaining);
+    std::memcpy(input_.data(), input_.data() + consumed_bytes_, remaining);
     input_.resize(remaining);
   } else {
     // Moving the larger part would make a reader of small messages quadratic.
@@ -33,7 +68,7 @@ void SocketStream::prepare_input() {
     input_.swap(staged_input_);
   } else {
     input_.append(staged_input_);
-    staged_input_.clear();
+    spare_buffers.release_storage(staged_input_);
   }
   if (can_receive()) resume_receiving();
 }
@@ -51,9 +86,11 @@ void SocketStream::deliver_input(Bytes bytes) {
   if (!can_receive()) return;
   if (intervals_.receive != Duration::zero()) measure_input_density();
   if (awaited_bytes_ == 0 || get_input_size() >= awaited_bytes_ + kMaxStagedInputBytes) {
+    spare_buffers.provide_storage(staged_input_);
     staged_input_.append(bytes);
     return;
   }
+  spare_buffers.provide_storage(input_);
   input_.append(bytes);
   if (get_input_size() >= awaited_bytes_) wake_reader();
 }
@@ -93,6 +130,7 @@ void SocketStream::close() {
 }
 
 void SocketStream::request_flush() {
+  if (output_.capacity() == 0) spare_buffers.provide_storage(output_);
   if (state_ == State::failed) [[unlikely]] {
     output_.clear();
   } else if (is_linked()) {
@@ -105,7 +143,8 @@ void SocketStream::request_flush() {
 }
 
 void SocketStream::flush_output() {
-  if (state_ == State::failed || !sending_.empty() || output_.empty()) return;
+  if (output_.empty()) return spare_buffers.release_storage(output_);
+  if (state_ == State::failed || !sending_.empty()) return;
   sending_.swap(output_);
   send_timer_.cancel();
   last_send_time_ = core_.get_cached_time();
@@ -126,8 +165,7 @@ void SocketStream::complete_send(size_t sent_bytes) {
   output_drained_.notify_all();
   if (sent_bytes_ < sending_.size()) return start_send(sending_.view().substr(sent_bytes_));
   sent_bytes_ = 0;
-  sending_.clear();
-  if (sending_.capacity() > kMaxRetainedBytes) sending_ = {};
+  spare_buffers.release_storage(sending_);
   if (!output_.empty()) request_flush();
 }
 

@@ -42,17 +42,20 @@ class SocketStream : public ListNode {
   void handle_end_of_input();
   void handle_failure(int error_number);
   void complete_send(size_t sent_bytes);
-  bool is_input_full() const { return staged_input_.size() >= kMaxStagedInputBytes; }
+  bool is_input_full() const {
+    return staged_input_.size() >=
+           (batches_receives() ? kMaxBatchedStagedInputBytes : kMaxStagedInputBytes);
+  }
   bool can_receive() const { return state_ == State::open; }
 
  private:
   friend class Socket;
   enum class State : uint8_t { open, input_ended, failed };
   static constexpr size_t kMaxStagedInputBytes = 256_KiB;
+  // For the sockets of clients, which may be thousands.
+  static constexpr size_t kMaxBatchedStagedInputBytes = 16_KiB;
   // A larger batch saves nothing more, so it is sent before the end of the interval.
   static constexpr size_t kMaxBatchBytes = 64_KiB;
-  // An empty buffer with a larger capacity is freed.
-  static constexpr size_t kMaxRetainedBytes = 512_KiB;
 
   size_t get_input_size() const { return input_.size() - consumed_bytes_; }
   size_t get_unsent_bytes() const { return output_.size() + sending_.size() - sent_bytes_; }
