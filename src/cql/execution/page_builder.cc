@@ -104,12 +104,16 @@ void PageBuilder::set_boundary_past(Bytes prefix) {
 
 bool PageBuilder::append_computed_row(Bytes position) {
   const size_t offset = output_.size();
+  const size_t buffer_count = context_.arena.get_buffer_count();
   for (const Term& term : plan_.outputs) {
     Result<Value> value = evaluate_term(term, context_);
     if (!value) return record_error(std::move(value.error()));
     if (value->is_unset()) return record_error(make_invalid_error("a selector is unset").error());
+    if (output_.size() - offset + sizeof(int32_t) + value->get_bytes().size() > kMaxRowBytes) {
+      return record_size_error(kMaxRowBytes);
+    }
     protocol::append_value(output_, *value);
-    if (output_.size() - offset > kMaxRowBytes) return record_size_error(kMaxRowBytes);
+    context_.arena.release_buffers(buffer_count);
   }
   context_.arena.release_buffers(bound_buffer_count_);
   if (plan_.sort_column_count != 0) {
