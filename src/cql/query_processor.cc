@@ -117,21 +117,17 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   return execute_statement(std::move(statement), session, request.parameters, response);
 }
 
-std::optional<OperationKind> QueryProcessor::try_reject_hot_key(
-    const protocol::ExecuteRequest& request) {
+std::optional<PartitionAccess> QueryProcessor::find_partition(
+    const protocol::ExecuteRequest& request, ByteBuffer& buffer) {
   const StatementPointer statement = statements_->find_statement(request.statement_id);
   if (statement == nullptr || !request.parameters.value_names.empty()) return std::nullopt;
   const StatementPlan& plan = *statement->plan;
   const bool is_write = std::holds_alternative<ModificationPlan>(plan.body);
   if (!is_write && !std::holds_alternative<SelectPlan>(plan.body)) return std::nullopt;
-  ByteBuffer buffer;
   const std::optional<Bytes> key =
       protocol::find_routing_key(plan.routing_markers, request.parameters.values, buffer);
-  if (!key || !services_->coordinator.try_reject_request(
-                  {plan.tables[0]->table_id, compute_token(*key), *key}, is_write)) {
-    return std::nullopt;
-  }
-  return is_write ? OperationKind::write : OperationKind::read;
+  if (!key) return std::nullopt;
+  return PartitionAccess{{plan.tables[0]->table_id, compute_token(*key), *key}, is_write};
 }
 
 // A failure leaves the statement unknown here, and the client then prepares it again.

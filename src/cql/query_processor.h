@@ -23,6 +23,11 @@ struct ExecutionServices;
 struct PreparedStatement;
 class StatementRegistry;
 
+struct PartitionAccess {
+  PartitionKey key;
+  bool is_write = false;
+};
+
 // Executes the CQL requests that arrive on one core, for any key.
 // Ownership: the constructing core. Requests may run concurrently, also on one session.
 class QueryProcessor {
@@ -53,10 +58,10 @@ class QueryProcessor {
   Task<Result<>> execute_request(Session& session, const protocol::BatchRequest& request,
                                  Response& response);
 
-  // Call only while the core sheds hot keys. Returns the kind of `request` if it must fail with
-  // rate_limited. This costs a small fraction of the same rejection in execute_request().
-  std::optional<protocol::OperationKind> try_reject_hot_key(
-      const protocol::ExecuteRequest& request);
+  // Returns nothing unless `request` reads or writes one partition, whose key consists of its bound
+  // values. The key points into `request` or into the empty `buffer`.
+  std::optional<PartitionAccess> find_partition(const protocol::ExecuteRequest& request,
+                                                ByteBuffer& buffer);
 
  private:
   Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,

@@ -93,6 +93,12 @@ Result<> Coordinator::validate_write(const Mutation& mutation) const {
 Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutation,
                                   RequestOptions options) {
   const bool is_replica = components_->count_route(replica_map, mutation.key.token);
+  // Admission on this core needs to know its heavy keys, also if another one coordinates them.
+  if (CoordinatorContext& context = components_->context;
+      !is_replica ||
+      context.directory.get_local_owning_core(mutation.key.token) != components_->core_id) {
+    context.hot_keys.classify_request(mutation.key, /*is_write=*/true);
+  }
   return components_->run_on_owning_core(
       mutation.key.token, [=, &replica_map](CoordinatorContext& owner) {
         return is_replica ? coordinate_write(owner, replica_map, mutation, options)
@@ -132,13 +138,7 @@ bool Coordinator::is_hot_key(const PartitionKey& key) const {
 
 bool Coordinator::is_behind() const { return components_->context.is_behind(); }
 
-bool Coordinator::try_reject_request(const PartitionKey& key, bool is_write) {
-  return components_->context.hot_keys.try_reject_request(key, is_write);
-}
-
-void Coordinator::set_overload_probe(HotKeyMonitor::OverloadProbe is_overloaded) {
-  components_->context.hot_keys.set_overload_probe(std::move(is_overloaded));
-}
+HotKeyMonitor& Coordinator::get_hot_key_monitor() { return components_->context.hot_keys; }
 
 void Coordinator::set_recovery_hooks(const RecoveryHooks& hooks) {
   components_->context.local_replica.set_recovery_hooks(hooks);

@@ -76,9 +76,7 @@ class Coordinator {
   bool is_hot_key(const PartitionKey& key) const;
   // Whether this core is catching up, so that other replicas serve its reads better.
   bool is_behind() const;
-  // See HotKeyMonitor::try_reject_request().
-  bool try_reject_request(const PartitionKey& key, bool is_write);
-  void set_overload_probe(HotKeyMonitor::OverloadProbe is_overloaded);
+  HotKeyMonitor& get_hot_key_monitor();
 
   // The hooks must live as long as the core. Requests of other nodes are served from construction
   // on, so set them without suspending in between.

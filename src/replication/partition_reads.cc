@@ -287,10 +287,6 @@ Task<Result<ReadResult>> execute_read(CoordinatorContext& context, const Replica
   return read_from_replicas(context, replica_map, command, options, Operation::read);
 }
 
-Task<Result<ReadResult>> reject_read() {
-  co_return std::unexpected(Error{ErrorCode::rate_limited, std::string(kRateLimitMessage)});
-}
-
 }  // namespace
 
 Task<Result<ReadResult>> coordinate_read(CoordinatorContext& context, const ReplicaMap& replica_map,
@@ -306,7 +302,6 @@ Task<Result<ReadResult>> admit_read(ReadCoalescer::ReadFunction read, Coordinato
       context.hot_keys.classify_request(command.key, /*is_write=*/false);
   if (verdict == ordinary) [[likely]]
     return read(context, replica_map, command, options);
-  if (verdict == rejected) return reject_read();
   return context.read_coalescer.read_coalesced(read, context, replica_map, command, options);
 }
 

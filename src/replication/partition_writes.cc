@@ -121,18 +121,6 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
   co_return {};
 }
 
-Task<Result<>> execute_hot_write(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                 Mutation mutation, RequestOptions options) {
-  context.hot_keys.begin_write();
-  Result<> result = co_await execute_write(context, replica_map, mutation, options);
-  context.hot_keys.end_write();
-  co_return result;
-}
-
-Task<Result<>> reject_write() {
-  co_return std::unexpected(Error{ErrorCode::rate_limited, std::string(kRateLimitMessage)});
-}
-
 }  // namespace
 
 Result<> validate_write(const CoordinatorContext& context, const Mutation& mutation) {
@@ -148,13 +136,8 @@ Result<> validate_write(const CoordinatorContext& context, const Mutation& mutat
 
 Task<Result<>> coordinate_write(CoordinatorContext& context, const ReplicaMap& replica_map,
                                 Mutation mutation, RequestOptions options) {
-  using enum HotKeyMonitor::Verdict;
-  const HotKeyMonitor::Verdict verdict =
-      context.hot_keys.classify_request(mutation.key, /*is_write=*/true);
-  if (verdict == ordinary) [[likely]]
-    return execute_write(context, replica_map, mutation, options);
-  if (verdict == rejected) return reject_write();
-  return execute_hot_write(context, replica_map, mutation, options);
+  context.hot_keys.classify_request(mutation.key, /*is_write=*/true);
+  return execute_write(context, replica_map, mutation, options);
 }
 
 Task<Result<>> coordinate_repaired_mutation(CoordinatorContext& context, Mutation mutation,

@@ -108,8 +108,8 @@ std::vector<Setting> build_settings() {
       define_setting("write_timeout_ms", &C::write_timeout_ms, 1ms, 1h,
                      "The timeout of a write without USING TIMEOUT."),
       define_setting("max_queue_delay_ms", &C::max_queue_delay_ms, 0ms, 1h,
-                     "A core starts to reject requests as overloaded when thousands are queued and "
-                     "one has waited this long. 0: never."),
+                     "A core starts to reject requests as overloaded when thousands have been "
+                     "queued for this long. 0: never."),
       define_setting("drain_timeout_ms", &C::drain_timeout_ms,
                      "How long a stopping node waits for requests in flight."),
       define_setting("purge_margin_s", &C::purge_margin_s, 1s, 24h,

@@ -1,5 +1,7 @@
 #include "server/cql_connection.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
@@ -9,6 +11,7 @@
 #include "protocol/request.h"
 #include "replication/quorum.h"
 #include "runtime/unix_time.h"
+#include "replication/hot_keys/hot_key_monitor.h"
 #include "server/authenticator.h"
 
 namespace widecore::server {
@@ -18,14 +21,24 @@ using protocol::FrameHeader;
 using protocol::kFrameHeaderSize;
 using protocol::Opcode;
 
-// A larger body counts against CqlServer::large_frame_memory_, and is refused during the handshake.
-constexpr size_t kMaxSmallBodySize = 64_KiB;
-// The protocol's own limit. A larger size is evidence of a framing error.
-constexpr size_t kMaxProtocolBodySize = 256_MiB;
+// A larger body is refused during the handshake.
+constexpr size_t kMaxHandshakeBodySize = 64_KiB;
+// A larger body needs the memory of the FrameReceiver.
+constexpr size_t kMaxSmallBodySize = 16_KiB;
 // The estimated memory of a request in the coordinator, apart from its body and its response.
 constexpr size_t kRequestOverheadBytes = 8_KiB;
-// Above this, a connection is not read until the client has consumed half of it.
+// A result exists as disk blocks or a replica's message, as rows, as a response and as output.
+constexpr size_t kResponseCopyCount = 4;
+// From this size on, the unsent output of a connection counts against the server's limit.
+constexpr size_t kMinAccountedOutputBytes = 128_KiB;
+// Above this, a connection's requests wait until the client has consumed its responses.
 constexpr size_t kMaxUnsentBytes = 512_KiB;
+// Replaces kClientTimeout for a client that reads nothing while others wait for memory.
+constexpr Duration kOutputStallTimeout = 1s;
+// A send or a receive costs more than the requests that a core rejects, so a rejection waits this
+// long for others, and a connection with requests that are overloaded batches more.
+constexpr Duration kRejectionSendInterval = 20ms;
+constexpr int kOverloadedBatchingFactor = 4;
 // A client that is this far behind is disconnected instead of receiving another event.
 constexpr size_t kMaxUnsentBytesForEvent = 16_MiB;
 // Smaller responses gain little from compression, and larger ones would exceed a time slice.
@@ -39,152 +52,96 @@ constexpr Duration kReplanTimeout = 2s;
 
 MonotonicTime get_client_deadline() { return get_cached_time() + kClientTimeout; }
 
-// Drivers close the connection after a protocol_error, but not after an invalid_argument.
-Result<> check_body_size(size_t body_size, size_t max_body_size) {
-  if (body_size <= max_body_size) return {};
-  return make_error(
-      body_size > kMaxProtocolBodySize ? ErrorCode::protocol_error : ErrorCode::invalid_argument,
-      "request of {} bytes exceeds the limit of {} bytes, the lower of max_frame_size and 1/32 of "
-      "memory_per_core",
-      body_size, max_body_size);
+// gocql and the Node.js driver return IsBootstrapping to the application.
+bool does_driver_retry_refusals(std::string_view driver_name) {
+  const std::string name = absl::AsciiStrToLower(std::string(driver_name));
+  return !name.contains("gocql") && !name.contains("node");
 }
 
-// Returns false if the connection ends or the client stalls before `byte_count` bytes.
-Task<bool> discard_input(Socket& socket, size_t byte_count) {
-  const MonotonicTime deadline = get_client_deadline();
-  while (byte_count > 0) {
-    if (!co_await socket.wait_for_input(1, deadline)) co_return false;
-    const size_t size = std::min(byte_count, socket.get_input().size());
-    socket.consume_input(size);
-    byte_count -= size;
-    co_await yield_if_needed();
-  }
-  co_return true;
+// Returns the part of the uncompressed `request` that follows its custom payload.
+Result<Bytes> get_message(const AdmissionQueue::Request& request) {
+  if (!(request.header.flags & protocol::kCustomPayloadFlag)) [[likely]]
+    return request.body.view();
+  ASSIGN_OR_RETURN(const protocol::FrameBody parts,
+                   protocol::split_frame_body(request.header, request.body));
+  return parts.message;
+}
+
+size_t get_uncompressed_size(const AdmissionQueue::Request& request) {
+  return request.header.flags & protocol::kCompressedFlag
+             ? protocol::get_decompressed_size(request.body)
+             : request.body.size();
 }
 
 }  // namespace
 
+CqlConnection::CqlConnection(CqlServer& server, Socket socket)
+    : server_(server), socket_(std::move(socket)), rejection_timer_([this] {
+        if (rejections_.empty()) return set_batching_factor(1);
+        send_rejections();
+        rejection_timer_.arm_after(kRejectionSendInterval);
+      }) {
+  set_batching_factor(1);
+}
+
+void CqlConnection::set_batching_factor(int factor) {
+  // Reads end the send interval, so it only makes other responses wait for the next batch of reads.
+  batching_interval_ = factor * server_.options_.batching_interval;
+  socket_.set_batching_intervals({.send = 2 * batching_interval_, .receive = batching_interval_});
+}
+
 Task<> CqlConnection::serve_frames() {
   co_await read_frames();
   co_await requests_in_flight_.wait();
+  send_rejections();
   co_await socket_.drain_output(0, get_client_deadline());
 }
 
 Task<> CqlConnection::read_frames() {
   const MonotonicTime handshake_deadline = get_client_deadline();
   while (true) {
-    const MonotonicTime poll_time = get_cached_time();
+    is_inside_frame_ = false;
     if (!co_await socket_.wait_for_input(
             kFrameHeaderSize, phase_ == Phase::ready ? kNoDeadline : handshake_deadline)) {
       co_return;
     }
-    record_input(/*has_waited=*/get_cached_time() != poll_time);
-    co_await wait_for_admission_turn();
+    while (!server_.admission_.has_space_for(*this)) [[unlikely]]
+      co_await wait_for_dequeue();
+    // Errors and rejections are output too.
+    if (socket_.get_unsent_bytes() > kMaxUnsentBytes && !is_abandoned_) [[unlikely]] {
+      if (!co_await socket_.drain_output(kMaxUnsentBytes / 2, get_client_deadline())) abandon();
+    }
+    if (is_abandoned_) co_return;
     const FrameHeader header = protocol::decode_frame_header(socket_.get_input());
     if (const Result<> validity = check_header(header); !validity) [[unlikely]] {
       co_return send_error(header.stream, validity.error());
     }
-    Semaphore::Permit large_frame_permit;
-    if (header.body_size > kMaxSmallBodySize) [[unlikely]] {
-      if (const Result<> fits = check_body_size(header.body_size, get_max_body_size()); !fits) {
-        if (!co_await discard_input(socket_, kFrameHeaderSize + header.body_size)) co_return;
-        arrivals_ = {};
-        send_error(header.stream, fits.error());
+    socket_.consume_input(kFrameHeaderSize);
+    is_inside_frame_ = true;
+    auto request = std::make_unique<QueuedRequest>();
+    request->header = header;
+    if (header.body_size <= kMaxSmallBodySize || phase_ != Phase::ready) [[likely]] {
+      if (!co_await socket_.wait_for_input(header.body_size, get_client_deadline())) co_return;
+      request->body.assign(socket_.get_input().substr(0, header.body_size));
+      socket_.consume_input(header.body_size);
+    } else {
+      Result<Semaphore::Permit> permit = co_await server_.frame_receiver_.receive_body(
+          socket_, header.body_size, kClientTimeout, request->body);
+      if (!permit) {
+        if (permit.error().code == ErrorCode::connection_failed) co_return;
+        send_error(header.stream, permit.error());
         continue;
       }
-      large_frame_permit = co_await server_.large_frame_memory_.acquire(header.body_size);
+      request->frame_permit = std::move(*permit);
     }
-    const size_t frame_size = kFrameHeaderSize + header.body_size;
-    if (socket_.get_input().size() < frame_size) [[unlikely]] {
-      const MonotonicTime wait_start = get_cached_time();
-      if (!co_await socket_.wait_for_input(frame_size, get_client_deadline())) co_return;
-      record_input(/*has_waited=*/get_cached_time() != wait_start);
-    }
-    if (socket_.get_unsent_bytes() > kMaxUnsentBytes) [[unlikely]] {
-      arrivals_ = {};  // The time that a client takes to read is no sign of overload.
-      if (!co_await socket_.drain_output(kMaxUnsentBytes / 2, get_client_deadline())) {
-        co_return socket_.close();
-      }
-      record_input(/*has_waited=*/true);
-    }
-    const MonotonicTime arrival_time = arrivals_.consume_frame(frame_size);
-    if (try_shed_request(header, arrival_time)) [[unlikely]]
-      continue;
-
-    const Bytes body = socket_.get_input().substr(kFrameHeaderSize, header.body_size);
-    const size_t cost = get_request_cost(header.flags & protocol::kCompressedFlag
-                                             ? protocol::get_decompressed_size(body)
-                                             : body.size());
-    Semaphore::Permit memory_permit = server_.request_memory_.try_acquire(cost);
-    if (!memory_permit) [[unlikely]] {
-      server_.metrics_.admission_waits.increment();
-      memory_permit = co_await server_.request_memory_.acquire(cost);
-    }
-
-    std::unique_ptr<RequestState> state = server_.acquire_request_state();
-    state->stream = header.stream;
-    state->arrival_time = arrival_time;
-    state->memory_permit = std::move(memory_permit);
-    state->large_frame_permit = std::move(large_frame_permit);
-    if (const Result<> result = dispatch_frame(header, body, std::move(state)); !result) {
+    if (const Result<> result = handle_frame(std::move(request)); !result) [[unlikely]] {
       send_error(header.stream, result.error());
     }
-    socket_.consume_input(frame_size);
     if (pending_login_) [[unlikely]] {
       if (!co_await complete_login()) co_return;
     }
     co_await yield_if_needed();
   }
-}
-
-void CqlConnection::record_input(bool has_waited) {
-  arrivals_.record_input(socket_.get_unconsumed_bytes(), get_cached_time(), has_waited);
-}
-
-bool CqlConnection::try_shed_request(const FrameHeader& header, MonotonicTime arrival_time) {
-  const MonotonicTime now = get_cached_time();
-  const Duration delay = now - arrival_time;
-  if (phase_ != Phase::ready ||
-      (header.opcode != Opcode::execute && header.opcode != Opcode::query &&
-       header.opcode != Opcode::batch)) {
-    return false;
-  }
-  server_.metrics_.queue_delay.record_value(to_microseconds(delay));
-  const bool is_admitted = server_.overload_detector_.admit_request(delay, now);
-  Bytes rejection;
-  if (server_.overload_detector_.expects_hot_key_rejection(now)) [[unlikely]] {
-    rejection = find_hot_key_rejection(header);
-    if (!rejection.empty()) server_.overload_detector_.record_hot_key_rejection(now);
-  }
-  if (rejection.empty()) [[likely]] {
-    if (is_admitted) [[likely]]
-      return false;
-    server_.metrics_.shed_requests.increment();
-    rejection = server_.rejection_frames_.get_overloaded_frame();
-  }
-  server_.metrics_.request_errors.increment();
-  protocol::append_frame_copy(socket_.get_output(), header.stream, rejection);
-  socket_.consume_input(kFrameHeaderSize + header.body_size);
-  return true;
-}
-
-// The coordinator rejects the other forms of request.
-Bytes CqlConnection::find_hot_key_rejection(const FrameHeader& header) {
-  protocol::ExecuteRequest request;
-  if (header.opcode != Opcode::execute || header.flags != 0 ||
-      !protocol::decode_request(socket_.get_input().substr(kFrameHeaderSize, header.body_size),
-                                request)) {
-    return {};
-  }
-  const std::optional<protocol::OperationKind> operation =
-      server_.processor_.try_reject_hot_key(request);
-  if (!operation) return {};
-  return server_.rejection_frames_.get_rate_limit_frame(*operation,
-                                                        startup_options_.accepts_rate_limit_error);
-}
-
-size_t CqlConnection::get_max_body_size() const {
-  return phase_ == Phase::ready ? server_.options_.max_frame_size : kMaxSmallBodySize;
 }
 
 Result<> CqlConnection::check_header(const FrameHeader& header) const {
@@ -193,7 +150,7 @@ Result<> CqlConnection::check_header(const FrameHeader& header) const {
     return make_error(ErrorCode::protocol_error, "Invalid or unsupported protocol version: {}",
                       header.version);
   }
-  const size_t max_size = phase_ == Phase::ready ? kMaxProtocolBodySize : kMaxSmallBodySize;
+  const size_t max_size = phase_ == Phase::ready ? FrameReceiver::kMaxProtocolBodySize : kMaxHandshakeBodySize;
   if (header.body_size > max_size) [[unlikely]] {
     return make_error(ErrorCode::protocol_error,
                       "frame body of {} bytes exceeds the limit of {} bytes", header.body_size,
@@ -202,63 +159,203 @@ Result<> CqlConnection::check_header(const FrameHeader& header) const {
   return {};
 }
 
-size_t CqlConnection::get_request_cost(size_t body_size) const {
-  return std::min(body_size + kRequestOverheadBytes + average_response_size_,
-                  server_.options_.request_memory_bytes / 2);
+Result<> CqlConnection::decompress_request(QueuedRequest& request) const {
+  if (!(request.header.flags & protocol::kCompressedFlag)) [[likely]]
+    return {};
+  ByteBuffer body;
+  RETURN_IF_ERROR(protocol::decompress_body(
+      request.body,
+      phase_ == Phase::ready ? server_.options_.max_frame_size : kMaxHandshakeBodySize, body));
+  request.body = std::move(body);
+  request.header.flags &= ~protocol::kCompressedFlag;
+  return {};
 }
 
-Result<> CqlConnection::dispatch_frame(const FrameHeader& header, Bytes body,
-                                       std::unique_ptr<RequestState> state) {
+Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
+  const FrameHeader& header = request->header;
   if (header.stream < 0) [[unlikely]] {
     return make_error(ErrorCode::protocol_error, "request has negative stream id {}",
                       header.stream);
   }
-  if (!(header.flags & protocol::kCompressedFlag)) {
-    state->body.assign(body);
-  } else if (startup_options_.uses_lz4) {
-    if (phase_ == Phase::ready) {
-      RETURN_IF_ERROR(check_body_size(protocol::get_decompressed_size(body), get_max_body_size()));
-    }
-    RETURN_IF_ERROR(protocol::decompress_body(body, get_max_body_size(), state->body));
-  } else {
+  if ((header.flags & protocol::kCompressedFlag) && !startup_options_.uses_lz4) [[unlikely]] {
     return make_error(ErrorCode::protocol_error,
                       "frame is compressed, but STARTUP selected no compression");
   }
-  Bytes message = state->body;
-  if (header.flags & protocol::kCustomPayloadFlag) [[unlikely]] {
-    ASSIGN_OR_RETURN(const protocol::FrameBody parts, protocol::split_frame_body(header, message));
-    message = parts.message;
+  const bool is_statement =
+      phase_ == Phase::ready &&
+      (header.opcode == Opcode::execute || header.opcode == Opcode::query ||
+       header.opcode == Opcode::batch || header.opcode == Opcode::prepare);
+  const HeavyKey* heavy_key = nullptr;
+  if (const size_t size = get_uncompressed_size(*request); is_statement && size > kMaxSmallBodySize)
+      [[unlikely]] {
+    // Decompression waits for the request's permit.
+    RETURN_IF_ERROR(server_.frame_receiver_.check_body_size(size));
+  } else {
+    RETURN_IF_ERROR(decompress_request(*request));
+    ASSIGN_OR_RETURN(const Bytes message, get_message(*request));
+    if (!is_statement) [[unlikely]]
+      return handle_control_message(header, message);
+    if (server_.hot_keys_.has_heavy_key()) [[unlikely]]
+      heavy_key = find_heavy_key(header, message);
   }
+  requests_in_flight_.add_pending();
+  server_.admission_.enqueue_request(*this, std::move(request), heavy_key);
+  return {};
+}
 
+Result<> CqlConnection::handle_control_message(const FrameHeader& header, Bytes message) {
   if (header.opcode == Opcode::options) {
     protocol::append_supported_frame(socket_.get_output(), header.stream,
                                      {server_.options_.sharding, protocol::kRateLimitErrorCode});
     return {};
   }
-  if (phase_ != Phase::ready) [[unlikely]]
-    return handle_handshake(header, message);
-  if (server_.is_draining_) [[unlikely]] {
+  if (phase_ != Phase::ready) return handle_handshake(header, message);
+  if (header.opcode == Opcode::register_events) return handle_register(header.stream, message);
+  return make_error(ErrorCode::protocol_error, "unexpected opcode {:#04x} after STARTUP",
+                    std::to_underlying(header.opcode));
+}
+
+const HeavyKey* CqlConnection::find_heavy_key(const FrameHeader& header, Bytes message) {
+  protocol::ExecuteRequest request;
+  if (header.opcode != Opcode::execute || !protocol::decode_request(message, request)) {
+    return nullptr;
+  }
+  ByteBuffer buffer;
+  const std::optional<cql::PartitionAccess> access =
+      server_.processor_.find_partition(request, buffer);
+  if (!access || !server_.hot_keys_.is_heavy(access->key.table_id, access->key.token)) {
+    return nullptr;
+  }
+  HeavyKey& key = server_.heavy_key_;
+  key.table_id = access->key.table_id;
+  key.token = access->key.token;
+  key.bytes = access->key.bytes;
+  key.is_write = access->is_write;
+  return &key;
+}
+
+size_t CqlConnection::prepare_request(const QueuedRequest& request) {
+  const size_t response_size = server_.response_sizes_.estimate_size(
+      ResponseSizeEstimator::find_entry(request.header.opcode, request.body));
+  if (!is_abandoned_ &&
+      (socket_.get_unsent_bytes() > kMaxUnsentBytes ||
+       (server_.is_output_memory_full() &&
+        (is_waiting_for_output_ || response_size >= kMinAccountedOutputBytes)))) [[unlikely]] {
+    server_.admission_.suspend_client(*this);
+    if (!is_waiting_for_output_) {
+      requests_in_flight_.spawn(socket_.get_unsent_bytes() > kMaxUnsentBytes
+                                    ? wait_for_output()
+                                    : wait_for_output_memory());
+    }
+  }
+  return get_uncompressed_size(request) + kRequestOverheadBytes +
+         kResponseCopyCount * response_size;
+}
+
+void CqlConnection::execute_request(std::unique_ptr<QueuedRequest> request,
+                                    AdmissionQueue::Permit permit) {
+  std::unique_ptr<RequestState> state = server_.acquire_request_state();
+  state->request = std::move(request);
+  state->permit = permit;
+  if (const Result<> result = start_request(state); !result) [[unlikely]] {
+    send_error(state->request->header.stream, result.error());
+    server_.release_request_state(std::move(state));
+    requests_in_flight_.mark_done();
+  }
+}
+
+// This takes `state` unless it fails.
+Result<> CqlConnection::start_request(std::unique_ptr<RequestState>& state) {
+  if (is_abandoned_) [[unlikely]]
+    return std::unexpected(socket_.get_error());
+  if (server_.is_draining_ && (retries_refused_requests_ || server_.refuses_all_requests_))
+      [[unlikely]] {
     return make_error(ErrorCode::not_ready, "the node is draining; send requests to another node");
   }
-  switch (header.opcode) {
+  QueuedRequest& request = *state->request;
+  state->size_entry = ResponseSizeEstimator::find_entry(request.header.opcode, request.body);
+  RETURN_IF_ERROR(decompress_request(request));
+  // The admission permit covers the body from here on.
+  request.frame_permit.release();
+  ASSIGN_OR_RETURN(const Bytes message, get_message(request));
+  switch (request.header.opcode) {
     case Opcode::execute:
       serve_request<protocol::ExecuteRequest>(message, std::move(state));
-      return {};
+      break;
     case Opcode::query:
       serve_request<protocol::QueryRequest>(message, std::move(state));
-      return {};
+      break;
     case Opcode::prepare:
       serve_request<protocol::PrepareRequest>(message, std::move(state));
-      return {};
-    case Opcode::batch:
-      serve_request<protocol::BatchRequest>(message, std::move(state));
-      return {};
-    case Opcode::register_events:
-      return handle_register(header.stream, message);
+      break;
     default:
-      return make_error(ErrorCode::protocol_error, "unexpected opcode {:#04x} after STARTUP",
-                        std::to_underlying(header.opcode));
+      serve_request<protocol::BatchRequest>(message, std::move(state));
   }
+  return {};
+}
+
+void CqlConnection::reject_request(const QueuedRequest& request, const HeavyKey* heavy_key) {
+  Bytes rejection = server_.rejection_frames_.get_overloaded_frame();
+  if (heavy_key == nullptr) {
+    server_.metrics_.shed_requests.increment();
+    if (batching_interval_ == server_.options_.batching_interval) {
+      set_batching_factor(kOverloadedBatchingFactor);
+    }
+  } else {
+    server_.hot_keys_.record_rejection({heavy_key->table_id, heavy_key->token, heavy_key->bytes},
+                                       heavy_key->is_write);
+    rejection = server_.rejection_frames_.get_rate_limit_frame(
+        heavy_key->is_write ? protocol::OperationKind::write : protocol::OperationKind::read,
+        startup_options_.accepts_rate_limit_error);
+  }
+  server_.metrics_.request_errors.increment();
+  protocol::append_frame_copy(rejections_, request.header.stream, rejection);
+  if (rejections_.size() >= kMaxSmallBodySize) send_rejections();
+  if (!rejection_timer_.is_armed()) rejection_timer_.arm_after(kRejectionSendInterval);
+  requests_in_flight_.mark_done();
+}
+
+void CqlConnection::send_rejections() {
+  if (!rejections_.empty()) socket_.get_output().append(std::exchange(rejections_, {}));
+}
+
+void CqlConnection::account_unsent_output() {
+  const size_t unsent_bytes = is_abandoned_ ? 0 : socket_.get_unsent_bytes();
+  const size_t bytes = unsent_bytes < kMinAccountedOutputBytes ? 0 : unsent_bytes;
+  if (bytes == accounted_unsent_bytes_) [[likely]]
+    return;
+  server_.unsent_bytes_ += bytes - std::exchange(accounted_unsent_bytes_, bytes);
+  if (!server_.is_output_memory_full()) server_.output_memory_available_.notify_all();
+  if (bytes != 0 && !is_waiting_for_output_) requests_in_flight_.spawn(wait_for_output());
+}
+
+Task<> CqlConnection::wait_for_output() {
+  is_waiting_for_output_ = true;
+  MonotonicTime deadline = get_client_deadline();
+  while (!is_abandoned_ && socket_.get_unsent_bytes() >= kMinAccountedOutputBytes) {
+    const MonotonicTime stall_deadline = get_cached_time() + kOutputStallTimeout;
+    if (co_await socket_.drain_output(socket_.get_unsent_bytes() - 1, stall_deadline)) {
+      deadline = get_client_deadline();
+    } else if (get_cached_time() < stall_deadline || get_cached_time() >= deadline ||
+               server_.is_output_memory_full() || server_.frame_receiver_.has_waiters()) {
+      abandon();
+    }
+    account_unsent_output();
+    if (socket_.get_unsent_bytes() <= kMaxUnsentBytes / 2) server_.admission_.resume_client(*this);
+  }
+  is_waiting_for_output_ = false;
+  account_unsent_output();
+  server_.admission_.resume_client(*this);
+}
+
+Task<> CqlConnection::wait_for_output_memory() {
+  co_await server_.output_memory_available_.wait();
+  server_.admission_.resume_client(*this);
+}
+
+void CqlConnection::abandon() {
+  is_abandoned_ = true;
+  socket_.close();
 }
 
 Result<> CqlConnection::handle_handshake(const FrameHeader& header, Bytes message) {
@@ -276,6 +373,7 @@ Result<> CqlConnection::handle_handshake(const FrameHeader& header, Bytes messag
   ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
   session_.client_clock.connect_time = get_wall_microseconds();
   session_.statement_id_kind = cql::select_statement_id_kind(startup_options_.driver_name);
+  retries_refused_requests_ = does_driver_retry_refusals(startup_options_.driver_name);
   if (server_.options_.authenticator != nullptr) {
     phase_ = Phase::awaiting_credentials;
     protocol::append_authenticate_frame(socket_.get_output(), header.stream);
@@ -290,7 +388,8 @@ Task<bool> CqlConnection::complete_login() {
   const PendingLogin login = *std::exchange(pending_login_, std::nullopt);
   const std::string& name = login.credentials.username;
   const Result<Role> role = co_await server_.options_.authenticator->authenticate_role(
-      server_.cluster_.get_metadata()->share_schema(), name, login.credentials.password);
+      server_.cluster_.get_metadata()->share_schema(), name, login.credentials.password,
+ socket_.get_remote_address().ip);
   if (!role) {
     send_error(login.stream, role.error(), {.operation = protocol::OperationKind::login});
     co_return false;
@@ -333,10 +432,9 @@ Task<Result<>> CqlConnection::replan_request(const Request& request, uint64_t re
   }
 }
 
-// `message` points into `state->body`.
+// `message` points into the body of `state->request`.
 template <typename Request>
 DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<RequestState> state) {
-  requests_in_flight_.add_pending();
   server_.requests_in_flight_.add_pending();
   state->start_time = get_monotonic_time();
   cql::Response& response = state->response;
@@ -356,13 +454,16 @@ DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<Request
       result = co_await replan_request(request, epoch, response);
   }
   if (result) [[likely]] {
-    send_result(state->stream, response);
+    server_.response_sizes_.record_size(state->size_entry, response.body.size());
+    send_result(state->request->header.stream, response);
+    account_unsent_output();
   } else {
     response.error_context.accepts_rate_limit_error = startup_options_.accepts_rate_limit_error;
-    send_error(state->stream, result.error(), response.error_context);
+    send_error(state->request->header.stream, result.error(), response.error_context);
   }
   if (is_read()) expedite_read_response(*state);
   record_latency(*state, result);
+  last_response_time_ = get_cached_time();
   server_.release_request_state(std::move(state));
   server_.requests_in_flight_.mark_done();
   requests_in_flight_.mark_done();
@@ -370,7 +471,6 @@ DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<Request
 
 void CqlConnection::send_result(int16_t stream, const cql::Response& response) {
   const size_t size = response.body.size();
-  average_response_size_ = (average_response_size_ * 7 + size) / 8;
   const bool has_warnings = !response.warnings.empty();
   const bool has_hint = (response.is_partition_hot || response.is_replica_behind) &&
                         startup_options_.accepts_hot_key_hint;
@@ -399,15 +499,12 @@ void CqlConnection::send_error(int16_t stream, const Error& error,
                                const protocol::ErrorContext& context) {
   server_.metrics_.request_errors.increment();
   if (error.code == ErrorCode::protocol_error) server_.metrics_.protocol_errors.increment();
-  if (error.code == ErrorCode::rate_limited) {
-    server_.overload_detector_.record_hot_key_rejection(get_cached_time());
-  }
   protocol::append_error_frame(socket_.get_output(), stream, error, context);
 }
 
 void CqlConnection::expedite_read_response(const RequestState& state) {
   if (unfinished_read_count_ == 0) return socket_.expedite_output();
-  const Duration interval = scale_batching_interval(server_.options_.batching_interval);
+  const Duration interval = scale_batching_interval(batching_interval_);
   socket_.expedite_output(std::max(state.start_time + interval, get_cached_time() + interval / 8));
 }
 
@@ -420,7 +517,7 @@ void CqlConnection::record_latency(const RequestState& state, const Result<>& re
                                                                     : metrics.other_latency;
   const Duration latency = get_monotonic_time() - state.start_time;
   histogram.record_value(to_microseconds(latency));
-  const Duration queue_time = state.start_time - state.arrival_time;
+  const Duration queue_time = state.start_time - state.request->arrival_time;
   if (server_.slow_requests_.is_slow(queue_time + latency)) [[unlikely]] {
     server_.slow_requests_.record_request(
         {queue_time, latency, state.response, result, socket_.get_remote_address()});
@@ -437,9 +534,10 @@ void CqlConnection::send_event(const protocol::ServerEvent& event) {
   protocol::append_event_frame(socket_.get_output(), event);
 }
 
-void CqlConnection::close_if_idle() {
+void CqlConnection::close_if_idle(Duration min_idle_time) {
   if (requests_in_flight_.get_pending_count() == 0 && socket_.get_unsent_bytes() == 0 &&
-      socket_.get_unconsumed_bytes() == 0) {
+      socket_.get_unconsumed_bytes() == 0 && !is_inside_frame_ && rejections_.empty() &&
+ get_cached_time() - last_response_time_ >= min_idle_time) {
     socket_.close();
   }
 }

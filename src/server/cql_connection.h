@@ -7,22 +7,24 @@ namespace widecore::server {
 
 // One client connection: framing, handshake, events and the dispatch of pipelined requests.
 // Ownership: the core of its CqlServer.
-class CqlConnection {
+class CqlConnection final : private AdmissionQueue::Client {
  public:
-  CqlConnection(CqlServer& server, Socket socket) : server_(server), socket_(std::move(socket)) {}
+  CqlConnection(CqlServer& server, Socket socket);
 
   // Completes when the connection has ended and none of its requests is in flight.
   Task<> serve_frames();
   // Does nothing unless the client registered for the type of `event`.
   void send_event(const protocol::ServerEvent& event);
-  // Closes the connection unless a request is unread, or a response is outstanding or unsent.
-  void close_if_idle();
-
-  size_t estimate_queued_request_count() const { return arrivals_.estimate_frame_count(); }
+  // Closes the connection unless a request is unread, or a response is outstanding, unsent or more
+  // recent than `min_idle_time`.
+  void close_if_idle(Duration min_idle_time = {});
+  // Whether the client's driver by default sends a request to another node after IsBootstrapping.
+  bool retries_refused_requests() const { return retries_refused_requests_; }
 
   size_t index_in_server = 0;
 
  private:
+  using QueuedRequest = AdmissionQueue::Request;
   using RequestState = CqlServer::RequestState;
 
   enum class Phase : uint8_t { awaiting_startup, awaiting_credentials, ready };
@@ -31,24 +33,33 @@ class CqlConnection {
     protocol::Credentials credentials;
   };
 
+  void set_batching_factor(int factor);
   Task<> read_frames();
-  void record_input(bool has_waited);
-  // Consumes the next frame, which is complete, if the core is overloaded and it is a request.
-  bool try_shed_request(const protocol::FrameHeader& header, MonotonicTime arrival_time);
-  // Returns the response if the next frame is a request for a partition that is being shed.
-  Bytes find_hot_key_rejection(const protocol::FrameHeader& header);
-  size_t get_max_body_size() const;
   // Errors: protocol_error: the frame boundaries are unknown from here on.
   Result<> check_header(const protocol::FrameHeader& header) const;
-  // The share of the server's request memory that a request with `body_size` bytes takes.
-  size_t get_request_cost(size_t body_size) const;
+  Result<> decompress_request(QueuedRequest& request) const;
   // Each of these either produces a response, now or later, or returns the error to respond with.
-  Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body,
-                          std::unique_ptr<RequestState> state);
+  Result<> handle_frame(std::unique_ptr<QueuedRequest> request);
+  Result<> start_request(std::unique_ptr<RequestState>& state);
+  Result<> handle_control_message(const protocol::FrameHeader& header, Bytes message);
   Result<> handle_handshake(const protocol::FrameHeader& header, Bytes message);
   Result<> handle_register(int16_t stream, Bytes message);
   // Responds to `pending_login_`, and returns whether it succeeded.
   Task<bool> complete_login();
+
+  const HeavyKey* find_heavy_key(const protocol::FrameHeader& header, Bytes message);
+  size_t prepare_request(const QueuedRequest& request) override;
+  void execute_request(std::unique_ptr<QueuedRequest> request,
+                       AdmissionQueue::Permit permit) override;
+  void reject_request(const QueuedRequest& request, const HeavyKey* heavy_key) override;
+  void send_rejections();
+  // Call after a response was appended.
+  void account_unsent_output();
+  // Accounts for the unsent output until the client has read most of it, or stalls. Both then end
+  // the suspension of its requests.
+  Task<> wait_for_output();
+  Task<> wait_for_output_memory();
+  void abandon();
 
   template <typename Request>
   DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
@@ -64,17 +75,22 @@ class CqlConnection {
 
   CqlServer& server_;
   Socket socket_;
-  ArrivalLog arrivals_;
+  Duration batching_interval_{};
+  ByteBuffer rejections_;  // Their frames.
+  Timer rejection_timer_;
   cql::Session session_;
   Phase phase_ = Phase::awaiting_startup;
-  // Verified after its frame has released its request memory, so that logins cannot starve
-  // requests.
   std::optional<PendingLogin> pending_login_;
   protocol::StartupOptions startup_options_;
   protocol::EventSubscriptions subscriptions_;
-  WaitGroup requests_in_flight_;
+  WaitGroup requests_in_flight_;  // With the queued ones, and wait_for_output().
   size_t unfinished_read_count_ = 0;  // Of prepared statements.
-  size_t average_response_size_ = 0;
+  size_t accounted_unsent_bytes_ = 0;  // This connection's part of CqlServer::unsent_bytes_.
+  MonotonicTime last_response_time_;
+  bool is_inside_frame_ = false;
+  bool is_waiting_for_output_ = false;
+  bool is_abandoned_ = false;  // The client has stalled, and its queued requests are dropped.
+  bool retries_refused_requests_ = true;
 };
 
 }  // namespace widecore::server

@@ -1,5 +1,6 @@
 #include "server/cql_server.h"
 
+#include "cql/query_options.h"
 #include "server/cql_connection.h"
 #include "server/node_security.h"
 
@@ -9,6 +10,10 @@ namespace {
 constexpr size_t kMaxFreeRequestStates = 256;
 constexpr size_t kMaxRecycledBufferBytes = 16_KiB;
 constexpr Duration kOutputPollInterval = 1ms;
+// A connection that was idle for this long is unlikely to have a request in transit. The required
+// time falls to 0 in kMaxCloseDelay.
+constexpr Duration kCloseIdleTime = 20ms;
+constexpr Duration kMaxCloseDelay = 1s;
 
 Histogram& register_latency_histogram(std::string operation) {
   return register_histogram("widecore_cql_request_latency_seconds",
@@ -22,24 +27,23 @@ CqlServer::Metrics::Metrics()
     : read_latency(register_latency_histogram("read")),
       write_latency(register_latency_histogram("write")),
       other_latency(register_latency_histogram("other")),
-      queue_delay(register_histogram("widecore_cql_queue_delay_seconds",
-                                     "Time from the arrival of a CQL request to its admission.")),
       shed_requests(register_counter("widecore_cql_shed_requests_total",
                                      "Requests rejected because of their queueing delay.")),
       request_errors(register_counter("widecore_cql_errors_total", "CQL error responses.")),
       protocol_errors(register_counter("widecore_cql_protocol_errors_total",
-                                       "Malformed or unexpected CQL frames.")),
-      admission_waits(register_counter("widecore_cql_admission_waits_total",
-                                       "Times that a connection waited for request memory.")) {}
+                                       "Malformed or unexpected CQL frames.")) {}
 
 CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
-                     CqlServerOptions options)
+replication::HotKeyMonitor& hot_keys, CqlServerOptions options)
     : processor_(processor),
       cluster_(cluster),
+      hot_keys_(hot_keys),
       options_(options),
-      request_memory_(options.request_memory_bytes),
-      large_frame_memory_(options.max_frame_size),
-      overload_detector_(options.max_queue_delay, [this] { return count_queued_requests(); }) {
+      admission_({.max_executing_bytes = options.request_memory_bytes,
+                  .max_queued_bytes = options.request_memory_bytes / 2,
+                  .max_queue_delay = options.max_queue_delay}),
+      frame_receiver_(options.max_frame_size),
+      response_sizes_(cql::QueryOptions().page_bytes) {
   register_metric_function("widecore_cql_connections", "Open CQL connections.",
                            [this] { return connections_.size(); });
   register_metric_function("widecore_cql_requests_in_flight", "CQL requests being executed.",
@@ -50,9 +54,6 @@ Task<> CqlServer::serve_connection(AcceptedConnection accepted) {
   Result<Socket> socket = co_await open_server_socket(std::move(accepted), options_.tls);
   if (!socket) metrics_.protocol_errors.increment();
   if (!socket || is_draining_) co_return;
-  // Reads end the send interval, so it only makes other responses wait for the next batch of reads.
-  socket->set_batching_intervals(
-      {.send = 2 * options_.batching_interval, .receive = options_.batching_interval});
   CqlConnection connection(*this, std::move(*socket));
   connection.index_in_server = connections_.size();
   connections_.push_back(&connection);
@@ -68,6 +69,19 @@ void CqlServer::publish_event(const protocol::ServerEvent& event) {
 
 Task<> CqlServer::drain_requests(MonotonicTime deadline) {
   is_draining_ = true;
+  const MonotonicTime start = get_monotonic_time();
+  const MonotonicTime close_deadline = std::min(deadline, start + 2 * kMaxCloseDelay);
+  while (get_monotonic_time() < close_deadline &&
+         !std::ranges::all_of(connections_, &CqlConnection::retries_refused_requests)) {
+    const double progress = to_seconds(get_monotonic_time() - start) / to_seconds(kMaxCloseDelay);
+    for (CqlConnection* connection : connections_) {
+      if (connection->retries_refused_requests()) continue;
+      connection->close_if_idle(
+          std::chrono::duration_cast<Duration>(kCloseIdleTime * (1 - progress)));
+    }
+    co_await sleep_for(kOutputPollInterval);
+  }
+  refuses_all_requests_ = true;
   co_await requests_in_flight_.wait_until(deadline);
 }
 
@@ -78,14 +92,6 @@ Task<> CqlServer::close_connections(MonotonicTime deadline) {
   }
 }
 
-size_t CqlServer::count_queued_requests() const {
-  size_t count = 0;
-  for (const CqlConnection* connection : connections_) {
-    count += connection->estimate_queued_request_count();
-  }
-  return count;
-}
-
 std::unique_ptr<CqlServer::RequestState> CqlServer::acquire_request_state() {
   if (free_request_states_.empty()) return std::make_unique<RequestState>();
   std::unique_ptr<RequestState> state = std::move(free_request_states_.back());
@@ -94,12 +100,12 @@ std::unique_ptr<CqlServer::RequestState> CqlServer::acquire_request_state() {
 }
 
 void CqlServer::release_request_state(std::unique_ptr<RequestState> state) {
+  admission_.release_permit(state->permit);
+  state->request.reset();
   if (free_request_states_.size() == kMaxFreeRequestStates ||
-      state->body.capacity() + state->response.body.capacity() > kMaxRecycledBufferBytes) {
+      state->response.body.capacity() > kMaxRecycledBufferBytes) {
     return;
   }
-  state->memory_permit.release();
-  state->large_frame_permit.release();
   state->response.body.clear();
   state->response.warnings.clear();
   state->response.is_partition_hot = false;

@@ -8,8 +8,10 @@
 #include "protocol/handshake.h"
 #include "runtime/metrics.h"
 #include "runtime/socket.h"
-#include "server/overload_detector.h"
-#include "server/rejection_frames.h"
+#include "server/admission/admission_queue.h"
+#include "server/admission/frame_receiver.h"
+#include "server/admission/rejection_frames.h"
+#include "server/admission/response_size_estimator.h"
 #include "server/slow_request_log.h"
 
 namespace widecore::security {
@@ -17,6 +19,9 @@ class TlsContext;
 }
 namespace widecore::cluster {
 class ClusterService;
+}
+namespace widecore::replication {
+class HotKeyMonitor;
 }
 namespace widecore::cql {
 class QueryProcessor;
@@ -29,12 +34,12 @@ class CqlConnection;
 
 struct CqlServerOptions {
   protocol::ShardingInfo sharding;
-  // Bounds the requests in flight. A connection whose next request does not fit is not read.
+  // Bounds the requests in flight. Unsent responses get as much, and queued requests half of it.
   size_t request_memory_bytes = 32_MiB;
   // The largest frame body, before and after decompression.
   size_t max_frame_size = 16_MiB;
   Duration batching_interval = 600us;  // See BatchingIntervals.
-  // See OverloadDetector.
+  // See AdmissionQueue::Options.
   Duration max_queue_delay = 50ms;
   Authenticator* authenticator = nullptr;  // Null: clients need not log in.
   security::TlsContext* tls = nullptr;     // Null: plaintext.
@@ -46,18 +51,18 @@ struct CqlServerOptions {
 class CqlServer {
  public:
   CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
-            CqlServerOptions options);
+            replication::HotKeyMonitor& hot_keys, CqlServerOptions options);
 
   // Adopts `accepted` on this core, and completes when it is closed and its requests have ended.
   Task<> serve_connection(AcceptedConnection accepted);
   // Sends `event` to the connections that registered for its type.
   void publish_event(const protocol::ServerEvent& event);
 
-  OverloadDetector& get_overload_detector() { return overload_detector_; }
+  AdmissionQueue& get_admission_queue() { return admission_; }
   SlowRequestLog& get_slow_request_log() { return slow_requests_; }
 
-  // Answers all further requests with IsBootstrapping, which every driver retries on another node,
-  // and waits for those in flight.
+  // Answers all further requests with IsBootstrapping, and waits for those in flight. Drivers that
+  // would not retry them on another node are served until their connections can be closed.
   Task<> drain_requests(MonotonicTime deadline);
   // Sends the buffered responses, then closes every connection.
   Task<> close_connections(MonotonicTime deadline);
@@ -67,12 +72,10 @@ class CqlServer {
 
   // The buffers of one request. They are recycled, so a request normally allocates nothing.
   struct RequestState {
-    int16_t stream = 0;
-    MonotonicTime arrival_time;
+    std::unique_ptr<AdmissionQueue::Request> request;
+    AdmissionQueue::Permit permit;
+    size_t size_entry = 0;  // In `response_sizes_`.
     MonotonicTime start_time;
-    Semaphore::Permit memory_permit;
-    Semaphore::Permit large_frame_permit;
-    ByteBuffer body;
     cql::Response response;
   };
 
@@ -81,30 +84,32 @@ class CqlServer {
     Histogram& read_latency;
     Histogram& write_latency;
     Histogram& other_latency;
-    Histogram& queue_delay;
     Counter& shed_requests;
     Counter& request_errors;
     Counter& protocol_errors;
-    Counter& admission_waits;
   };
 
-  size_t count_queued_requests() const;
+  bool is_output_memory_full() const { return unsent_bytes_ > options_.request_memory_bytes; }
   std::unique_ptr<RequestState> acquire_request_state();
   void release_request_state(std::unique_ptr<RequestState> state);
 
   cql::QueryProcessor& processor_;
   const cluster::ClusterService& cluster_;
+  replication::HotKeyMonitor& hot_keys_;
   const CqlServerOptions options_;
-  Semaphore request_memory_;
-  // Taken before a large body is received. It is separate from `request_memory_`, so that clients
-  // that stall inside large frames cannot block small requests.
-  Semaphore large_frame_memory_;
+  AdmissionQueue admission_;
+  FrameReceiver frame_receiver_;
+  ResponseSizeEstimator response_sizes_;
+  HeavyKey heavy_key_;  // Of the request that is being enqueued.
+  // Of the connections that are far behind in sending.
+  size_t unsent_bytes_ = 0;
+  ConditionVariable output_memory_available_;
   std::vector<std::unique_ptr<RequestState>> free_request_states_;
   std::vector<CqlConnection*> connections_;  // Each connection knows its index.
   WaitGroup requests_in_flight_;
-  OverloadDetector overload_detector_;
   const RejectionFrames rejection_frames_;
   bool is_draining_ = false;
+  bool refuses_all_requests_ = false;
   Metrics metrics_;
   SlowRequestLog slow_requests_{cluster_, options_.slow_request_threshold};
 };

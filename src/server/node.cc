@@ -188,7 +188,7 @@ void create_client_services(CoreServices& services, const Configuration& configu
                         .statement_cache_bytes = get_memory_share(kStatementCacheMemoryFraction)});
   const size_t request_memory_bytes = get_memory_share(kRequestMemoryFraction);
   services.cql_server = std::make_unique<CqlServer>(
-      *services.query_processor, cluster,
+      *services.query_processor, cluster, services.coordinator->get_hot_key_monitor(),
       CqlServerOptions{
           .sharding = {get_core_id(), get_core_count(), configuration.sharding_ignore_msb,
                        configuration.shard_aware_port},
@@ -199,10 +199,6 @@ void create_client_services(CoreServices& services, const Configuration& configu
           .authenticator = services.security->authenticator.get(),
           .tls = configuration.cql_tls ? services.security->tls.get() : nullptr,
           .slow_request_threshold = configuration.slow_request_threshold_ms});
-  services.coordinator->set_overload_probe(
-      [&detector = services.cql_server->get_overload_detector()] {
-        return detector.should_shed_hot_key(get_cached_time());
-      });
   publish_cluster_events(cluster, *services.cql_server);
 }
 
@@ -446,7 +442,7 @@ Task<> Node::apply_reloadable_settings(const Configuration& configuration) {
   repair_scheduler_->set_max_rate(configuration.repair_bytes_per_second.bytes);
   co_await run_on_all_cores([&] {
     CoreServices& services = get_services();
-    services.cql_server->get_overload_detector().set_max_queue_delay(
+    services.cql_server->get_admission_queue().set_max_queue_delay(
         configuration.max_queue_delay_ms);
     services.cql_server->get_slow_request_log().set_threshold(
         configuration.slow_request_threshold_ms);

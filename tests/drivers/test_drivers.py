@@ -1,5 +1,6 @@
 """Unchanged stock drivers and Feast."""
 
+import signal
 import subprocess
 
 import pytest
@@ -54,3 +55,18 @@ def test_feast_applies_materializes_and_serves_features(cluster: LocalCluster) -
     command = [BUILD / "python/bin/python", example, cluster.nodes[0].address]
     output = subprocess.check_output(list(map(str, command)), text=True)
     assert "{'click_rate': [0.25, None], 'clicks': [21, None], 'user_id': [7, 100]}" in output
+
+
+def test_planned_stop_refuses_no_request_of_gocql(cluster: LocalCluster) -> None:
+    """gocql does not retry IsBootstrapping. A request in transit may still lose its connection."""
+    session = cluster.open_session(coordinator=cluster.nodes[2])
+    create_keyspace(session, "drivers")
+    session.execute("CREATE TABLE rows (p int, c int, v text, PRIMARY KEY (p, c))")
+    stopped_node = cluster.nodes[1]
+    with run_client("gocql", cluster.nodes[0]) as client:
+        assert client.run_scenario(20) == []
+        stopped_node.send_signal(signal.SIGTERM)
+        errors = []
+        while stopped_node.is_running():
+            errors += client.run_scenario(1)
+    assert [error for error in errors if "draining" in error] == []

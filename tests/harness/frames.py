@@ -134,3 +134,18 @@ class RawConnection:
         if len(data) < size:
             raise ConnectionError(f"the connection ended after {len(data)} of {size} bytes")
         return data
+
+
+def prepare_statement(connection: RawConnection, text: str) -> bytes:
+    """Returns the statement id."""
+    response = connection.exchange_frame(Frame(Opcode.PREPARE, encode_bytes(text.encode())))
+    assert response.opcode == Opcode.RESULT, response
+    return response.body[6 : 6 + int.from_bytes(response.body[4:6])]
+
+
+def make_execute_frame(
+    statement_id: bytes, values: Sequence[bytes], stream: int = 0, level: str = "QUORUM"
+) -> Frame:
+    body = len(statement_id).to_bytes(2) + statement_id
+    body += struct.pack(">HB", CONSISTENCY_CODES[level], VALUES_FLAG) + encode_values(values)
+    return Frame(Opcode.EXECUTE, body, stream)

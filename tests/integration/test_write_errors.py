@@ -12,15 +12,20 @@ from cassandra.concurrent import execute_concurrent_with_args
 from cassandra.policies import RetryPolicy
 from cassandra.query import BatchStatement, BatchType, SimpleStatement
 
+from faults.injection import pause_node
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
     Node,
     create_keyspace,
     select_rows,
-    wait_until,
 )
-from harness.frames import Opcode, RawConnection, make_query_frame
+from harness.frames import (
+    Opcode,
+    RawConnection,
+    make_execute_frame,
+    prepare_statement,
+)
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
 
@@ -96,37 +101,43 @@ def test_batch_with_an_oversized_mutation_stores_nothing(
     assert select_at_all(session, "key") == []
 
 
-def test_rate_limited_batch_stores_nothing(start_cluster: StartCluster) -> None:
-    """Each batch writes the hot partition -1 and one new partition."""
-    settings = {"hot_key_rate": 100, "max_queue_delay_ms": 0, "write_timeout_ms": 50_000}
+@pytest.mark.parametrize("is_one_partition", [True, False])
+def test_rejected_writes_store_nothing(start_cluster: StartCluster, is_one_partition: bool) -> None:
+    """While the peers are paused, writes occupy all request memory, and a long queue forms."""
+    settings = {"hot_key_rate": 100, "write_timeout_ms": 50_000}
     cluster = start_cluster(ClusterOptions(cores_per_node=1, settings=settings))
     session = open_table(cluster)
-    insert = "INSERT INTO ks.records (key, value) VALUES ({}, 0x01)".format
-    error_codes: list[int | None] = []  # By key.
-    rejected_hot_write_count = 0
+    session.execute("CREATE TABLE rows (key int, position int, PRIMARY KEY (key, position))")
+    coordinator, *peers = cluster.nodes
+    error_codes: dict[int, int | None] = {}  # By position, which is also the stream id.
 
-    def send_burst() -> bool:
-        nonlocal rejected_hot_write_count
-        texts = []
-        for key in range(len(error_codes), len(error_codes) + 500):
-            texts += [insert(-1), f"BEGIN UNLOGGED BATCH {insert(-1)}; {insert(key)} APPLY BATCH"]
-        frames = [make_query_frame(text, stream, "QUORUM") for stream, text in enumerate(texts)]
-        connection.socket.sendall(b"".join(frame.encode() for frame in frames))
-        responses = sorted((connection.read_frame() for _ in frames), key=lambda each: each.stream)
-        codes = [
-            None if each.opcode == Opcode.RESULT else each.get_error_code() for each in responses
-        ]
-        error_codes.extend(codes[1::2])
-        rejected_hot_write_count += codes[::2].count(RATE_LIMIT_CODE)
-        return rejected_hot_write_count >= 100
+    def send_writes(positions: range) -> None:
+        for position in positions:
+            values = [(0 if is_one_partition else position).to_bytes(4), position.to_bytes(4)]
+            connection.socket.sendall(make_execute_frame(insert, values, position).encode())
 
-    with RawConnection(cluster.nodes[0].address) as connection:
+    def read_responses(total_count: int) -> None:
+        while len(error_codes) < total_count:
+            frame = connection.read_frame()
+            is_result = frame.opcode == Opcode.RESULT
+            error_codes[frame.stream] = None if is_result else frame.get_error_code()
+
+    with RawConnection(coordinator.address) as connection:
         connection.send_startup()
-        wait_until(send_burst, "the hot partition is rate-limited")
-    stored_keys = {key for (key,) in select_at_all(session, "key")}
-    refusals = (RATE_LIMIT_CODE, OVERLOADED_CODE)
-    assert {key for key, code in enumerate(error_codes) if code in refusals} & stored_keys == set()
-    assert {key for key, code in enumerate(error_codes) if code is None} - stored_keys == set()
+        insert = prepare_statement(connection, "INSERT INTO ks.rows (key, position) VALUES (?, ?)")
+        send_writes(range(2000))
+        read_responses(2000)
+        with pause_node(peers[0]), pause_node(peers[1]):
+            send_writes(range(2000, 12_000))
+            read_responses(2001)
+        read_responses(12_000)
+    assert set(error_codes.values()) == {
+        None,
+        RATE_LIMIT_CODE if is_one_partition else OVERLOADED_CODE,
+    }
+    query = SimpleStatement("SELECT position FROM rows", consistency_level=ConsistencyLevel.ALL)
+    stored_positions = {position for (position,) in select_rows(session, query)}
+    assert stored_positions == {position for position, code in error_codes.items() if code is None}
 
 
 def test_single_partition_logged_batch_does_not_time_out_as_batch(cluster: LocalCluster) -> None:

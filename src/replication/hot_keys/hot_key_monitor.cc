@@ -15,41 +15,19 @@ constexpr uint32_t kPromotionSampleCount = 32;
 // Spreading divides a key's rate between its replicas, and it must then stay hot.
 constexpr double kHotRateHysteresis = 0.25;
 
-constexpr double kMinDominantShare = 0.3;
-// Without other traffic a key gets back-pressure instead, which suits a bulk load of one partition.
-constexpr double kMinProtectedRate = 200;
-// Most of a write's cost arises after its admission, and on other nodes, so the queueing delay of
-// this core does not show it.
-constexpr size_t kMaxUnfinishedWriteCount = 64;
+// Each of the hot keys can then be heavy.
+constexpr double kMinHeavyShare = 0.5 / kMaxHotKeyCount;
 
 }  // namespace
 
 HotKeyMonitor::HotKeyMonitor(double hot_key_rate)
     : hot_key_rate_(hot_key_rate), window_timer_([this] { close_window(); }) {}
 
-bool HotKeyMonitor::should_reject(const HotKey& hot_key, bool is_write) const {
-  return hot_key.is_dominant &&
-         ((is_write && unfinished_write_count_ >= kMaxUnfinishedWriteCount) || is_overloaded_() ||
-          (is_write ? write_limiter_ : read_limiter_).is_exhausted(get_cached_time()));
-}
-
-HotKeyMonitor::Verdict HotKeyMonitor::admit_request(HotKey& hot_key, bool is_write) {
-  extend_idle_polling(get_cached_time() + kWindow);
-  const bool is_rejected = should_reject(hot_key, is_write);
-  if (hot_key.is_dominant) {
-    (is_write ? write_limiter_ : read_limiter_)
-        .record_request(is_rejected, get_foreground_load(), get_cached_time());
-  }
-  if (!is_rejected) return Verdict::hot;
-  ++hot_key.rejection_count;
+void HotKeyMonitor::record_rejection(const PartitionKey& key, bool is_write) {
   rejected_requests_.increment();
-  return Verdict::rejected;
-}
-
-bool HotKeyMonitor::try_reject_request(const PartitionKey& key, bool is_write) {
-  const HotKey* const hot_key = find_hot_key(key.table_id, key.token);
-  return hot_key != nullptr && should_reject(*hot_key, is_write) &&
-         classify_request(key, is_write) == Verdict::rejected;
+  if (classify_request(key, is_write) == Verdict::hot) {
+    ++find_hot_key(key.table_id, key.token)->rejection_count;
+  }
 }
 
 void HotKeyMonitor::sample_request(const PartitionKey& key, bool is_write) {
@@ -59,6 +37,7 @@ void HotKeyMonitor::sample_request(const PartitionKey& key, bool is_write) {
     window_start_ = get_monotonic_time();
     window_timer_.arm_at(window_start_ + kWindow);
   }
+  if (is_hot(key)) extend_idle_polling(get_cached_time() + kWindow);
   size_t index = 0;
   while (index < kCandidateCount && (tokens_[index] != key.token || weights_[index] == 0 ||
                                      candidates_[index].table_id != key.table_id)) {
@@ -85,11 +64,6 @@ double HotKeyMonitor::compute_rate(uint32_t sample_count) const {
   return sample_count / to_seconds(elapsed) * kMeanSampleInterval;
 }
 
-bool HotKeyMonitor::is_dominant(double key_rate) const {
-  const double core_rate = compute_rate(sample_count_);
-  return key_rate >= kMinDominantShare * core_rate && core_rate - key_rate >= kMinProtectedRate;
-}
-
 void HotKeyMonitor::promote_key(const PartitionKey& key, Candidate& candidate) {
   const MonotonicTime now = get_cached_time();
   const Duration interval = now - std::exchange(candidate.interval_start, now);
@@ -104,11 +78,8 @@ void HotKeyMonitor::promote_key(const PartitionKey& key, Candidate& candidate) {
     if (hot_keys_.size() == kCandidateCount) return;
     hot_key = &hot_keys_.emplace_back(key.table_id, key.token);
   }
-  // One sample of another key early in a window would pass for a high rate.
-  const uint32_t other_sample_count = sample_count_ - candidate.read_count - candidate.write_count;
-  hot_key->is_dominant |= kPromotionSampleCount >= kMinDominantShare * interval_sample_count &&
-                          other_sample_count >= 4 &&
-                          compute_rate(other_sample_count) >= kMinProtectedRate;
+  hot_key->is_heavy |= kPromotionSampleCount >= kMinHeavyShare * interval_sample_count;
+  has_heavy_key_ |= hot_key->is_heavy;
 }
 
 void HotKeyMonitor::close_window() {
@@ -130,10 +101,11 @@ void HotKeyMonitor::close_window() {
     const double rate = partition.get_total_rate();
     if (rate < hot_key_rate_ * (was_hot ? kHotRateHysteresis : 1)) continue;
     hot_keys.push_back(
-        {partition.table_id, partition.token, rate >= hot_key_rate_ && is_dominant(rate)});
+        {partition.table_id, partition.token, rate >= hot_key_rate_ && rate >= kMinHeavyShare * compute_rate(sample_count_)});
     if (hot_keys.size() == kMaxHotKeyCount) break;
   }
   hot_keys_ = std::move(hot_keys);
+  has_heavy_key_ = std::ranges::any_of(hot_keys_, &HotKey::is_heavy);
   hot_key_count_.set_value(static_cast<int64_t>(hot_keys_.size()));
 
   sample_count_ = 0;

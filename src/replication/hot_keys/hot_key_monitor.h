@@ -1,18 +1,14 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <string>
 #include <vector>
 
 #include "model/token.h"
-#include "replication/hot_keys/hot_key_limiter.h"
 #include "runtime/metrics.h"
 #include "runtime/timer.h"
 
 namespace widecore::replication {
-
-inline constexpr std::string_view kRateLimitMessage = "the partition overloads its core";
 
 // The estimated recent request rates of one partition on one core.
 struct PartitionRate {
@@ -27,33 +23,30 @@ struct PartitionRate {
   double get_total_rate() const { return reads_per_second + writes_per_second; }
 };
 
-// Finds the partitions that this core receives most often, and rejects the requests of one that
-// overloads it at the expense of others. One instance per core.
+// Finds the partitions that this core receives most often. One instance per core.
 class HotKeyMonitor {
  public:
-  enum class Verdict : uint8_t { ordinary, hot, rejected };
-  // Tells whether the core is too busy for the current request of a dominant partition.
-  using OverloadProbe = std::function<bool()>;
+  enum class Verdict : uint8_t { ordinary, hot };
 
   // A key is hot from `hot_key_rate` requests per second on, until it falls below a quarter of it.
   explicit HotKeyMonitor(double hot_key_rate);
-  void set_overload_probe(OverloadProbe is_overloaded) {
-    is_overloaded_ = std::move(is_overloaded);
-  }
 
   // Call once for each request.
   Verdict classify_request(const PartitionKey& key, bool is_write) {
     if (--requests_until_sample_ == 0) [[unlikely]]
       sample_request(key, is_write);
-    HotKey* const hot_key = find_hot_key(key.table_id, key.token);
-    return hot_key == nullptr ? Verdict::ordinary : admit_request(*hot_key, is_write);
+    return is_hot(key) ? Verdict::hot : Verdict::ordinary;
   }
-  // Counts a request and returns true if classify_request() would reject it.
-  bool try_reject_request(const PartitionKey& key, bool is_write);
-  // Call around the execution of a hot write.
-  void begin_write() { ++unfinished_write_count_; }
-  void end_write() { --unfinished_write_count_; }
+  // Call instead of classify_request() for a request that was rejected because of its key.
+  void record_rejection(const PartitionKey& key, bool is_write);
   bool is_hot(const PartitionKey& key) { return find_hot_key(key.table_id, key.token) != nullptr; }
+
+  // A heavy key is a hot one with a large share of the core's requests.
+  bool has_heavy_key() const { return has_heavy_key_; }
+  bool is_heavy(TableId table_id, Token token) {
+    const HotKey* const hot_key = find_hot_key(table_id, token);
+    return hot_key != nullptr && hot_key->is_heavy;
+  }
 
   // Describes the last complete window of 250 ms, in descending order of rate.
   const std::vector<PartitionRate>& list_top_partitions() const { return top_partitions_; }
@@ -76,8 +69,7 @@ class HotKeyMonitor {
   struct HotKey {
     TableId table_id = 0;
     Token token = 0;
-    // The key has a large share of the core's requests, and other keys have traffic to protect.
-    bool is_dominant = false;
+    bool is_heavy = false;
     uint32_t rejection_count = 0;  // In the current window.
   };
 
@@ -87,16 +79,12 @@ class HotKeyMonitor {
     }
     return nullptr;
   }
-  Verdict admit_request(HotKey& hot_key, bool is_write);
-  bool should_reject(const HotKey& hot_key, bool is_write) const;
   void sample_request(const PartitionKey& key, bool is_write);
   void promote_key(const PartitionKey& key, Candidate& candidate);
   void close_window();
   double compute_rate(uint32_t sample_count) const;
-  bool is_dominant(double key_rate) const;
 
   const double hot_key_rate_;
-  OverloadProbe is_overloaded_ = [] { return false; };
 
   uint32_t requests_until_sample_ = 1;
   uint32_t sample_count_ = 0;
@@ -108,10 +96,7 @@ class HotKeyMonitor {
   Timer window_timer_;
   std::vector<PartitionRate> top_partitions_;
   std::vector<HotKey> hot_keys_;
-  size_t unfinished_write_count_ = 0;
-  HotKeyLimiter read_limiter_{/*min_capacity_share=*/0.45};
-  // The rate of a short burst of writes does not include their flushes and compaction.
-  HotKeyLimiter write_limiter_{/*min_capacity_share=*/0};
+  bool has_heavy_key_ = false;
 
   Counter& rejected_requests_ =
       register_counter("widecore_coordinator_rate_limited_requests_total",

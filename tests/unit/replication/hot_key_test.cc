@@ -11,50 +11,46 @@ using enum HotKeyMonitor::Verdict;
 
 constexpr Bytes kViralKey = "viral";
 
-struct RejectionCounts {
-  int viral = 0;
-  int other = 0;
-};
-
 // Offers 50,000 requests per second for one key, and `other_rate` for distinct keys, for one
 // second.
-Task<RejectionCounts> offer_requests(HotKeyMonitor& monitor, int other_rate) {
-  RejectionCounts counts;
+Task<> offer_requests(HotKeyMonitor& monitor, int other_rate, bool rejects_key = false) {
   for (int millisecond = 0; millisecond < 1000; ++millisecond) {
     for (int index = 0; index < 50; ++index) {
-      counts.viral +=
-          monitor.classify_request(make_partition_key(kViralKey), index % 5 == 0) == rejected;
+      if (rejects_key) {
+        monitor.record_rejection(make_partition_key(kViralKey), index % 5 == 0);
+      } else {
+        monitor.classify_request(make_partition_key(kViralKey), index % 5 == 0);
+      }
     }
     for (int index = 0; index < other_rate / 1000; ++index) {
       const std::string key = std::to_string(get_random()());
-      counts.other += monitor.classify_request(make_partition_key(key), false) != ordinary;
+      EXPECT_EQ(monitor.classify_request(make_partition_key(key), false), ordinary);
     }
     co_await sleep_for(1ms);
   }
-  co_return counts;
 }
 
-TEST(HotKeyMonitorTest, NamesHeavyHitterAndRejectsOnlyItDuringOverload) {
+bool is_viral_key_heavy(HotKeyMonitor& monitor) {
+  const PartitionKey key = make_partition_key(kViralKey);
+  return monitor.has_heavy_key() && monitor.is_heavy(key.table_id, key.token);
+}
+
+TEST(HotKeyMonitorTest, NamesHeavyHitterAndCountsItsRejections) {
   run_in_simulation([]() -> Task<> {
-    bool has_backlog = false;
     HotKeyMonitor monitor(4000);
-    monitor.set_overload_probe([&] { return has_backlog; });
-    EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
+    co_await offer_requests(monitor, 50'000);
     const PartitionRate top = monitor.list_top_partitions().at(0);
     EXPECT_EQ(top.key, kViralKey);
     EXPECT_NEAR(top.reads_per_second, 40'000, 8000);
     EXPECT_NEAR(top.writes_per_second, 10'000, 4000);
 
-    has_backlog = true;
-    const RejectionCounts counts = co_await offer_requests(monitor, 50'000);
-    EXPECT_EQ(counts.viral, 50'000);
-    EXPECT_EQ(counts.other, 0);
+    co_await offer_requests(monitor, 50'000, /*rejects_key=*/true);
     EXPECT_NEAR(monitor.list_top_partitions().at(0).rejections_per_second, 50'000, 1000);
+    EXPECT_TRUE(is_viral_key_heavy(monitor));
 
-    has_backlog = false;
-    EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
     co_await sleep_for(1s);
     EXPECT_THAT(monitor.list_top_partitions(), testing::IsEmpty());
+    EXPECT_FALSE(monitor.has_heavy_key());
   });
 }
 
@@ -69,109 +65,27 @@ TEST(HotKeyMonitorTest, ExtendsIdlePollingOnlyWhileAKeyIsHot) {
   });
 }
 
-TEST(HotKeyMonitorTest, FindsDominantKeyBeforeItsFirstWindowEnds) {
-  run_in_simulation([]() -> Task<> {
-    HotKeyMonitor monitor(4000);
-    monitor.set_overload_probe([] { return true; });
-    EXPECT_GT((co_await offer_requests(monitor, 50'000)).viral, 48'000);
-  });
-}
-
 TEST(HotKeyMonitorTest, FindsFloodThatStartsLateInAWindow) {
   run_in_simulation([]() -> Task<> {
     HotKeyMonitor monitor(4000);
-    monitor.set_overload_probe([] { return true; });
     for (int index = 0; index < 10'000; ++index) {
       monitor.classify_request(make_partition_key(std::to_string(index)), false);
     }
     co_await sleep_for(240ms);
-    int admitted_count = 0;
-    while (monitor.classify_request(make_partition_key(kViralKey), true) != rejected) {
-      ++admitted_count;
+    for (int index = 0; index < 700; ++index) {
+      monitor.classify_request(make_partition_key(kViralKey), true);
     }
-    EXPECT_LT(admitted_count, 700);
+    EXPECT_TRUE(is_viral_key_heavy(monitor));
   });
 }
 
-TEST(HotKeyMonitorTest, UnfinishedWritesOfDominantKeyLimitOnlyItsWrites) {
+TEST(HotKeyMonitorTest, HotKeyWithASmallShareIsNotHeavy) {
   run_in_simulation([]() -> Task<> {
     HotKeyMonitor monitor(4000);
-    co_await offer_requests(monitor, 50'000);
-    for (int count = 0; count < 64; ++count) monitor.begin_write();
-    const RejectionCounts counts = co_await offer_requests(monitor, 50'000);
-    EXPECT_EQ(counts.viral, 10'000);
-    EXPECT_EQ(counts.other, 0);
-    monitor.end_write();
-    EXPECT_EQ((co_await offer_requests(monitor, 50'000)).viral, 0);
+    co_await offer_requests(monitor, 700'000);
+    EXPECT_TRUE(monitor.is_hot(make_partition_key(kViralKey)));
+    EXPECT_FALSE(monitor.has_heavy_key());
   });
-}
-
-TEST(HotKeyMonitorTest, RejectsNothingWithoutOtherTrafficOrDominantKey) {
-  for (const int other_rate : {0, 200'000}) {
-    run_in_simulation([&]() -> Task<> {
-      HotKeyMonitor monitor(4000);
-      monitor.set_overload_probe([] { return true; });
-      EXPECT_EQ((co_await offer_requests(monitor, other_rate)).viral, 0);
-    });
-  }
-}
-
-// A core on which other partitions cause `other_load`, and an admitted request takes 2 us.
-class HotKeyLimiterTest : public testing::Test {
- protected:
-  // Offers requests for `duration`, and returns how many were admitted.
-  int count_admissions(int requests_per_ms, Duration duration = 1s) {
-    int total_count = 0;
-    for (int window = 0; window < duration / 10ms; ++window) {
-      int admitted_count = 0;
-      for (int millisecond = 0; millisecond < 10; ++millisecond, now += 1ms) {
-        for (int index = 0; index < requests_per_ms; ++index) {
-          const bool is_rejected = limiter.is_exhausted(now);
-          limiter.record_request(is_rejected, load, now);
-          admitted_count += !is_rejected;
-        }
-      }
-      load = std::min(other_load + to_seconds(admitted_count * 2us) / to_seconds(10ms), 1.0);
-      total_count += admitted_count;
-    }
-    return total_count;
-  }
-
-  HotKeyLimiter limiter{/*min_capacity_share=*/0.4};
-  double other_load = 0.4;
-  MonotonicTime now = MonotonicTime() + 1h;
-  double load = 1;
-};
-
-TEST_F(HotKeyLimiterTest, KeepsIdleTimeFromSustainedRejectionsUntilTheExcessEnds) {
-  EXPECT_EQ(count_admissions(280), 280'000);
-  for (int step = 0; step < 8; ++step) {
-    limiter.record_request(/*is_rejected=*/true, load, now);
-    count_admissions(280, 10ms);
-  }
-  count_admissions(800);
-  EXPECT_NEAR(count_admissions(800), 120'000, 10'000);
-  count_admissions(60);
-  EXPECT_EQ(count_admissions(280), 280'000);
-}
-
-TEST_F(HotKeyLimiterTest, LimitOfWritesFollowsTheLoadAlone) {
-  limiter = HotKeyLimiter(/*min_capacity_share=*/0);
-  other_load = 0.55;
-  for (int step = 0; step < 8; ++step) {
-    limiter.record_request(/*is_rejected=*/true, load, now);
-    count_admissions(220, 10ms);
-  }
-  count_admissions(800);
-  // That many requests raise the load to its target of 0.65.
-  EXPECT_NEAR(count_admissions(800), 50'000, 5000);
-}
-
-TEST_F(HotKeyLimiterTest, OneBurstOfRejectionsDoesNotLimitAKeyWithinCapacityOnABusyCore) {
-  other_load = 0.75;
-  count_admissions(60);
-  for (int count = 0; count < 300; ++count) limiter.record_request(/*is_rejected=*/true, load, now);
-  EXPECT_EQ(count_admissions(60), 60'000);
 }
 
 // The parameter is the core count of the node that reads, on all of its cores.

@@ -85,9 +85,9 @@ class NodeTest : public testing::Test {
   SocketAddress get_address(uint16_t port) const { return {machines_[0]->get_address(), port}; }
 
   // Connects to the first node and completes the handshake.
-  Task<Socket> open_connection() {
+  Task<Socket> open_connection(protocol::StartupOptions options = {}) {
     Socket socket = (co_await connect_to(get_address(Configuration().cql_port))).value();
-    protocol::append_startup_frame(socket.get_output(), 0, {});
+    protocol::append_startup_frame(socket.get_output(), 0, options);
     EXPECT_EQ((co_await read_frame(socket)).value().header.opcode, Opcode::ready);
     co_return socket;
   }
@@ -136,6 +136,8 @@ TEST_F(NodeTest, RequestsInFlightAreBoundedAndAllComplete) {
   run_client([&]() -> Task<> {
     socket = co_await open_connection();
     co_await create_table(socket);
+    // The first response of a statement tells how much memory the later ones need.
+    EXPECT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (0)"));
     machines_[1]->pause_process();
     for (int key = 0; key < kRequestCount; ++key) {
       send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
@@ -160,6 +162,8 @@ TEST_F(NodeTest, LongQueueIsRejectedAsOverloadedAndLaterRequestsSucceed) {
   run_client([&]() -> Task<> {
     Socket socket = co_await open_connection();
     co_await create_table(socket);
+    // The first response of a statement tells how much memory the later ones need.
+    EXPECT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (0)"));
     machines_[1]->pause_process();
     for (int key = 0; key < kRequestCount; ++key) {
       send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
@@ -230,6 +234,50 @@ TEST_F(NodeTest, StalledLargeFramesDoNotBlockSmallRequests) {
     EXPECT_FALSE(stalled_sockets[0].is_open());
     EXPECT_TRUE(co_await execute_query(socket, kLocalQuery));
   });
+}
+
+TEST_F(NodeTest, StalledLargeFramesLoseTheirMemoryToOtherRequests) {
+  constexpr size_t kSentBytes = 1_MiB;
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    const std::string text = std::string(kLocalQuery) + std::string(1536_KiB, ' ');
+    ByteBuffer frame;
+    protocol::append_request_frame(frame, 0, protocol::QueryRequest{text, {}});
+    std::vector<Socket> stalled_sockets;
+    for (int count = 0; count < 3; ++count) {
+      stalled_sockets.push_back(co_await open_connection());
+      stalled_sockets.back().get_output().append(frame.view().substr(0, kSentBytes));
+    }
+    co_await sleep_for(100ms);
+    Socket socket = co_await open_connection();
+    const MonotonicTime start = get_monotonic_time();
+    EXPECT_TRUE(co_await execute_query(socket, text.substr(0, 100_KiB)));
+    EXPECT_LT(get_monotonic_time() - start, 100ms);
+    EXPECT_TRUE(co_await execute_query(socket, text));
+
+    stalled_sockets[0].get_output().append(frame.view().substr(kSentBytes));
+    const std::optional<Frame> refusal = co_await read_frame(stalled_sockets[0]);
+    CO_ASSERT_TRUE(refusal && refusal->header.opcode == Opcode::error);
+    EXPECT_EQ(protocol::decode_error(refusal->body).code, ErrorCode::overloaded);
+    EXPECT_TRUE(co_await execute_query(stalled_sockets[0], text));
+  });
+}
+
+TEST_F(NodeTest, TerminationServesADriverThatDoesNotRetryUntilItsConnectionIsIdle) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection({.driver_name = "DataStax Node.js Driver"});
+    co_await create_table(socket);
+    EXPECT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (0)"));
+    machines_[0]->send_termination_signal();
+    for (const MonotonicTime end = get_monotonic_time() + 400ms; get_monotonic_time() < end;) {
+      CO_ASSERT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (1)"));
+    }
+    co_await sleep_for(50ms);
+    EXPECT_FALSE(socket.is_open());
+    co_await sleep_for(5s);
+  });
+  EXPECT_EQ(machines_[0]->get_exit_status(), 0);
 }
 
 TEST_F(NodeTest, ConnectionsBeyondTheLimitAreClosed) {

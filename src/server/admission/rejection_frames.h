@@ -3,7 +3,6 @@
 #include <array>
 
 #include "protocol/error.h"
-#include "replication/hot_keys/hot_key_monitor.h"
 
 namespace widecore::server {
 
@@ -14,7 +13,7 @@ class RejectionFrames {
     using enum protocol::OperationKind;
     protocol::append_error_frame(overloaded_frame_, 0,
                                  {ErrorCode::overloaded, "the core is overloaded"}, {});
-    const Error error{ErrorCode::rate_limited, std::string(replication::kRateLimitMessage)};
+    const Error error{ErrorCode::rate_limited, "the partition overloads its core"};
     for (const protocol::OperationKind operation : {read, write}) {
       for (const bool accepts_error : {false, true}) {
         protocol::append_error_frame(

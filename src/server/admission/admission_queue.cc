@@ -1,0 +1,218 @@
+#include "server/admission/admission_queue.h"
+
+#include <algorithm>
+
+namespace widecore::server {
+namespace {
+
+// Most of a write's cost arises after its admission and on other nodes, where all keys share queues.
+constexpr size_t kMaxExecutingWritesOfShedKey = 64;
+// Responses to the requests of one turn can share a send.
+constexpr size_t kRequestsPerTurn = 8;
+
+size_t get_queued_bytes(const AdmissionQueue::Request& request) {
+  return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
+}
+
+}  // namespace
+
+AdmissionQueue::AdmissionQueue(Options options)
+    : options_(options),
+      check_timer_([this] { check_queues(); }),
+      queue_delay_(
+          register_histogram("widecore_cql_queue_delay_seconds",
+                             "Time from the arrival of a CQL request to its admission.")),
+      admission_waits_(register_counter("widecore_cql_admission_waits_total",
+                                        "Times that admission waited for request memory.")) {
+  spawn(SchedulingClass::read, dispatch_requests());
+}
+
+void AdmissionQueue::enqueue_request(Client& client, std::unique_ptr<Request> request,
+                                     const HeavyKey* heavy_key) {
+  request->client = &client;
+  request->arrival_time = get_cached_time();
+  ++client.queued_count_;
+  queued_bytes_ += get_queued_bytes(*request);
+  client.flow_.group = &ordinary_group_;
+  Flow& flow = heavy_key == nullptr ? client.flow_ : find_or_add_heavy_flow(*heavy_key);
+  push_request(flow, *request.release());
+  if (flow.group->rule.is_shedding()) [[unlikely]]
+    reject_expired_requests(flow);
+}
+
+AdmissionQueue::Flow& AdmissionQueue::find_or_add_heavy_flow(const HeavyKey& key) {
+  const auto existing = std::ranges::find(heavy_flows_, key, &HeavyFlow::key);
+  if (existing != heavy_flows_.end()) return existing->flow;
+  HeavyFlow& added = heavy_flows_.emplace_back();
+  added.key = key;
+  added.flow.group = &added.group;
+  added.flow.heavy_key = &added.key;
+  if (!check_timer_.is_armed()) check_timer_.arm_after(get_check_interval());
+  return added.flow;
+}
+
+void AdmissionQueue::push_request(Flow& flow, Request& request) {
+  flow.requests.push_back(request);
+  ++flow.length;
+  if (flow.is_suspended) return;
+  if (++flow.group->length >= SheddingRule::kMinQueueLength && !check_timer_.is_armed()) {
+    check_timer_.arm_after({});
+  }
+  if (flow.is_linked()) return;
+  active_flows_.push_back(flow);
+  work_available_.notify_all();
+}
+
+AdmissionQueue::Request& AdmissionQueue::pop_request(Flow& flow) {
+  --flow.group->length;
+  if (--flow.length == 0) flow.unlink();
+  return flow.requests.pop_front();
+}
+
+std::unique_ptr<AdmissionQueue::Request> AdmissionQueue::dequeue_request(Flow& flow) {
+  std::unique_ptr<Request> request(&pop_request(flow));
+  queued_bytes_ -= get_queued_bytes(*request);
+  --request->client->queued_count_;
+  request->client->request_dequeued_.notify_all();
+  return request;
+}
+
+bool AdmissionQueue::has_space_for(const Client& client) const {
+  return client.queued_count_ == 0 ||
+         (queued_bytes_ < options_.max_queued_bytes && !client.flow_.is_suspended);
+}
+
+void AdmissionQueue::release_permit(Permit permit) {
+  executing_bytes_ -= permit.bytes;
+  permit.flow->executing_bytes -= permit.bytes;
+  --permit.flow->executing_count;
+  if (!active_flows_.empty()) work_available_.notify_all();
+}
+
+void AdmissionQueue::suspend_client(Client& client) {
+  Flow& flow = client.flow_;
+  if (std::exchange(flow.is_suspended, true)) return;
+  ordinary_group_.length -= flow.length;
+  flow.unlink();
+  work_available_.notify_all();
+}
+
+void AdmissionQueue::resume_client(Client& client) {
+  Flow& flow = client.flow_;
+  if (!std::exchange(flow.is_suspended, false)) return;
+  client.resume_time_ = get_cached_time();
+  if (flow.length == 0) return;
+  ordinary_group_.length += flow.length;
+  active_flows_.push_back(flow);
+  work_available_.notify_all();
+}
+
+Task<> AdmissionQueue::dispatch_requests() {
+  while (true) {
+    co_await work_available_.wait();
+    do {
+      co_await wait_for_admission_turn();
+    } while (serve_next_flow());
+  }
+}
+
+// A heavy key leaves memory for the others, and their turns.
+bool AdmissionQueue::can_execute_more(const Flow& flow) const {
+  return flow.heavy_key == nullptr ||
+         (flow.executing_bytes < options_.max_executing_bytes / 2 &&
+          (!flow.heavy_key->is_write || flow.executing_count < kMaxExecutingWritesOfShedKey || !flow.group->rule.is_shedding()));
+}
+
+bool AdmissionQueue::serve_next_flow() {
+  if (active_flows_.empty()) return false;
+  for (const Flow* const first = &active_flows_.front();
+       !can_execute_more(active_flows_.front());) {
+    active_flows_.push_back(active_flows_.pop_front());
+    if (&active_flows_.front() == first) return false;
+  }
+  Flow& flow = active_flows_.front();
+  if (flow.group->rule.is_shedding()) [[unlikely]] {
+    const bool is_complete = reject_expired_requests(flow);
+    if (!flow.is_linked()) return true;
+    if (!is_complete) {
+      active_flows_.push_back(active_flows_.pop_front());
+      return true;
+    }
+  }
+  Client& client = *flow.requests.front().client;
+  // One request never takes all of the memory, so that it cannot wait for an idle core.
+  const size_t bytes =
+      std::min(client.prepare_request(flow.requests.front()), options_.max_executing_bytes / 2);
+  if (client.flow_.is_suspended) [[unlikely]] {
+    if (&flow != &client.flow_) push_request(client.flow_, pop_request(flow));
+    return true;
+  }
+  if (executing_bytes_ + bytes > options_.max_executing_bytes) [[unlikely]] {
+    admission_waits_.increment();
+    return false;
+  }
+  executing_bytes_ += bytes;
+  flow.executing_bytes += bytes;
+  ++flow.executing_count;
+  flow.group->rule.count_admission();
+  if (++flow.admitted_count % kRequestsPerTurn == 0) {
+    active_flows_.push_back(active_flows_.pop_front());
+  }
+  std::unique_ptr<Request> request = dequeue_request(flow);
+  queue_delay_.record_value(to_microseconds(get_cached_time() - request->arrival_time));
+  client.execute_request(std::move(request), {bytes, &flow});
+  return !active_flows_.empty();
+}
+
+bool AdmissionQueue::reject_expired_requests(Flow& flow) {
+  const MonotonicTime now = get_cached_time();
+  while (flow.is_linked()) {
+    const Request& oldest = flow.requests.front();
+    const Duration delay = now - std::max(oldest.arrival_time, oldest.client->resume_time_);
+    // Drivers fail all executions of a statement that they could not prepare.
+    if (!flow.group->rule.should_reject(delay) ||
+        oldest.header.opcode == protocol::Opcode::prepare) {
+      break;
+    }
+    flow.group->rule.count_rejection();
+    const std::unique_ptr<Request> request = dequeue_request(flow);
+    request->client->reject_request(*request, flow.heavy_key);
+    if (should_yield()) return false;
+  }
+  return true;
+}
+
+Duration AdmissionQueue::get_check_interval() const {
+  const bool is_enabled = options_.max_queue_delay != Duration::zero();
+  return (is_enabled ? options_.max_queue_delay : Options().max_queue_delay) /
+         SheddingRule::kGraceCheckCount;
+}
+
+void AdmissionQueue::check_queues() {
+  // Returns whether `group` needs further checks.
+  const auto check_group = [this](Group& group) {
+    // Requests keep leaving a full queue, so it is somewhat below its limit.
+    group.rule.check_queue(group.length, queued_bytes_ >= options_.max_queued_bytes / 2);
+    if (options_.max_queue_delay == Duration::zero()) group.rule = {};
+    return group.rule.is_shedding() || group.length >= SheddingRule::kMinQueueLength;
+  };
+  std::erase_if(heavy_flows_, [&](const HeavyFlow& heavy) {
+    return !heavy.group.rule.is_shedding() && heavy.flow.length + heavy.flow.executing_count == 0;
+  });
+  for (HeavyFlow& heavy : heavy_flows_) check_group(heavy.group);
+  if (check_group(ordinary_group_) || !heavy_flows_.empty()) {
+    check_timer_.arm_after(get_check_interval());
+  }
+  // Rejections do not wait for memory.
+  IntrusiveList<Flow> unchecked_flows;
+  unchecked_flows.splice_back(active_flows_);
+  while (!unchecked_flows.empty()) {
+    Flow& flow = unchecked_flows.pop_front();
+    active_flows_.push_back(flow);
+    if (!reject_expired_requests(flow)) break;
+  }
+  active_flows_.splice_back(unchecked_flows);
+  work_available_.notify_all();
+}
+
+}  // namespace widecore::server

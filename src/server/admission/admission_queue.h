@@ -1,0 +1,144 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+
+#include "base/block_pool.h"
+#include "model/token.h"
+#include "protocol/frame.h"
+#include "runtime/metrics.h"
+#include "runtime/synchronization.h"
+#include "server/admission/shedding_rule.h"
+
+namespace widecore::server {
+
+// The reads or the writes of a partition that has a large share of a core's requests.
+struct HeavyKey {
+  TableId table_id = 0;
+  Token token = 0;
+  std::string bytes;
+  bool is_write = false;
+
+  bool operator==(const HeavyKey&) const = default;
+};
+
+// Holds one core's requests from their arrival until the core has time and memory for them. Each
+// client and each heavy key has a flow of its own, and the flows take turns. One SheddingRule
+// applies to each heavy key, and one to all other requests. See docs/overload.md.
+// Ownership: the constructing core, until the process ends.
+class AdmissionQueue {
+  struct Flow;
+
+ public:
+  class Client;
+
+  struct Options {
+    size_t max_executing_bytes = 32_MiB;
+    // Beyond this, each client can queue only one request.
+    size_t max_queued_bytes = 16_MiB;
+    // How long a queue may remain long before it is shed. 0: without limit.
+    Duration max_queue_delay = 50ms;
+  };
+
+  struct Request : ListNode, PoolAllocated {
+    protocol::FrameHeader header;
+    ByteBuffer body;
+    Semaphore::Permit frame_permit;  // Of a large body.
+    // Set by enqueue_request().
+    Client* client = nullptr;
+    MonotonicTime arrival_time;
+  };
+
+  // The memory of an admitted request. Pass it to release_permit() exactly once.
+  struct Permit {
+    size_t bytes = 0;
+    Flow* flow = nullptr;
+  };
+
+  explicit AdmissionQueue(Options options);
+  void set_max_queue_delay(Duration delay) { options_.max_queue_delay = delay; }
+
+  // Later calls execute_request() or reject_request() of `client`. `heavy_key` may be null.
+  void enqueue_request(Client& client, std::unique_ptr<Request> request, const HeavyKey* heavy_key);
+  void release_permit(Permit permit);
+  // If this is false, `client` awaits Client::wait_for_dequeue() before it reads another request.
+  bool has_space_for(const Client& client) const;
+
+  // The requests of a suspended client wait. That time is no sign of overload.
+  void suspend_client(Client& client);
+  void resume_client(Client& client);
+
+ private:
+  // The flows that one rule sheds.
+  struct Group {
+    SheddingRule rule;
+    size_t length = 0;  // Without suspended flows.
+  };
+
+  // It is linked into `active_flows_` while it has requests and is not suspended.
+  struct Flow : ListNode {
+    IntrusiveList<Request> requests;
+    size_t length = 0;
+    size_t admitted_count = 0;
+    size_t executing_count = 0;
+    size_t executing_bytes = 0;
+    Group* group = nullptr;
+    const HeavyKey* heavy_key = nullptr;
+    bool is_suspended = false;
+  };
+
+  struct HeavyFlow {
+    HeavyKey key;
+    Group group;
+    Flow flow;
+  };
+
+  Flow& find_or_add_heavy_flow(const HeavyKey& key);
+  void push_request(Flow& flow, Request& request);
+  Request& pop_request(Flow& flow);
+  std::unique_ptr<Request> dequeue_request(Flow& flow);
+  Task<> dispatch_requests();
+  // Returns false if nothing can be done before a request arrives or ends.
+  bool serve_next_flow();
+  bool can_execute_more(const Flow& flow) const;
+  // Returns false if it stopped before the last such request, in order not to stall the core.
+  bool reject_expired_requests(Flow& flow);
+  Duration get_check_interval() const;
+  void check_queues();
+
+  Options options_;
+  Group ordinary_group_;
+  std::list<HeavyFlow> heavy_flows_;
+  IntrusiveList<Flow> active_flows_;
+  size_t queued_bytes_ = 0;
+  size_t executing_bytes_ = 0;
+  ConditionVariable work_available_;
+  Timer check_timer_;
+  Histogram& queue_delay_;
+  Counter& admission_waits_;
+};
+
+// A source of requests. It must outlive those that it has enqueued, and their permits.
+class AdmissionQueue::Client {
+ public:
+  [[nodiscard]] ConditionVariable::Awaiter wait_for_dequeue() { return request_dequeued_.wait(); }
+
+ protected:
+  ~Client() = default;
+
+  // The memory that `request` will need until it ends. This may suspend the client.
+  virtual size_t prepare_request(const Request& request) = 0;
+  virtual void execute_request(std::unique_ptr<Request> request, Permit permit) = 0;
+  // `heavy_key` is that of the request's flow, or null.
+  virtual void reject_request(const Request& request, const HeavyKey* heavy_key) = 0;
+
+ private:
+  friend class AdmissionQueue;
+  Flow flow_;
+  size_t queued_count_ = 0;  // In all flows.
+  ConditionVariable request_dequeued_;
+  MonotonicTime resume_time_;
+};
+
+}  // namespace widecore::server

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "runtime/socket.h"
+
+namespace widecore::server {
+
+// Receives the frame bodies that are too large for a connection's own buffer, in bounded memory.
+// Ownership: the constructing core.
+class FrameReceiver {
+ public:
+  explicit FrameReceiver(size_t max_frame_size);
+
+  // Consumes `body_size` bytes of `socket` into `body`, and returns the permit for their memory.
+  // Errors: invalid_argument: check_body_size() failed.
+  //         overloaded: the client stalled while other frames waited for its memory.
+  //           After both, the bytes are consumed too.
+  //         connection_failed: the connection ended, or `timeout` expired.
+  Task<Result<Semaphore::Permit>> receive_body(Socket& socket, size_t body_size, Duration timeout,
+                                               ByteBuffer& body);
+  // Errors: invalid_argument. protocol_error: the size is evidence of a framing error.
+  Result<> check_body_size(size_t body_size) const;
+
+  bool has_waiters() const {
+    return large_frame_memory_.has_waiters() || medium_frame_memory_.has_waiters();
+  }
+
+  // The protocol's own limit.
+  static constexpr size_t kMaxProtocolBodySize = 256_MiB;
+
+ private:
+  const size_t max_frame_size_;
+  // Separate, so that the time to receive a very large frame does not delay smaller ones.
+  Semaphore large_frame_memory_;
+  Semaphore medium_frame_memory_;
+};
+
+}  // namespace widecore::server

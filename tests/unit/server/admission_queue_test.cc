@@ -1,0 +1,168 @@
+#include "server/admission/admission_queue.h"
+
+#include <gmock/gmock.h>
+
+#include "support/coroutine_test.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr size_t kRequestBytes = 8_KiB;
+constexpr Duration kServiceTime = 1ms;
+// 100 requests execute at once, so the capacity is 100 for each millisecond.
+constexpr AdmissionQueue::Options kOptions{.max_executing_bytes = 100 * kRequestBytes};
+
+class TestClient final : public AdmissionQueue::Client {
+ public:
+  explicit TestClient(AdmissionQueue& queue) : queue_(queue) {}
+
+  void send_requests(int count, const HeavyKey* key = nullptr) {
+    for (int index = 0; index < count; ++index) {
+      unfinished_.add_pending();
+      queue_.enqueue_request(*this, std::make_unique<AdmissionQueue::Request>(), key);
+    }
+  }
+  Task<> send_at_rate(int count_per_ms, Duration duration, const HeavyKey* key = nullptr) {
+    const MonotonicTime start = get_monotonic_time();
+    for (MonotonicTime time = start; time < start + duration; time += 1ms) {
+      co_await sleep_until(time);
+      send_requests(count_per_ms, key);
+    }
+    co_await wait_for_responses();
+  }
+  Task<> wait_for_responses() { co_await unfinished_.wait(); }
+
+  int executed_count = 0;
+  int late_count = 0;  // Executed after twice the target delay.
+  int overloaded_count = 0;
+  int rate_limited_count = 0;
+
+ private:
+  size_t prepare_request(const AdmissionQueue::Request& /*request*/) override {
+    return kRequestBytes;
+  }
+  void execute_request(std::unique_ptr<AdmissionQueue::Request> request,
+                       AdmissionQueue::Permit permit) override {
+    ++executed_count;
+    late_count += get_cached_time() - request->arrival_time > 2 * SheddingRule::kTargetDelay;
+    spawn(finish_request(permit));
+  }
+  Task<> finish_request(AdmissionQueue::Permit permit) {
+    co_await sleep_for(kServiceTime);
+    queue_.release_permit(permit);
+    unfinished_.mark_done();
+  }
+  void reject_request(const AdmissionQueue::Request& /*request*/, const HeavyKey* key) override {
+    ++(key == nullptr ? overloaded_count : rate_limited_count);
+    unfinished_.mark_done();
+  }
+
+  AdmissionQueue& queue_;
+  WaitGroup unfinished_;
+};
+
+// The queue lives until the simulated process ends.
+AdmissionQueue& create_queue(AdmissionQueue::Options options = kOptions) {
+  return *new AdmissionQueue(options);
+}
+
+TEST(AdmissionQueueTest, ShedsTheExcessWithAShortQueueAndStopsAfterTheOverload) {
+  run_in_simulation([]() -> Task<> {
+    TestClient client(create_queue());
+    co_await client.send_at_rate(300, 1s);
+    EXPECT_GT(client.executed_count, 80'000);
+    EXPECT_GT(client.overloaded_count, 180'000);
+    EXPECT_LT(client.late_count, 8000);
+    co_await client.send_at_rate(50, 100ms);
+    client.overloaded_count = 0;
+    client.send_requests(1000);
+    co_await client.wait_for_responses();
+    EXPECT_EQ(client.overloaded_count, 0);
+  });
+}
+
+TEST(AdmissionQueueTest, BoundedConcurrencyGetsOnlyBackPressure) {
+  run_in_simulation([]() -> Task<> {
+    const HeavyKey key{.is_write = true};
+    TestClient client(create_queue({.max_executing_bytes = 4 * kRequestBytes}));
+    for (const HeavyKey* flow : {&key, static_cast<const HeavyKey*>(nullptr)}) {
+      client.send_requests(2000, flow);
+      co_await client.wait_for_responses();
+    }
+    EXPECT_EQ(client.executed_count, 4000);
+  });
+}
+
+TEST(AdmissionQueueTest, BacklogOfAPauseDrainsWithoutRejections) {
+  run_in_simulation([]() -> Task<> {
+    TestClient client(create_queue());
+    client.send_requests(20'000);
+    co_await client.send_at_rate(60, 1s);
+    EXPECT_EQ(client.executed_count, 80'000);
+  });
+}
+
+TEST(AdmissionQueueTest, ZeroMaxQueueDelayDisablesShedding) {
+  run_in_simulation([]() -> Task<> {
+    AdmissionQueue& queue = create_queue();
+    queue.set_max_queue_delay({});
+    TestClient client(queue);
+    co_await client.send_at_rate(300, 200ms);
+    EXPECT_EQ(client.executed_count, 60'000);
+  });
+}
+
+TEST(AdmissionQueueTest, OnlyAKeyPastCapacityIsRejectedAndOnlyWhileItIs) {
+  run_in_simulation([]() -> Task<> {
+    const HeavyKey key;
+    AdmissionQueue& queue = create_queue();
+    TestClient viral(queue);
+    TestClient other(queue);
+    WaitGroup senders;
+    senders.spawn(other.send_at_rate(30, 2s));
+    co_await viral.send_at_rate(400, 1s, &key);
+    EXPECT_GT(viral.executed_count, 40'000);
+    EXPECT_GT(viral.rate_limited_count, 300'000);
+    viral.rate_limited_count = 0;
+    co_await viral.send_at_rate(40, 1s, &key);
+    co_await senders.wait();
+    EXPECT_EQ(viral.rate_limited_count + viral.overloaded_count, 0);
+    EXPECT_EQ(other.executed_count, 60'000);
+    EXPECT_EQ(other.late_count, 0);
+  });
+}
+
+TEST(AdmissionQueueTest, ClientWithinItsShareIsNotShedForAnotherClient) {
+  run_in_simulation([]() -> Task<> {
+    AdmissionQueue& queue = create_queue();
+    TestClient heavy(queue);
+    TestClient light(queue);
+    WaitGroup senders;
+    senders.spawn(light.send_at_rate(20, 1s));
+    co_await heavy.send_at_rate(300, 1s);
+    co_await senders.wait();
+    EXPECT_GT(heavy.overloaded_count, 0);
+    EXPECT_EQ(light.executed_count, 20'000);
+  });
+}
+
+TEST(AdmissionQueueTest, SuspendedClientIsNoOverloadAndDelaysNoOther) {
+  run_in_simulation([]() -> Task<> {
+    const HeavyKey key;
+    AdmissionQueue& queue = create_queue();
+    TestClient slow(queue);
+    TestClient other(queue);
+    queue.suspend_client(slow);
+    slow.send_requests(5000);
+    slow.send_requests(10, &key);
+    co_await other.send_at_rate(10, 500ms, &key);
+    EXPECT_EQ(other.late_count, 0);
+    EXPECT_EQ(slow.executed_count, 0);
+    queue.resume_client(slow);
+    co_await slow.wait_for_responses();
+    EXPECT_EQ(slow.executed_count, 5010);
+  });
+}
+
+}  // namespace
+}  // namespace widecore::server
