@@ -185,7 +185,6 @@ Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
       phase_ == Phase::ready &&
       (header.opcode == Opcode::execute || header.opcode == Opcode::query ||
        header.opcode == Opcode::batch || header.opcode == Opcode::prepare);
-  const HeavyKey* heavy_key = nullptr;
   if (const size_t size = get_uncompressed_size(*request); is_statement && size > kMaxSmallBodySize)
       [[unlikely]] {
     // Decompression waits for the request's permit.
@@ -195,11 +194,9 @@ Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
     ASSIGN_OR_RETURN(const Bytes message, get_message(*request));
     if (!is_statement) [[unlikely]]
       return handle_control_message(header, message);
-    if (server_.hot_keys_.has_heavy_key()) [[unlikely]]
-      heavy_key = find_heavy_key(header, message);
   }
   requests_in_flight_.add_pending();
-  server_.admission_.enqueue_request(*this, std::move(request), heavy_key);
+  server_.admission_.enqueue_request(*this, std::move(request));
   return {};
 }
 
@@ -215,11 +212,14 @@ Result<> CqlConnection::handle_control_message(const FrameHeader& header, Bytes 
                     std::to_underlying(header.opcode));
 }
 
-const HeavyKey* CqlConnection::find_heavy_key(const FrameHeader& header, Bytes message) {
-  protocol::ExecuteRequest request;
-  if (header.opcode != Opcode::execute || !protocol::decode_request(message, request)) {
+const HeavyKey* CqlConnection::find_heavy_key(const QueuedRequest& queued) {
+  if (!server_.hot_keys_.has_heavy_key() || queued.header.opcode != Opcode::execute ||
+      (queued.header.flags & protocol::kCompressedFlag)) [[likely]] {
     return nullptr;
   }
+  const Result<Bytes> message = get_message(queued);
+  protocol::ExecuteRequest request;
+  if (!message || !protocol::decode_request(*message, request)) return nullptr;
   ByteBuffer buffer;
   const std::optional<cql::PartitionAccess> access =
       server_.processor_.find_partition(request, buffer);

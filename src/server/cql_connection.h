@@ -47,7 +47,7 @@ class CqlConnection final : private AdmissionQueue::Client {
   // Responds to `pending_login_`, and returns whether it succeeded.
   Task<bool> complete_login();
 
-  const HeavyKey* find_heavy_key(const protocol::FrameHeader& header, Bytes message);
+  const HeavyKey* find_heavy_key(const QueuedRequest& queued) override;
   size_t prepare_request(const QueuedRequest& request) override;
   void execute_request(std::unique_ptr<QueuedRequest> request,
                        AdmissionQueue::Permit permit) override;

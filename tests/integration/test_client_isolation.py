@@ -34,7 +34,7 @@ def restart_as_child(node: Node, **process_options: Any) -> Iterator[None]:
         return False
 
     node.kill_process()
-    command = [BINARY, "server", "--config", node.directory / "widecore.yaml"]
+    command = [str(BINARY), "server", "--config", str(node.directory / "widecore.yaml")]
     with subprocess.Popen(command, cwd=node.directory, **process_options) as process:
         try:
             (node.directory / "pid").write_text(str(process.pid))

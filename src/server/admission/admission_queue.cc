@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxExecutingWritesOfShedKey = 64;
 // Responses to the requests of one turn can share a send.
 constexpr size_t kRequestsPerTurn = 8;
+// How often admission resumes for a key that KeyPacer limits.
+constexpr Duration kPacingInterval = 250us;
 
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
@@ -27,13 +29,13 @@ AdmissionQueue::AdmissionQueue(Options options)
   spawn(SchedulingClass::read, dispatch_requests());
 }
 
-void AdmissionQueue::enqueue_request(Client& client, std::unique_ptr<Request> request,
-                                     const HeavyKey* heavy_key) {
+void AdmissionQueue::enqueue_request(Client& client, std::unique_ptr<Request> request) {
   request->client = &client;
   request->arrival_time = get_cached_time();
   ++client.queued_count_;
   queued_bytes_ += get_queued_bytes(*request);
   client.flow_.group = &ordinary_group_;
+  const HeavyKey* const heavy_key = client.find_heavy_key(*request);
   Flow& flow = heavy_key == nullptr ? client.flow_ : find_or_add_heavy_flow(*heavy_key);
   push_request(flow, *request.release());
   if (flow.group->rule.is_shedding()) [[unlikely]]
@@ -48,7 +50,22 @@ AdmissionQueue::Flow& AdmissionQueue::find_or_add_heavy_flow(const HeavyKey& key
   added.flow.group = &added.group;
   added.flow.heavy_key = &added.key;
   if (!check_timer_.is_armed()) check_timer_.arm_after(get_check_interval());
+  collect_requests(added);
   return added.flow;
+}
+
+void AdmissionQueue::collect_requests(HeavyFlow& heavy) {
+  IntrusiveList<Flow> flows;
+  flows.splice_back(active_flows_);
+  while (!flows.empty()) {
+    Flow& flow = flows.pop_front();
+    active_flows_.push_back(flow);
+    for (size_t count = flow.heavy_key == nullptr ? flow.length : 0; count > 0; --count) {
+      Request& request = pop_request(flow);
+      const HeavyKey* const key = request.client->find_heavy_key(request);
+      push_request(key != nullptr && *key == heavy.key ? heavy.flow : flow, request);
+    }
+  }
 }
 
 void AdmissionQueue::push_request(Flow& flow, Request& request) {
@@ -109,7 +126,10 @@ void AdmissionQueue::resume_client(Client& client) {
 
 Task<> AdmissionQueue::dispatch_requests() {
   while (true) {
-    co_await work_available_.wait();
+    const bool is_shedding_key = std::ranges::any_of(
+        heavy_flows_, [](const HeavyFlow& heavy) { return heavy.group.rule.is_shedding(); });
+    co_await work_available_.wait_until(is_shedding_key ? get_cached_time() + kPacingInterval
+                                                        : kNoDeadline);
     do {
       co_await wait_for_admission_turn();
     } while (serve_next_flow());
@@ -119,7 +139,7 @@ Task<> AdmissionQueue::dispatch_requests() {
 // A heavy key leaves memory for the others, and their turns.
 bool AdmissionQueue::can_execute_more(const Flow& flow) const {
   return flow.heavy_key == nullptr ||
-         (flow.executing_bytes < options_.max_executing_bytes / 2 &&
+         (!flow.pacer.is_exhausted(get_cached_time()) && flow.executing_bytes < options_.max_executing_bytes / 2 &&
           (!flow.heavy_key->is_write || flow.executing_count < kMaxExecutingWritesOfShedKey || !flow.group->rule.is_shedding()));
 }
 
@@ -155,6 +175,7 @@ bool AdmissionQueue::serve_next_flow() {
   flow.executing_bytes += bytes;
   ++flow.executing_count;
   flow.group->rule.count_admission();
+  if (flow.heavy_key != nullptr) flow.pacer.record_admission(get_cached_time());
   if (++flow.admitted_count % kRequestsPerTurn == 0) {
     active_flows_.push_back(active_flows_.pop_front());
   }
@@ -199,7 +220,12 @@ void AdmissionQueue::check_queues() {
   std::erase_if(heavy_flows_, [&](const HeavyFlow& heavy) {
     return !heavy.group.rule.is_shedding() && heavy.flow.length + heavy.flow.executing_count == 0;
   });
-  for (HeavyFlow& heavy : heavy_flows_) check_group(heavy.group);
+  const Duration elapsed = get_cached_time() - std::exchange(last_check_time_, get_cached_time());
+  for (HeavyFlow& heavy : heavy_flows_) {
+    const SheddingRule& rule = heavy.group.rule;
+    heavy.flow.pacer.update_limit(rule.get_admission_count(), rule.get_rejection_count(), elapsed);
+    check_group(heavy.group);
+  }
   if (check_group(ordinary_group_) || !heavy_flows_.empty()) {
     check_timer_.arm_after(get_check_interval());
   }

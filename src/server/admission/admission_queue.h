@@ -9,6 +9,7 @@
 #include "protocol/frame.h"
 #include "runtime/metrics.h"
 #include "runtime/synchronization.h"
+#include "server/admission/key_pacer.h"
 #include "server/admission/shedding_rule.h"
 
 namespace widecore::server {
@@ -59,8 +60,8 @@ class AdmissionQueue {
   explicit AdmissionQueue(Options options);
   void set_max_queue_delay(Duration delay) { options_.max_queue_delay = delay; }
 
-  // Later calls execute_request() or reject_request() of `client`. `heavy_key` may be null.
-  void enqueue_request(Client& client, std::unique_ptr<Request> request, const HeavyKey* heavy_key);
+  // Later calls execute_request() or reject_request() of `client`.
+  void enqueue_request(Client& client, std::unique_ptr<Request> request);
   void release_permit(Permit permit);
   // If this is false, `client` awaits Client::wait_for_dequeue() before it reads another request.
   bool has_space_for(const Client& client) const;
@@ -85,6 +86,7 @@ class AdmissionQueue {
     size_t executing_bytes = 0;
     Group* group = nullptr;
     const HeavyKey* heavy_key = nullptr;
+    KeyPacer pacer;  // Only for a heavy key.
     bool is_suspended = false;
   };
 
@@ -95,6 +97,8 @@ class AdmissionQueue {
   };
 
   Flow& find_or_add_heavy_flow(const HeavyKey& key);
+  // Moves the requests of a new heavy key that arrived before it was known.
+  void collect_requests(HeavyFlow& heavy);
   void push_request(Flow& flow, Request& request);
   Request& pop_request(Flow& flow);
   std::unique_ptr<Request> dequeue_request(Flow& flow);
@@ -115,6 +119,7 @@ class AdmissionQueue {
   size_t executing_bytes_ = 0;
   ConditionVariable work_available_;
   Timer check_timer_;
+  MonotonicTime last_check_time_;
   Histogram& queue_delay_;
   Counter& admission_waits_;
 };
@@ -127,6 +132,8 @@ class AdmissionQueue::Client {
  protected:
   ~Client() = default;
 
+  // Returns null for an ordinary request. The result is valid until the next call on any client.
+  virtual const HeavyKey* find_heavy_key(const Request& request) = 0;
   // The memory that `request` will need until it ends. This may suspend the client.
   virtual size_t prepare_request(const Request& request) = 0;
   virtual void execute_request(std::unique_ptr<Request> request, Permit permit) = 0;

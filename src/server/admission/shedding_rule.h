@@ -22,6 +22,8 @@ class SheddingRule {
   bool should_reject(Duration delay) const { return is_shedding_ && delay > kTargetDelay; }
   void count_admission() { ++admission_count_; }
   void count_rejection() { ++rejection_count_; }
+  size_t get_admission_count() const { return admission_count_; }
+  size_t get_rejection_count() const { return rejection_count_; }
 
   // Call at a fixed interval. A queue that `is_full` cannot grow, so its length shows no trend.
   void check_queue(size_t length, bool is_full) {

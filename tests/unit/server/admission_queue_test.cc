@@ -17,9 +17,12 @@ class TestClient final : public AdmissionQueue::Client {
   explicit TestClient(AdmissionQueue& queue) : queue_(queue) {}
 
   void send_requests(int count, const HeavyKey* key = nullptr) {
+    if (key != nullptr) key_ = key;
     for (int index = 0; index < count; ++index) {
       unfinished_.add_pending();
-      queue_.enqueue_request(*this, std::make_unique<AdmissionQueue::Request>(), key);
+      auto request = std::make_unique<AdmissionQueue::Request>();
+      if (key != nullptr) request->body.assign("heavy");
+      queue_.enqueue_request(*this, std::move(request));
     }
   }
   Task<> send_at_rate(int count_per_ms, Duration duration, const HeavyKey* key = nullptr) {
@@ -32,18 +35,24 @@ class TestClient final : public AdmissionQueue::Client {
   }
   Task<> wait_for_responses() { co_await unfinished_.wait(); }
 
+  bool knows_heavy_key = true;
   int executed_count = 0;
   int late_count = 0;  // Executed after twice the target delay.
+  Duration ordinary_delay{};  // Of the last request without a key.
   int overloaded_count = 0;
   int rate_limited_count = 0;
 
  private:
+  const HeavyKey* find_heavy_key(const AdmissionQueue::Request& request) override {
+    return knows_heavy_key && !request.body.empty() ? key_ : nullptr;
+  }
   size_t prepare_request(const AdmissionQueue::Request& /*request*/) override {
     return kRequestBytes;
   }
   void execute_request(std::unique_ptr<AdmissionQueue::Request> request,
                        AdmissionQueue::Permit permit) override {
     ++executed_count;
+    if (request->body.empty()) ordinary_delay = get_cached_time() - request->arrival_time;
     late_count += get_cached_time() - request->arrival_time > 2 * SheddingRule::kTargetDelay;
     spawn(finish_request(permit));
   }
@@ -58,6 +67,7 @@ class TestClient final : public AdmissionQueue::Client {
   }
 
   AdmissionQueue& queue_;
+  const HeavyKey* key_ = nullptr;
   WaitGroup unfinished_;
 };
 
@@ -121,14 +131,31 @@ TEST(AdmissionQueueTest, OnlyAKeyPastCapacityIsRejectedAndOnlyWhileItIs) {
     WaitGroup senders;
     senders.spawn(other.send_at_rate(30, 2s));
     co_await viral.send_at_rate(400, 1s, &key);
-    EXPECT_GT(viral.executed_count, 40'000);
+    // Half of the 50 for each millisecond that the key could get.
+    EXPECT_NEAR(viral.executed_count, 27'000, 5000);
     EXPECT_GT(viral.rate_limited_count, 300'000);
+    co_await viral.send_at_rate(40, 200ms, &key);
     viral.rate_limited_count = 0;
-    co_await viral.send_at_rate(40, 1s, &key);
+    co_await viral.send_at_rate(40, 800ms, &key);
     co_await senders.wait();
     EXPECT_EQ(viral.rate_limited_count + viral.overloaded_count, 0);
     EXPECT_EQ(other.executed_count, 60'000);
     EXPECT_EQ(other.late_count, 0);
+  });
+}
+
+TEST(AdmissionQueueTest, RequestsThatPrecedeTheDetectionOfTheirKeyDelayNoOther) {
+  run_in_simulation([]() -> Task<> {
+    const HeavyKey key;
+    TestClient client(create_queue());
+    client.knows_heavy_key = false;
+    client.send_requests(1000, &key);
+    client.send_requests(1);
+    client.knows_heavy_key = true;
+    client.send_requests(1, &key);
+    co_await client.wait_for_responses();
+    EXPECT_EQ(client.executed_count, 1002);
+    EXPECT_LT(client.ordinary_delay, kServiceTime);
   });
 }
 
