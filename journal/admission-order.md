@@ -56,3 +56,54 @@ peaks measured before those runs were 259,000, 293,000 and 271,000, so the first
 The heap grows by about 100 MiB on a node of 512 MiB, with 1,750 requests waiting for the disk and full socket buffers, and then stays
 level. A request is charged about 10 KiB. A higher charge was rejected without a trial: a small core would then stop admitting
 cached reads during a disk stall of a few milliseconds.
+
+## One rule over fair queues
+
+The two kinds of shedding, `HotKeyLimiter` and the limit of 64 hot writes rejected keys within capacity, and half of a bulk
+load in partition order. Requests waited in their sockets, so a flood delayed everything behind it on its connection, and the
+only protection was to reject it early. Connections now read at once into a queue for each connection and each heavy key.
+A heavy key then delays only itself, and can have the same late rule as all other requests.
+
+| Removed (28) | Added (20) |
+|---|---|
+| `OverloadDetector`: `kMaxCongestionGap`, `kDelayWindow`, `kHotKeyRisingWindowCount`, `kMinShedQueueLength`, `kQueueCountInterval`, `kSheddingPeriod`, `kCongestionDelay`, `kMaxRejectionGap`, the hot key's target, two exit shares | `SheddingRule`: `kTargetDelay`, `kMinQueueLength`, `kGraceCheckCount`, `kMaxAdmissionsPerRejection` |
+| `HotKeyLimiter`: its 12 named constants and two capacity shares | `KeyPacer`: the half share, `kMaxBurstDuration`, the first and the longest time to a new measurement, `kPacingInterval` |
+| `kMinDominantShare`, `kMinProtectedRate`, `kMaxUnfinishedWriteCount` | `kMinHeavyShare`, `kMaxExecutingWritesOfShedKey`, `kRequestsPerTurn`, `kRejectionSendInterval`, `kOverloadedBatchingFactor` |
+| | For memory and stalled clients: `kResponseCopyCount`, `kMinAccountedOutputBytes`, `kOutputStallTimeout`, `kMediumFrameDivisor`, `kStallTimeout`, `kMinProgressBytes` |
+
+Three alternating runs with events of 4 s, on 3 x 2 cores with 50,000 other operations/s, before `KeyPacer` existed. The host
+throttled the machine, and up to 68% of the reads were late before an event, so only counts and large differences mean anything.
+
+| | Before | Fair queues |
+|---|---|---|
+| Viral key, 60,000 reads/s: rejected reads | 105,690; 7,649; 116,804 | 0; 18,699; 8,656 |
+| Batch refresh: errors of all clients | 2,737; 0; 0 | 0; 0; 0 |
+| Three times capacity: % of the peak that succeeded | 106; 122; 102 | 129; 116; 87 |
+| 400,000 reads/s on a key: served, thousands/s | 65; 44; 26 | 85; 91; 118 |
+| The same: late reads of its neighbours, % | 48; 10; 17 | **78; 86; 75** |
+| 400,000 writes/s on a key: late reads of its neighbours, % | 42; 32; 25 | **75; 65; 86** |
+| 128 connections per core, 1.3 times the peak: % that succeeded | 107; 84; 70 | 112; 73; 81 |
+| The same at three times | 175; 47; 24 | 71; 46; 41 |
+
+- **A key that gets all the time that others leave saturates the core**, as in the second design of `hot-keys.md`. A limit of 64
+  unfinished reads did not help (83, 68 and 68% late). `KeyPacer` therefore keeps the idea of the old limit. It cannot hold a key
+  within capacity, because it ends once less than half of the requests are rejected, and it measures the capacity again.
+  Its effect on latency has not been measured on a quiet machine.
+- **Thousands of a flood's requests arrive before its key is known.** They stayed in the connections' queues, and in the flood of
+  writes 8,000 to 13,000 other requests were shed behind them. They are now moved to the key's queue. Only a unit test shows this gain.
+- **The collapse with 128 connections is the cost of rejections.** The suspicion was that admitted writes queue until reads
+  turn into read repairs. On 3 x 1 cores at up to three times capacity, admitted reads took 3 to 4 ms and writes up to 10 ms on
+  average, and fewer than 20 of 100,000 reads were repaired. A read p50 of 2 s only means that most reads failed, since the
+  benchmark counts an error as a timeout. But sends per successful operation rose from 0.7 to as much as 3.8. Rejections now wait
+  up to 20 ms for each other, and a shed connection has four times the batching intervals: 1.2 to 1.3 sends. Goodput at three
+  times capacity is still below half of the peak. A limit on admitted work by its latency was not built.
+- **`WriteThrottle` stays.** A permit that is held until the slowest replica answers would also delay ordinary writes beside a slow disk.
+
+## Memory
+
+Permits knew only a connection's past responses. They now use a statement's, times four, and a full page for a new statement. Unsent
+output has a limit, and emptied socket buffers return to a pool: 2,000 idle connections had raised a node of 512 MiB to 1,251 MiB,
+and now leave it at 529. Two cases still exceed 105% of the budget plus 32 MiB:
+
+- 500 `toJson` selectors of an 8 MB value, beside a full cache: 1,148 MiB of 1 GiB (1,233 before each value was freed early). The row limit of 64 MiB does not shrink with the budget.
+- Open-loop overload on 2 x 256 MiB: 530 and 577 MiB, against 564 before, with 421 MiB of live heap at the peak. Allocator waste is not charged to the cache.

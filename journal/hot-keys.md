@@ -176,3 +176,5 @@ of four `viral-key` runs rejected 48,000 and 124,000 reads. The limit now needs 
 not enough: of three runs on a busy machine one passed (0.35% late), one rejected 118 reads (3.9%), and one rejected
 228,000 (49%). A read flood's neighbours were 2.8% late. The limit needs an exit that tests the capacity again. Ending a
 first limit after one period passed its unit test, but was not measured and is not adopted.
+
+The limiter has since been replaced by fair queues: see [admission-order.md](admission-order.md).

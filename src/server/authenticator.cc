@@ -36,7 +36,8 @@ bool Authenticator::is_verified(const std::string& name, Bytes fingerprint) cons
 }
 
 Task<Result<Role>> Authenticator::authenticate_role(std::shared_ptr<const Schema> schema,
-                                                    std::string name, std::string password, IpAddress client_address) {
+                                                    std::string name, std::string password,
+                                                    IpAddress client_address) {
   const Role* role = name == kBuiltInRoleName ? &built_in_role_
                      : schema != nullptr      ? schema->find_role(name)
                                               : nullptr;
@@ -79,7 +80,8 @@ Task<> Authenticator::verify_password(const std::string& name, const std::string
       verified_fingerprints_[name] = fingerprint;
     } else {
       co_await sleep_for(get_failure_delay());
-      if (refused_fingerprints_.size() == kMaxRefusedFingerprintCount) refused_fingerprints_.clear();
+      if (refused_fingerprints_.size() == kMaxRefusedFingerprintCount)
+        refused_fingerprints_.clear();
       refused_fingerprints_.insert(fingerprint);
     }
   }

@@ -9,9 +9,9 @@
 #include "cql/statement_id.h"
 #include "protocol/error.h"
 #include "protocol/request.h"
+#include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/quorum.h"
 #include "runtime/unix_time.h"
-#include "replication/hot_keys/hot_key_monitor.h"
 #include "server/authenticator.h"
 
 namespace widecore::server {
@@ -150,7 +150,8 @@ Result<> CqlConnection::check_header(const FrameHeader& header) const {
     return make_error(ErrorCode::protocol_error, "Invalid or unsupported protocol version: {}",
                       header.version);
   }
-  const size_t max_size = phase_ == Phase::ready ? FrameReceiver::kMaxProtocolBodySize : kMaxHandshakeBodySize;
+  const size_t max_size =
+      phase_ == Phase::ready ? FrameReceiver::kMaxProtocolBodySize : kMaxHandshakeBodySize;
   if (header.body_size > max_size) [[unlikely]] {
     return make_error(ErrorCode::protocol_error,
                       "frame body of {} bytes exceeds the limit of {} bytes", header.body_size,
@@ -181,10 +182,9 @@ Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
     return make_error(ErrorCode::protocol_error,
                       "frame is compressed, but STARTUP selected no compression");
   }
-  const bool is_statement =
-      phase_ == Phase::ready &&
-      (header.opcode == Opcode::execute || header.opcode == Opcode::query ||
-       header.opcode == Opcode::batch || header.opcode == Opcode::prepare);
+  const bool is_statement = phase_ == Phase::ready &&
+                            (header.opcode == Opcode::execute || header.opcode == Opcode::query ||
+                             header.opcode == Opcode::batch || header.opcode == Opcode::prepare);
   if (const size_t size = get_uncompressed_size(*request); is_statement && size > kMaxSmallBodySize)
       [[unlikely]] {
     // Decompression waits for the request's permit.
@@ -237,10 +237,10 @@ const HeavyKey* CqlConnection::find_heavy_key(const QueuedRequest& queued) {
 size_t CqlConnection::prepare_request(const QueuedRequest& request) {
   const size_t response_size = server_.response_sizes_.estimate_size(
       ResponseSizeEstimator::find_entry(request.header.opcode, request.body));
-  if (!is_abandoned_ &&
-      (socket_.get_unsent_bytes() > kMaxUnsentBytes ||
-       (server_.is_output_memory_full() &&
-        (is_waiting_for_output_ || response_size >= kMinAccountedOutputBytes)))) [[unlikely]] {
+  if (!is_abandoned_ && (socket_.get_unsent_bytes() > kMaxUnsentBytes ||
+                         (server_.is_output_memory_full() &&
+                          (is_waiting_for_output_ || response_size >= kMinAccountedOutputBytes))))
+      [[unlikely]] {
     server_.admission_.suspend_client(*this);
     if (!is_waiting_for_output_) {
       requests_in_flight_.spawn(socket_.get_unsent_bytes() > kMaxUnsentBytes
@@ -389,7 +389,7 @@ Task<bool> CqlConnection::complete_login() {
   const std::string& name = login.credentials.username;
   const Result<Role> role = co_await server_.options_.authenticator->authenticate_role(
       server_.cluster_.get_metadata()->share_schema(), name, login.credentials.password,
- socket_.get_remote_address().ip);
+      socket_.get_remote_address().ip);
   if (!role) {
     send_error(login.stream, role.error(), {.operation = protocol::OperationKind::login});
     co_return false;
@@ -537,7 +537,7 @@ void CqlConnection::send_event(const protocol::ServerEvent& event) {
 void CqlConnection::close_if_idle(Duration min_idle_time) {
   if (requests_in_flight_.get_pending_count() == 0 && socket_.get_unsent_bytes() == 0 &&
       socket_.get_unconsumed_bytes() == 0 && !is_inside_frame_ && rejections_.empty() &&
- get_cached_time() - last_response_time_ >= min_idle_time) {
+      get_cached_time() - last_response_time_ >= min_idle_time) {
     socket_.close();
   }
 }

@@ -83,8 +83,8 @@ class CqlConnection final : private AdmissionQueue::Client {
   std::optional<PendingLogin> pending_login_;
   protocol::StartupOptions startup_options_;
   protocol::EventSubscriptions subscriptions_;
-  WaitGroup requests_in_flight_;  // With the queued ones, and wait_for_output().
-  size_t unfinished_read_count_ = 0;  // Of prepared statements.
+  WaitGroup requests_in_flight_;       // With the queued ones, and wait_for_output().
+  size_t unfinished_read_count_ = 0;   // Of prepared statements.
   size_t accounted_unsent_bytes_ = 0;  // This connection's part of CqlServer::unsent_bytes_.
   MonotonicTime last_response_time_;
   bool is_inside_frame_ = false;

@@ -34,7 +34,7 @@ CqlServer::Metrics::Metrics()
                                        "Malformed or unexpected CQL frames.")) {}
 
 CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
-replication::HotKeyMonitor& hot_keys, CqlServerOptions options)
+                     replication::HotKeyMonitor& hot_keys, CqlServerOptions options)
     : processor_(processor),
       cluster_(cluster),
       hot_keys_(hot_keys),

@@ -101,7 +101,8 @@ void HotKeyMonitor::close_window() {
     const double rate = partition.get_total_rate();
     if (rate < hot_key_rate_ * (was_hot ? kHotRateHysteresis : 1)) continue;
     hot_keys.push_back(
-        {partition.table_id, partition.token, rate >= hot_key_rate_ && rate >= kMinHeavyShare * compute_rate(sample_count_)});
+        {partition.table_id, partition.token,
+         rate >= hot_key_rate_ && rate >= kMinHeavyShare * compute_rate(sample_count_)});
     if (hot_keys.size() == kMaxHotKeyCount) break;
   }
   hot_keys_ = std::move(hot_keys);

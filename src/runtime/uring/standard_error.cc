@@ -24,10 +24,9 @@ bool try_write(std::string_view text, int timeout_milliseconds) {
     pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
     const int ready_count = poll(&request, 1, timeout_milliseconds);
     if (ready_count == 0) return false;
-    const ssize_t size = ready_count < 0
-                             ? -1
-                             : write(STDERR_FILENO, text.data(),
-                                     std::min<size_t>(text.size(), PIPE_BUF));
+    const ssize_t size = ready_count < 0 ? -1
+                                         : write(STDERR_FILENO, text.data(),
+                                                 std::min<size_t>(text.size(), PIPE_BUF));
     if (size < 0 && errno != EINTR) return false;
     text.remove_prefix(std::max<ssize_t>(size, 0));
   }

@@ -5,7 +5,8 @@
 namespace widecore::server {
 namespace {
 
-// Most of a write's cost arises after its admission and on other nodes, where all keys share queues.
+// Most of a write's cost arises after its admission and on other nodes, where all keys share
+// queues.
 constexpr size_t kMaxExecutingWritesOfShedKey = 64;
 // Responses to the requests of one turn can share a send.
 constexpr size_t kRequestsPerTurn = 8;
@@ -21,9 +22,8 @@ size_t get_queued_bytes(const AdmissionQueue::Request& request) {
 AdmissionQueue::AdmissionQueue(Options options)
     : options_(options),
       check_timer_([this] { check_queues(); }),
-      queue_delay_(
-          register_histogram("widecore_cql_queue_delay_seconds",
-                             "Time from the arrival of a CQL request to its admission.")),
+      queue_delay_(register_histogram("widecore_cql_queue_delay_seconds",
+                                      "Time from the arrival of a CQL request to its admission.")),
       admission_waits_(register_counter("widecore_cql_admission_waits_total",
                                         "Times that admission waited for request memory.")) {
   spawn(SchedulingClass::read, dispatch_requests());
@@ -139,8 +139,10 @@ Task<> AdmissionQueue::dispatch_requests() {
 // A heavy key leaves memory for the others, and their turns.
 bool AdmissionQueue::can_execute_more(const Flow& flow) const {
   return flow.heavy_key == nullptr ||
-         (!flow.pacer.is_exhausted(get_cached_time()) && flow.executing_bytes < options_.max_executing_bytes / 2 &&
-          (!flow.heavy_key->is_write || flow.executing_count < kMaxExecutingWritesOfShedKey || !flow.group->rule.is_shedding()));
+         (!flow.pacer.is_exhausted(get_cached_time()) &&
+          flow.executing_bytes < options_.max_executing_bytes / 2 &&
+          (!flow.heavy_key->is_write || flow.executing_count < kMaxExecutingWritesOfShedKey ||
+           !flow.group->rule.is_shedding()));
 }
 
 bool AdmissionQueue::serve_next_flow() {

@@ -13,7 +13,8 @@ namespace widecore::server {
 class SheddingRule {
  public:
   static constexpr Duration kTargetDelay = 2ms;
-  // A shorter queue is back-pressure: its clients probably wait for responses before they send more.
+  // A shorter queue is back-pressure: its clients probably wait for responses before they send
+  // more.
   static constexpr size_t kMinQueueLength = 2048;
   // The checks that a queue may remain long before it is shed.
   static constexpr int kGraceCheckCount = 2;

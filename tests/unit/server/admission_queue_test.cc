@@ -37,7 +37,7 @@ class TestClient final : public AdmissionQueue::Client {
 
   bool knows_heavy_key = true;
   int executed_count = 0;
-  int late_count = 0;  // Executed after twice the target delay.
+  int late_count = 0;         // Executed after twice the target delay.
   Duration ordinary_delay{};  // Of the last request without a key.
   int overloaded_count = 0;
   int rate_limited_count = 0;
