@@ -78,7 +78,13 @@ where almost every record of 144 bytes was padded to 4 KiB.
 
 Without pacing both kinds of client arrive evenly, so a core has to probe. If one replica probed alone, the other
 two would form the quorum, the client would not slow down, and that replica would pace forever; so the probes
-are on the wall clock too.
+are on the wall clock too. That was not enough: under a closed-loop client with 100 writes in flight, single cores passed a probe by
+chance and kept pacing. So an interval also counts as uneven if the peers completed a write in its first half. The measurements
+below precede that rule.
+
+Closed-loop `ingest` on a very busy machine, runs of 2 s, in writes/s without and with pacing: 1,432 and 1,398 against 1,378 and
+1,208 with one in flight, before that rule; with it, 12,200 against 13,900 and 17,700 with 16, and 75,700 against 55,800 and 63,300
+with 100. Runs without pacing varied by a factor of two, so a loss of a quarter with 100 in flight is neither shown nor excluded.
 
 The first version counted each empty interval as uneven, with a weight of 1/4. On a machine that stalled for 20 ms
 it stopped pacing after each stall, and wrote 10 bytes per byte.

@@ -83,6 +83,7 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
     round->record_wait(options.trace, start_time);
     may_be_applied |= round->may_be_applied();
     if (round->has_succeeded()) {
+      context.store.record_acknowledgement(sequence);
       const LogSequence timely_sequence = context.store.is_sync_deferred()
                                               ? context.deliveries.get_last_submitted_sequence()
                                               : context.store.get_durable_sequence();

@@ -379,6 +379,10 @@ Result<LogSequence> Store::submit_write(const Mutation& mutation, Bytes origin,
 
 void Store::expedite_sync() { components_.sync_pacer.expedite_sync(); }
 
+void Store::record_acknowledgement(LogSequence sequence) {
+  if (sequence > get_durable_sequence()) components_.sync_pacer.record_sync_by_peers();
+}
+
 bool Store::is_sync_deferred() const { return components_.sync_pacer.is_sync_deferred(); }
 
 bool Store::has_queue_space() const { return components_.log.has_queue_space(); }

@@ -67,6 +67,8 @@ class Store {
   void expedite_sync();
   // Whether the queued writes wait for that interval, and not for the disk.
   bool is_sync_deferred() const;
+  // Call when the write numbered `sequence` has reached its consistency level.
+  void record_acknowledgement(LogSequence sequence);
   // If true, submit_write() does not fail with `overloaded`.
   bool has_queue_space() const;
   // Completes when the queue has space or writes fail for another reason, and at the latest at

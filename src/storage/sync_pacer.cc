@@ -39,7 +39,8 @@ void SyncPacer::finish_interval(MonotonicTime now) {
   const auto [early_count, late_count] = std::exchange(arrival_counts_, {});
   const double evenness = static_cast<double>(std::min(early_count, late_count)) /
                           std::max(early_count + late_count, 1U);
-  evenness_ = std::lerp(evenness_, evenness, kEvennessWeight);
+  evenness_ =
+      std::lerp(evenness_, std::exchange(is_pacing_alone_, false) ? 0 : evenness, kEvennessWeight);
   is_pacing_ &= evenness_ >= kMinEvenness;
   const int64_t empty_interval_count = (now - interval_end_) / interval_;
   const double byte_rate = static_cast<double>(std::exchange(arrived_bytes_, 0)) /
@@ -59,6 +60,12 @@ void SyncPacer::start_interval(MonotonicTime now) {
     is_pacing_ = true;
     evenness_ = kProbeEvenness;
   }
+}
+
+// Beside peers that do not pace, a closed-loop client's writes arrive evenly. In the second half of
+// an interval, the cause may be a peer's clock.
+void SyncPacer::record_sync_by_peers() {
+  is_pacing_alone_ |= is_sync_deferred() && interval_end_ - get_cached_time() > interval_ / 2;
 }
 
 void SyncPacer::expedite_sync() {

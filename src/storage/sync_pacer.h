@@ -21,6 +21,8 @@ class SyncPacer {
   void record_arrival(size_t record_bytes);
   // Ends the deferral of the records that are queued now.
   void expedite_sync();
+  // Call when other replicas have synced a record that is not durable here.
+  void record_sync_by_peers();
   // Whether queued records wait for the pacer, and not for the disk.
   bool is_sync_deferred() const { return is_waiting_; }
 
@@ -42,6 +44,7 @@ class SyncPacer {
   MonotonicTime interval_end_;
   std::array<uint32_t, 2> arrival_counts_{};  // In the two halves of the interval.
   size_t arrived_bytes_ = 0;
+  bool is_pacing_alone_ = false;  // In this interval.
 
   // Moving averages.
   double evenness_ = 0;  // The share of an interval's records in its emptier half.

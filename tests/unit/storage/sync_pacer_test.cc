@@ -35,7 +35,8 @@ class SyncPacerTest : public StoreFixture, public WriteListener {
       const double uniform = (get_random().draw_below(1'000'000) + 1) / 1e6;
       time += std::chrono::duration_cast<Duration>(-std::log(uniform) / rate * 1s);
       co_await sleep_until(time);
-      submit_row();
+      const LogSequence sequence = submit_row();
+      if (do_peers_sync_at_once_) store_->record_acknowledgement(sequence);
     }
   }
 
@@ -54,6 +55,7 @@ class SyncPacerTest : public StoreFixture, public WriteListener {
   }
 
   const ByteBuffer row_ = encode_row(0, 0);
+  bool do_peers_sync_at_once_ = false;
   size_t write_count_ = 0;
   std::deque<MonotonicTime> submission_times_;
   Duration max_latency_{};
@@ -81,6 +83,14 @@ TEST_F(SyncPacerTest, ClosedLoopClientKeepsItsRate) {
     run_task([&] { return write_steadily(1172, 1s); });
     EXPECT_GT(count_closed_loop_writes(concurrency), 0.9 * unpaced_count) << concurrency;
   }
+}
+
+TEST_F(SyncPacerTest, ReplicaDoesNotPaceAlone) {
+  run_task([&] { return write_steadily(3000, 1s); });
+  const uint64_t initial_count = get_statistics().log_sync_count;
+  do_peers_sync_at_once_ = true;
+  run_task([&] { return write_steadily(3000, 1s); });
+  EXPECT_GT(get_statistics().log_sync_count - initial_count, 5 * (1s / kInterval));
 }
 
 TEST_F(SyncPacerTest, WaitingReadEndsTheDeferral) {
