@@ -69,6 +69,7 @@ stricter. All were accepted.
 | The audit waits 30 s instead of 10 s before its last reads | It now also requires that batches complete, which takes a replay. Its logged batches moved to `appends.py`. |
 | `relaxForOldNodes` in the audit | It applies only before the last node is upgraded, and only to promises that `83755f4` did not make. |
 | `test_formats.py` skips `*.reserve` | Those files have no content. |
+| `BatchPurgeTest` sends batches until one is stored | That depends on random tokens, and is only the set-up. The assertions are unchanged. |
 
 Reading the fixes found three more ways to lose a write, each now with a test: a write with a long timeout combined
 acknowledgements that the witnesses took for settled, a [rolled-back replica](metadata-fence.md) served before it had
