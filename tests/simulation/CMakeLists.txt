@@ -1,6 +1,10 @@
 add_widecore_test(simulation widecore_simulation_framework)
 
-add_test(NAME SimulationSeeds COMMAND widecore_simulation --seeds 1-100 --jobs 2 --require-coverage)
+# With two jobs, this test would outlast all others on a large machine.
+cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
+math(EXPR job_count "${core_count} / 5 + 2")
+add_test(NAME SimulationSeeds
+         COMMAND widecore_simulation --seeds 1-100 --jobs ${job_count} --require-coverage)
 add_test(NAME SimulationReplay COMMAND widecore_simulation --seeds 101-120 --jobs 2 --verify-replay)
 add_test(NAME SimulationRefusals
          COMMAND widecore_simulation --seeds 1-30 --jobs 2 --require-reply-coverage
@@ -8,3 +12,4 @@ add_test(NAME SimulationRefusals
 # COST starts them first. Otherwise they wait for two free slots until all other tests have ended.
 set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)
+set_tests_properties(SimulationSeeds PROPERTIES PROCESSORS ${job_count})

@@ -204,46 +204,48 @@ struct Workload {
   }
 };
 
-TEST(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
-  for (uint64_t seed = 0; seed < 10; ++seed) {
-    SCOPED_TRACE(seed);
-    TestCluster cluster(seed, 3 + seed % 5, 1);
-    for (TestNode& node : cluster.nodes) node.options.voter_replacement_delay = 2s;
-    ASSERT_TRUE(cluster.start_all_nodes());
-    Simulation& simulation = cluster.simulation;
-    Workload workload;
-    const auto start_client = [&](TestNode& node) {
-      node.machine->spawn_task([&] { return workload.run_client(node); });
-    };
-    const auto draw_node = [&]() -> TestNode& {
-      return cluster.nodes[simulation.get_random().draw_below(cluster.nodes.size())];
-    };
-    std::ranges::for_each(cluster.nodes, start_client);
-    for (int step = 0; step < 30; ++step) {
-      TestNode& node = draw_node();
-      const uint64_t choice = simulation.get_random().draw_below(6);
-      if (choice == 0) {
-        TestCluster::start_node(node);
-        start_client(node);
-      } else if (choice == 1) {
-        simulation.isolate_machine(*node.machine);
-      } else if (choice == 2) {
-        simulation.block_link(*node.machine, *draw_node().machine);
-      } else if (choice == 3) {
-        simulation.reset_connections(*node.machine, *draw_node().machine);
-      } else {
-        simulation.heal_network();
-      }
-      simulation.run_for(1ms * simulation.get_random().draw_below(3000));
+class SchemaChangeFaultTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SchemaChangeFaultTest, testing::Range<uint64_t>(0, 10));
+
+TEST_P(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
+  const uint64_t seed = GetParam();
+  TestCluster cluster(seed, 3 + seed % 5, 1);
+  for (TestNode& node : cluster.nodes) node.options.voter_replacement_delay = 2s;
+  ASSERT_TRUE(cluster.start_all_nodes());
+  Simulation& simulation = cluster.simulation;
+  Workload workload;
+  const auto start_client = [&](TestNode& node) {
+    node.machine->spawn_task([&] { return workload.run_client(node); });
+  };
+  const auto draw_node = [&]() -> TestNode& {
+    return cluster.nodes[simulation.get_random().draw_below(cluster.nodes.size())];
+  };
+  std::ranges::for_each(cluster.nodes, start_client);
+  for (int step = 0; step < 30; ++step) {
+    TestNode& node = draw_node();
+    const uint64_t choice = simulation.get_random().draw_below(6);
+    if (choice == 0) {
+      TestCluster::start_node(node);
+      start_client(node);
+    } else if (choice == 1) {
+      simulation.isolate_machine(*node.machine);
+    } else if (choice == 2) {
+      simulation.block_link(*node.machine, *draw_node().machine);
+    } else if (choice == 3) {
+      simulation.reset_connections(*node.machine, *draw_node().machine);
+    } else {
+      simulation.heal_network();
     }
-    workload.is_stopped = true;
-    simulation.heal_network();
-    simulation.run_for(20s);
-    ASSERT_TRUE(cluster.start_all_nodes());
-    EXPECT_GT(workload.completed_count, 20);
-    for (const auto& [name, is_present] : workload.expected_presence) {
-      Workload::check_presence(cluster.nodes[0], name, is_present);
-    }
+    simulation.run_for(1ms * simulation.get_random().draw_below(3000));
+  }
+  workload.is_stopped = true;
+  simulation.heal_network();
+  simulation.run_for(20s);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  EXPECT_GT(workload.completed_count, 20);
+  for (const auto& [name, is_present] : workload.expected_presence) {
+    Workload::check_presence(cluster.nodes[0], name, is_present);
   }
 }
 
