@@ -22,6 +22,7 @@ from harness.load import create_records_table, find_wrong_keys, write_records
 ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 # The metadata holds the node's address. In a private network namespace it is always free.
 NODE_ADDRESS = "127.0.18.11"
+CREATE_DROPPED_TABLE = "CREATE TABLE dropped (key int PRIMARY KEY, embedding vector<float, 2>)"
 
 
 def run_node(
@@ -43,9 +44,14 @@ def write_archive(path: Path) -> None:
         write_records(session, range(50))
         session.execute("DELETE FROM records WHERE key = 1")
         node.run_admin_command("snapshot", "--name=backup")
-        session.execute("CREATE TABLE dropped (key int PRIMARY KEY)")
+        node.run_admin_command("restore", "--name=backup")
+        session.execute(CREATE_DROPPED_TABLE)
+        session.execute("INSERT INTO dropped (key, embedding) VALUES (7, [1.5, 2.5])")
         session.execute("DROP TABLE dropped")
         node.wait_for_snapshots(2)
+        # The original expires.
+        [snapshot] = node.data_directory.glob("snapshots/dropped-*")
+        shutil.copytree(snapshot, snapshot.with_name("copy"))
         node.run_admin_command("repair")
         node.run_admin_command("flush")
         write_records(session, range(50, 100))
@@ -70,6 +76,11 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
         # A snapshot of version 1 does not record its ranges.
         assert table["state"] == ("unknown" if archive == ARCHIVES[0] else "complete")
         assert find_wrong_keys(session, range(51)) == [1, 50]
+        if archive != ARCHIVES[0]:
+            session.execute(CREATE_DROPPED_TABLE)
+            cluster.nodes[0].run_admin_command("restore", "--name=copy")
+            rows = select_rows(session, "SELECT key, to_json(embedding) FROM dropped")
+            assert rows == [(7, "[1.5, 2.5]")]
         assert "ERROR" not in cluster.nodes[0].read_log()
 
 
