@@ -8,11 +8,13 @@ import shutil
 import sys
 import tarfile
 import tempfile
+import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from pathlib import Path
 
 import pytest
+from cassandra.cluster import Session
 
 from faults.injection import run_tool
 from harness.cluster import ClusterOptions, LocalCluster, run_cluster, run_widecore, select_rows
@@ -22,6 +24,7 @@ from harness.load import create_records_table, find_wrong_keys, write_records
 ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 # The metadata holds the node's address. In a private network namespace it is always free.
 NODE_ADDRESS = "127.0.18.11"
+MAX_TTL_S = 20 * 365 * 86400
 CREATE_DROPPED_TABLE = "CREATE TABLE dropped (key int PRIMARY KEY, embedding vector<float, 2>)"
 
 
@@ -33,6 +36,17 @@ def run_node(
         prepare(cluster)
 
     return run_cluster(directory, ClusterOptions(1, 2, "64M"), assign_address)
+
+
+def write_large_partition(session: Session) -> None:
+    """It spans several blocks. Only the last of its 100 rows has not expired."""
+    session.execute(
+        "CREATE TABLE events (key int, event int, value text, PRIMARY KEY (key, event))"
+    )
+    insert = session.prepare("INSERT INTO events (key, event, value) VALUES (0, ?, ?) USING TTL ?")
+    for event in range(100):
+        session.execute(insert, (event, "x" * 4000, MAX_TTL_S if event == 99 else 1))
+    time.sleep(3)
 
 
 def write_archive(path: Path) -> None:
@@ -52,8 +66,10 @@ def write_archive(path: Path) -> None:
         # The original expires.
         [snapshot] = node.data_directory.glob("snapshots/dropped-*")
         shutil.copytree(snapshot, snapshot.with_name("copy"))
+        write_large_partition(session)
         node.run_admin_command("repair")
         node.run_admin_command("flush")
+        node.run_admin_command("compact")
         write_records(session, range(50, 100))
         session.execute("DELETE FROM records WHERE key = 2")
         node.kill_process()
@@ -77,6 +93,7 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
         assert table["state"] == ("unknown" if archive == ARCHIVES[0] else "complete")
         assert find_wrong_keys(session, range(51)) == [1, 50]
         if archive != ARCHIVES[0]:
+            assert select_rows(session, "SELECT event FROM events WHERE key = 0") == [(99,)]
             session.execute(CREATE_DROPPED_TABLE)
             cluster.nodes[0].run_admin_command("restore", "--name=copy")
             rows = select_rows(session, "SELECT key, to_json(embedding) FROM dropped")
