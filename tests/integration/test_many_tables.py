@@ -24,7 +24,7 @@ def test_node_flushes_and_restarts_with_more_sstables_than_descriptors(
         node.run_admin_command("flush")
         cluster.close_sessions()
         cluster.run_cluster_command("stop")
-        start_command = [BINARY, "cluster", "start", "--directory", cluster.directory]
+        start_command = [str(BINARY), "cluster", "start", "--directory", str(cluster.directory)]
         subprocess.run(["prlimit", f"--nofile={DESCRIPTOR_LIMIT}", *start_command], check=True)
         session = cluster.open_session()
     node.run_admin_command("compact")

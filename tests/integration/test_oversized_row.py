@@ -26,7 +26,7 @@ def test_scan_names_the_partition_of_an_oversized_row(
     def count_rows(condition: str = "") -> int:
         text = f"SELECT count(*) FROM ks.t {condition} USING TIMEOUT 60s"
         statement = SimpleStatement(text, consistency_level=ConsistencyLevel.ALL)
-        return session.execute(statement, timeout=60).one()[0]
+        return int(session.execute(statement, timeout=60).one()[0])
 
     with pytest.raises(InvalidRequest, match=f"token {token} and key 0x00000004"):
         count_rows()
