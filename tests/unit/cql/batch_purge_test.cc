@@ -27,6 +27,8 @@ class BatchPurgeTest : public testing::Test {
         server::Configuration configuration{.seeds = {"machine1", "machine2", "machine3"},
                                             .listen_address = machines_[index]->get_address()};
         configuration.purge_margin_s = kMargin;
+        // With groups, every range might include a stopped node, and nothing would be purged.
+        configuration.replica_groupings = 0;
         nodes_[index] = new server::Node(configuration);
         EXPECT_OK(co_await nodes_[index]->start());
       });
