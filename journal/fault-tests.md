@@ -76,5 +76,5 @@ acknowledgements that the witnesses took for settled, a [rolled-back replica](me
 fetched a truncation, and a pause shortened the TTL of a client with a [slow clock](clock-steps.md).
 
 The speed work that followed changed tests of policies that it replaced: the choice of the checker, sync pacing, the disk
-scheduler and compaction. No check of an answer was weakened. Three cost limits of `LsmCostTest` were: 1 read per lookup
+scheduler, admission, snapshots of dropped tables and compaction. No check of an answer was weakened. Three cost limits of `LsmCostTest` were: 1 read per lookup
 became 1.05 during appends, 3 recycled files per new one became 2, and 1.5 rewrites of an unread table became 2.5.

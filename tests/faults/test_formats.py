@@ -17,7 +17,14 @@ import pytest
 from cassandra.cluster import Session
 
 from faults.injection import run_tool
-from harness.cluster import ClusterOptions, LocalCluster, run_cluster, run_widecore, select_rows
+from harness.cluster import (
+    ClusterOptions,
+    LocalCluster,
+    run_cluster,
+    run_widecore,
+    select_rows,
+    wait_until,
+)
 from harness.formats import replace_checksummed_bytes
 from harness.load import create_records_table, find_wrong_keys, write_records
 
@@ -29,13 +36,14 @@ CREATE_DROPPED_TABLE = "CREATE TABLE dropped (key int PRIMARY KEY, embedding vec
 
 
 def run_node(
-    directory: Path, prepare: Callable[[LocalCluster], None] = lambda _: None
+    directory: Path, prepare: Callable[[LocalCluster], None] = lambda _: None, **settings: int
 ) -> AbstractContextManager[LocalCluster]:
     def assign_address(cluster: LocalCluster) -> None:
         cluster.set_address_prefix(NODE_ADDRESS[:-1])
         prepare(cluster)
 
-    return run_cluster(directory, ClusterOptions(1, 2, "64M"), assign_address)
+    options = ClusterOptions(1, 2, "64M", settings=settings)
+    return run_cluster(directory, options, assign_address)
 
 
 def write_large_partition(session: Session) -> None:
@@ -51,7 +59,10 @@ def write_large_partition(session: Session) -> None:
 
 def write_archive(path: Path) -> None:
     """Leaves rows and tombstones both in SSTables and in the commit log."""
-    with tempfile.TemporaryDirectory() as directory, run_node(Path(directory)) as cluster:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_node(Path(directory), purge_margin_s=1) as cluster,
+    ):
         node = cluster.nodes[0]
         session = create_records_table(cluster.open_session(), replication_factor=1)
         session.execute("CREATE ROLE reader")
@@ -70,6 +81,10 @@ def write_archive(path: Path) -> None:
         node.run_admin_command("repair")
         node.run_admin_command("flush")
         node.run_admin_command("compact")
+        wait_until(
+            lambda: node.sum_metric("widecore_lsm_data_bytes") < 200_000,
+            "expired values are dropped",
+        )
         write_records(session, range(50, 100))
         session.execute("DELETE FROM records WHERE key = 2")
         node.kill_process()
