@@ -324,8 +324,12 @@ void RowCache::remove_partition(const HashedKey& key) {
 }
 
 Task<> RowCache::remove_span(TokenSpan span) {
-  for (Entry* const& first_entry : buckets_) {
-    for (Entry* entry = first_entry; entry != nullptr;) {
+  // A rebuild calls this for each of its spans, with an empty cache. A yield check costs as much as
+  // passing dozens of empty buckets.
+  constexpr size_t kMaxBucketsPerCheck = 256;
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    if (buckets_[index] == nullptr && index % kMaxBucketsPerCheck != 0) continue;
+    for (Entry* entry = buckets_[index]; entry != nullptr;) {
       Entry& current = *std::exchange(entry, entry->next_in_bucket);
       if (span.contains_token(current.get_key().token)) remove_entry(current);
     }
