@@ -6,7 +6,7 @@ install(TARGETS widecore COMPONENT server)
 install(FILES packaging/widecore.service DESTINATION lib/systemd/system COMPONENT server)
 # A plain `cmake --install` must not overwrite a configuration.
 install(FILES packaging/widecore.yaml DESTINATION /etc/widecore COMPONENT server EXCLUDE_FROM_ALL)
-install(DIRECTORY docs monitoring DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT server)
+install(DIRECTORY docs monitoring packaging/container DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT server)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/widecore)
 foreach(module base runtime security model protocol client)

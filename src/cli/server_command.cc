@@ -1,6 +1,7 @@
 #include <map>
 
 #include "cli/commands.h"
+#include "server/cgroup_limits.h"
 #include "server/configuration.h"
 #include "server/configuration_reload.h"
 #include "server/node.h"
@@ -32,11 +33,19 @@ Result<int> run_server(const ServerArguments& arguments) {
     fmt::print("{}", server::format_configuration(configuration));
     return EXIT_SUCCESS;
   }
-  RuntimeOptions options = server::make_runtime_options(configuration, get_available_cpus());
+  const std::vector<int> cpus = get_available_cpus();
+  ASSIGN_OR_RETURN(const server::Configuration fitted,
+                   server::fit_to_limits(configuration, server::read_cgroup_limits(), cpus));
+  RuntimeOptions options = server::make_runtime_options(fitted, cpus);
   Event reload_request;
   options.handle_hangup_signal = [&] { reload_request.set(); };
   set_min_log_level(configuration.log_level);
   return run_runtime(options, [&]() -> Task<int> {
+    if (fitted.cores != configuration.cores ||
+        fitted.memory_per_core.bytes != configuration.memory_per_core.bytes) {
+      log_info("the limits of the cgroup allow cores={} memory_per_core={}M", options.core_count,
+               fitted.memory_per_core.bytes / 1_MiB);
+    }
     server::Node node(configuration);
     spawn(server::serve_reload_requests(node, reload_request,
                                         [&] { return load_configuration(arguments); }));
