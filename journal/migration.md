@@ -19,3 +19,7 @@ version.
 
 `compare` merges two scans by token and matches rows by key, so it needs no comparator of clustering keys, and only suspects cost
 point reads.
+
+One run each, on a busy machine with a `-O1` build and 508,080 rows of the benchmark's table: 35,000 rows/s into one Cassandra 5.0.6
+node of two cores, 94,000 rows/s from it into three widecore nodes of one core, and 127,000 rows/s to compare them. The tool used
+about a second of CPU in each, so the servers were the limit and it stays single-threaded.

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from cassandra.cluster import Session
 
-from harness.cluster import LocalCluster, create_keyspace, run_widecore, select_rows
+from harness.cluster import BINARY, LocalCluster, create_keyspace, run_widecore, select_rows
 from harness.migration import check_live_migration
 
 
@@ -96,3 +96,23 @@ def test_options_replace_what_cql_cannot_read(session: Session, tmp_path: Path) 
     assert select_rows(session, query) == [([10, 20], [20, 20])]
     session.execute("DELETE s, l FROM new WHERE p = 1")
     assert select_rows(session, query) == []
+
+
+def test_copy_outlasts_an_outage(cluster: LocalCluster, tmp_path: Path) -> None:
+    session = cluster.open_session(cluster.nodes[0])
+    create_keyspace(session, "ks")
+    create_tables(session, "v int")
+    for p in range(100):
+        session.execute(f"INSERT INTO old (p, v) VALUES ({p}, {p})")
+    cluster.nodes[2].kill_process()
+    host = cluster.nodes[0].address
+    command = [str(BINARY), "migrate", "copy", "--table=ks.old", "--target-table=ks.new"]
+    command += [f"--source-hosts={host}", f"--target-hosts={host}", "--target-consistency=ALL"]
+    with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr is not None
+        assert any(line.startswith("Retrying") for line in process.stderr)
+        assert (tmp_path / "ks.new.copy.checkpoint").exists()
+        cluster.start_node(cluster.nodes[2])
+        errors = process.stderr.read()
+        assert process.wait() == 0, errors
+    assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")

@@ -94,7 +94,9 @@ Task<> RingTraversal::run_worker(const RangeFunction& process_range) {
 Task<Result<>> RingTraversal::process_ranges(RangeFunction process_range) {
   CO_RETURN_IF_ERROR(co_await load_checkpoint());
   const std::string path = std::filesystem::absolute(options_.checkpoint_path);
-  CO_RETURN_IF_ERROR(co_await save_record_file(kCheckpointFormat, path, checkpoint_));
+  if (Result<> saved = co_await save_record_file(kCheckpointFormat, path, checkpoint_); !saved) {
+    co_return make_error(saved.error().code, "{}; pass --checkpoint with a writable path", saved.error().message);
+  }
   const MonotonicTime start_time = get_monotonic_time();
   const double initial_percent = compute_completed_percent();
   WaitGroup workers;
