@@ -85,7 +85,8 @@ class BatchPurgeTest : public testing::Test {
     machines_[4]->kill_process();
     simulation_.run_for(20s);
     std::vector<int> batch_ids;
-    for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    // A batch is stored only if two random partitions of each of its keyspaces have a quorum.
+    for (int batch_id = 1; batch_id <= (batch_ids.empty() ? 10 : 1) * kBatchCount; ++batch_id) {
       EXPECT_FALSE(execute_query(format_batch(batch_id, tables), coordinator));
       if (response_.error_context.operation == OperationKind::logged_batch) {
         batch_ids.push_back(batch_id);
