@@ -21,3 +21,14 @@ read repair, which outlives the request.
 
 The time that an answer waits for a stalled coordinator is attributed to the peer. Correcting that
 needs the arrival time of each packet.
+
+## The key and the statement
+
+An `IN` query runs in rounds, and the last round's token replaced that of the slow one; without any wait it was the round's first
+key. The trace now keeps the longest wait of all rounds, and a line has no token if no partition stands out.
+
+The statement is shown without its literals, which may be personal data. A prepared statement keeps that text from its compilation, and
+a request stores only a view of its id or text, so nothing is copied or lexed until a line is written.
+
+For `TRACING ON`, `system_traces` tables would need a write path, expiry and events on every replica. An error would break applications
+that sample a share of their requests with the flag. A warning breaks neither, cqlsh prints it, and it can carry the same times as the log.

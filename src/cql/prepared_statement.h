@@ -15,7 +15,8 @@ struct PreparedStatement {
   // One for each of `plan->tables`; null for a system table.
   std::vector<std::shared_ptr<const ReplicaMap>> replica_maps;
   uint64_t metadata_epoch = 0;
-  std::string id;  // Empty unless a client has prepared the statement.
+  std::string id;       // Empty unless a client has prepared the statement.
+  std::string summary;  // See summarize_statement(). It is set together with `id`.
   StatementIdKind id_kind = StatementIdKind::stable;
   // Set only if the statement is compiled again after a schema change, without the client.
   std::string text;

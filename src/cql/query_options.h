@@ -1,9 +1,13 @@
 #pragma once
 
+#include <memory>
+
 #include "base/bytes.h"
 #include "runtime/clock.h"
 
 namespace widecore::cql {
+
+class NodeInspector;
 
 // The settings of one core's QueryProcessor.
 struct QueryOptions {
@@ -20,6 +24,8 @@ struct QueryOptions {
   size_t max_write_bytes = 16_MiB;
   // One prepared statement may use an eighth of it.
   size_t statement_cache_bytes = 16_MiB;
+  // Without it, the system tables of connections and stored data are empty.
+  std::shared_ptr<NodeInspector> inspector;
 };
 
 }  // namespace widecore::cql

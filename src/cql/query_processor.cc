@@ -6,6 +6,7 @@
 #include "cql/execution/utility_execution.h"
 #include "cql/execution/write_execution.h"
 #include "cql/statement_registry.h"
+#include "cql/statement_summary.h"
 #include "cql/system/system_tables.h"
 #include "protocol/routing.h"
 #include "replication/coordinator.h"
@@ -18,7 +19,10 @@ using protocol::OperationKind;
 
 Task<Result<>> make_failed_task(Error error) { co_return std::unexpected(std::move(error)); }
 
-void begin_response(Response& response, ConsistencyLevel consistency) {
+void begin_response(Response& response, ConsistencyLevel consistency, Bytes statement = {},
+                    bool is_prepared = false) {
+  response.statement = statement;
+  response.is_statement_prepared = is_prepared;
   response.warnings.clear();
   response.trace = {};
   response.error_context.operation = OperationKind::other;
@@ -69,6 +73,12 @@ void QueryProcessor::connect_cores(std::vector<QueryProcessor*> processors_by_co
 
 BatchLog& QueryProcessor::get_batch_log() { return services_->batch_log; }
 
+std::string QueryProcessor::get_statement_summary(const Response& response) {
+  if (!response.is_statement_prepared) return summarize_statement(response.statement);
+  const StatementPointer statement = statements_->find_statement(response.statement);
+  return statement == nullptr ? "(no longer prepared)" : statement->summary;
+}
+
 // This and the EXECUTE overload are not coroutines, which saves a frame for each.
 Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
                                                  const protocol::QueryParameters& parameters,
@@ -77,6 +87,9 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
     return make_failed_task(std::move(result.error()));
   }
   const auto& body = statement->plan->body;
+  if (const auto& tables = statement->plan->tables; !tables.empty()) {
+    response.trace.table_id = tables[0]->table_id;
+  }
   OperationKind& operation = response.error_context.operation;
   if (std::holds_alternative<SelectPlan>(body)) {
     operation = OperationKind::read;
@@ -98,7 +111,7 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::QueryRequest& request,
                                                Response& response) {
-  begin_response(response, request.parameters.consistency);
+  begin_response(response, request.parameters.consistency, request.text);
   compiled_query_count_.increment();
   CO_ASSIGN_OR_RETURN(StatementPointer statement,
                       co_await statements_->compile_text(request.text, session.keyspace));
@@ -108,7 +121,8 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::ExecuteRequest& request,
                                                Response& response) {
-  begin_response(response, request.parameters.consistency);
+  begin_response(response, request.parameters.consistency, request.statement_id,
+                 /*is_prepared=*/true);
   StatementPointer statement = statements_->find_statement(request.statement_id);
   if (!is_executable(statement, session)) [[unlikely]] {
     unknown_statement_count_.increment();
@@ -163,7 +177,10 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::BatchRequest& request,
                                                Response& response) {
-  begin_response(response, request.consistency);
+  const bool has_entries = !request.entries.empty();
+  begin_response(response, request.consistency,
+                 has_entries ? request.entries[0].statement : Bytes(),
+                 has_entries && request.entries[0].is_prepared);
   if (request.type == protocol::BatchType::counter) {
     co_return make_invalid_error("counters are not supported, so neither is a COUNTER BATCH");
   }

@@ -40,6 +40,8 @@ class QueryProcessor {
   // then makes a statement known to all of them.
   void connect_cores(std::vector<QueryProcessor*> processors_by_core);
   BatchLog& get_batch_log();
+  // See summarize_statement(). The request of `response` must still be valid.
+  std::string get_statement_summary(const Response& response);
 
   // Each stores a RESULT body in `response.body`, and sets `response.error_context` also on
   // success. The task must be awaited at once. The arguments, and the bytes that `request` points

@@ -54,6 +54,9 @@ struct Response {
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.
   protocol::ErrorContext error_context;
   replication::RequestTrace trace;
+  // Of a read or write: the id or text of its first statement. It points into the request.
+  Bytes statement;
+  bool is_statement_prepared = false;
 };
 
 }  // namespace widecore::cql

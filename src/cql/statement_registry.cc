@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_service.h"
 #include "cql/statement_id.h"
+#include "cql/statement_summary.h"
 
 namespace widecore::cql {
 namespace {
@@ -49,6 +50,7 @@ Result<PreparedStatement> compile_with_id(std::string_view text, std::string_vie
   PreparedStatement statement{.plan = std::make_shared<StatementPlan>(std::move(plan))};
   if (!id_kind) return statement;
   statement.id_kind = *id_kind;
+  statement.summary = summarize_statement(text);
   statement.id = compute_statement_id(*id_kind, *statement.plan, text, keyspace, schema);
   if (needs_recompilation(statement, text) && schema.type_history != nullptr) {
     statement.text = text;

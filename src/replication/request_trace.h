@@ -18,11 +18,22 @@ struct RequestTrace {
   static constexpr Duration kMinWait = 500us;
 
   TableId table_id = 0;
-  std::optional<Token> token;         // Of the partition, or of the one that took longest.
+  std::optional<Token> token;         // Of the last partition that was accessed by itself.
   Duration disk_wait{};               // For this node's storage.
   Duration peer_wait{};               // For other nodes, including their queues and disks.
   std::optional<rpc::Endpoint> peer;  // The one that ended the last such wait.
   uint32_t dead_row_count = 0;        // Of a query that succeeded.
+
+  // Of the partitions that were accessed concurrently: their number, and the one that waited
+  // longest.
+  uint32_t part_count = 0;
+  Token slowest_token = 0;
+  Duration longest_wait{};
+
+  // Returns nothing if none of several partitions stands out.
+  std::optional<Token> find_slowest_token() const {
+    return longest_wait > Duration::zero() || part_count == 1 ? slowest_token : token;
+  }
 
   // `awaited_peer` is null for this node's storage.
   void record_wait(Duration duration, const rpc::Endpoint* awaited_peer) {
@@ -35,8 +46,13 @@ struct RequestTrace {
     const auto slowest = std::ranges::max_element(
         parts, {}, [](const RequestTrace& part) { return part.disk_wait + part.peer_wait; });
     if (slowest == parts.end()) return;
-    table_id = slowest->table_id;
-    token = slowest->token;
+    if (const Duration wait = slowest->disk_wait + slowest->peer_wait;
+        wait > longest_wait || part_count == 0) {
+      longest_wait = wait;
+      table_id = slowest->table_id;
+      slowest_token = slowest->token.value_or(0);
+    }
+    part_count += parts.size();
     disk_wait += slowest->disk_wait;
     if (slowest->peer) record_wait(slowest->peer_wait, &*slowest->peer);
   }

@@ -13,7 +13,8 @@ struct CgroupLimits {
   std::optional<uint64_t> memory_bytes;
 };
 
-// Reads version 1 or 2, from proc/ and sys/ under `root`. It blocks. What is unreadable is no limit.
+// Reads version 1 or 2, from proc/ and sys/ under `root`. It blocks. What is unreadable is no
+// limit.
 CgroupLimits read_cgroup_limits(const std::filesystem::path& root = "/");
 
 // Lowers `cores` and `memory_per_core`, where they have their defaults, to fit `limits`.

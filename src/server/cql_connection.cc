@@ -13,6 +13,7 @@
 #include "replication/quorum.h"
 #include "runtime/unix_time.h"
 #include "server/authenticator.h"
+#include "server/monitoring/table_metrics.h"
 
 namespace widecore::server {
 namespace {
@@ -455,6 +456,12 @@ DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<Request
   }
   if (result) [[likely]] {
     server_.response_sizes_.record_size(state->size_entry, response.body.size());
+    if (state->request->header.flags & protocol::kTracingFlag) [[unlikely]] {
+      response.warnings.push_back(
+          server_.slow_requests_.format_trace({state->start_time - state->request->arrival_time,
+                                               get_monotonic_time() - state->start_time, response,
+                                               result, socket_.get_remote_address()}));
+    }
     send_result(state->request->header.stream, response);
     account_unsent_output();
   } else {
@@ -517,11 +524,33 @@ void CqlConnection::record_latency(const RequestState& state, const Result<>& re
                                                                     : metrics.other_latency;
   const Duration latency = get_monotonic_time() - state.start_time;
   histogram.record_value(to_microseconds(latency));
+  ++request_count_;
+  if (const TableId table_id = state.response.trace.table_id;
+      table_id != 0 && operation <= OperationKind::logged_batch) {
+    server_.options_.table_metrics->record_request(table_id, operation != OperationKind::read,
+                                                   latency, !result);
+  }
   const Duration queue_time = state.start_time - state.request->arrival_time;
   if (server_.slow_requests_.is_slow(queue_time + latency)) [[unlikely]] {
     server_.slow_requests_.record_request(
         {queue_time, latency, state.response, result, socket_.get_remote_address()});
   }
+}
+
+cql::ClientInfo CqlConnection::describe_client() const {
+  const bool is_ready = phase_ == Phase::ready;
+  const bool has_logged_in = is_ready && server_.options_.authenticator != nullptr;
+  // The name is the client's own bytes, which need not be valid text.
+  std::string driver_name = startup_options_.driver_name.substr(0, 128);
+  std::ranges::replace_if(driver_name, std::not_fn(absl::ascii_isprint), '?');
+  return {.address = socket_.get_remote_address(),
+          .core = get_core_id(),
+          .username = session_.login ? session_.login->name
+                                     : std::string(has_logged_in ? kBuiltInRoleName : ""),
+          .driver_name = std::move(driver_name),
+          .keyspace = session_.keyspace,
+          .is_ready = is_ready,
+          .request_count = request_count_};
 }
 
 void CqlConnection::send_event(const protocol::ServerEvent& event) {

@@ -20,6 +20,7 @@ class CqlConnection final : private AdmissionQueue::Client {
   void close_if_idle(Duration min_idle_time = {});
   // Whether the client's driver by default sends a request to another node after IsBootstrapping.
   bool retries_refused_requests() const { return retries_refused_requests_; }
+  cql::ClientInfo describe_client() const;
 
   size_t index_in_server = 0;
 
@@ -79,6 +80,7 @@ class CqlConnection final : private AdmissionQueue::Client {
   ByteBuffer rejections_;  // Their frames.
   Timer rejection_timer_;
   cql::Session session_;
+  uint64_t request_count_ = 0;
   Phase phase_ = Phase::awaiting_startup;
   std::optional<PendingLogin> pending_login_;
   protocol::StartupOptions startup_options_;

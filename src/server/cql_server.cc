@@ -63,6 +63,17 @@ Task<> CqlServer::serve_connection(AcceptedConnection accepted) {
   connections_.pop_back();
 }
 
+Task<std::vector<cql::ClientInfo>> CqlServer::list_clients() const {
+  std::vector<cql::ClientInfo> clients;
+  // A connection that closes is replaced by the last one, so descending indexes omit none.
+  for (size_t count = connections_.size(); count > 0;
+       count = std::min(count - 1, connections_.size())) {
+    clients.push_back(connections_[count - 1]->describe_client());
+    co_await yield_if_needed();
+  }
+  co_return clients;
+}
+
 void CqlServer::publish_event(const protocol::ServerEvent& event) {
   for (CqlConnection* connection : connections_) connection->send_event(event);
 }

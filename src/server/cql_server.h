@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cql/session.h"
+#include "cql/system/node_inspector.h"
 #include "protocol/event.h"
 #include "protocol/handshake.h"
 #include "runtime/metrics.h"
@@ -31,6 +32,7 @@ namespace widecore::server {
 
 class Authenticator;
 class CqlConnection;
+class TableMetrics;
 
 struct CqlServerOptions {
   protocol::ShardingInfo sharding;
@@ -44,6 +46,7 @@ struct CqlServerOptions {
   Authenticator* authenticator = nullptr;  // Null: clients need not log in.
   security::TlsContext* tls = nullptr;     // Null: plaintext.
   Duration slow_request_threshold{};
+  TableMetrics* table_metrics = nullptr;
 };
 
 // The CQL connections of one core, and the resources that they share.
@@ -60,6 +63,7 @@ class CqlServer {
 
   AdmissionQueue& get_admission_queue() { return admission_; }
   SlowRequestLog& get_slow_request_log() { return slow_requests_; }
+  Task<std::vector<cql::ClientInfo>> list_clients() const;
 
   // Answers all further requests with IsBootstrapping, and waits for those in flight. Drivers that
   // would not retry them on another node are served until their connections can be closed.
@@ -111,7 +115,7 @@ class CqlServer {
   bool is_draining_ = false;
   bool refuses_all_requests_ = false;
   Metrics metrics_;
-  SlowRequestLog slow_requests_{cluster_, options_.slow_request_threshold};
+  SlowRequestLog slow_requests_{cluster_, processor_, options_.slow_request_threshold};
 };
 
 }  // namespace widecore::server

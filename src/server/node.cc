@@ -21,6 +21,7 @@
 #include "replication/topology/topology_service.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
+#include "server/admin/admin_command.h"
 #include "server/admin/health.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/restore_ledger.h"
@@ -31,6 +32,9 @@
 #include "server/data_directory.h"
 #include "server/event_publisher.h"
 #include "server/http/http_server.h"
+#include "server/monitoring/hot_key_log.h"
+#include "server/monitoring/node_inspector.h"
+#include "server/monitoring/table_metrics.h"
 #include "server/node_security.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
@@ -179,13 +183,18 @@ void create_repair_service(CoreServices& services, const Configuration& configur
 }
 
 // Builds the services that need the cluster's metadata.
-void create_client_services(CoreServices& services, const Configuration& configuration) {
+void create_client_services(Node& node) {
+  CoreServices& services = node.get_services();
+  const Configuration& configuration = node.get_configuration();
   cluster::ClusterService& cluster = *services.cluster;
   services.query_processor = std::make_unique<cql::QueryProcessor>(
       cluster, *services.coordinator,
       cql::QueryOptions{.read_timeout = configuration.read_timeout_ms,
                         .write_timeout = configuration.write_timeout_ms,
-                        .statement_cache_bytes = get_memory_share(kStatementCacheMemoryFraction)});
+                        .statement_cache_bytes = get_memory_share(kStatementCacheMemoryFraction),
+                        .inspector = create_node_inspector(node)});
+  services.table_metrics = std::make_unique<TableMetrics>(cluster, *services.store);
+  spawn(SchedulingClass::system, log_hot_keys(services));
   const size_t request_memory_bytes = get_memory_share(kRequestMemoryFraction);
   services.cql_server = std::make_unique<CqlServer>(
       *services.query_processor, cluster, services.coordinator->get_hot_key_monitor(),
@@ -198,7 +207,8 @@ void create_client_services(CoreServices& services, const Configuration& configu
           .max_queue_delay = configuration.max_queue_delay_ms,
           .authenticator = services.security->authenticator.get(),
           .tls = configuration.cql_tls ? services.security->tls.get() : nullptr,
-          .slow_request_threshold = configuration.slow_request_threshold_ms});
+          .slow_request_threshold = configuration.slow_request_threshold_ms,
+          .table_metrics = services.table_metrics.get()});
   publish_cluster_events(cluster, *services.cql_server);
 }
 
@@ -254,6 +264,7 @@ Task<Result<>> Node::start() {
   restore_ledger_ = std::make_unique<RestoreLedger>(*this);
   create_repair_scheduler();
   register_health_handler(*this);
+  register_top_partitions_handler(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());
   repair_scheduler_->start_schedule();
   purge_scheduler_ = std::make_unique<replication::PurgeScheduler>(
@@ -402,7 +413,7 @@ void Node::create_repair_scheduler() {
 Task<Result<>> Node::start_serving_clients() {
   const MonotonicTime deadline = get_monotonic_time() + kMaxCacheLoadDelay;
   co_await run_on_all_cores([&] { return get_services().store->wait_for_warm_cache(deadline); });
-  co_await run_on_all_cores([this] { create_client_services(get_services(), configuration_); });
+  co_await run_on_all_cores([this] { create_client_services(*this); });
   co_await run_on_all_cores([this] {
     get_services().query_processor->connect_cores(collect_services(&CoreServices::query_processor));
     get_services().query_processor->get_batch_log().start_replay(*services_by_core_[0].purge);

@@ -38,6 +38,7 @@ class CqlAcceptor;
 class CqlServer;
 class DroppedTableService;
 class RestoreLedger;
+class TableMetrics;
 struct CoreSecurity;
 
 // The services of one core, in the order of construction. Only that core may use them.
@@ -55,6 +56,7 @@ struct CoreServices {
   std::unique_ptr<replication::RecoveryService> recovery;  // On core 0 only.
   std::unique_ptr<replication::TopologyService> topology;  // On core 0 only.
   std::unique_ptr<cql::QueryProcessor> query_processor;
+  std::unique_ptr<TableMetrics> table_metrics;
   std::unique_ptr<CqlServer> cql_server;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "cql/query_processor.h"
 #include "server/table_names.h"
 
 namespace widecore::server {
@@ -13,10 +14,18 @@ constexpr int kMaxBurstLineCount = 10;
 
 double to_milliseconds(Duration duration) { return to_seconds(duration) * 1000; }
 
+// In the order of kCauseNames.
+std::array<Duration, 4> split_latency(const SlowRequest& request) {
+  const replication::RequestTrace& trace = request.response.trace;
+  return {request.queue_time, trace.disk_wait, trace.peer_wait,
+          std::max(request.execution_time - trace.disk_wait - trace.peer_wait, Duration::zero())};
+}
+
 }  // namespace
 
-SlowRequestLog::SlowRequestLog(const cluster::ClusterService& cluster, Duration threshold)
-    : cluster_(cluster) {
+SlowRequestLog::SlowRequestLog(const cluster::ClusterService& cluster,
+                               cql::QueryProcessor& processor, Duration threshold)
+    : cluster_(cluster), processor_(processor) {
   set_threshold(threshold);
   for (size_t index = 0; index < counters_.size(); ++index) {
     counters_[index] =
@@ -34,10 +43,7 @@ void SlowRequestLog::record_request(const SlowRequest& request) {
   using protocol::OperationKind;
   const protocol::ErrorContext& context = request.response.error_context;
   if (context.operation > OperationKind::logged_batch) return;
-  const replication::RequestTrace& trace = request.response.trace;
-  const std::array durations = {
-      request.queue_time, trace.disk_wait, trace.peer_wait,
-      std::max(request.execution_time - trace.disk_wait - trace.peer_wait, Duration::zero())};
+  const std::array durations = split_latency(request);
   counters_[std::ranges::max_element(durations) - durations.begin()]->increment();
 
   const MonotonicTime now = get_cached_time();
@@ -47,9 +53,24 @@ void SlowRequestLog::record_request(const SlowRequest& request) {
   }
   next_line_time_ =
       std::max(next_line_time_, now - (kMaxBurstLineCount - 1) * kLineInterval) + kLineInterval;
-  std::string line = fmt::format("slow {}: total_ms={:.1f}",
-                                 context.operation == OperationKind::read ? "read" : "write",
-                                 to_milliseconds(request.queue_time + request.execution_time));
+  log_warning("slow {}: {} consistency={} client={} result={} omitted={} statement={}",
+              context.operation == OperationKind::read ? "read" : "write",
+              describe_request(request), get_consistency_level_name(context.consistency),
+              format_ip_address(request.client.ip),
+              request.result ? "ok" : get_error_code_name(request.result.error().code),
+              std::exchange(omitted_count_, 0), processor_.get_statement_summary(request.response));
+}
+
+std::string SlowRequestLog::format_trace(const SlowRequest& request) const {
+  return "Tracing is not supported: widecore stores no trace sessions. This request took " +
+         describe_request(request);
+}
+
+std::string SlowRequestLog::describe_request(const SlowRequest& request) const {
+  const replication::RequestTrace& trace = request.response.trace;
+  const std::array durations = split_latency(request);
+  std::string line =
+      fmt::format("total_ms={:.1f}", to_milliseconds(request.queue_time + request.execution_time));
   for (size_t index = 0; index < durations.size(); ++index) {
     line += fmt::format(" {}_ms={:.1f}", kCauseNames[index], to_milliseconds(durations[index]));
   }
@@ -60,12 +81,10 @@ void SlowRequestLog::record_request(const SlowRequest& request) {
   if (trace.table_id != 0) {
     line += " table=" + find_table_name(cluster_.get_metadata()->get_schema(), trace.table_id);
   }
-  if (trace.token) line += fmt::format(" token={}", *trace.token);
+  if (const auto token = trace.find_slowest_token()) line += fmt::format(" token={}", *token);
+  if (trace.part_count > 1) line += fmt::format(" partitions={}", trace.part_count);
   if (trace.dead_row_count != 0) line += fmt::format(" dead_rows={}", trace.dead_row_count);
-  log_warning("{} consistency={} client={} result={} omitted={}", line,
-              get_consistency_level_name(context.consistency), format_ip_address(request.client.ip),
-              request.result ? "ok" : get_error_code_name(request.result.error().code),
-              std::exchange(omitted_count_, 0));
+  return line;
 }
 
 }  // namespace widecore::server

@@ -11,6 +11,10 @@ namespace widecore::cluster {
 class ClusterService;
 }
 
+namespace widecore::cql {
+class QueryProcessor;
+}
+
 namespace widecore::server {
 
 struct SlowRequest {
@@ -22,20 +26,26 @@ struct SlowRequest {
 };
 
 // Counts the slow reads and writes of one core by cause, and logs a bounded number of them. A line
-// has no statement text, key or value.
+// has no key or value.
 class SlowRequestLog {
  public:
   // A `threshold` of zero disables it.
-  SlowRequestLog(const cluster::ClusterService& cluster, Duration threshold);
+  SlowRequestLog(const cluster::ClusterService& cluster, cql::QueryProcessor& processor,
+                 Duration threshold);
 
   void set_threshold(Duration threshold);
   bool is_slow(Duration latency) const { return latency >= threshold_; }
   void record_request(const SlowRequest& request);
+  // Returns the warning that answers the tracing flag of `request`.
+  std::string format_trace(const SlowRequest& request) const;
 
  private:
   static constexpr std::array kCauseNames = {"queue", "disk", "peer", "other"};
 
+  std::string describe_request(const SlowRequest& request) const;
+
   const cluster::ClusterService& cluster_;
+  cql::QueryProcessor& processor_;
   Duration threshold_{};
   std::array<Counter*, kCauseNames.size()> counters_{};
   MonotonicTime next_line_time_;

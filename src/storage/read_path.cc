@@ -45,7 +45,7 @@ bool ReadPath::try_read_cached(const ReadCommand& command, ReadResult& result) {
       !cache_.read_partition(cache_.hash_key(command.key), command, result)) {
     return false;
   }
-  hit_count_.increment();
+  record_hit(command.key.table_id);
   if (result.has_more) evict_dead_rows(command, result);
   return true;
 }
@@ -68,7 +68,7 @@ bool ReadPath::try_read_absent(const ReadCommand& command, ReadResult& result) {
       !MemtableSet::Pin(memtables_).collect_versions(key).is_empty()) {
     return false;
   }
-  miss_count_.increment();
+  record_miss(command.key.table_id);
   select_from_partition(command, {}, result);
   return true;
 }
@@ -82,7 +82,7 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
   const HashedKey key = cache_.hash_key(command.key);
   ByteBuffer uncached_ranges;
   if (cache_.read_partition(key, command, result, &uncached_ranges)) {
-    hit_count_.increment();
+    record_hit(command.key.table_id);
     if (result.has_more) evict_dead_rows(command, result);
     co_return {};
   }
@@ -96,7 +96,7 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
     }
   }
 
-  miss_count_.increment();
+  record_miss(command.key.table_id);
   cache_.prepare_insertion(key.hash);
   Slice prefetch_slice = command.slice;
   if (!uncached_ranges.empty() && !cache_.should_load_heads(key, command))

@@ -7,6 +7,7 @@
 #include "storage/lsm/lsm_tree.h"
 #include "storage/memory/memtable_set.h"
 #include "storage/memory/row_cache.h"
+#include "storage/store.h"
 
 namespace widecore::storage {
 
@@ -38,9 +39,21 @@ class ReadPath {
   uint64_t get_hit_count() const { return hit_count_.get_value(); }
   uint64_t get_miss_count() const { return miss_count_.get_value(); }
   uint64_t get_shared_miss_count() const { return shared_miss_count_.get_value(); }
+  CacheCounts get_cache_counts(TableId table_id) const {
+    const auto entry = counts_by_table_.find(table_id);
+    return entry == counts_by_table_.end() ? CacheCounts() : entry->second;
+  }
 
  private:
   void evict_dead_rows(const ReadCommand& command, const ReadResult& result);
+  void record_hit(TableId table_id) {
+    hit_count_.increment();
+    ++counts_by_table_[table_id].hit_count;
+  }
+  void record_miss(TableId table_id) {
+    miss_count_.increment();
+    ++counts_by_table_[table_id].miss_count;
+  }
   uint32_t& get_write_count(uint64_t key_hash) {
     return write_counts_[key_hash % write_counts_.size()];
   }
@@ -70,6 +83,7 @@ class ReadPath {
   // The cache misses in progress, by key hash. It is never iterated.
   absl::flat_hash_map<uint64_t, Event*> loads_;
   ByteBuffer merged_partition_;
+  absl::flat_hash_map<TableId, CacheCounts> counts_by_table_;  // It is never iterated.
   Counter& hit_count_;
   Counter& miss_count_;
   Counter& shared_miss_count_;

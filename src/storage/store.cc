@@ -573,6 +573,10 @@ uint64_t Store::get_table_bytes(TableId table_id) const {
   return table == tables.end() ? 0 : table->second->get_size();
 }
 
+CacheCounts Store::get_cache_counts(TableId table_id) const {
+  return components_.read_path.get_cache_counts(table_id);
+}
+
 StoreStatistics Store::get_statistics() const {
   StoreStatistics statistics{
       .write_count = components_.write_count.get_value(),

@@ -42,6 +42,11 @@ struct StoreStatistics {
                   lost_span_count, is_disk_full)
 };
 
+struct CacheCounts {
+  uint64_t hit_count = 0;
+  uint64_t miss_count = 0;
+};
+
 // The data of one core: commit log, memtables, row cache and SSTables, for all tables.
 // Ownership: the opening core, until the process ends. Passing a key whose token belongs to another
 // core aborts, so callers check tokens that come from the network with owns_token().
@@ -164,6 +169,7 @@ class Store {
   StoreStatistics get_statistics() const;
   // The size of a table's SSTables.
   uint64_t get_table_bytes(TableId table_id) const;
+  CacheCounts get_cache_counts(TableId table_id) const;
 
  private:
   struct Components;

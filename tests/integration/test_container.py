@@ -44,7 +44,9 @@ def load_profile(omitted_name: str = "") -> None:
         for name in set(rule["names"]) - {omitted_name}:
             number = library.seccomp_syscall_resolve_name(name.encode())
             count = len(conditions) // 3
-            assert library.seccomp_rule_add_array(context, SCMP_ACT_ALLOW, number, count, array) == 0
+            assert (
+                library.seccomp_rule_add_array(context, SCMP_ACT_ALLOW, number, count, array) == 0
+            )
     assert library.seccomp_load(context) == 0
 
 
@@ -77,8 +79,10 @@ def run_server(
             (node.directory / "pid").write_text(str(process.pid))
             check = [str(BINARY), "admin", "--host", node.address, "check-ready"]
             wait_until(
-                lambda: process.poll() is not None
-                or subprocess.run(check, capture_output=True, check=False).returncode == 0,
+                lambda: (
+                    process.poll() is not None
+                    or subprocess.run(check, capture_output=True, check=False).returncode == 0
+                ),
                 "the node is ready",
             )
             yield process
@@ -89,7 +93,9 @@ def run_server(
 def test_node_runs_under_the_seccomp_profile(cluster: LocalCluster) -> None:
     node = cluster.nodes[0]
     flags = ["--cores=2", "--memory-per-core=128M"]
-    with run_server(cluster, *flags, prepare_process=lambda: load_profile("io_uring_setup")) as server:
+    with run_server(
+        cluster, *flags, prepare_process=lambda: load_profile("io_uring_setup")
+    ) as server:
         assert server.poll() == 1 and "io_uring allowed by seccomp" in node.read_log()
     shell = ("sh", "-ec", 'test -n "$(getent hosts localhost | cut -d " " -f 1)"; exec "$@"', "sh")
     with run_server(cluster, *flags, launcher=shell, prepare_process=load_profile) as server:

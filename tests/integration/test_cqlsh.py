@@ -38,6 +38,14 @@ def test_cqlsh_creates_describes_and_selects(shared_cluster: LocalCluster, tmp_p
         assert expected_text in output
 
 
+def test_cqlsh_is_told_that_tracing_is_not_supported(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    script = "TRACING ON; SELECT key FROM system.local;\n"
+    output = run_cqlsh(shared_cluster.nodes[0].address, script, tmp_path)
+    assert "(1 rows)" in output and "Tracing is not supported" in output
+
+
 def test_cqlsh_restores_a_described_schema_and_copied_rows(
     shared_cluster: LocalCluster, tmp_path: Path
 ) -> None:

@@ -41,11 +41,7 @@ def check_viral_key_and_others(recording: Recording) -> list[Check]:
 
 def wait_for_top_partition(context: Context, user: int) -> None:
     def is_named() -> bool:
-        lists = [
-            node.run_admin_command("top-partitions")["partitions"] for node in context.cluster.nodes
-        ]
-        rows = [row for rows in lists for row in rows]
-        top = max(rows, key=lambda row: row["reads_per_second"] + row["writes_per_second"])
+        top = context.cluster.nodes[0].run_admin_command("top-partitions")["partitions"][0]
         return bool(top["key"] == f"{user:016x}")
 
     end_time = time.monotonic() + context.options.event_s

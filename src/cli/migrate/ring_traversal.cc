@@ -95,7 +95,8 @@ Task<Result<>> RingTraversal::process_ranges(RangeFunction process_range) {
   CO_RETURN_IF_ERROR(co_await load_checkpoint());
   const std::string path = std::filesystem::absolute(options_.checkpoint_path);
   if (Result<> saved = co_await save_record_file(kCheckpointFormat, path, checkpoint_); !saved) {
-    co_return make_error(saved.error().code, "{}; pass --checkpoint with a writable path", saved.error().message);
+    co_return make_error(saved.error().code, "{}; pass --checkpoint with a writable path",
+                         saved.error().message);
   }
   const MonotonicTime start_time = get_monotonic_time();
   const double initial_percent = compute_completed_percent();

@@ -35,6 +35,11 @@ class Authorizer {
     return is_allowed ? Result<>() : make_superuser_error();
   }
 
+  std::unexpected<Error> make_superuser_error() const {
+    return make_error(ErrorCode::unauthorized,
+                      "this statement needs a superuser, and role {} is not one", role_name_);
+  }
+
  private:
   template <typename Change, typename... Candidates>
   static constexpr bool kIsOneOf = (std::is_same_v<Change, Candidates> || ...);
@@ -60,11 +65,6 @@ class Authorizer {
     return make_superuser_error();
   }
 
-  std::unexpected<Error> make_superuser_error() const {
-    return make_error(ErrorCode::unauthorized,
-                      "this statement needs a superuser, and role {} is not one", role_name_);
-  }
-
   const std::string& role_name_;
   const Role& role_;
 };
@@ -85,7 +85,11 @@ Result<> authorize_statement(const Schema& schema, const RoleLogin& login,
   }
   const bool is_select = std::holds_alternative<SelectPlan>(plan.body);
   for (const std::shared_ptr<const TableSchema>& table : plan.tables) {
-    if (is_select && is_system_keyspace(table->keyspace)) continue;
+    if (is_select && is_system_keyspace(table->keyspace)) {
+      // These tell of other roles, and of the keys in all tables.
+      if (table->name != "clients" && table->name != "large_partitions") continue;
+      return authorizer.make_superuser_error();
+    }
     RETURN_IF_ERROR(authorizer.require_permission(
         is_select ? Permission::select : Permission::modify, table->keyspace, table->name));
   }

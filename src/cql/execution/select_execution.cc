@@ -202,8 +202,7 @@ Task<> SelectExecution::load_system_table() {
       if (candidates && candidates->size() == 1) key_prefix.push_back(candidates->front());
     }
   }
-  std::vector<SystemRow> rows = co_await read_system_table(
-      services_.cluster, services_.long_jobs, services_.system_schema, *plan_.table, key_prefix);
+  std::vector<SystemRow> rows = co_await read_system_table(services_, *plan_.table, key_prefix);
   system_table_ = co_await services_.long_jobs.run_job(rows.size() > kMaxInlineSystemRowCount, [&] {
     return SystemTableReader(*plan_.table, std::exchange(rows, {}));
   });

@@ -25,8 +25,18 @@ constexpr std::string_view kColumnColumns =
 constexpr std::string_view kTableDefinitions[] = {
     "system.local (key text PRIMARY KEY, bootstrapped text, broadcast_address inet, "
     "cluster_name text, cql_version text, listen_address inet, native_protocol_version text, "
-    "partitioner text, {node_columns})",
+    "partitioner text, rpc_port int, {node_columns})",
     "system.peers (peer inet PRIMARY KEY, preferred_ip inet, {node_columns})",
+    "system.clients (address inet, port int, shard_id int, connection_stage text, "
+    "driver_name text, keyspace_name text, request_count bigint, username text, "
+    "PRIMARY KEY (address, port, shard_id))",
+    "system.large_partitions (keyspace_name text, table_name text, partition_size bigint, "
+    "partition_token bigint, PRIMARY KEY (keyspace_name, table_name, partition_size, "
+    "partition_token)) WITH CLUSTERING ORDER BY (table_name ASC, partition_size DESC, "
+    "partition_token ASC)",
+    "system.size_estimates (keyspace_name text, table_name text, range_start text, "
+    "range_end text, mean_partition_size bigint, partitions_count bigint, "
+    "PRIMARY KEY (keyspace_name, table_name, range_start, range_end))",
 
     "system_schema.keyspaces (keyspace_name text PRIMARY KEY, durable_writes boolean, "
     "replication frozen<map<text, text>>)",

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
+#include "cql/execution/execution_services.h"
+#include "cql/system/node_rows.h"
 #include "cql/system/schema_rows.h"
 #include "protocol/handshake.h"
 
@@ -39,6 +41,7 @@ void write_local_row(SystemRowWriter& writer, const cluster::ClusterService& clu
   writer.set_value("cql_version", protocol::kCqlVersion);
   writer.set_value("native_protocol_version", "4");
   writer.set_value("partitioner", protocol::kPartitionerName);
+  writer.set_integer<int32_t>("rpc_port", node.client_address.port);
 }
 
 Task<> write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& cluster,
@@ -60,22 +63,30 @@ Task<> write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& c
 
 }  // namespace
 
-Task<std::vector<SystemRow>> read_system_table(const cluster::ClusterService& cluster,
-                                               LongJobRunner& long_jobs,
-                                               const Schema& system_schema,
+Task<std::vector<SystemRow>> read_system_table(ExecutionServices& services,
                                                const TableSchema& table,
                                                std::span<const Bytes> key_prefix) {
+  const cluster::ClusterService& cluster = services.cluster;
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
+  const auto metadata = cluster.get_metadata();
   if (table.keyspace == "system_schema") {
-    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
-    const auto metadata = cluster.get_metadata();
     const Schema& schema = metadata->get_schema();
-    co_return co_await long_jobs.run_job(key_prefix.size() < 2 && is_large_schema(schema), [&] {
-      return list_schema_rows(schema, system_schema, table, key_prefix);
-    });
+    co_return co_await services.long_jobs.run_job(
+        key_prefix.size() < 2 && is_large_schema(schema),
+        [&] { return list_schema_rows(schema, services.system_schema, table, key_prefix); });
   }
   SystemRowWriter writer(table);
   if (table.name == "local") write_local_row(writer, cluster);
   if (table.name == "peers") co_await write_peer_rows(writer, cluster, key_prefix);
+  if (NodeInspector* const inspector = services.options.inspector.get()) {
+    if (table.name == "clients") co_await write_client_rows(writer, *inspector);
+    if (table.name == "size_estimates") {
+      co_await write_size_estimate_rows(writer, *inspector, *metadata, key_prefix);
+    }
+    if (table.name == "large_partitions") {
+      co_await write_large_partition_rows(writer, *inspector, metadata->get_schema(), key_prefix);
+    }
+  }
   // cqlsh prints the result of LIST only if it knows a keyspace of this name.
   constexpr std::string_view kAuthKeyspace = "system_auth";
   if (table.keyspace == "system_virtual_schema" && table.name == "keyspaces" &&

@@ -22,6 +22,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_compare_replicas_command(),
       make_erase_command(),
       make_scrub_command(),
+      make_table_stats_command(),
       make_top_partitions_command(),
       make_snapshot_command(),
       make_restore_command(),

@@ -82,6 +82,10 @@ AdminCommand make_repair_command();
 AdminCommand make_compare_replicas_command();
 AdminCommand make_erase_command();
 AdminCommand make_scrub_command();
+AdminCommand make_table_stats_command();
 AdminCommand make_top_partitions_command();
+
+// Lets other nodes run top-partitions over this one. Core 0 only.
+void register_top_partitions_handler(Node& node);
 
 }  // namespace widecore::server

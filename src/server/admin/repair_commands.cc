@@ -1,6 +1,7 @@
 #include "cluster/cluster_service.h"
 #include "replication/repair/repair_scheduler.h"
 #include "server/admin/admin_command.h"
+#include "server/admin/table_selection.h"
 #include "server/node.h"
 
 namespace widecore::server {
@@ -15,28 +16,6 @@ std::vector<AdminParameter> list_parameters() {
   return {{"keyspace", "Only the tables of this keyspace"},
           {"table", "Only this table of the keyspace"},
           {"local", "Only the ranges of which this node is a replica", AdminParameter::Kind::flag}};
-}
-
-// An empty result selects all tables.
-Result<std::vector<TableId>> select_tables(const Schema& schema, const AdminArguments& arguments) {
-  std::vector<TableId> table_ids;
-  const auto keyspace_name = arguments.find("keyspace");
-  const auto table_name = arguments.find("table");
-  if (keyspace_name == arguments.end()) {
-    if (table_name == arguments.end()) return table_ids;
-    return make_error(ErrorCode::invalid_argument, "'table' requires 'keyspace'");
-  }
-  const KeyspaceSchema* keyspace = schema.find_keyspace(keyspace_name->second);
-  if (keyspace == nullptr) {
-    return make_error(ErrorCode::not_found, "keyspace '{}' does not exist", keyspace_name->second);
-  }
-  for (const auto& [name, table] : keyspace->tables) {
-    if (table_name == arguments.end() || name == table_name->second) {
-      table_ids.push_back(table->table_id);
-    }
-  }
-  if (!table_ids.empty()) return table_ids;
-  return make_error(ErrorCode::not_found, "keyspace '{}' has no matching table", keyspace->name);
 }
 
 Json describe_differences(const RepairSummary& summary, const cluster::ClusterMetadata& metadata) {

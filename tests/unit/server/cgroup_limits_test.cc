@@ -44,9 +44,9 @@ TEST(CgroupLimitsTest, ReadsVersion1InAContainer) {
 }
 
 TEST(CgroupLimitsTest, UnlimitedGroupHasNoLimits) {
-  const CgroupLimits limits = read_limits("0::/\n1:cpu:/", {{"memory.max", "max"},
-                                                            {"cpu/cpu.cfs_quota_us", "-1"},
-                                                            {"cpu/cpu.cfs_period_us", "100000"}});
+  const CgroupLimits limits = read_limits(
+      "0::/\n1:cpu:/",
+      {{"memory.max", "max"}, {"cpu/cpu.cfs_quota_us", "-1"}, {"cpu/cpu.cfs_period_us", "100000"}});
   EXPECT_FALSE(limits.cpu_count || limits.memory_bytes);
 }
 
@@ -58,8 +58,9 @@ TEST(CgroupLimitsTest, LowersOnlyTheDefaults) {
   EXPECT_EQ(fit_to_limits({}, {.cpu_count = 0.5}, cpus)->cores, 1);
   EXPECT_EQ(fit_to_limits({}, {8, 64_GiB}, cpus)->memory_per_core.bytes, 1_GiB);
   EXPECT_EQ(fit_to_limits({.cores = 3}, {.cpu_count = 1}, cpus)->cores, 3);
-  EXPECT_THAT(fit_to_limits({.memory_per_core = {2_GiB}}, {.memory_bytes = 4_GiB}, cpus).error().message,
-              testing::HasSubstr("memory limit of 4096M; raise the limit"));
+  EXPECT_THAT(
+      fit_to_limits({.memory_per_core = {2_GiB}}, {.memory_bytes = 4_GiB}, cpus).error().message,
+      testing::HasSubstr("memory limit of 4096M; raise the limit"));
   EXPECT_FALSE(fit_to_limits({}, {.memory_bytes = 128_MiB}, cpus));
 }
 

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "runtime/task.h"
+#include "storage/sstable/token_span.h"
+
+// Estimates from the indexes of one core's SSTables. They need no disk read, and omit memtables.
+namespace widecore::storage {
+
+class Store;
+
+struct SizeEstimate {
+  uint64_t bytes = 0;
+  double partition_count = 0;  // A partition counts once in each run that has it.
+};
+
+struct PartitionSize {
+  uint64_t bytes = 0;
+  Token token = 0;
+
+  auto operator<=>(const PartitionSize&) const = default;
+};
+
+// Returns an estimate for each of `spans`.
+Task<std::vector<SizeEstimate>> estimate_sizes(Store& store, TableId table_id,
+                                               std::span<const TokenSpan> spans);
+
+// Returns the partitions of about 1 MiB and more, after keep_largest_partitions().
+Task<std::vector<PartitionSize>> list_largest_partitions(Store& store, TableId table_id);
+// Sorts `partitions` by descending size, and keeps 100 distinct ones.
+void keep_largest_partitions(std::vector<PartitionSize>& partitions);
+
+}  // namespace widecore::storage
