@@ -48,6 +48,8 @@ constexpr size_t kMaxStepFileCount = 64;
 
 // A file or table is rewritten once this fraction of it is purgeable.
 constexpr double kSubstantialGarbageRatio = 0.1;
+// Reached at twice that ratio. At 1, a mass deletion would make compaction ignore read latency.
+constexpr double kMaxGarbageUrgency = 0.8;
 // The unused parts of a base run's files may have this fraction of its size, or the size of this
 // many files, since each cursor leaves a file that is partly used.
 constexpr double kMaxUnusedFraction = 0.03;
@@ -128,6 +130,14 @@ TokenSpan get_file_window(const Run& target, TokenSpan span, Token first) {
 double get_garbage_ratio(const RunFile& file) {
   return static_cast<double>(file.sstable->get_garbage().bytes) /
          file.sstable->get_index().data_size;
+}
+
+double sum_garbage(const TableVersion& version) {
+  double bytes = 0;
+  for (const auto& run : version.runs) {
+    for (const RunFile& file : run->files) bytes += get_garbage_ratio(file) * file.size_bytes;
+  }
+  return bytes;
 }
 
 bool has_garbage(const RunFile& file, GarbageRule rule) {
@@ -226,14 +236,20 @@ Task<std::optional<TokenSpan>> select_rolling_span(const RollingMerge& merge, To
 
 std::optional<TableId> select_garbage_table(const TableMap& tables) {
   for (const auto& [table_id, version] : tables) {
-    double garbage_bytes = 0;
-    for (const auto& run : version->runs) {
-      for (const RunFile& file : run->files)
-        garbage_bytes += get_garbage_ratio(file) * file.size_bytes;
-    }
-    if (garbage_bytes > kSubstantialGarbageRatio * version->get_size()) return table_id;
+    if (sum_garbage(*version) > kSubstantialGarbageRatio * version->get_size()) return table_id;
   }
   return std::nullopt;
+}
+
+double get_garbage_urgency(const TableMap& tables) {
+  double garbage_bytes = 0;
+  double total_bytes = 1;
+  for (const auto& [table_id, version] : tables) {
+    garbage_bytes += sum_garbage(*version);
+    total_bytes += version->get_size();
+  }
+  const double excess = garbage_bytes / total_bytes / kSubstantialGarbageRatio - 1;
+  return kMaxGarbageUrgency * std::clamp(excess, 0.0, 1.0);
 }
 
 std::optional<TokenSpan> select_sparse_span(const TableVersion& version,

@@ -63,6 +63,8 @@ Task<std::optional<TokenSpan>> select_rolling_span(const RollingMerge& merge, To
 
 // Returns a table with so much purgeable data that a pass over it should remove it.
 std::optional<TableId> select_garbage_table(const TableMap& tables);
+// From 0 to below 1. It rises with the share of purgeable data in all tables.
+double get_garbage_urgency(const TableMap& tables);
 // If much of the base run's files is no longer used, returns a used span of the worst file.
 std::optional<TokenSpan> select_sparse_span(const TableVersion& version, uint64_t target_file_size);
 

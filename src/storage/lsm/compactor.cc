@@ -94,7 +94,7 @@ void Compactor::report_backlog() {
   backlog_reporter_.set_backlog(
       std::max({jobs_.empty() ? 0 : get_tier_urgency(backlog_, options_),
                 rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency,
-                is_loading_ ? kLoadUrgency : 0}));
+                is_loading_ ? kLoadUrgency : 0, get_garbage_urgency(versions_.get_tables())}));
 }
 
 Task<Result<bool>> Compactor::load_read_chunk() {
