@@ -84,3 +84,18 @@ Below the horizon every replica has every expired cell, whatever the grace perio
 a reply need not carry the cell. Within one replica, timestamps were the first idea for "hides nothing", but one old row
 without a TTL, or one block that is half expired, then blocks all skipping. Positions are local: a dead range ends at the next
 entry of any other run or memtable. The skipped range is not cached, because a backfill would become visible there.
+
+## Measurements
+
+These are single runs of a development build on a busy machine, with `purge_margin_s: 1`.
+
+| Case | Result |
+|---|---|
+| A lookup behind 150,000 expired rows, median at a Python client | 64 ms while they are in the memtable; 0.50 ms once flushed. One small row takes 0.47 ms |
+| `LIMIT 1` after the deletion of a 300 MB partition | 0.47 ms |
+| `bid-lookup-steady`, 240 MB live per node, TTL 60 s, garbage reports no backlog | 490 MB of SSTable files after 120 s, and growing: compaction got 5% of the disk |
+| The same, with a backlog that rises from 10% to 20% of garbage | 320 to 365 MB from the 80th to the 180th second. The commit log adds 32 MB |
+
+Planted violations: the simulation catches a round without delivery (seed 4 of `replica_divergence`) and a value dropped by the
+local clock (seed 6). The first was missed until a divergence could outlast both margins. In a few hundred seeds it missed the removal of a whole
+expired cell and a skip by the local clock. The tests in `tests/unit/purge` catch those two, and a skip over another run's rows.

@@ -62,6 +62,11 @@ class DivergenceSchedule {
       });
       run_delayed_reads();
     }
+    if (settings_.has_fast_purging && random_.draw_bool(0.5)) {
+      // No read repairs these writes, and a horizon that ignored the backlog would pass them.
+      drop_messages(draw_node(), [this] { run_burst({.write_fraction = 1}); });
+      simulation_.run_for(5s + 6 * settings_.max_clock_skew);
+    }
     for (const size_t node : nodes_) set_catch_up_postponement(cluster_, node, false);
   }
 
