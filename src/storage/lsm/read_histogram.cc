@@ -29,6 +29,12 @@ constexpr double kMinReferenceFraction = 0.55;
 constexpr double kMinCellLookupCount = 4;
 // What is read already remains so down to this fraction of a threshold.
 constexpr double kHysteresisFactor = 0.7;
+// Beside expected spans, fewer read cells are taken for noise or for a cell that straddles an end.
+constexpr double kMinUnexpectedCellCount = 2;
+
+TokenSpan get_cell_span(int64_t index, int shift) {
+  return {index << shift, (index << shift) | ((Token{1} << shift) - 1)};
+}
 
 // Returns the approximate number of tokens in the ranges in which `run` has data.
 double estimate_covered_width(const Run& run) {
@@ -107,7 +113,7 @@ bool ReadHistogram::is_update_due() const {
   return events_since_update_ >= half_life_event_count_ / kUpdateCountPerHalfLife;
 }
 
-void ReadHistogram::update_read_spans() {
+void ReadHistogram::update_read_spans(const SpanList& expected_spans) {
   events_since_update_ = 0;
   double lookup_count = 0;
   for (const Cell& cell : cells_) lookup_count += cell.lookup_count;
@@ -117,12 +123,14 @@ void ReadHistogram::update_read_spans() {
   if (lookup_count < factor * kMinLookupsPerHalfLifeEvent * half_life_event_count_) return;
   if (4 * cells_.size() <= max_cell_count_ && cell_shift_ > min_cell_shift_) narrow_cells();
   // The first counts are small, so their noise must not cut a span.
-  for (Cell& cell : cells_) cell.is_read |= was_unread;
-  classify_cells();
-  collect_read_spans();
+  for (Cell& cell : cells_) cell.is_read |= was_unread && expected_spans.empty();
+  const double threshold = classify_cells();
+  for (const TokenSpan span : align_spans(join_read_cells(), expected_spans, threshold)) {
+    read_spans_.push_back({span, count_lookups(span)});
+  }
 }
 
-void ReadHistogram::classify_cells() {
+double ReadHistogram::classify_cells() {
   std::vector<float> counts;
   counts.reserve(cells_.size());
   for (const Cell& cell : cells_) counts.push_back(cell.lookup_count);
@@ -133,24 +141,56 @@ void ReadHistogram::classify_cells() {
   for (Cell& cell : cells_) {
     cell.is_read = cell.lookup_count >= threshold * (cell.is_read ? kHysteresisFactor : 1);
   }
+  return threshold;
 }
 
-void ReadHistogram::collect_read_spans() {
+double ReadHistogram::count_lookups(TokenSpan span) const {
+  double count = 0;
+  for (auto cell = std::ranges::lower_bound(cells_, span.first >> cell_shift_, {}, &Cell::index);
+       cell != cells_.end() && cell->index <= span.last >> cell_shift_; ++cell) {
+    count += cell->lookup_count * measure_overlap(get_cell_span(cell->index, cell_shift_), {span});
+  }
+  return count;
+}
+
+SpanList ReadHistogram::join_read_cells() const {
+  SpanList spans;
   // Joins read cells with up to `max_gap` other cells between them. A gap of one is often noise.
-  for (int64_t max_gap = 1; max_gap == 1 || read_spans_.size() > kMaxReadSpanCount;
+  for (int64_t max_gap = 1; max_gap == 1 || spans.size() > kMaxReadSpanCount;
        max_gap += 1 + max_gap / 2) {
-    read_spans_.clear();
+    spans.clear();
     for (const Cell& cell : cells_) {
       if (!cell.is_read) continue;
-      const Token first = cell.index << cell_shift_;
-      if (read_spans_.empty() ||
-          cell.index - (read_spans_.back().span.last >> cell_shift_) > max_gap + 1) {
-        read_spans_.push_back({.span = {.first = first}});
+      const TokenSpan span = get_cell_span(cell.index, cell_shift_);
+      if (spans.empty() || cell.index - (spans.back().last >> cell_shift_) > max_gap + 1) {
+        spans.push_back(span);
       }
-      read_spans_.back().span.last = first | ((Token{1} << cell_shift_) - 1);
-      read_spans_.back().lookup_count += cell.lookup_count;
+      spans.back().last = span.last;
     }
   }
+  return spans;
+}
+
+SpanList ReadHistogram::align_spans(const SpanList& spans, const SpanList& expected_spans, double threshold) const {
+  SpanList aligned;
+  std::ranges::copy_if(expected_spans, std::back_inserter(aligned),
+                       [&](TokenSpan span) { return measure_overlap(span, spans) >= 0.5; });
+  if (aligned.empty()) return spans;
+  for (const TokenSpan gap : invert_spans(aligned)) {
+    for (const TokenSpan span : spans) {
+      const TokenSpan part = span.intersect_with(gap);
+      if (part.is_empty()) continue;
+      // The mean has less noise than a cell's count, so it needs no hysteresis.
+      const double cell_count = std::ldexp(get_span_width(part), -cell_shift_);
+      if ((part == gap || cell_count >= kMinUnexpectedCellCount) &&
+          count_lookups(part) >= threshold * cell_count) {
+        aligned.push_back(part);
+      }
+    }
+  }
+  // Inverting twice joins adjacent spans.
+  std::ranges::sort(aligned, {}, &TokenSpan::first);
+  return invert_spans(invert_spans(aligned));
 }
 
 }  // namespace widecore::storage

@@ -17,15 +17,6 @@ struct Candidate {
   double priority = 0;
 };
 
-// Returns the fraction of `span` that lies in `spans`.
-double measure_overlap(TokenSpan span, const SpanList& spans) {
-  double width = 0;
-  for (const TokenSpan other : spans) {
-    if (span.overlaps_span(other)) width += get_span_width(span.intersect_with(other));
-  }
-  return width / get_span_width(span);
-}
-
 // Returns about the first `fraction`, which is below 1, of `span`. It is rounded down, so that its
 // end does not move with each change of sizes.
 std::optional<TokenSpan> truncate_span(TokenSpan span, double fraction) {
@@ -85,7 +76,7 @@ bool ReadRoles::update_parts(const TableMap& tables) {
                      }) != 0;
   bool needs_selection = std::exchange(is_selection_due_, false) || has_changed;
   for (const auto& [table_id, version] : tables) {
-    if (!version->runs.empty()) needs_selection |= update_table(tables_[table_id], version);
+    if (!version->runs.empty()) needs_selection |= update_table(table_id, version);
   }
   if (needs_selection) select_read_spans();
 
@@ -105,7 +96,8 @@ bool ReadRoles::update_parts(const TableMap& tables) {
   return has_changed;
 }
 
-bool ReadRoles::update_table(TableState& table, const TableSnapshot& version) const {
+bool ReadRoles::update_table(TableId table_id, const TableSnapshot& version) {
+  TableState& table = tables_[table_id];
   if (std::exchange(table.version, version) != version) table.parts.clear();
   if (options_.compaction_strategy == CompactionStrategy::tiered) {
     table.read_spans.clear();
@@ -120,7 +112,7 @@ bool ReadRoles::update_table(TableState& table, const TableSnapshot& version) co
   if (is_new) table.histogram.emplace();
   table.histogram->adapt_to_table(*version, options_.min_file_size);
   if (!table.histogram->is_update_due()) return is_new;
-  table.histogram->update_read_spans();
+  table.histogram->update_read_spans(get_expected_spans(table_id, table));
   return true;
 }
 

@@ -42,7 +42,7 @@ class ReadRoles {
   };
 
   // Returns whether the read spans should be selected again.
-  bool update_table(TableState& table, const TableSnapshot& version) const;
+  bool update_table(TableId table_id, const TableSnapshot& version);
   const SpanList& get_expected_spans(TableId table_id, TableState& table) const;
   // Grants the read role to the spans with the most lookups per byte, within the write budget.
   void select_read_spans();

@@ -24,6 +24,14 @@ double get_span_width(TokenSpan span) {
   return 1.0 + (static_cast<uint64_t>(span.last) - static_cast<uint64_t>(span.first));
 }
 
+double measure_overlap(TokenSpan span, const SpanList& spans) {
+  double width = 0;
+  for (const TokenSpan other : spans) {
+    if (span.overlaps_span(other)) width += get_span_width(span.intersect_with(other));
+  }
+  return width / get_span_width(span);
+}
+
 SpanList invert_spans(const SpanList& spans) {
   SpanList gaps;
   Token first = kMinToken;

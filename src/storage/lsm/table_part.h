@@ -12,6 +12,8 @@ inline constexpr size_t kMaxReadSpanCount = 64;
 
 // Returns the number of tokens in `span`, which is not empty.
 double get_span_width(TokenSpan span);
+// Returns the fraction of `span` that lies in `spans`.
+double measure_overlap(TokenSpan span, const SpanList& spans);
 // Returns the tokens that are not in `spans`.
 SpanList invert_spans(const SpanList& spans);
 // Returns the span that contains `token` or else follows it, or null.

@@ -139,7 +139,11 @@ TEST_F(ReadRoleTest, ExpectedSpansAreMergedBeforeTheFirstLookupAndYieldToObserve
   EXPECT_LT(look_up_keys(0b000100, 200), 1.05);
   EXPECT_GT(look_up_keys(0b100000, 200), 1.5);
 
-  look_up_keys(0b100000, 10'000);
+  const double standby_bytes = get_metric(kStandbyBytes);
+  look_up_keys(0b000100, 4000);
+  EXPECT_EQ(get_metric(kStandbyBytes), standby_bytes) << "observation must not move the ends";
+
+  look_up_keys(0b100000, 20'000);
   wait_until_idle();
   EXPECT_LT(look_up_keys(0b100000, 200), 1.1);
   EXPECT_NEAR(get_read_fraction(), 1.0 / 6, 0.05);
