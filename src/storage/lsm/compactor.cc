@@ -297,6 +297,8 @@ Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
 Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
   const bool has_recent_flush = last_flush_time_ > get_monotonic_time() - kBulkLoadTimeout;
   for (const RollingMerge& merge : std::vector(rolling_merges_)) {
+    // A rolling merge that is always due must not starve a more urgent one of the standby spans.
+    if (only_for_lookups && merge.part->role == ReadRole::standby && merge.part->is_observed) break;
     if (only_for_lookups &&
         (merge.kind != MergeKind::rolling || (!merge.part->is_observed && has_recent_flush))) {
       continue;
