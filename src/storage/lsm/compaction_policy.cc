@@ -28,8 +28,8 @@ constexpr double kStandbySizeRatio = 6;
 // The same for a table with neither lookups nor a read part, such as one under a bulk load beside
 // the lookups of another. It has no middle run.
 constexpr double kUnreadSizeRatio = 2;
-// Without lookups only disk space depends on a merge. It has this urgency when the upper runs are as
-// large as the base run.
+// Without lookups only disk space depends on a merge. It has this urgency when the upper runs are
+// as large as the base run.
 constexpr double kMaxUnreadUrgency = 0.25;
 // A pass finds twice the mean ratio of sizes at its cursor. Requiring nearly that keeps a partition
 // that no step can split from being rewritten more often than other data.
@@ -76,7 +76,8 @@ double get_rolling_urgency(double resident_ratio, double start_ratio) {
 // For a merge that no lookup waits for. It never exceeds that of a full resident budget.
 double get_standby_urgency(const TablePart& part, double size_ratio) {
   return part.is_observed
-             ? kFullBudgetUrgency * normalize_value(size_ratio, 1 / kStandbySizeRatio, 1 / kUnreadSizeRatio)
+             ? kFullBudgetUrgency *
+                   normalize_value(size_ratio, 1 / kStandbySizeRatio, 1 / kUnreadSizeRatio)
              : kMaxUnreadUrgency * normalize_value(size_ratio, 1 / kUnreadSizeRatio, 1);
 }
 

@@ -171,7 +171,8 @@ SpanList ReadHistogram::join_read_cells() const {
   return spans;
 }
 
-SpanList ReadHistogram::align_spans(const SpanList& spans, const SpanList& expected_spans, double threshold) const {
+SpanList ReadHistogram::align_spans(const SpanList& spans, const SpanList& expected_spans,
+                                    double threshold) const {
   SpanList aligned;
   std::ranges::copy_if(expected_spans, std::back_inserter(aligned),
                        [&](TokenSpan span) { return measure_overlap(span, spans) >= 0.5; });

@@ -24,8 +24,8 @@ class ReadHistogram {
 
   // Tells whether enough was recorded since update_read_spans() to change its result.
   bool is_update_due() const;
-  // A span of `expected_spans` that is mostly read is returned with its exact ends, so that noise at
-  // the ends of its cells cuts no files.
+  // A span of `expected_spans` that is mostly read is returned with its exact ends, so that noise
+  // at the ends of its cells cuts no files.
   void update_read_spans(const SpanList& expected_spans);
   // Ascending and disjoint. Empty while the table has few lookups for its size and its writes.
   const std::vector<ReadSpan>& get_read_spans() const { return read_spans_; }
@@ -45,7 +45,8 @@ class ReadHistogram {
   // A cell that overlaps `span` partly counts in proportion.
   double count_lookups(TokenSpan span) const;
   SpanList join_read_cells() const;
-  SpanList align_spans(const SpanList& spans, const SpanList& expected_spans, double threshold) const;
+  SpanList align_spans(const SpanList& spans, const SpanList& expected_spans,
+                       double threshold) const;
 
   std::vector<Cell> cells_;  // Those with lookups, in ascending order.
   int cell_shift_ = 0;
