@@ -6,7 +6,6 @@
 namespace widecore::replication {
 namespace {
 
-using server::CoreServices;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
