@@ -2,11 +2,18 @@
 
 import signal
 import subprocess
+from collections.abc import Callable
 
 import pytest
 
 from drivers.client_program import BUILD, CLIENTS, SHARD_AWARE_CLIENTS, ClientProgram, run_client
-from harness.cluster import REPOSITORY_ROOT, LocalCluster, create_keyspace, wait_until
+from harness.cluster import (
+    REPOSITORY_ROOT,
+    ClusterOptions,
+    LocalCluster,
+    create_keyspace,
+    wait_until,
+)
 
 
 def count_requests(cluster: LocalCluster, **labels: str) -> float:
@@ -48,6 +55,19 @@ def test_driver_pages_and_survives_changes(cluster: LocalCluster, name: str) -> 
             "the driver uses the restarted node",
             timeout_s=120,
         )
+
+
+def test_drivers_route_to_replica_groups(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=8, cores_per_node=1, rack_count=3))
+    session = cluster.open_session()
+    replication = "{'class': 'NetworkTopologyStrategy', 'datacenter1': 3}"
+    session.execute(f"CREATE KEYSPACE drivers WITH replication = {replication}")
+    session.execute("CREATE TABLE drivers.rows (p int, c int, v text, PRIMARY KEY (p, c))")
+    for name in CLIENTS:
+        with run_client(name, cluster.nodes[0]) as client:
+            wait_until(lambda: measure_routed_share(cluster, client) == 1, f"{name} routes all")
 
 
 def test_feast_applies_materializes_and_serves_features(cluster: LocalCluster) -> None:

@@ -1,7 +1,8 @@
 """One machine's part of a comparison of the throughput of several cluster sizes.
 
 A layout divides the same servers and clients into clusters of equal size, so all layouts have the
-same hardware, total load and client capacity for each server. They run side by side, on different
+same hardware, total load and client capacity for each server. Servers that
+fill no cluster stay idle. The layouts run side by side, on different
 ports. Every machine runs the same phases, with its own index; those after --servers are clients.
 
 start:   starts a node of each layout.
@@ -56,13 +57,14 @@ class Machine:
         self.layout = layout
         self.directory = options.directory / f"layout{layout.index}-node{options.index}"
         self.is_server = options.index < len(options.servers)
-        self.client_count = options.client_count * layout.node_count // len(options.servers)
+        self.client_count = options.client_count // (len(options.servers) // layout.node_count)
         cluster_index, self.rank = (
             divmod(options.index, layout.node_count)
             if self.is_server
             else divmod(options.index - len(options.servers), self.client_count)
         )
         self.members = options.servers[cluster_index * layout.node_count :][: layout.node_count]
+        self.is_idle = len(self.members) < layout.node_count
 
     def start_server(self) -> None:
         self.directory.mkdir(parents=True, exist_ok=True)
@@ -94,6 +96,8 @@ class Machine:
             time.sleep(0.2)
 
     def run_untimed_phase(self) -> None:
+        if self.is_idle:
+            return
         match self.options.phase, self.is_server:
             case "start", True:
                 self.start_server()
@@ -118,6 +122,7 @@ class Machine:
             f"--users={self.options.users_per_node * len(self.members)}",
             *flags,
         ]
+        self.directory.parent.mkdir(parents=True, exist_ok=True)
         with self.directory.with_suffix(".log").open("a") as log:
             return subprocess.check_output(command, stderr=log, text=True)
 
@@ -163,6 +168,8 @@ def run_steps(options: argparse.Namespace, machines: list[Machine]) -> None:
         machine = machines[layout_index]
         start_time = options.start_time + number * (SETUP_S + WARMUP_S + options.duration)
         sleep_until(start_time)
+        if machine.is_idle:
+            continue
         if not machine.is_server:
             result = machine.run_client_step(rate_per_core)
         elif options.phase == "replace" and options.index == len(options.servers) - 1:

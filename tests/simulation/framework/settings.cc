@@ -141,6 +141,9 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
     settings.has_constant_repair = random.draw_bool(0.4);
     settings.gc_grace_seconds = draw_element(random, {0, 0, 3600});
   }
+  // The copy leaves the later draws of each seed as they are.
+  Random ring_random = random;
+  settings.replica_groupings = draw_element<uint32_t>(ring_random, {2, 2, 2, 2, 2, 0, 1, 3});
   return settings;
 }
 
@@ -151,11 +154,11 @@ std::string format_settings(const Settings& settings) {
   return fmt::format(
       "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} "
       "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} "
-      "disk_operations_per_second={} faults:{}",
+      "disk_operations_per_second={} groupings={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
       settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches,
-      to_microseconds(settings.task_cost), settings.disk_operations_per_second, faults);
+      to_microseconds(settings.task_cost), settings.disk_operations_per_second, settings.replica_groupings, faults);
 }
 
 }  // namespace widecore::simulation

@@ -59,6 +59,7 @@ struct Settings {
   int replication_factor = 3;
   uint32_t storage_memory_percent = 0;  // Of kMemoryBytesPerCore.
   uint32_t sharding_ignore_msb = 20;
+  uint32_t replica_groupings = 2;
   bool uses_tracked_reads = true;
   bool coalesces_reads = false;
   NetworkOptions network;

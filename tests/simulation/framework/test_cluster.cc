@@ -82,6 +82,7 @@ server::Configuration TestCluster::make_configuration(size_t index) const {
   configuration.listen_address = members_[index].machine->get_address();
   configuration.storage_memory_percent = settings_.storage_memory_percent;
   configuration.sharding_ignore_msb = settings_.sharding_ignore_msb;
+  configuration.replica_groupings = settings_.replica_groupings;
   configuration.tracked_reads = settings_.uses_tracked_reads;
   if (settings_.coalesces_reads) configuration.hot_key_rate = 0;
   configuration.read_timeout_ms = configuration.write_timeout_ms =

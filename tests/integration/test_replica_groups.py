@@ -1,0 +1,153 @@
+"""Replica groups on real nodes, with keys on the one-token ranges between a group's tokens."""
+
+import struct
+from collections import Counter
+from collections.abc import Callable
+
+from cassandra.cluster import Session
+from cassandra.concurrent import execute_concurrent_with_args
+from cassandra.murmur3 import murmur3
+
+from harness.cluster import ClusterOptions, LocalCluster, Node, create_keyspace, wait_until
+
+StartCluster = Callable[[ClusterOptions], LocalCluster]
+
+MODULUS = 2**64
+FIRST_MULTIPLIER, SECOND_MULTIPLIER = 0x87C37B91114253D5, 0x4CF5AD432745937F
+REPLICATION_FACTORS = {"one": 1, "three": 3, "five": 5}
+
+
+def divide(value: int, divisor: int) -> int:
+    return value * pow(divisor, -1, MODULUS) % MODULUS
+
+
+def rotate_right(value: int, count: int) -> int:
+    return (value >> count | value << 64 - count) % MODULUS
+
+
+def make_key(token: int) -> bytes:
+    """Inverts Murmur3 for a key of one block, whose second finalized word is 0."""
+    word = token % MODULUS
+    for multiplier in (0xC4CEB9FE1A85EC53, 0xFF51AFD7ED558CCD):
+        word = divide(word ^ word >> 33, multiplier)
+    word ^= word >> 33
+    low, high = 2 * word % MODULUS ^ 16, -word % MODULUS ^ 16
+    second = rotate_right((divide(high - 0x38495AB5, 5) - low) % MODULUS, 31)
+    first = rotate_right(divide(low - 0x52DCE729, 5), 27)
+    key = struct.pack(
+        "<QQ",
+        divide(rotate_right(divide(first, SECOND_MULTIPLIER), 31), FIRST_MULTIPLIER),
+        divide(rotate_right(divide(second, FIRST_MULTIPLIER), 33), SECOND_MULTIPLIER),
+    )
+    assert murmur3(key) == token
+    return key
+
+
+def list_boundary_tokens(session: Session) -> list[int]:
+    """Returns every token of the ring and its two neighbors."""
+    session.cluster.refresh_nodes(force_token_rebuild=True)
+    ring = session.cluster.metadata.token_map.ring
+    return sorted({token.value + offset for token in ring for offset in (-1, 0, 1)})
+
+
+def execute_for_tokens(session: Session, text: str, tokens: list[int]) -> list[list[bytes]]:
+    arguments = [(make_key(token),) for token in tokens]
+    results = execute_concurrent_with_args(session, session.prepare(text), arguments)
+    return [[row.key for row in rows] for _, rows in results]
+
+
+def check_rows(session: Session, tokens: list[int]) -> None:
+    keys = [make_key(token) for token in tokens]
+    for keyspace in REPLICATION_FACTORS:
+        select = f"SELECT key FROM {keyspace}.keys"
+        rows = execute_for_tokens(session, f"{select} WHERE key = ?", tokens)
+        assert rows == [[key] for key in keys]
+        assert [row.key for row in session.execute(select)] == keys
+        scan = session.prepare(f"{select} WHERE token(key) > ? AND token(key) <= ?")
+        for token, key in list(zip(tokens, keys, strict=True))[:20]:
+            assert [row.key for row in session.execute(scan, (token - 1, token))] == [key]
+
+
+def wait_for_transition(nodes: list[Node]) -> None:
+    wait_until(
+        lambda: not any(node.run_admin_command("status").get("topology_change") for node in nodes),
+        "the topology change has ended",
+    )
+
+
+def test_keys_at_group_tokens_survive_joins_and_a_decommission(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=6, cores_per_node=2, memory_per_core="128M"))
+    session = cluster.open_session()
+    tokens = list_boundary_tokens(session)
+    for keyspace, factor in REPLICATION_FACTORS.items():
+        create_keyspace(session, keyspace, factor)
+        session.execute(f"CREATE TABLE {keyspace}.keys (key blob PRIMARY KEY)")
+        execute_for_tokens(session, f"INSERT INTO {keyspace}.keys (key) VALUES (?)", tokens)
+    check_rows(session, tokens)
+
+    cluster.add_node()
+    wait_for_transition(cluster.nodes)
+    old_tokens, tokens = tokens, list_boundary_tokens(session)
+    assert set(old_tokens) < set(tokens)
+    for keyspace in REPLICATION_FACTORS:
+        new_tokens = sorted(set(tokens) - set(old_tokens))
+        execute_for_tokens(session, f"INSERT INTO {keyspace}.keys (key) VALUES (?)", new_tokens)
+    cluster.add_node()
+    wait_for_transition(cluster.nodes)
+    cluster.close_sessions()
+    cluster.nodes[3].run_admin_command("decommission")
+    remaining_nodes = cluster.nodes[:3] + cluster.nodes[4:]
+    wait_for_transition(remaining_nodes)
+    check_rows(cluster.open_session(cluster.nodes[0]), tokens)
+    comparison = cluster.nodes[0].run_admin_command("compare-replicas")
+    assert comparison["compared_bytes"] > 0
+    assert comparison["difference_count"] == 0
+
+
+def test_driver_and_nodes_agree_on_the_replicas_of_group_tokens(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=9, cores_per_node=1, rack_count=3))
+    session = cluster.open_session()
+    replication = "{'class': 'NetworkTopologyStrategy', 'datacenter1': 3}"
+    session.execute(f"CREATE KEYSPACE ks WITH replication = {replication}")
+    session.execute("CREATE TABLE ks.keys (key blob PRIMARY KEY)")
+    assert [node.run_admin_command("status")["peer_count"] for node in cluster.nodes] == [4] * 9
+    tokens = list_boundary_tokens(session)
+    execute_for_tokens(session, "INSERT INTO ks.keys (key) VALUES (?)", tokens)
+    expected: dict[str, set[int]] = {node.address: set() for node in cluster.nodes}
+    for token in tokens:
+        for host in session.cluster.metadata.get_replicas("ks", make_key(token)):
+            expected[host.address].add(token)
+    assert Counter(token for owned in expected.values() for token in owned) == dict.fromkeys(
+        tokens, 3
+    )
+    cluster.nodes[0].run_admin_command("repair")
+    cluster.close_sessions()
+    for node in cluster.nodes:
+        node.run_admin_command("flush")
+    cluster.run_cluster_command("stop")
+    for node in cluster.nodes:
+        assert {token for _, token in node.list_stored_tokens()} == expected[node.address]
+
+
+def test_tombstones_at_group_tokens_are_purged(start_cluster: StartCluster) -> None:
+    settings = {"purge_margin_s": 1}
+    cluster = start_cluster(ClusterOptions(node_count=6, cores_per_node=1, settings=settings))
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    session.execute("CREATE TABLE keys (key blob PRIMARY KEY) WITH gc_grace_seconds = 0")
+    tokens = list_boundary_tokens(session)
+    execute_for_tokens(session, "INSERT INTO keys (key) VALUES (?)", tokens)
+    execute_for_tokens(session, "DELETE FROM keys WHERE key = ?", tokens)
+    for node in cluster.nodes:
+        assert node.run_admin_command("flush")["sstable_count"] > 0
+
+    def is_purged() -> bool:
+        cluster.nodes[0].run_admin_command("repair")
+        return (
+            sum(node.run_admin_command("compact")["sstable_count"] for node in cluster.nodes) == 0
+        )
+
+    wait_until(is_purged, "no node stores a tombstone", timeout_s=120)
+    assert list(session.execute("SELECT key FROM keys")) == []
