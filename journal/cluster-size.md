@@ -102,6 +102,35 @@ Nine earlier steps of the same run are not published. They began after their sta
 apart and the layouts overlapped. Their late shares at 3,000, 4,000 and 6,000 were 3.6%, 0.4% and 4.3% for five nodes,
 5.5%, 19% and 40% for 40, and 2.3%, 5.5% and 18% with 4 tokens.
 
+Replica groups resolved that conflict: see [token allocation](token-allocation.md).
+
+## The scale check without replica groups
+
+Each column is one run, on virtual machines of one core.
+
+| | Limit | 1,000 simulated | 100 on one busy machine | 300 machines | 1,000 machines |
+|---|---|---|---|---|---|
+| Formation | 300 s | 3 s | 45 s, 28 of them to start the processes | 14 s | 85 s for 991 nodes, 217 s for all (1) |
+| Schema agreement in the client, worst | 5 s | 0.24 s | 0.06 s | 0.20 s | 0.45 s |
+| Dead node noticed by all | 10 s | 5.3 s | 3.5 s | 4.3 s | 5.3 s |
+| All serve again after the restart of a tenth | | 0.2 s | 17 s | 1.0 s | 1.5 s |
+| Down marks of running nodes | 0 | 0 | 0 | 0 | 0 |
+| Idle CPU, median and greatest | 2% | | 0.4%, 0.8% | (2) | 0.6%, 0.9% |
+| Idle frames/s, median | | 41 | 39 | 35 | 42 |
+| Internode connections, greatest (3) | | 63 | 143 | 107 | 107 |
+| Logged stalls over 2 ms, and the longest | 0 | | 16, 4.7 ms (4) | (2) | 30, 5.5 ms (4) |
+| Operations | | | 121,000 | 599,000 | 598,000 |
+| Errors; wrong answers | | 0; 0 | 1; 0 | 5; 0 | 4; 0 |
+| Round trip, median | | 2.5 ms | 0.06 ms | 2.0 ms | 2.0 ms, but up to 16 ms for a node |
+| Read p50, p99 of the slower client | | | 0.6, 7 ms | 4.1, 10 ms | 8.1, 48 ms |
+
+1. Nine nodes exited after joining, because `shard_aware_port` was in use by then, and were started again with
+   another. Keep all ports below the kernel's range of ephemeral ports.
+2. This run preceded the fixes for idle CPU and stalls in this entry.
+3. The simulation counts them after the idle ones have expired.
+4. On 29 nodes, in scattered code, and none with a backtrace in the ring or the metadata. The host taking the CPU
+   from a guest looks the same, and is the probable cause. Those of the 100 processes were as scattered.
+
 ## A hang that looked like a Raft bug
 
 Several seeds ended with no metadata leader. In the one examined, the fault injector wiped a second voter of three

@@ -123,6 +123,7 @@ TEST(FormationTest, FormsCompleteGroupsThoughTheRacksStartOneAfterAnother) {
 }
 
 TEST(FormationTest, JoinThatRacesWithTheFirstTableMovesNoTokenAfterIt) {
+  std::set<bool> orders;
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     TestCluster cluster(seed, 3, 1);
@@ -133,21 +134,18 @@ TEST(FormationTest, JoinThatRacesWithTheFirstTableMovesNoTokenAfterIt) {
       DiskOptions& disk = node.machine->get_disk().get_options();
       disk.min_latency = disk.max_latency = 1ms;
     }
+    const std::vector<Token> old_tokens = founder.get_metadata().get_local_node().tokens;
     TestCluster::start_node(cluster.add_node(1));
-    cluster.simulation.run_for(1us * cluster.simulation.get_random().draw_below(3000));
-    std::optional<std::vector<Token>> tokens;
-    const auto record_tokens = [&] {
-      const ClusterMetadata& metadata = founder.get_metadata();
-      if (!tokens && has_tables(metadata.get_schema())) tokens = metadata.get_local_node().tokens;
-      return tokens.has_value();
-    };
+    cluster.simulation.run_for(200us * seed);
     founder.machine->spawn_task([&]() -> Task<> {
       EXPECT_OK(co_await founder.services[0]->change_schema(make_table("features", "users")));
     });
-    ASSERT_TRUE(cluster.simulation.run_until(record_tokens, 10s));
     ASSERT_TRUE(cluster.start_all_nodes());
-    EXPECT_EQ(founder.get_metadata().get_local_node().tokens, *tokens);
+    const bool is_table_first = founder.get_metadata().get_topology().transition.has_value();
+    EXPECT_EQ(founder.get_metadata().get_local_node().tokens == old_tokens, is_table_first);
+    orders.insert(is_table_first);
   }
+  EXPECT_EQ(orders.size(), 2);
 }
 
 TEST(FormationTest, RefusesAnotherClusterName) {
