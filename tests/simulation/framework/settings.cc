@@ -158,7 +158,8 @@ std::string format_settings(const Settings& settings) {
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
       settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches,
-      to_microseconds(settings.task_cost), settings.disk_operations_per_second, settings.replica_groupings, faults);
+      to_microseconds(settings.task_cost), settings.disk_operations_per_second,
+      settings.replica_groupings, faults);
 }
 
 }  // namespace widecore::simulation
