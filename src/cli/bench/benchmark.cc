@@ -103,7 +103,10 @@ Task<std::optional<ServerMetrics>> Benchmark::fetch_metrics() {
 Task<> Benchmark::wait_for_compaction() {
   for (double previous_bytes = std::numeric_limits<double>::infinity();;) {
     const std::optional<ServerMetrics> metrics = co_await fetch_metrics();
-    if (!metrics || metrics->max_backlog_ratio <= 1 || metrics->backlog_bytes >= previous_bytes)
+    if (!metrics || metrics->backlog_bytes >= previous_bytes) break;
+    // Once the wait has begun, it includes the standby spans, which the ratio does not count.
+    if (previous_bytes == std::numeric_limits<double>::infinity() &&
+        metrics->max_backlog_ratio <= 1)
       break;
     log_info("waiting for the load's compaction backlog of {:.0f} MB",
              metrics->backlog_bytes / 1e6);

@@ -28,9 +28,8 @@ constexpr double kStandbySizeRatio = 6;
 // The same for a table with neither lookups nor a read part, such as one under a bulk load beside
 // the lookups of another. It has no middle run.
 constexpr double kUnreadSizeRatio = 2;
-// Without lookups only disk space depends on a merge. It has this urgency when the upper runs are
-// as large as the base run.
-constexpr double kMaxUnreadUrgency = 0.25;
+// A standby merge has up to this urgency. After a bulk load, more would delay the first lookups.
+constexpr double kMaxStandbyUrgency = 0.25;
 // A pass finds twice the mean ratio of sizes at its cursor. Requiring nearly that keeps a partition
 // that no step can split from being rewritten more often than other data.
 constexpr double kMinCursorToMeanRatio = 1.5;
@@ -73,12 +72,12 @@ double get_rolling_urgency(double resident_ratio, double start_ratio) {
          (kMaxRollingUrgency - kFullBudgetUrgency) * normalize_value(resident_ratio, 1, 2);
 }
 
-// For a merge that no lookup waits for. It never exceeds that of a full resident budget.
+// For a merge that no lookup waits for. Without lookups it uses only spare capacity for longer.
 double get_standby_urgency(const TablePart& part, double size_ratio) {
-  return part.is_observed
-             ? kFullBudgetUrgency *
-                   normalize_value(size_ratio, 1 / kStandbySizeRatio, 1 / kUnreadSizeRatio)
-             : kMaxUnreadUrgency * normalize_value(size_ratio, 1 / kUnreadSizeRatio, 1);
+  return kMaxStandbyUrgency *
+         (part.is_observed
+              ? normalize_value(size_ratio, 1 / kStandbySizeRatio, 1 / kUnreadSizeRatio)
+              : normalize_value(size_ratio, 1 / kUnreadSizeRatio, 1));
 }
 
 void plan_read_merge(const TablePartList& parts, bool is_observed, const CompactionBacklog& backlog,

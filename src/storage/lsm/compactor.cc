@@ -14,6 +14,8 @@ constexpr Duration kRetryDelay = 1s;
 constexpr double kLoadUrgency = 0.75;
 // This long after the last flush, the merge for expected lookups precedes the tier merges.
 constexpr Duration kBulkLoadTimeout = 2s;
+// The runs that a bulk load left are no reason to delay the lookups that follow it.
+constexpr double kMaxUrgencyWithoutFlushes = 0.25;
 // The inputs of a step stay resident until it ends, so its resident output is at most this fraction
 // of the budget.
 constexpr uint64_t kBudgetToResidentFileRatio = 16;
@@ -90,10 +92,21 @@ void Compactor::update_plan() {
   has_progressed_.notify_all();
 }
 
+bool Compactor::has_recent_flush() const {
+  return last_flush_time_ > get_monotonic_time() - kBulkLoadTimeout;
+}
+
+double Compactor::get_job_urgency() const {
+  if (jobs_.empty()) return 0;
+  const double urgency = get_tier_urgency(backlog_, options_);
+  const bool may_flush_wait =
+      has_recent_flush() || backlog_.max_run_count + 1 >= options_.max_run_count;
+  return may_flush_wait ? urgency : std::min(urgency, kMaxUrgencyWithoutFlushes);
+}
+
 void Compactor::report_backlog() {
   backlog_reporter_.set_backlog(
-      std::max({jobs_.empty() ? 0 : get_tier_urgency(backlog_, options_),
-                rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency,
+      std::max({get_job_urgency(), rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency,
                 is_loading_ ? kLoadUrgency : 0, get_garbage_urgency(versions_.get_tables())}));
 }
 
@@ -231,8 +244,8 @@ Task<Result<bool>> Compactor::run_next_step() {
 // Lookups gain more from the rolling merge, unless the runs are so many that flushes may soon wait.
 // A large job takes long to remove any.
 bool Compactor::is_tier_job_urgent() const {
-  const double urgency = get_tier_urgency(backlog_, options_);
-  if (jobs_.empty() || urgency == 0) return false;
+  const double urgency = get_job_urgency();
+  if (urgency == 0) return false;
   return urgency == 1 ||
          measure_span(list_job_inputs(jobs_.back()), TokenSpan()) <= options_.resident_budget_bytes;
 }
@@ -295,12 +308,11 @@ Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
 }
 
 Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
-  const bool has_recent_flush = last_flush_time_ > get_monotonic_time() - kBulkLoadTimeout;
   for (const RollingMerge& merge : std::vector(rolling_merges_)) {
     // A rolling merge that is always due must not starve a more urgent one of the standby spans.
     if (only_for_lookups && merge.part->role == ReadRole::standby && merge.part->is_observed) break;
     if (only_for_lookups &&
-        (merge.kind != MergeKind::rolling || (!merge.part->is_observed && has_recent_flush))) {
+        (merge.kind != MergeKind::rolling || (!merge.part->is_observed && has_recent_flush()))) {
       continue;
     }
     const TableId table_id = merge.part->table_id;

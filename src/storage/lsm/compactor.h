@@ -80,6 +80,8 @@ class Compactor {
   Task<Result<bool>> purge_garbage();
   Task<Result<bool>> rewrite_sparse_file();
 
+  bool has_recent_flush() const;
+  double get_job_urgency() const;
   bool is_tier_job_urgent() const;
   void plan_tier_jobs();
   RunList list_job_inputs(const MergeJob& job) const;
