@@ -64,10 +64,10 @@ load in partition order. Requests waited in their sockets, so a flood delayed ev
 only protection was to reject it early. Connections now read at once into a queue for each connection and each heavy key.
 A heavy key then delays only itself, and can have the same late rule as all other requests.
 
-| Removed (28) | Added (20) |
+| Removed (28) | Added (21) |
 |---|---|
 | `OverloadDetector`: `kMaxCongestionGap`, `kDelayWindow`, `kHotKeyRisingWindowCount`, `kMinShedQueueLength`, `kQueueCountInterval`, `kSheddingPeriod`, `kCongestionDelay`, `kMaxRejectionGap`, the hot key's target, two exit shares | `SheddingRule`: `kTargetDelay`, `kMinQueueLength`, `kGraceCheckCount`, `kMaxAdmissionsPerRejection` |
-| `HotKeyLimiter`: its 12 named constants and two capacity shares | `KeyPacer`: the half share, `kMaxBurstDuration`, the first and the longest time to a new measurement, `kPacingInterval` |
+| `HotKeyLimiter`: its 12 named constants and two capacity shares | `KeyPacer`: the half share, its own `kMaxAdmissionsPerRejection`, `kMaxBurstDuration`, the first and the longest time to a new measurement, `kPacingInterval` |
 | `kMinDominantShare`, `kMinProtectedRate`, `kMaxUnfinishedWriteCount` | `kMinHeavyShare`, `kMaxExecutingWritesOfShedKey`, `kRequestsPerTurn`, `kRejectionSendInterval`, `kOverloadedBatchingFactor` |
 | | For memory and stalled clients: `kResponseCopyCount`, `kMinAccountedOutputBytes`, `kOutputStallTimeout`, `kMediumFrameDivisor`, `kStallTimeout`, `kMinProgressBytes` |
 
@@ -88,7 +88,10 @@ throttled the machine, and up to 68% of the reads were late before an event, so 
 - **A key that gets all the time that others leave saturates the core**, as in the second design of `hot-keys.md`. A limit of 64
   unfinished reads did not help (83, 68 and 68% late). `KeyPacer` therefore keeps the idea of the old limit. It cannot hold a key
   within capacity, because it ends once less than half of the requests are rejected, and it measures the capacity again.
-  Its effect on latency has not been measured on a quiet machine.
+  It first started only once half of the requests were rejected, and a key at 1.6 times its capacity left 37% of its neighbours late.
+  Two later pairs on 3 x 1 cores, against the old limiter: 3.1 and 4.9% late, with 106,000 and 303,000 reads/s served; on a busy host, 63 and
+  53%, with 228,000 and 170,000. So the key is served less than before when the limit works, and the neighbours still miss 1%. Single
+  runs of the other scenarios: a viral key lost no read (1.6% late, control 1.4%), and a flood of writes failed no other request (3.2% late).
 - **Thousands of a flood's requests arrive before its key is known.** They stayed in the connections' queues, and in the flood of
   writes 8,000 to 13,000 other requests were shed behind them. They are now moved to the key's queue. Only a unit test shows this gain.
 - **The collapse with 128 connections is the cost of rejections.** The suspicion was that admitted writes queue until reads

@@ -7,7 +7,7 @@
 
 namespace widecore::server {
 
-// Gives a key that is far past capacity half of that capacity. A saturated core delays the other
+// Gives a key that is past capacity half of that capacity. A saturated core delays the other
 // keys at each of their steps, although they are admitted first. A key within capacity loses less
 // than half of its requests to this limit, which then ends.
 class KeyPacer {
@@ -19,9 +19,11 @@ class KeyPacer {
 
   // Call at a fixed interval, with the key's requests in the `elapsed` time since the last call.
   void update_limit(size_t admission_count, size_t rejection_count, Duration elapsed) {
-    if (rejection_count <= admission_count || admission_count == 0) {
+    const bool is_limited = interval_ != Duration::zero();
+    if (rejection_count * (is_limited ? 1 : kMaxAdmissionsPerRejection) <= admission_count ||
+        admission_count == 0) {
       *this = {};
-    } else if (interval_ == Duration::zero()) {
+    } else if (!is_limited) {
       interval_ = 2 * elapsed / admission_count;
       remaining_update_count_ = update_count_;
       update_count_ = std::min(2 * update_count_, kMaxUpdateCount);
@@ -34,6 +36,8 @@ class KeyPacer {
 
  private:
   static constexpr Duration kMaxBurstDuration = 1ms;
+  // With fewer rejections at full speed, the key is too near its capacity to lose half of it.
+  static constexpr size_t kMaxAdmissionsPerRejection = 8;
   static constexpr int kMaxUpdateCount = 128;
 
   Duration interval_{};  // 0: no limit.

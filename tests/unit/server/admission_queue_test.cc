@@ -144,6 +144,15 @@ TEST(AdmissionQueueTest, OnlyAKeyPastCapacityIsRejectedAndOnlyWhileItIs) {
   });
 }
 
+TEST(AdmissionQueueTest, KeyBelowTwiceItsCapacityLeavesIdleTimeToo) {
+  run_in_simulation([]() -> Task<> {
+    const HeavyKey key;
+    TestClient client(create_queue());
+    co_await client.send_at_rate(80, 2s, &key);
+    EXPECT_NEAR(client.executed_count, 55'000, 10'000);
+  });
+}
+
 TEST(AdmissionQueueTest, RequestsThatPrecedeTheDetectionOfTheirKeyDelayNoOther) {
   run_in_simulation([]() -> Task<> {
     const HeavyKey key;
