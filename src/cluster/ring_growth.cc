@@ -60,6 +60,7 @@ class GroupAllocator {
     std::vector<uint64_t> positions;
     positions.reserve(range_count);
     mean_size_ = 1.0 / static_cast<double>(ranges_.size() + range_count);
+    positions.reserve(range_count);
     for (uint32_t index = 0; index < range_count; ++index) {
       positions.push_back(add_range(index, static_cast<double>(index + 1) / range_count, {}));
     }
