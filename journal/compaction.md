@@ -1,5 +1,8 @@
 # Compaction: one run on disk, the rest in memory
 
+This now applies to the tokens that a core reads. [Read roles](compaction-by-read-role.md) replaced the rates, the deferral
+of tiers and the two modes below.
+
 ## Problem
 
 All local nodes share a disk of about 120,000 reads/s. Writes are Zipf 0.5 appends, so nearly every
