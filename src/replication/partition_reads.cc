@@ -201,7 +201,7 @@ Task<Result<ReadResult>> read_from_replicas(CoordinatorContext& context,
       append_read_request(output, request);
     };
     RoundSettings settings{kReadVerb, &context.hedge_policy};
-    settings.is_expedited = context.hot_keys.is_hot(key);
+    settings.is_expedited = context.hot_keys.is_heavy(key.table_id, key.token);
     if (is_tracked && !is_cached) settings.data_replica_timeout = get_data_replica_timeout();
     ReadRound round(context, plan, settings, append_request, options.deadline);
     // After a cache miss the peers get no digest, so that all disks are read concurrently.

@@ -102,6 +102,11 @@ bool ReadBatcher::read_from_cache(Read& read) {
   return false;
 }
 
+// The check of a heavy key already serves many coalesced reads, all of which would wait.
+bool ReadBatcher::is_urgent(const Read& read) const {
+  return context_.hot_keys.is_heavy(read.command.key.table_id, read.command.key.token);
+}
+
 void ReadBatcher::add_check(Read& read) {
   const auto open_batch = std::ranges::find_if(open_check_batches_, [&](const CheckBatch* batch) {
     return batch->reads.size() < kMaxCheckCount && have_same_replicas(batch->plan, read.plan);
@@ -110,8 +115,7 @@ void ReadBatcher::add_check(Read& read) {
   CheckBatch& batch = **open_batch;
   batch.deadline = std::min(batch.deadline, read.options.deadline);
   batch.reads.push_back(&read);
-  // The check of a hot key already serves many reads, all of which would wait.
-  if (batch.reads.size() == kMaxCheckCount || context_.hot_keys.is_hot(read.command.key)) {
+  if (batch.reads.size() == kMaxCheckCount || is_urgent(read)) {
     batch.is_due.set();
   }
 }
@@ -120,7 +124,7 @@ Task<> ReadBatcher::run_check_batch(Read& first_read) {
   CheckBatch batch{first_read.plan, first_read.options.deadline, {&first_read}};
   open_check_batches_.push_back(&batch);
   const MonotonicTime check_time = std::min(get_check_time(batch.plan), batch.deadline);
-  if (check_time > get_cached_time() && !context_.hot_keys.is_hot(first_read.command.key)) {
+  if (check_time > get_cached_time() && !is_urgent(first_read)) {
     co_await batch.is_due.wait_until(check_time);
   }
   co_await wait_for_phase_end();

@@ -53,6 +53,7 @@ class ReadBatcher {
   void add_read(Read& read);
   Task<> read_cache_batch(Read& first_read);
   bool read_from_cache(Read& read);
+  bool is_urgent(const Read& read) const;
   void add_check(Read& read);
   Task<> run_check_batch(Read& first_read);
   void complete_reads(const CheckBatch& batch, const ReadRound& round);
