@@ -3,7 +3,7 @@
 # deletes the cluster.
 # Usage: scripts/benchmark.sh [--fleet] WORKLOAD [options of widecore bench]
 #   default: 3 nodes x 2 cores, and 8 client threads with one connection to each core
-#   --fleet: 12 nodes x 1 core, and 16 client threads with 128 connections to each core in total
+#   --fleet: 12 nodes x 1 core, and 10 client threads with 130 connections to each core in total
 # These variables override a default: WIDECORE_NODES, WIDECORE_CORES_PER_NODE,
 # WIDECORE_MEMORY_PER_CORE, WIDECORE_ADDRESS_PREFIX, WIDECORE_BINARY (the server, which may be of
 # another version) and WIDECORE_BENCH_BINARY.
@@ -11,7 +11,7 @@ source "$(dirname "$0")/common.sh"
 
 node_count=3 cores_per_node=2 memory_mib=1024 thread_count=8 connection_count=1
 if [[ ${1:-} == --fleet ]]; then
-  node_count=12 cores_per_node=1 memory_mib=512 thread_count=16 connection_count=8
+  node_count=12 cores_per_node=1 memory_mib=512 thread_count=10 connection_count=13
   shift
 fi
 workload=${1:?usage: scripts/benchmark.sh [--fleet] WORKLOAD [options of widecore bench]}
@@ -29,7 +29,7 @@ trap '"$server" cluster stop --directory "$directory" >/dev/null; rm -rf "$direc
 "$server" cluster start --directory "$directory" --nodes "$node_count" \
   --cores-per-node "$cores_per_node" --cpus "0-$((core_count - 1))" \
   --memory-per-core "$memory_per_core" --address-prefix "$prefix" >&2
-first_client_cpu=$((core_count < 8 ? 8 : core_count))
+first_client_cpu=$(((core_count + 7) / 8 * 8))
 last_client_cpu=$((first_client_cpu + thread_count - 1))
 "${WIDECORE_BENCH_BINARY:-build/release/bin/widecore}" bench "$workload" --hosts "${prefix}1" \
   --cpus "$first_client_cpu-$last_client_cpu" --connections "$connection_count" "$@"

@@ -100,7 +100,7 @@ void Connection::adopt_socket(Socket socket) {
   socket_ = std::move(socket);
   is_connected_ = true;
   if (peer_.get_lane() == Lane::foreground) {
-    socket_.set_batching_intervals({.send = 2 * context_.options.max_send_interval});
+    socket_.set_batching_intervals({.send = context_.options.max_send_interval * 3 / 2});
   }
 }
 

@@ -82,12 +82,11 @@ class Connection {
   void expedite_output(MonotonicTime deadline = {}) {
     if (!is_output_held_) socket_.expedite_output(deadline);
   }
-  // When a frame for which a read waits is sent. Writes wait twice as long, so that they can share
-  // the send of such a frame.
+  // When a frame for which a read waits is sent. Writes wait longer, so that they can share the
+  // send of such a frame.
   MonotonicTime get_read_send_time() const {
     if (is_output_held_) return {};
-    return socket_.get_last_send_time() +
-           scale_batching_interval(context_.options.max_send_interval);
+    return socket_.get_last_send_time() + scale_batching_interval(context_.read_send_interval);
   }
 
   // Sends a ping, unless one is unanswered. Any input answers it.

@@ -60,6 +60,8 @@ struct Context {
   std::set<SocketAddress> banned_addresses;
   bool bans_all_addresses = false;
   uint64_t last_connection_id = 0;
+  int foreground_peer_count = 0;  // Those that have a connection.
+  Duration read_send_interval{};
   std::array<RawHandler, 256> handlers;
   ConnectionListener connection_listener;
 

@@ -1,10 +1,16 @@
 #include "rpc/peer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/logging.h"
 
 namespace widecore::rpc {
+namespace {
+
+constexpr double kPeerCountOfMaxInterval = 4;
+
+}  // namespace
 
 Error Peer::describe_send_failure(SendStatus status) const {
   if (is_banned_) {
@@ -80,6 +86,13 @@ void Peer::select_active_connection() {
   const bool prefers_outbound =
       outbound_ != nullptr && outbound_->is_established() && context_.local_endpoint < endpoint_;
   active_ = prefers_outbound || inbound_ == nullptr ? outbound_ : inbound_;
+  if (lane_ != Lane::foreground) return;
+  context_.foreground_peer_count += is_connected() - std::exchange(is_counted_, is_connected());
+  // Sends cost peers / interval, and reads wait one interval. Their sum is least if the interval
+  // grows with the square root of the peers.
+  context_.read_send_interval = std::chrono::duration_cast<Duration>(
+      context_.options.max_send_interval *
+      std::sqrt(std::min(1.0, context_.foreground_peer_count / kPeerCountOfMaxInterval)));
 }
 
 void Responder::send_error(const Error& error) const {

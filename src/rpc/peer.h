@@ -116,6 +116,7 @@ class Peer {
   const Endpoint endpoint_;
   const Lane lane_;
   bool is_banned_ = false;
+  bool is_counted_ = false;  // In Context::foreground_peer_count.
   uint16_t protocol_version_ = kProtocolVersion;
   // Both exist if the two sides connected at the same time. The unused one then expires as idle.
   Connection* outbound_ = nullptr;

@@ -61,7 +61,7 @@ struct Configuration {
   uint32_t max_connections = 30'000;
   ByteSize max_frame_size{16_MiB};
   uint32_t cql_batching_interval_us = 600;
-  uint32_t internode_send_interval_us = 400;
+  uint32_t internode_send_interval_us = 600;
   bool tracked_reads = true;
   uint32_t hot_key_rate = 4000;
   ByteSize max_backlog_size{16_GiB};
