@@ -32,6 +32,24 @@ Late is over 1.5 ms. These are deterministic.
 | A device of 100 MiB/s, where one unit takes 1.45 ms | 2.7% | 5 MiB/s |
 | Reads overload the throttled device; backlog 1, and 0 | 100% | 283 and 3 MiB/s |
 
+With the budget fixed at its ceiling, the two quarter-speed cases have 99.8% and 63% late reads.
+
+## Scenarios
+
+Version 0.1.0 (release build) against this one (`dev` build), alternating, on 3 nodes of one core with 128 MiB and 40,000 users, while other CPUs
+were compiling. The new version also has compaction by read role and paced syncs, so this is not the scheduler's gain alone.
+
+| Scenario, operations/s | Late reads, old | Late reads, new | Duration, old; new |
+|---|---|---|---|
+| `compaction --disk-mib-s 40`, 3,000 | 17.0, 10.4, 4.8% | 0.66, 0.41, 0.25% | 7, 7, 7 s; 11, 7, 7 s |
+| The same: read p99 of the median second | 56, 48, 16 ms | 0.89, 0.74, 0.59 ms | |
+| `outage --disk-mib-s 40`, 8 s, 12,000 | 2.8, 60*, 5.9% | 0.78, 0.09, 0.83% | Catch-up: 2.1, 3.1, 5.2 s; 2.1, 3.1, 3.1 s |
+| `join`, 3,000 | 0.36, 10.5*, 0.01% | 12.6*, 0.47, 2.2*% | Copy: 6.3, 6.8, 6.1 s; 5.3, 3.5, 5.4 s |
+
+In the runs marked * the control was as late as the event, so the join shows nothing about latency. Writes over 10 ms were 1.1 to 3.4% in the new
+version, against 0.1 to 2.6% in the old one's runs that were not disturbed; syncs that wait up to 6 ms are the probable cause. Full scale, the main job's
+maximum rate, and a disk with 32 real cores were not compared.
+
 ## What went wrong
 
 - **A floor of 1/32 for the device.** Beside compilers, the latency never met the target, and a requested compaction ran at about 2 MB/s
@@ -40,6 +58,8 @@ Late is over 1.5 ms. These are deterministic.
 - **Convoys.** At the floor, 32 cores each waited exactly 100 ms, so requests that had queued together stayed together: 4.0% late reads
   at 40 MiB/s. The floor was the wrong guess. With jitter it is 0.00% at 43 MiB/s.
 - **A faster replay shortened the time that a replica stays behind**, which is a multiple of the replay's duration. It is now 10, not 4.
+- **A rebuild that took over 120 s**, in 1 of 4,000 seeds, once yield checks cost time. It scanned all buckets of the empty cache for each of
+  hundreds of spans, with a check for each bucket. Empty buckets are now skipped.
 
 ## Constants
 
