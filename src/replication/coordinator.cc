@@ -3,9 +3,9 @@
 #include "base/logging.h"
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/forwarding.h"
-#include "replication/partition_reads.h"
-#include "replication/partition_writes.h"
-#include "replication/range_scan.h"
+#include "replication/read/partition_reads.h"
+#include "replication/read/range_scan.h"
+#include "replication/write/partition_writes.h"
 
 namespace widecore::replication {
 namespace {

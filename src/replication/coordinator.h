@@ -8,7 +8,7 @@
 #include "model/placement.h"
 #include "model/read_command.h"
 #include "replication/hot_keys/hot_key_monitor.h"
-#include "replication/replica_hooks.h"
+#include "replication/messages/replica_hooks.h"
 #include "replication/replication_options.h"
 #include "runtime/task.h"
 

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "replication/catch_up/delivery_tracker.h"
+#include "replication/delivery/delivery_tracker.h"
 #include "replication/hot_keys/hot_key_monitor.h"
-#include "replication/hot_keys/read_coalescer.h"
-#include "replication/local_replica.h"
-#include "replication/log_lag_detector.h"
-#include "replication/read_batcher.h"
-#include "replication/read_repair_budget.h"
-#include "replication/replica_directory.h"
-#include "replication/write_throttle.h"
+#include "replication/read/read_batcher.h"
+#include "replication/read/read_coalescer.h"
+#include "replication/read/read_repair_budget.h"
+#include "replication/replica/local_replica.h"
+#include "replication/routing/replica_directory.h"
+#include "replication/write/log_lag_detector.h"
+#include "replication/write/write_throttle.h"
 
 namespace widecore::replication {
 

@@ -1,9 +1,9 @@
 #include "replication/forwarding.h"
 
 #include "model/replica_order.h"
-#include "replication/partition_reads.h"
-#include "replication/partition_writes.h"
-#include "replication/read_round.h"
+#include "replication/read/partition_reads.h"
+#include "replication/read/read_round.h"
+#include "replication/write/partition_writes.h"
 
 namespace widecore::replication {
 namespace {

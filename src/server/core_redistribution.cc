@@ -1,8 +1,8 @@
 #include "server/core_redistribution.h"
 
 #include "base/logging.h"
+#include "convergence/recovery/layout_change.h"
 #include "replication/catch_up/cursor_file.h"
-#include "replication/recovery/layout_change.h"
 #include "runtime/file.h"
 #include "storage/lsm/span_export.h"
 #include "storage/retired_store.h"
@@ -70,7 +70,7 @@ Task<Result<storage::RetiredLogBounds>> inspect_store(std::string data_directory
   const std::string directory = get_store_directory(generation, core);
   const auto record_loss = [&](std::string reason) {
     log_error("{} has lost writes: {}", directory, reason);
-    return replication::record_retired_losses(get_recovery_state_path(data_directory),
+    return convergence::record_retired_losses(get_recovery_state_path(data_directory),
                                               {{.core = core, .is_damaged = true}});
   };
   co_return co_await storage::inspect_retired_store(directory, record_loss);
@@ -189,7 +189,7 @@ class GenerationImporter {
 
   // In each pass, an old store is read by one of the new cores that own some of its tokens.
   Task<Result<>> copy_stores(const std::vector<CoreId>& old_cores) const {
-    using Losses = std::vector<replication::Loss>;
+    using Losses = std::vector<convergence::Loss>;
     const auto run_pass = [&](CoreId pass) -> Task<Result<Losses>> {
       Losses losses;
       for (const CoreId old_core : old_cores) {
@@ -208,7 +208,7 @@ class GenerationImporter {
     for (CoreId pass = 0; pass < stores_.size(); ++pass) {
       for (Result<Losses>& losses : co_await run_on_all_cores([&] { return run_pass(pass); })) {
         CO_RETURN_IF_ERROR(losses);
-        CO_RETURN_IF_ERROR(co_await replication::record_retired_losses(
+        CO_RETURN_IF_ERROR(co_await convergence::record_retired_losses(
             get_recovery_state_path(data_directory_), std::move(*losses)));
       }
     }
@@ -250,13 +250,13 @@ Task<Result<>> retire_outdated_stores(std::string data_directory, ShardingLayout
   const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
   if (!stored || *stored == layout) co_return {};
   CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *stored, layout));
-  replication::LogPositions positions;
+  convergence::LogPositions positions;
   for (CoreId core = 0; core < stored->core_count; ++core) {
     CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
                         co_await inspect_store(data_directory, data_directory, core));
     positions.push_back(bounds.last_sequence);
   }
-  CO_RETURN_IF_ERROR(co_await replication::record_layout_change(
+  CO_RETURN_IF_ERROR(co_await convergence::record_layout_change(
       get_recovery_state_path(data_directory), positions));
   CO_RETURN_IF_ERROR(
       co_await create_directories(fmt::format("{}/{}", data_directory, kUnfinishedGenerationName)));

@@ -10,7 +10,7 @@
 #include "protocol/error.h"
 #include "protocol/request.h"
 #include "replication/hot_keys/hot_key_monitor.h"
-#include "replication/quorum.h"
+#include "replication/routing/quorum.h"
 #include "runtime/unix_time.h"
 #include "server/authenticator.h"
 #include "server/monitoring/table_metrics.h"

@@ -7,18 +7,18 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_scheduler.h"
+#include "convergence/purge/purge_service.h"
+#include "convergence/recovery/recovery_service.h"
+#include "convergence/repair/repair_scheduler.h"
+#include "convergence/streaming/stream_source.h"
+#include "convergence/topology/topology_service.h"
 #include "cql/execution/batch_log.h"
 #include "cql/query_processor.h"
 #include "protocol/handshake.h"
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/coordinator.h"
 #include "replication/preferred_spans.h"
-#include "replication/purge/purge_scheduler.h"
-#include "replication/purge/purge_service.h"
-#include "replication/recovery/recovery_service.h"
-#include "replication/repair/repair_scheduler.h"
-#include "replication/streaming/stream_source.h"
-#include "replication/topology/topology_service.h"
 #include "rpc/rpc_service.h"
 #include "runtime/process.h"
 #include "server/admin/admin_command.h"
@@ -159,11 +159,11 @@ Task<Result<>> repair_with_marked_peer(CoreServices& services, uint64_t bytes_pe
                                        NodeId peer) {
   const cluster::ClusterMetadata& metadata = *services.cluster->get_metadata();
   CO_RETURN_IF_ERROR(
-      replication::check_repair_can_complete(metadata, *services.recovery_gate, peer));
-  replication::RepairScope scope;
+      convergence::check_repair_can_complete(metadata, *services.recovery_gate, peer));
+  convergence::RepairScope scope;
   if (!services.coordinator->get_catch_up().has_dropped_writes(peer)) {
     scope.max_bytes_per_second = static_cast<uint64_t>(
-        std::ceil(bytes_per_second * replication::compute_shared_fraction(metadata, peer) / 2));
+        std::ceil(bytes_per_second * convergence::compute_shared_fraction(metadata, peer) / 2));
   }
   CO_RETURN_IF_ERROR(co_await services.repair->repair_with_peer(peer, scope));
   co_return Result<>();
@@ -176,9 +176,9 @@ void set_peer_repair_rate(CoreServices& services, uint64_t bytes_per_second) {
 
 void create_repair_service(CoreServices& services, const Configuration& configuration) {
   const size_t chunk_bytes = std::min(get_memory_share(kRepairChunkMemoryFraction), 256_KiB);
-  services.repair = std::make_unique<replication::RepairService>(
+  services.repair = std::make_unique<convergence::RepairService>(
       *services.rpc, *services.cluster, *services.store, *services.coordinator,
-      replication::RepairOptions{.chunk_bytes = static_cast<uint32_t>(chunk_bytes)});
+      convergence::RepairOptions{.chunk_bytes = static_cast<uint32_t>(chunk_bytes)});
   set_peer_repair_rate(services, configuration.repair_bytes_per_second.bytes);
 }
 
@@ -267,7 +267,7 @@ Task<Result<>> Node::start() {
   register_top_partitions_handler(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());
   repair_scheduler_->start_schedule();
-  purge_scheduler_ = std::make_unique<replication::PurgeScheduler>(
+  purge_scheduler_ = std::make_unique<convergence::PurgeScheduler>(
       get_services().recovery->get_context(), configuration_.purge_margin_s);
   spawn(drain_after_removal());
   co_return Result<>();
@@ -312,15 +312,15 @@ Task<Result<>> Node::create_replica_services() {
     services.rpc =
         std::make_unique<rpc::RpcService>(make_rpc_options(configuration_, *services.security));
     services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
-    services.purge_gate = std::make_unique<replication::PurgeGate>();
+    services.purge_gate = std::make_unique<convergence::PurgeGate>();
     services.store->set_purge_horizon(
-        std::bind_front(&replication::PurgeGate::get_purge_horizon, services.purge_gate.get()));
+        std::bind_front(&convergence::PurgeGate::get_purge_horizon, services.purge_gate.get()));
     storage::SSTableContext& sstables = services.store->get_tree().get_context();
     sstables.get_cleanup_rule =
-        std::bind_front(&replication::PurgeGate::get_cleanup_rule, services.purge_gate.get());
+        std::bind_front(&convergence::PurgeGate::get_cleanup_rule, services.purge_gate.get());
     sstables.may_write_latest_format =
-        std::bind_front(&replication::PurgeGate::is_cluster_upgraded, services.purge_gate.get());
-    services.recovery_gate = std::make_unique<replication::RecoveryGate>(*services.purge_gate);
+        std::bind_front(&convergence::PurgeGate::is_cluster_upgraded, services.purge_gate.get());
+    services.recovery_gate = std::make_unique<convergence::RecoveryGate>(*services.purge_gate);
     services.coordinator = std::make_unique<replication::Coordinator>(
         *services.rpc, *services.cluster, *services.store,
         replication::ReplicationOptions{
@@ -342,21 +342,21 @@ Task<Result<>> Node::create_replica_services() {
 }
 
 Task<Result<>> Node::create_purge_service() {
-  std::vector<replication::PurgeCore> cores;
+  std::vector<convergence::PurgeCore> cores;
   cores.reserve(services_by_core_.size());
   for (const CoreServices& core : services_by_core_) {
     cores.push_back({core.purge_gate.get(), core.cluster.get(), core.coordinator.get()});
   }
   CoreServices& services = get_services();
-  services.purge = std::make_unique<replication::PurgeService>(
+  services.purge = std::make_unique<convergence::PurgeService>(
       *services.rpc, std::move(cores),
-      replication::PurgeOptions{.state_path = get_purge_state_path(configuration_.data_directory),
+      convergence::PurgeOptions{.state_path = get_purge_state_path(configuration_.data_directory),
                                 .margin = configuration_.purge_margin_s});
   return services.purge->load_state();
 }
 
 Task<Result<>> Node::create_recovery_service() {
-  std::vector<replication::RecoveryCore> cores;
+  std::vector<convergence::RecoveryCore> cores;
   cores.reserve(services_by_core_.size());
   for (const CoreServices& core : services_by_core_) {
     cores.push_back({core.store.get(), core.cluster.get(), core.coordinator.get(),
@@ -364,11 +364,11 @@ Task<Result<>> Node::create_recovery_service() {
                      core.rpc.get()});
   }
   co_await run_on_all_cores([&] {
-    get_services().stream_source = std::make_unique<replication::StreamSource>(
+    get_services().stream_source = std::make_unique<convergence::StreamSource>(
         cores[get_core_id()], configuration_.streaming_bytes_per_second.bytes);
   });
   CoreServices& services = get_services();
-  services.recovery = std::make_unique<replication::RecoveryService>(
+  services.recovery = std::make_unique<convergence::RecoveryService>(
       *services.rpc, std::move(cores), *services.purge,
       get_recovery_state_path(configuration_.data_directory));
   co_return co_await services.recovery->load_state();
@@ -387,7 +387,7 @@ Task<Result<>> Node::join_cluster() {
 
 Task<Result<>> Node::join_ring() {
   CoreServices& services = get_services();
-  services.topology = std::make_unique<replication::TopologyService>(
+  services.topology = std::make_unique<convergence::TopologyService>(
       services.recovery->get_context(), configuration_.read_timeout_ms);
   co_await services.topology->start_service();
   CO_RETURN_IF_ERROR(co_await services.recovery->start_service());
@@ -402,9 +402,9 @@ Task<> Node::drain_after_removal() {
 
 void Node::create_repair_scheduler() {
   CoreServices& services = get_services();
-  repair_scheduler_ = std::make_unique<replication::RepairScheduler>(
+  repair_scheduler_ = std::make_unique<convergence::RepairScheduler>(
       *services.rpc, *services.cluster, collect_services(&CoreServices::repair), *services.purge,
-      replication::RepairSchedulerOptions{
+      convergence::RepairSchedulerOptions{
           .state_path = get_repair_state_path(configuration_.data_directory),
           .interval = configuration_.repair_interval_s,
           .max_bytes_per_second = configuration_.repair_bytes_per_second.bytes});

@@ -16,8 +16,7 @@ class RpcService;
 namespace widecore::cluster {
 class ClusterService;
 }
-namespace widecore::replication {
-class Coordinator;
+namespace widecore::convergence {
 class RepairScheduler;
 class RepairService;
 class PurgeGate;
@@ -27,7 +26,10 @@ class RecoveryGate;
 class RecoveryService;
 class StreamSource;
 class TopologyService;
-}  // namespace widecore::replication
+}  // namespace widecore::convergence
+namespace widecore::replication {
+class Coordinator;
+}
 namespace widecore::cql {
 class QueryProcessor;
 }
@@ -47,14 +49,14 @@ struct CoreServices {
   std::unique_ptr<storage::Store> store;
   std::unique_ptr<rpc::RpcService> rpc;
   std::unique_ptr<cluster::ClusterService> cluster;
-  std::unique_ptr<replication::PurgeGate> purge_gate;
-  std::unique_ptr<replication::RecoveryGate> recovery_gate;
+  std::unique_ptr<convergence::PurgeGate> purge_gate;
+  std::unique_ptr<convergence::RecoveryGate> recovery_gate;
   std::unique_ptr<replication::Coordinator> coordinator;
-  std::unique_ptr<replication::RepairService> repair;
-  std::unique_ptr<replication::StreamSource> stream_source;
-  std::unique_ptr<replication::PurgeService> purge;        // On core 0 only.
-  std::unique_ptr<replication::RecoveryService> recovery;  // On core 0 only.
-  std::unique_ptr<replication::TopologyService> topology;  // On core 0 only.
+  std::unique_ptr<convergence::RepairService> repair;
+  std::unique_ptr<convergence::StreamSource> stream_source;
+  std::unique_ptr<convergence::PurgeService> purge;        // On core 0 only.
+  std::unique_ptr<convergence::RecoveryService> recovery;  // On core 0 only.
+  std::unique_ptr<convergence::TopologyService> topology;  // On core 0 only.
   std::unique_ptr<cql::QueryProcessor> query_processor;
   std::unique_ptr<TableMetrics> table_metrics;
   std::unique_ptr<CqlServer> cql_server;
@@ -91,7 +93,7 @@ class Node {
   // The services of the calling core, which may be any. They exist once the state is not
   // `starting`.
   CoreServices& get_services();
-  replication::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
+  convergence::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
   DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
   RestoreLedger& get_restore_ledger() { return *restore_ledger_; }
   // Held while a snapshot is created or deleted.
@@ -119,8 +121,8 @@ class Node {
   Configuration configuration_;
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
-  std::unique_ptr<replication::RepairScheduler> repair_scheduler_;
-  std::unique_ptr<replication::PurgeScheduler> purge_scheduler_;
+  std::unique_ptr<convergence::RepairScheduler> repair_scheduler_;
+  std::unique_ptr<convergence::PurgeScheduler> purge_scheduler_;
   std::unique_ptr<DroppedTableService> dropped_tables_;
   std::unique_ptr<RestoreLedger> restore_ledger_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;

@@ -6,13 +6,13 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_service.h"
 #include "cql/execution/execution_services.h"
 #include "cql/parser/parser.h"
 #include "model/cql_text.h"
 #include "model/key_codec.h"
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
-#include "replication/purge/purge_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/unix_time.h"
 
@@ -103,7 +103,7 @@ BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& c
                    const QueryOptions& options)
     : cluster_(cluster), coordinator_(coordinator), write_timeout_(options.write_timeout) {}
 
-void BatchLog::start_replay(replication::PurgeService& purge) {
+void BatchLog::start_replay(convergence::PurgeService& purge) {
   purge_ = &purge;
   if (get_core_id() == 0)
     purge.set_settle_function(std::bind_front(&BatchLog::settle_batches, this));
@@ -226,7 +226,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
 
   // A node of an earlier release may have led a round past the batch. Within gc_grace_seconds that
   // round has purged no later tombstone, so the mutation may pass its fence, but no further one.
-  CO_ASSIGN_OR_RETURN(const replication::RangePurgeState state, co_await run_on_core(0, [&] {
+  CO_ASSIGN_OR_RETURN(const convergence::RangePurgeState state, co_await run_on_core(0, [&] {
                         return purge_->fetch_range_state(mutation.key.token);
                       }));
   if (state.min_replay_time <= creation_time) co_return status;

@@ -17,9 +17,11 @@
 namespace widecore::cluster {
 class ClusterService;
 }
+namespace widecore::convergence {
+class PurgeService;
+}
 namespace widecore::replication {
 class Coordinator;
-class PurgeService;
 }  // namespace widecore::replication
 
 namespace widecore::cql {
@@ -53,7 +55,7 @@ class BatchLog {
 
   // Starts replaying the rows that this core replicates. The instance on core 0 also completes all
   // batches for the rounds of `purge`.
-  void start_replay(replication::PurgeService& purge);
+  void start_replay(convergence::PurgeService& purge);
 
   // Returns the level for the record and the mutations of a batch. It is at least a quorum, so
   // that no single failure loses a part of the batch.
@@ -91,7 +93,7 @@ class BatchLog {
   cluster::ClusterService& cluster_;
   replication::Coordinator& coordinator_;
   const Duration write_timeout_;
-  replication::PurgeService* purge_ = nullptr;  // It is used on core 0.
+  convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
   WallSeconds settled_time_ = 0;                // The last result of settle_batches().
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;

@@ -6,7 +6,7 @@
 #include "model/merge.h"
 #include "model/partition_transform.h"
 #include "replication/coordinator.h"
-#include "replication/quorum.h"
+#include "replication/routing/quorum.h"
 #include "runtime/synchronization.h"
 
 namespace widecore::cql {

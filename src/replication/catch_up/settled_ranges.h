@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "replication/replicated_write.h"
+#include "replication/messages/replicated_write.h"
 #include "runtime/task.h"
 
 namespace widecore::replication {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/cluster_service.h"
-#include "replication/recovery/recovery_service.h"
+#include "convergence/recovery/recovery_service.h"
 #include "rpc/rpc_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"

@@ -4,8 +4,8 @@
 
 #include "cluster/cluster_service.h"
 #include "cluster/replica_groups.h"
-#include "replication/recovery/recovery_service.h"
-#include "replication/topology/topology_service.h"
+#include "convergence/recovery/recovery_service.h"
+#include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
@@ -88,7 +88,7 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   if (node.get_state() == NodeState::starting) co_return status;
   cluster::ClusterService& cluster = *node.get_services().cluster;
   status["metadata_epoch"] = cluster.get_metadata()->get_epoch();
-  const replication::RecoveryStatus recovery = node.get_services().recovery->get_status();
+  const convergence::RecoveryStatus recovery = node.get_services().recovery->get_status();
   status["is_recovering"] = recovery.is_recovering();
   status["recovery"] = {{"is_verified", recovery.is_verified},
                         {"lost_span_count", recovery.lost_span_count},

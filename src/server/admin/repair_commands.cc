@@ -1,5 +1,5 @@
 #include "cluster/cluster_service.h"
-#include "replication/repair/repair_scheduler.h"
+#include "convergence/repair/repair_scheduler.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/table_selection.h"
 #include "server/node.h"
@@ -7,8 +7,8 @@
 namespace widecore::server {
 namespace {
 
-using replication::RepairMode;
-using replication::RepairSummary;
+using convergence::RepairMode;
+using convergence::RepairSummary;
 
 constexpr Duration kProgressInterval = 1s;
 
@@ -27,7 +27,7 @@ Json describe_differences(const RepairSummary& summary, const cluster::ClusterMe
     }
   }
   Json differences = Json::array();
-  for (const replication::ReplicaDifference& difference : summary.differences) {
+  for (const convergence::ReplicaDifference& difference : summary.differences) {
     differences.push_back(
         {{"table", table_names[difference.table_id]},
          {"token", difference.token},
@@ -44,7 +44,7 @@ Task<Result<Json>> synchronize_ring(AdminCall& call, RepairMode mode) {
   const cluster::ClusterService& cluster = *call.node.get_services().cluster;
   const MonotonicTime start_time = get_monotonic_time();
   MonotonicTime report_time = start_time;
-  replication::RingRepairRequest request{
+  convergence::RingRepairRequest request{
       .mode = mode,
       .is_local_only = call.arguments.contains("local"),
       .report_progress = [&](size_t count, size_t total_count, const RepairSummary& summary) {

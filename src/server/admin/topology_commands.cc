@@ -1,6 +1,6 @@
 #include <ranges>
 
-#include "replication/topology/topology_service.h"
+#include "convergence/topology/topology_service.h"
 #include "server/admin/admin_command.h"
 #include "server/node.h"
 

@@ -4,8 +4,8 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "convergence/recovery/recovery_service.h"
 #include "model/table_options.h"
-#include "replication/recovery/recovery_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
 #include "runtime/preemptible_serialization.h"
@@ -81,9 +81,9 @@ Task<Result<>> DroppedTableService::start_service() {
   }
   cluster::ClusterService& cluster = *node_.get_services().cluster;
   apply_metadata(*cluster.get_metadata());
-  replication::RecoveryContext& recovery = node_.get_services().recovery->get_context();
-  if (recovery.has_total_loss()) record_data_loss(replication::Loss::kAllTables);
-  recovery.loss_listener = [this](const replication::Loss& loss) {
+  convergence::RecoveryContext& recovery = node_.get_services().recovery->get_context();
+  if (recovery.has_total_loss()) record_data_loss(convergence::Loss::kAllTables);
+  recovery.loss_listener = [this](const convergence::Loss& loss) {
     record_data_loss(loss.table_id);
   };
   cluster.add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
@@ -127,7 +127,7 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
 
 void DroppedTableService::record_data_loss(TableId table_id) {
   for (DroppedTable& table : state_.tables) {
-    if (table_id != table.table_id && table_id != replication::Loss::kAllTables) continue;
+    if (table_id != table.table_id && table_id != convergence::Loss::kAllTables) continue;
     if (std::exchange(table.intact_placement_epoch, std::nullopt)) has_unpublished_change_.set();
   }
 }

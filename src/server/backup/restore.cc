@@ -160,7 +160,7 @@ class FileRestorer {
         co_await progress_.add_bytes(file.get_offset() - offset);
         const auto target = targets_.find(record.table_id);
         if (target == targets_.end()) continue;
-        replication::ChunkData partitions = std::move(record.partitions);
+        convergence::ChunkData partitions = std::move(record.partitions);
         if (index) {
           CO_ASSIGN_OR_RETURN(partitions, co_await index->filter_partitions(
                                               {record.table_id, std::move(partitions)}, true));
@@ -176,11 +176,11 @@ class FileRestorer {
     const storage::ManifestTable& archive = snapshot.manifest.archives[archive_index];
     const auto target = targets_.find(archive.id);
     if (target == targets_.end()) co_return true;
-    replication::ChunkData chunk;
+    convergence::ChunkData chunk;
     size_t chunk_bytes = 0;
     const auto write_chunk = [&]() -> Task<Result<>> {
       co_await progress_.add_bytes(std::exchange(chunk_bytes, 0));
-      const replication::ChunkData partitions = std::exchange(chunk, {});
+      const convergence::ChunkData partitions = std::exchange(chunk, {});
       co_return co_await write_partitions(target->second, partitions);
     };
     const auto add_partition = [&](PartitionKey key, Bytes partition) -> Task<Result<>> {
@@ -198,9 +198,9 @@ class FileRestorer {
 
  private:
   Task<Result<>> write_partitions(const RestoreTarget& target,
-                                  const replication::ChunkData& partitions) {
+                                  const convergence::ChunkData& partitions) {
     std::vector<Task<Result<>>> writes;
-    for (const replication::ChunkPartition& partition : partitions) {
+    for (const convergence::ChunkPartition& partition : partitions) {
       CO_RETURN_IF_ERROR(validate_partition(partition.data));
       const PartitionKey key{target.table->table_id, compute_token(partition.key), partition.key};
       for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {

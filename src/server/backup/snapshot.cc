@@ -2,9 +2,9 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
+#include "convergence/recovery/recovery_service.h"
 #include "cql/system/describe.h"
-#include "replication/purge/purge_gate.h"
-#include "replication/recovery/recovery_service.h"
 #include "runtime/unix_time.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/snapshot_format.h"
@@ -48,7 +48,7 @@ class CoreSnapshotWriter {
   }
 
  private:
-  Task<Result<replication::DataChunk>> read_chunk(replication::ChunkBounds bounds) {
+  Task<Result<convergence::DataChunk>> read_chunk(convergence::ChunkBounds bounds) {
     const MonotonicTime deadline = get_monotonic_time() + kQuarantineTimeout;
     while (true) {
       auto chunk = co_await load_chunk(*services_.store, *services_.purge_gate, bounds,
@@ -65,19 +65,19 @@ class CoreSnapshotWriter {
     SnapshotIndexRecord index{table_id};
     SnapshotRecord record{table_id};
     size_t record_bytes = 0;
-    for (std::optional start = replication::DataBoundary(); start;) {
+    for (std::optional start = convergence::DataBoundary(); start;) {
       const uint64_t previous_size = data_file_.get_offset() + index_file_.get_offset();
-      CO_ASSIGN_OR_RETURN(replication::DataChunk chunk,
+      CO_ASSIGN_OR_RETURN(convergence::DataChunk chunk,
                           co_await read_chunk({.table_id = table_id, .start = *start}));
       start = std::move(chunk.cut);
-      for (const replication::ChunkPartition& partition : chunk.partitions) {
+      for (const convergence::ChunkPartition& partition : chunk.partitions) {
         index.partition_hashes.emplace_back(partition.token, compute_partition_hash(partition));
       }
       if (base_index_) {
         CO_ASSIGN_OR_RETURN(chunk.partitions, co_await base_index_->filter_partitions(
                                                   {table_id, std::move(chunk.partitions)}, false));
       }
-      for (replication::ChunkPartition& partition : chunk.partitions) {
+      for (convergence::ChunkPartition& partition : chunk.partitions) {
         record_bytes += sizeof(Token) + partition.key.size() + partition.data.size();
         record.partitions.push_back(std::move(partition));
       }

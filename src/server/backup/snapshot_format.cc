@@ -170,7 +170,7 @@ Task<Result<>> check_data_files(const Snapshot& snapshot) {
   co_return Result<>();
 }
 
-uint64_t compute_partition_hash(const replication::ChunkPartition& partition) {
+uint64_t compute_partition_hash(const convergence::ChunkPartition& partition) {
   return compute_hash(partition.data, compute_hash(partition.key));
 }
 
@@ -197,10 +197,10 @@ Task<Result<>> SnapshotIndexCursor::load_hashes_at(Position position) {
   }
 }
 
-Task<Result<replication::ChunkData>> SnapshotIndexCursor::filter_partitions(SnapshotRecord record,
+Task<Result<convergence::ChunkData>> SnapshotIndexCursor::filter_partitions(SnapshotRecord record,
                                                                             bool is_listed) {
-  replication::ChunkData selected;
-  for (replication::ChunkPartition& partition : record.partitions) {
+  convergence::ChunkData selected;
+  for (convergence::ChunkPartition& partition : record.partitions) {
     const Position position(record.table_id, partition.token);
     if (position_ != position) CO_RETURN_IF_ERROR(co_await load_hashes_at(position));
     if (hashes_.contains(compute_partition_hash(partition)) == is_listed) {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/sealed_record.h"
+#include "convergence/repair/data_chunk.h"
 #include "model/schema.h"
-#include "replication/repair/data_chunk.h"
 #include "runtime/file.h"
 #include "server/backup/snapshot_origin.h"
 #include "storage/lsm/manifest.h"
@@ -44,7 +44,7 @@ struct SnapshotRecord {
   static constexpr auto kFileSizes = &SnapshotManifest::data_file_sizes;
 
   TableId table_id = 0;
-  replication::ChunkData partitions;
+  convergence::ChunkData partitions;
   uint64_t file_id = 0;  // Reveals a file of another snapshot or core.
   WIDECORE_FIELDS(table_id, partitions, file_id)
 };
@@ -114,7 +114,7 @@ class SnapshotFile {
   uint64_t offset_ = 0;
 };
 
-uint64_t compute_partition_hash(const replication::ChunkPartition& partition);
+uint64_t compute_partition_hash(const convergence::ChunkPartition& partition);
 
 // Looks up partitions in an index file, in the order of that file.
 class SnapshotIndexCursor {
@@ -123,7 +123,7 @@ class SnapshotIndexCursor {
 
   // Returns the elements of `record.partitions` that are in the index, or with `is_listed` false,
   // the others. Errors: those of SnapshotFile.
-  Task<Result<replication::ChunkData>> filter_partitions(SnapshotRecord record, bool is_listed);
+  Task<Result<convergence::ChunkData>> filter_partitions(SnapshotRecord record, bool is_listed);
 
  private:
   using Position = std::pair<TableId, Token>;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "replication/repair/repair_types.h"
+#include "convergence/repair/repair_types.h"
 #include "runtime/scheduler.h"
 
 namespace widecore::server {
@@ -26,7 +26,7 @@ Task<SnapshotOrigin> describe_origin(const cluster::ClusterMetadata& metadata, c
     const auto replica_map = topology.place_replicas(ring, *keyspace);
     KeyspacePlacement& placement = origin.placements[keyspace_name];
     for (const storage::TokenSpan span :
-         replication::split_at_node_ranges({}, *replica_map, local_id)) {
+         convergence::split_at_node_ranges({}, *replica_map, local_id)) {
       const std::span<const NodeId> replicas = replica_map->get_replicas(span.last);
       if (std::ranges::count(replicas, local_id) == 0) continue;  // It is still being gained.
       placement.ranges.push_back({span, {replicas.begin(), replicas.end()}});

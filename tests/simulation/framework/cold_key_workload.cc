@@ -8,9 +8,9 @@
 #include "base/logging.h"
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
+#include "convergence/recovery/recovery_service.h"
 #include "model/partition_format.h"
 #include "protocol/request.h"
-#include "replication/recovery/recovery_service.h"
 #include "simulation/framework/statements.h"
 #include "storage/store.h"
 
@@ -82,7 +82,7 @@ ColdKeyWorkload::NodeProgress ColdKeyWorkload::get_progress(size_t node) const {
   if (!cluster_.is_witness(node)) return {};
   const server::CoreServices& services = cluster_.get_first_core(node);
   const cluster::ClusterMetadata& metadata = *services.cluster->get_metadata();
-  const replication::RecoveryStatus recovery = services.recovery->get_status();
+  const convergence::RecoveryStatus recovery = services.recovery->get_status();
   NodeProgress progress{cluster_.is_serving(node), metadata.get_topology().epoch,
                         recovery.is_verified, recovery.lost_span_count};
   for (const cluster::NodeInfo& member : metadata.get_nodes()) {

@@ -1,9 +1,9 @@
 #include "simulation/framework/purge_checker.h"
 
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
+#include "convergence/recovery/recovery_gate.h"
 #include "model/merge.h"
-#include "replication/purge/purge_gate.h"
-#include "replication/recovery/recovery_gate.h"
 #include "runtime/unix_time.h"
 #include "simulation/framework/statements.h"
 #include "storage/store.h"

@@ -1,8 +1,8 @@
 #include "simulation/framework/replica_divergence.h"
 
 #include "base/logging.h"
+#include "convergence/purge/purge_gate.h"
 #include "replication/coordinator.h"
-#include "replication/purge/purge_gate.h"
 #include "simulation/framework/fault_injector.h"
 
 namespace widecore::simulation {

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/logging.h"
-#include "replication/recovery/recovery_service.h"
+#include "convergence/recovery/recovery_service.h"
 #include "storage/store.h"
 
 namespace widecore::simulation {

@@ -1,8 +1,8 @@
 // Logged batches and other writes that stay unfinished while purge rounds run.
 #include <set>
 
-#include "replication/purge/purge_service.h"
-#include "replication/repair/repair_scheduler.h"
+#include "convergence/purge/purge_service.h"
+#include "convergence/repair/repair_scheduler.h"
 #include "runtime/unix_time.h"
 #include "storage/store.h"
 #include "unit/cql/query_fixture.h"

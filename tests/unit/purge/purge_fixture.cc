@@ -1,8 +1,8 @@
 #include "purge_fixture.h"
 
 #include "client/result_set.h"
+#include "convergence/repair/repair_service.h"
 #include "cql/query_processor.h"
-#include "replication/repair/repair_service.h"
 #include "storage/store.h"
 
 namespace widecore::replication {
@@ -65,10 +65,10 @@ void PurgeFixture::start_nodes() {
 Task<Result<>> PurgeFixture::lead_round(size_t node, Bytes key) {
   server::Node& leader = cluster.get_node(node);
   const Token token = compute_token(key);
-  PurgeService& purge = *leader.get_services().purge;
-  CO_ASSIGN_OR_RETURN(PurgeRound round, co_await purge.begin_round(token, token));
+  convergence::PurgeService& purge = *leader.get_services().purge;
+  CO_ASSIGN_OR_RETURN(convergence::PurgeRound round, co_await purge.begin_round(token, token));
   for (auto& outcome : co_await run_on_all_cores([&] {
-         return leader.get_services().repair->synchronize_replicas(RepairMode::repair,
+         return leader.get_services().repair->synchronize_replicas(convergence::RepairMode::repair,
                                                                    {.span = {token, token}});
        })) {
     CO_RETURN_IF_ERROR(outcome);
@@ -133,7 +133,7 @@ bool PurgeFixture::is_purged(size_t node, Bytes key) {
   return read_stored_partition(node, key) == read_stored_partition(node, "never written");
 }
 
-RangePurgeState PurgeFixture::get_range_state(size_t node, Bytes key) {
+convergence::RangePurgeState PurgeFixture::get_range_state(size_t node, Bytes key) {
   return run_on_owner(node, key, [&](CoreServices& services) {
     return services.purge_gate->get_state().get_range_state(compute_token(key));
   });

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "replication/purge/purge_service.h"
+#include "convergence/purge/purge_service.h"
 #include "simulation/framework/test_cluster.h"
 #include "support/coroutine_test.h"
 
@@ -45,7 +45,7 @@ class PurgeFixture : public testing::Test {
   std::string read_stored_partition(size_t node, Bytes key);
   void store_partition(size_t node, Bytes key, Bytes partition);
   bool is_purged(size_t node, Bytes key);
-  RangePurgeState get_range_state(size_t node, Bytes key);
+  convergence::RangePurgeState get_range_state(size_t node, Bytes key);
 
   // Calls `function(services)` on the core of `node` that owns `key`.
   template <typename Function>

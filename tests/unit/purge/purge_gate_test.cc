@@ -1,4 +1,4 @@
-#include "replication/purge/purge_gate.h"
+#include "convergence/purge/purge_gate.h"
 
 #include "base/sealed_record.h"
 #include "model/schema_change.h"
@@ -11,14 +11,15 @@ TEST(PurgeStateTest, MatchesModelInAnyMergeOrder) {
   const std::vector<Token> tokens = {kMinToken, -2, -1, 0, 1, 2, 3, kMaxToken - 1, kMaxToken};
   Random random(1);
   for (int iteration = 0; iteration < 500; ++iteration) {
-    std::vector<RangePurgeState> expected(tokens.size());
-    PurgeState state;
-    PurgeState halves[2];
+    std::vector<convergence::RangePurgeState> expected(tokens.size());
+    convergence::PurgeState state;
+    convergence::PurgeState halves[2];
     for (int step = 0; step < 6; ++step) {
       const size_t first = random.draw_below(tokens.size());
       const size_t last = random.draw_between(first, tokens.size() - 1);
       const auto draw_value = [&] { return static_cast<uint32_t>(random.draw_below(3)); };
-      const RangePurgeState raised{draw_value(), draw_value(), draw_value(), {draw_value(), 1}};
+      const convergence::RangePurgeState raised{
+          draw_value(), draw_value(), draw_value(), {draw_value(), 1}};
       state.raise_range_state(tokens[first], tokens[last], raised);
       halves[random.draw_below(2)].raise_range_state(tokens[first], tokens[last], raised);
       for (size_t index = first; index <= last; ++index) expected[index].raise_to(raised);
@@ -29,7 +30,8 @@ TEST(PurgeStateTest, MatchesModelInAnyMergeOrder) {
       max_epoch = std::max(max_epoch, expected[index].epoch);
       ASSERT_EQ(state.get_max_epoch(kMinToken, tokens[index]), max_epoch);
     }
-    const auto is_behind = [](const RangePurgeState& local, const RangePurgeState& remote) {
+    const auto is_behind = [](const convergence::RangePurgeState& local,
+                              const convergence::RangePurgeState& remote) {
       return remote.min_copy_epoch > local.epoch;
     };
     ASSERT_EQ(halves[0].matches_any_token(halves[1], kMinToken, kMaxToken, is_behind),
@@ -44,12 +46,12 @@ TEST(PurgeStateTest, MatchesModelInAnyMergeOrder) {
 
 TEST(PurgeStateTest, DetectsDamageToItsFile) {
   constexpr RecordFormat kFormat{"TEST", 2};
-  PurgeState state;
+  convergence::PurgeState state;
   state.raise_min_write_time(7);
   state.raise_range_state(0, 9, {.epoch = 1});
   const std::string contents(seal_record(kFormat, state).view());
   const auto unseal = [](RecordFormat format, Bytes bytes) {
-    return unseal_record<PurgeState>(format, bytes, "file");
+    return unseal_record<convergence::PurgeState>(format, bytes, "file");
   };
   EXPECT_EQ(unseal(kFormat, contents).value(), state);
   EXPECT_EQ(get_error_code(unseal({"TEST", 1}, contents)), ErrorCode::unsupported_version);
@@ -63,10 +65,10 @@ TEST(PurgeStateTest, DetectsDamageToItsFile) {
 
 TEST(PurgeGateTest, AppliesEachFenceToItsKindOfMutation) {
   run_in_simulation([] {
-    PurgeState state;
+    convergence::PurgeState state;
     state.raise_min_write_time(200);
     state.raise_range_state(0, 9, {.epoch = 6, .min_copy_epoch = 5, .min_replay_time = 100});
-    PurgeGate gate;
+    convergence::PurgeGate gate;
     gate.install_state(state);
     const auto admits = [&](Token token, const MutationStamp& stamp) {
       return gate.admit_mutation({.token = token}, stamp).has_value();
@@ -97,9 +99,9 @@ TEST(PurgeGateTest, LimitsHorizonByGracePeriodAndTableAge) {
                                                   .options = {{"gc_grace_seconds", grace_seconds}}})
               .value();
     }
-    PurgeState state;
+    convergence::PurgeState state;
     state.raise_range_state(0, 9, {.horizon = {.time = 1000, .table_id_limit = 3}});
-    PurgeGate gate;
+    convergence::PurgeGate gate;
     gate.install_state(state);
     gate.install_schema(schema);
     EXPECT_EQ(gate.get_purge_horizon(1, 9), 970U);

@@ -127,9 +127,9 @@ TEST_F(PurgeRoundTest, FailureAtAnyStepNeverPurgesUnrepairedTombstone) {
 
 TEST_F(PurgeRoundTest, RestartOfReplicaFailsRound) {
   const Token token = compute_token("a");
-  const PurgeRound round = run_on_node(0, [&](CoreServices& services) {
-                             return services.purge->begin_round(token, token);
-                           }).value();
+  const convergence::PurgeRound round = run_on_node(0, [&](CoreServices& services) {
+                                          return services.purge->begin_round(token, token);
+                                        }).value();
   restart_node(2);
   EXPECT_EQ(get_error_code(run_on_node(
                 0, [&](CoreServices& services) { return services.purge->complete_round(round); })),

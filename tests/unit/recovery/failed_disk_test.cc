@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "convergence/recovery/recovery_service.h"
 #include "replication/catch_up/cursor_file.h"
-#include "replication/recovery/recovery_service.h"
 #include "runtime/file.h"
 #include "runtime/unix_time.h"
 #include "unit/repair/repair_fixture.h"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "replication/recovery/recovery_service.h"
-#include "replication/repair/repair_service.h"
+#include "convergence/recovery/recovery_service.h"
+#include "convergence/repair/repair_service.h"
 #include "runtime/unix_time.h"
 #include "unit/repair/repair_fixture.h"
 
@@ -29,7 +29,7 @@ class RecoveryTest : public RepairFixture {
       return node.recovery_gate->can_serve_reads(table_id_, token, token);
     });
   }
-  RecoveryStatus get_status() {
+  convergence::RecoveryStatus get_status() {
     return run_on_node(1, 0, [](CoreServices& node) { return node.recovery->get_status(); });
   }
   double count_disk_losses() { return read_metric(1, "widecore_recovery_disk_losses_total"); }
@@ -141,7 +141,8 @@ TEST_F(RecoveryTest, CrashLoopNeitherHidesARollbackNorCountsAsOne) {
     simulation_.run_for(2s);
     if (is_rolled_back) restore_disk(snapshot);
     simulation_.isolate_machine(*machines_[1]);
-    for (size_t boot = 0; boot < RecoveryState::kMaxBootCount + 2; ++boot) restart_node(1);
+    for (size_t boot = 0; boot < convergence::RecoveryState::kMaxBootCount + 2; ++boot)
+      restart_node(1);
     machines_[1]->cut_power();
     simulation_.heal_network();
     restart_and_watch_key("key");
@@ -440,7 +441,7 @@ TEST_F(RecoveryTest, DiskFromBeforeTheFirstPurgeRoundIsNoSourceOfCopies) {
   simulation_.run_for(5s);
   restart_node(1);
   const NodeId old_node_id = get_node_id(1);
-  const Result<RepairSummary> pull = run_on_node(
+  const Result<convergence::RepairSummary> pull = run_on_node(
       0, 0, [&](CoreServices& node) { return node.repair->pull_from_peer(old_node_id); });
   EXPECT_EQ(get_error_code(pull), ErrorCode::not_ready);
   EXPECT_NE(read_from_store(0, "deleted"), row_);

@@ -1,7 +1,7 @@
+#include "convergence/repair/repair_service.h"
 #include "replication/coordinator.h"
-#include "replication/messages.h"
-#include "replication/repair/repair_service.h"
-#include "replication/replicated_write.h"
+#include "replication/messages/messages.h"
+#include "replication/messages/replicated_write.h"
 #include "rpc/rpc_service.h"
 #include "unit/repair/repair_fixture.h"
 

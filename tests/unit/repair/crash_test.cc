@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "convergence/purge/purge_messages.h"
+#include "convergence/repair/repair_messages.h"
 #include "model/merge.h"
-#include "replication/purge/purge_messages.h"
-#include "replication/repair/repair_messages.h"
 #include "rpc/rpc_service.h"
 #include "unit/repair/repair_fixture.h"
 
@@ -44,16 +44,17 @@ class RepairCrashTest : public RepairFixture, public testing::WithParamInterface
       return request.first_token <= token && token <= request.last_token;
     };
     const auto selects_token = [](const auto& request, Token token) {
-      const ChunkBounds& bounds = request.selection.bounds;
+      const convergence::ChunkBounds& bounds = request.selection.bounds;
       return bounds.start.token <= token && token <= bounds.last_token;
     };
     run_on_node(index, 0, [&](CoreServices& node) {
-      record_requests<PurgeProbeRequest>(node, has_token);
-      record_requests<PurgeRaiseRequest>(node, has_token);
-      record_requests<CompareRequest>(node, selects_token);
-      record_requests<FetchRequest>(node, selects_token);
-      record_requests<PushRequest>(node, [](const PushRequest& request, Token token) {
-        return std::ranges::count(request.data, token, &ChunkPartition::token) != 0;
+      record_requests<convergence::PurgeProbeRequest>(node, has_token);
+      record_requests<convergence::PurgeRaiseRequest>(node, has_token);
+      record_requests<convergence::CompareRequest>(node, selects_token);
+      record_requests<convergence::FetchRequest>(node, selects_token);
+      record_requests<convergence::PushRequest>(node, [](const convergence::PushRequest& request,
+                                                         Token token) {
+        return std::ranges::count(request.data, token, &convergence::ChunkPartition::token) != 0;
       });
     });
   }
@@ -88,7 +89,7 @@ class RepairCrashTest : public RepairFixture, public testing::WithParamInterface
   }
 
   std::vector<uint8_t> stage_verbs_;
-  std::optional<Result<RepairSummary>> outcome_;
+  std::optional<Result<convergence::RepairSummary>> outcome_;
   bool is_compacting_ = false;
   ByteBuffer expected_;
   uint16_t row_count_ = 0;
@@ -123,9 +124,10 @@ TEST_P(RepairCrashTest, NextRepairConvergesAfterACrashAtEachStage) {
     expect_identical_replicas();
   }
   EXPECT_THAT(interrupted_verbs,
-              testing::UnorderedElementsAre(PurgeProbeRequest::kVerb.id,
-                                            PurgeRaiseRequest::kVerb.id, CompareRequest::kVerb.id,
-                                            FetchRequest::kVerb.id, PushRequest::kVerb.id));
+              testing::UnorderedElementsAre(
+                  convergence::PurgeProbeRequest::kVerb.id,
+                  convergence::PurgeRaiseRequest::kVerb.id, convergence::CompareRequest::kVerb.id,
+                  convergence::FetchRequest::kVerb.id, convergence::PushRequest::kVerb.id));
 }
 
 INSTANTIATE_TEST_SUITE_P(Participants, RepairCrashTest,

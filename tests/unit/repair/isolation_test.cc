@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "convergence/repair/repair_service.h"
 #include "model/partition_format.h"
-#include "replication/repair/repair_service.h"
 #include "storage/log/log_cursor.h"
 #include "unit/repair/repair_fixture.h"
 

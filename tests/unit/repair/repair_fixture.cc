@@ -81,7 +81,8 @@ std::string RepairFixture::read_from_store(size_t index, Bytes key) {
   return std::string(result.partition.view());
 }
 
-Result<RepairSummary> RepairFixture::synchronize_ring(size_t index, RepairMode mode) {
+Result<convergence::RepairSummary> RepairFixture::synchronize_ring(size_t index,
+                                                                   convergence::RepairMode mode) {
   return simulation_.run_task(*machines_[index], [&] {
     return nodes_[index]->get_repair_scheduler().synchronize_ring({.mode = mode});
   });

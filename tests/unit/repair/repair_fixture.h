@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_service.h"
-#include "replication/repair/repair_scheduler.h"
+#include "convergence/repair/repair_scheduler.h"
 #include "server/node.h"
 #include "storage/store.h"
 #include "support/coroutine_test.h"
@@ -34,7 +34,8 @@ class RepairFixture : public testing::Test {
   void write_to_store(size_t index, Bytes key, Bytes partition);
   // Returns the whole encoded partition.
   std::string read_from_store(size_t index, Bytes key);
-  Result<RepairSummary> synchronize_ring(size_t index, RepairMode mode = RepairMode::repair);
+  Result<convergence::RepairSummary> synchronize_ring(
+      size_t index, convergence::RepairMode mode = convergence::RepairMode::repair);
   // The sum over the cores of a node, or of all nodes.
   double read_metric(std::optional<size_t> index, std::string_view name,
                      const MetricLabels& labels = {});

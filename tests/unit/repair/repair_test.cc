@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "convergence/purge/purge_service.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
-#include "replication/purge/purge_service.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace widecore::replication {
@@ -103,11 +103,11 @@ TEST_P(RandomRepairTest, OneRepairMakesReplicasIdentical) {
   start_random_cluster();
   write_divergent_data(1500);
   ASSERT_GT(count_incomplete_copies(), 0);
-  EXPECT_GT(synchronize_ring(1, RepairMode::compare).value().difference_count, 0);
+  EXPECT_GT(synchronize_ring(1, convergence::RepairMode::compare).value().difference_count, 0);
   ASSERT_OK(synchronize_ring(0));
   for (size_t index = 0; index < nodes_.size(); ++index) restart_node(index);
   EXPECT_EQ(count_incomplete_copies(), 0);
-  EXPECT_EQ(synchronize_ring(1, RepairMode::compare).value().difference_count, 0);
+  EXPECT_EQ(synchronize_ring(1, convergence::RepairMode::compare).value().difference_count, 0);
   EXPECT_EQ(synchronize_ring(2).value().difference_count, 0);
 }
 
@@ -117,7 +117,7 @@ TEST_P(RandomRepairTest, SuccessMeansConvergenceDespiteCrashes) {
   Random& random = simulation_.get_random();
   for (int attempt = 0; attempt < 4; ++attempt) {
     write_divergent_data(300);
-    std::optional<Result<RepairSummary>> outcome;
+    std::optional<Result<convergence::RepairSummary>> outcome;
     machines_[0]->spawn_task([&]() -> Task<> {
       outcome = co_await nodes_[0]->get_repair_scheduler().synchronize_ring({});
     });
@@ -144,14 +144,15 @@ TEST_F(RepairTest, ComparisonListsEachDifferenceAndWritesNothing) {
   write_to_nodes({1}, "large", encode_rows(2000, 2001));
   write_to_nodes({0, 1}, "small",
                  encode_changes({{.kind = Change::Kind::partition_deletion, .liveness = {5}}}));
-  const Result<RepairSummary> summary = synchronize_ring(0, RepairMode::compare);
+  const Result<convergence::RepairSummary> summary =
+      synchronize_ring(0, convergence::RepairMode::compare);
   ASSERT_OK(summary);
   using testing::_;
   EXPECT_THAT(summary->differences,
               testing::UnorderedElementsAre(
-                  testing::FieldsAre(table_id_, _, "large", FragmentKind::row,
+                  testing::FieldsAre(table_id_, _, "large", convergence::FragmentKind::row,
                                      make_row_position(0, 2000), get_node_id(1), get_node_id(0)),
-                  testing::FieldsAre(table_id_, _, "small", FragmentKind::header, "",
+                  testing::FieldsAre(table_id_, _, "small", convergence::FragmentKind::header, "",
                                      get_node_id(0), get_node_id(2))));
   EXPECT_EQ(count_incomplete_copies(), 3);
 }
@@ -166,19 +167,20 @@ TEST_F(RepairTest, ComparisonAppliesGreatestPurgeHorizon) {
   write_to_nodes({0, 1, 2}, "below the horizon", encode_expiring_row(kHorizon - 10));
   write_to_nodes({2}, "above the horizon", encode_expiring_row(kHorizon + 10));
   write_to_nodes({2}, "live", encode_rows(0, 1));
-  PurgeState state;
+  convergence::PurgeState state;
   state.raise_range_state(kMinToken, kMaxToken,
                           {.horizon = {kHorizon + TableOptions().gc_grace_seconds, table_id_ + 1}});
   for (CoreId core = 0; core < get_metadata(1)->get_local_node().core_count; ++core) {
     run_on_node(1, core, [&](CoreServices& node) { node.purge_gate->install_state(state); });
   }
   for (const size_t initiator : {0, 1}) {
-    const Result<RepairSummary> summary = synchronize_ring(initiator, RepairMode::compare);
+    const Result<convergence::RepairSummary> summary =
+        synchronize_ring(initiator, convergence::RepairMode::compare);
     ASSERT_OK(summary);
-    EXPECT_THAT(
-        summary->differences,
-        testing::UnorderedElementsAre(testing::Field(&ReplicaDifference::key, "above the horizon"),
-                                      testing::Field(&ReplicaDifference::key, "live")));
+    EXPECT_THAT(summary->differences,
+                testing::UnorderedElementsAre(
+                    testing::Field(&convergence::ReplicaDifference::key, "above the horizon"),
+                    testing::Field(&convergence::ReplicaDifference::key, "live")));
   }
 }
 
@@ -253,7 +255,7 @@ TEST_F(RepairTest, FailedStepIsReportedAndDoesNotAdvancePurgeState) {
     }
   } hooks;
   run_on_node(2, 0, [&](CoreServices& node) { node.coordinator->set_purge_hooks(hooks); });
-  const Result<RepairSummary> summary = synchronize_ring(0);
+  const Result<convergence::RepairSummary> summary = synchronize_ring(0);
   ASSERT_EQ(get_error_code(summary), ErrorCode::disk_full);
   EXPECT_THAT(summary.error().message, testing::HasSubstr("injected failure"));
   for (size_t index = 0; index < 3; ++index) {

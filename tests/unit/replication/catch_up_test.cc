@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "replication/catch_up/pending_writes.h"
-#include "replication/messages.h"
-#include "replication/replicated_write.h"
+#include "replication/delivery/pending_writes.h"
+#include "replication/messages/messages.h"
+#include "replication/messages/replicated_write.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {

@@ -1,4 +1,4 @@
-#include "replication/reconciliation.h"
+#include "replication/read/reconciliation.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "replication/messages.h"
-#include "replication/replicated_write.h"
+#include "replication/messages/messages.h"
+#include "replication/messages/replicated_write.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {

@@ -6,7 +6,7 @@
 
 #include "client/session.h"
 #include "cluster/cluster_service.h"
-#include "replication/recovery/recovery_service.h"
+#include "convergence/recovery/recovery_service.h"
 #include "runtime/metrics.h"
 #include "server/node.h"
 #include "support/coroutine_test.h"

@@ -3,7 +3,7 @@
 #include "cluster/messages.h"
 #include "model/partition_format.h"
 #include "replication/coordinator.h"
-#include "replication/messages.h"
+#include "replication/messages/messages.h"
 #include "rpc/rpc_service.h"
 #include "unit/topology/topology_fixture.h"
 

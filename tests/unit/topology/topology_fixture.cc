@@ -1,8 +1,8 @@
 #include "unit/topology/topology_fixture.h"
 
+#include "convergence/recovery/recovery_service.h"
+#include "convergence/topology/topology_service.h"
 #include "model/partition_format.h"
-#include "replication/recovery/recovery_service.h"
-#include "replication/topology/topology_service.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::replication {

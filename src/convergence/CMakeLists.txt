@@ -1,0 +1,1 @@
+add_widecore_module(convergence widecore_replication)

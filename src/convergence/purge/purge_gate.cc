@@ -1,0 +1,89 @@
+#include "convergence/purge/purge_gate.h"
+
+#include <algorithm>
+
+#include "model/schema.h"
+
+namespace widecore::convergence {
+namespace {
+
+// Returns null if there are none.
+std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSchema& table) {
+  if (table.next_column_id <= table.columns.size()) return nullptr;
+  std::vector<bool> is_present(table.next_column_id);
+  for (const ColumnSchema& column : table.columns) is_present[column.id] = true;
+  auto ids = std::make_shared<std::vector<ColumnId>>();
+  for (ColumnId id = 0; id < table.next_column_id; ++id) {
+    if (!is_present[id]) ids->push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+// The type history starts once every node has confirmed that it can record it.
+bool are_all_nodes_upgraded(const Schema& schema) { return schema.type_history != nullptr; }
+
+uint64_t PurgeGate::get_purge_epoch(TableId /*table_id*/, Token token) const {
+  return state_.get_range_state(token).epoch;
+}
+
+Result<> PurgeGate::admit_mutation(const PartitionKey& key,
+                                   const replication::MutationStamp& stamp) const {
+  if (!is_state_known_) [[unlikely]] {
+    return make_error(ErrorCode::not_ready, "the replica is recovering its purge state");
+  }
+  if (stamp.source != replication::MutationSource::client) {
+    const uint64_t min_epoch = state_.get_range_state(key.token).min_copy_epoch;
+    if (stamp.purge_epoch >= min_epoch) return {};
+    refused_mutations_.increment();
+    return make_error(ErrorCode::conflict, "rows read in purge epoch {} precede the fence at {}",
+                      stamp.purge_epoch, min_epoch);
+  }
+  const WallSeconds min_time = stamp.is_replayed ? state_.get_range_state(key.token).min_replay_time
+                                                 : state_.get_min_write_time();
+  if (stamp.creation_time >= min_time) [[likely]]
+    return {};
+  refused_mutations_.increment();
+  return make_error(ErrorCode::conflict,
+                    "a write made at Unix time {} precedes the purge fence at {}: it was delayed, "
+                    "or its coordinator's clock is slow, by more than purge_margin",
+                    stamp.creation_time, min_time);
+}
+
+const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {
+  const auto table = std::ranges::lower_bound(tables_, table_id, {}, &Table::id);
+  return table != tables_.end() && table->id == table_id ? &*table : nullptr;
+}
+
+WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
+  const Table* table = find_table(table_id);
+  if (table == nullptr) return 0;
+  return state_.get_range_state(token).horizon.get_table_horizon(table_id, table->gc_grace_seconds);
+}
+
+CleanupRule PurgeGate::get_cleanup_rule(TableId table_id, Token token) const {
+  const Table* table = find_table(table_id);
+  if (table == nullptr || !is_cluster_upgraded_) return {};
+  return {state_.get_range_state(token).horizon.get_table_horizon(table_id, 0),
+          table->dropped_columns};
+}
+
+void PurgeGate::install_state(std::optional<PurgeState> state) {
+  is_state_known_ = state.has_value();
+  state_ = std::move(state).value_or(PurgeState());
+}
+
+void PurgeGate::install_schema(const Schema& schema) {
+  is_cluster_upgraded_ = are_all_nodes_upgraded(schema);
+  tables_.clear();
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [table_name, table] : keyspace->tables) {
+      tables_.emplace_back(table->table_id, table->options.gc_grace_seconds,
+                           list_dropped_columns(*table));
+    }
+  }
+  std::ranges::sort(tables_, {}, &Table::id);
+}
+
+}  // namespace widecore::convergence

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "convergence/purge/purge_state.h"
+#include "replication/messages/replica_hooks.h"
+#include "runtime/metrics.h"
+
+namespace widecore {
+struct Schema;
+}
+
+namespace widecore::convergence {
+
+// False while a node may run version 0.1.0.
+bool are_all_nodes_upgraded(const Schema& schema);
+
+// One core's copy of the node's purge state. It decides which mutations the core may store and
+// which tombstones it may purge. A new gate admits everything and purges nothing.
+class PurgeGate final : public replication::PurgeHooks {
+ public:
+  uint64_t get_purge_epoch(TableId table_id, Token token) const override;
+  // The greatest is valid for all tokens, because a round chooses an epoch above all in its range.
+  uint64_t get_range_purge_epoch(Token first, Token last) const override {
+    return state_.get_max_epoch(first, last);
+  }
+
+  // Errors: conflict: the mutation is too old; a copy may be read again and resent.
+  //         not_ready: the node is recovering its purge state.
+  Result<> admit_mutation(const PartitionKey& key,
+                          const replication::MutationStamp& stamp) const override;
+
+  // The MergeOptions::purge_before of a partition, after the table's gc_grace_seconds. It is valid
+  // on every replica, so a repair or a read may use the value of one node for all.
+  WallSeconds get_purge_horizon(TableId table_id, Token token) const override;
+  // It removes nothing until all nodes are upgraded: an earlier version would copy the data back.
+  CleanupRule get_cleanup_rule(TableId table_id, Token token) const override;
+  bool is_cluster_upgraded() const { return is_cluster_upgraded_; }
+
+  const PurgeState& get_state() const { return state_; }
+  bool is_state_known() const { return is_state_known_; }
+  // These are for PurgeService. While `state` is absent, the gate admits nothing.
+  void install_state(std::optional<PurgeState> state);
+  void install_schema(const Schema& schema);
+
+ private:
+  struct Table {
+    TableId id = 0;
+    uint32_t gc_grace_seconds = 0;
+    std::shared_ptr<const std::vector<ColumnId>> dropped_columns;
+  };
+
+  const Table* find_table(TableId table_id) const;
+
+  bool is_cluster_upgraded_ = false;
+  bool is_state_known_ = true;
+  PurgeState state_;
+  std::vector<Table> tables_;  // Sorted by id.
+  Counter& refused_mutations_ =
+      register_counter("widecore_purge_refused_mutations_total",
+                       "Mutations refused because they were made before a purge fence.");
+};
+
+}  // namespace widecore::convergence

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <variant>
+
+#include "convergence/purge/purge_state.h"
+#include "rpc/verb.h"
+
+// The calls of purge rounds. They go to core 0 of a node.
+namespace widecore::convergence {
+
+struct PurgeProbeResponse {
+  uint64_t process_id = 0;  // Random, and new in each run of the server.
+  WallSeconds wall_time = 0;
+  uint64_t max_epoch = 0;  // Of the requested tokens.
+  WIDECORE_FIELDS(process_id, wall_time, max_epoch)
+};
+
+struct PurgeProbeRequest {
+  static constexpr rpc::Verb kVerb{96, rpc::Lane::control, SchedulingClass::system};
+  using Response = PurgeProbeResponse;
+
+  Token first_token = 0;
+  Token last_token = 0;
+  WIDECORE_FIELDS(first_token, last_token)
+};
+
+// It is answered when the state is durable and in force on all cores, and every mutation that was
+// admitted under the earlier state is visible.
+struct PurgeRaiseRequest {
+  static constexpr rpc::Verb kVerb{97, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::monostate;
+
+  // The request is refused unless both are those of the receiver.
+  uint64_t process_id = 0;
+  uint64_t topology_epoch = 0;
+  Token first_token = 0;
+  Token last_token = 0;
+  WallSeconds min_write_time = 0;
+  RangePurgeState range_state;
+  WIDECORE_FIELDS(process_id, topology_epoch, first_token, last_token, min_write_time, range_state)
+};
+
+struct PurgeStateRequest {
+  static constexpr rpc::Verb kVerb{98, rpc::Lane::bulk, SchedulingClass::system};
+  // Absent if the node has lost its state.
+  using Response = std::optional<PurgeState>;
+
+  WIDECORE_FIELDS()
+};
+
+}  // namespace widecore::convergence

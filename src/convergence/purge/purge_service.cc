@@ -1,0 +1,328 @@
+#include "convergence/purge/purge_service.h"
+
+#include <set>
+
+#include "base/logging.h"
+#include "runtime/cross_core.h"
+#include "runtime/file.h"
+#include "runtime/record_file.h"
+#include "runtime/timer.h"
+#include "runtime/unix_time.h"
+
+namespace widecore::convergence {
+namespace {
+
+constexpr RecordFormat kStateFormat{"WCPURGES", 1};
+constexpr Duration kCallTimeout = 10s;
+// The time for older read repairs to finish before a fence would refuse them. Safety does not
+// depend on it.
+constexpr Duration kMaxFenceDelay = 2s;
+constexpr Duration kRecoveryRetryInterval = 500ms;
+
+WallSeconds subtract_saturating(WallSeconds time, Duration duration) {
+  return std::max<int64_t>(0, time - std::chrono::ceil<std::chrono::seconds>(duration).count());
+}
+
+// Returns the replicas of `token` in any keyspace of `schema` that `metadata` has.
+std::set<NodeId> list_replicas(const cluster::ClusterMetadata& metadata, const Schema& schema,
+                               Token token) {
+  std::set<NodeId> nodes;
+  for (const auto& [name, keyspace] : schema.keyspaces) {
+    const auto replica_map = metadata.find_replica_map(name);
+    if (replica_map == nullptr || keyspace->tables.empty()) continue;
+    const std::span<const NodeId> replicas = replica_map->get_replicas(token);
+    nodes.insert(replicas.begin(), replicas.end());
+  }
+  return nodes;
+}
+
+// Calls `visit_range(token, replicas)` for each ring range of which the local node is a replica.
+template <typename Visitor>
+void visit_local_ranges(const cluster::ClusterMetadata& metadata, Visitor visit_range) {
+  std::set<const ReplicaMap*> replica_maps;
+  for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    if (!keyspace->tables.empty()) replica_maps.insert(metadata.find_replica_map(name).get());
+  }
+  const std::span<const Token> tokens = metadata.get_ring().get_tokens();
+  for (const ReplicaMap* replica_map : replica_maps) {
+    for (const size_t index : replica_map->list_node_ranges(metadata.get_local_node_id())) {
+      const std::span<const NodeId> replicas = replica_map->get_range_replicas(index);
+      if (std::ranges::find(replicas, metadata.get_local_node_id()) != replicas.end()) {
+        visit_range(tokens[index], replicas);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, PurgeOptions options)
+    : rpc_(rpc), cores_(std::move(cores)), options_(std::move(options)) {}
+
+Task<Result<>> PurgeService::load_state() {
+  Result<PurgeState> state =
+      co_await load_record_file<PurgeState>(kStateFormat, options_.state_path);
+  if (!state && state.error().code == ErrorCode::not_found) state = PurgeState();
+  if (!state) {
+    if (state.error().code != ErrorCode::corruption) co_return std::unexpected(state.error());
+    log_warning("{}; writes are refused until the peers have supplied the purge state",
+                state.error().message);
+  }
+  co_await run_on_all_cores([&] {
+    cores_[get_core_id()].gate->install_state(state ? std::optional(*state) : std::nullopt);
+  });
+  co_return Result<>();
+}
+
+Task<> PurgeService::start_service() {
+  co_await run_on_all_cores([this] {
+    const PurgeCore& core = cores_[get_core_id()];
+    core.gate->install_schema(core.cluster->get_metadata()->get_schema());
+    core.cluster->add_metadata_listener(
+        [&core](const auto& /*old_metadata*/, const auto& metadata) {
+          core.gate->install_schema(metadata.get_schema());
+        });
+  });
+  const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
+    return handle_request(request);
+  };
+  rpc_.register_call_handler<PurgeProbeRequest>(handle_call);
+  rpc_.register_call_handler<PurgeRaiseRequest>(handle_call);
+  rpc_.register_call_handler<PurgeStateRequest>(handle_call);
+  register_metric_function("widecore_purge_horizon_age_seconds",
+                           "The age of the oldest purge horizon among this node's ranges; the Unix "
+                           "time if a range has none yet.",
+                           [this] { return measure_horizon_age(); });
+  if (!cores_[0].gate->is_state_known()) spawn(recover_state());
+}
+
+Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last_token) {
+  PurgeRound round{first_token, last_token, get_metadata()};
+  if (first_token > last_token ||
+      round.metadata->get_ring().find_range_end(first_token) < last_token) {
+    co_return make_error(ErrorCode::invalid_argument, "tokens {} to {} are not in one ring range",
+                         first_token, last_token);
+  }
+  CO_ASSIGN_OR_RETURN(round.probes, co_await probe_replicas(round));
+  round.min_write_time = choose_fence_time(round.probes);
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, {}));
+  round.min_replay_time = co_await settle_batches(round.min_write_time);
+  co_return round;
+}
+
+Task<Result<>> PurgeService::complete_round(PurgeRound round) {
+  // An epoch above all present ones proves that a copy was read after the repair. The time keeps
+  // it above an epoch that only a lost disk had.
+  RangePurgeState state{.epoch = round.min_write_time};
+  CO_ASSIGN_OR_RETURN(const auto probes, co_await probe_replicas(round));
+  for (const auto& [node, probe] : probes) state.epoch = std::max(state.epoch, probe.max_epoch + 1);
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
+
+  co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
+  state.min_copy_epoch = state.epoch;
+  state.min_replay_time = round.min_replay_time;
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
+
+  // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
+  state.horizon = {subtract_saturating(round.min_replay_time, options_.margin),
+                   round.metadata->get_schema().next_table_id};
+  CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
+  completed_rounds_.increment();
+  co_return Result<>();
+}
+
+Task<WallSeconds> PurgeService::settle_batches(WallSeconds time) {
+  const uint64_t attempt_count = settle_attempt_count_;
+  const Semaphore::Permit lock = co_await settle_mutex_.acquire();
+  // Concurrent rounds share one attempt.
+  if (settle_batches_ && settled_time_ < time && attempt_count == settle_attempt_count_) {
+    if (const Result<WallSeconds> settled_time = co_await settle_batches_(time)) {
+      settled_time_ = std::max(settled_time_, *settled_time);
+    } else {
+      failed_settle_count_.increment();
+      log_info("the purge horizon is held back, because a logged batch may be unfinished: {}",
+               settled_time.error().message);
+    }
+    ++settle_attempt_count_;
+  }
+  co_return std::min(time, settled_time_);
+}
+
+Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, WallSeconds time,
+                                                     cluster::Epoch topology_epoch) {
+  for (const NodeId node : nodes) {
+    if (!cores_[0].cluster->is_node_up(node)) {
+      co_return make_error(ErrorCode::unavailable, "node {} is down", node);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const Probes probes, co_await probe_nodes(std::move(nodes), {}));
+  time = std::min(time, choose_fence_time(probes));
+  CO_RETURN_IF_ERROR(
+      co_await raise_nodes(probes, {.topology_epoch = topology_epoch, .min_write_time = time}));
+  co_return time;
+}
+
+Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
+  const auto metadata = get_metadata();
+  RangePurgeState range_state;
+  for (const NodeId node : list_replicas(*metadata, metadata->get_schema(), token)) {
+    CO_ASSIGN_OR_RETURN(const PurgeState state, co_await fetch_state(node));
+    range_state.raise_to(state.get_range_state(token));
+  }
+  co_return range_state;
+}
+
+Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
+  CO_ASSIGN_OR_RETURN(PurgeState state, co_await fetch_state(node));
+  co_return co_await merge_state(std::move(state));
+}
+
+Task<Result<PurgeState>> PurgeService::fetch_state(NodeId node) {
+  CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state,
+                      co_await call_node(node, PurgeStateRequest()));
+  if (!state || !cores_[0].gate->is_state_known()) {
+    co_return make_error(ErrorCode::not_ready, "node {} or this node is recovering its purge state",
+                         node);
+  }
+  co_return std::move(*state);
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> PurgeService::call_node(NodeId node, Request request) {
+  if (node == get_metadata()->get_local_node_id()) return handle_request(request);
+  return rpc_.call({get_metadata()->get_node(node).address, 0}, request,
+                   get_monotonic_time() + kCallTimeout);
+}
+
+Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest request) {
+  if (!cores_[0].gate->is_state_known()) {
+    co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
+  }
+  if (get_metadata() && get_metadata()->get_topology().transition) {
+    co_return make_error(ErrorCode::conflict, "a topology change is in progress");
+  }
+  co_return PurgeProbeResponse{process_id_, clock_.get_seconds(),
+                               get_state().get_max_epoch(request.first_token, request.last_token)};
+}
+
+Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
+  // A restart may have come with an older disk, which lacks what the round has repaired.
+  if (request.process_id != process_id_) {
+    co_return make_error(ErrorCode::conflict, "a replica restarted during the purge round");
+  }
+  if (request.topology_epoch != get_metadata()->get_topology().epoch) {
+    co_return make_error(ErrorCode::conflict, "the topology changed during the purge round");
+  }
+  PurgeState addition;
+  addition.raise_min_write_time(request.min_write_time);
+  addition.raise_range_state(request.first_token, request.last_token, request.range_state);
+  CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));
+  co_return std::monostate();
+}
+
+Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(
+    PurgeStateRequest /*request*/) {
+  co_return cores_[0].gate->is_state_known() ? std::optional(get_state()) : std::nullopt;
+}
+
+Task<Result<PurgeService::Probes>> PurgeService::probe_nodes(std::set<NodeId> nodes,
+                                                             PurgeProbeRequest request) {
+  std::vector<Task<Result<PurgeProbeResponse>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) calls.push_back(call_node(node, request));
+  Probes probes;
+  auto node = nodes.begin();
+  for (auto& outcome : co_await when_all(std::move(calls))) {
+    CO_ASSIGN_OR_RETURN(probes[*node], std::move(outcome));
+    ++node;
+  }
+  co_return probes;
+}
+
+Task<Result<PurgeService::Probes>> PurgeService::probe_replicas(const PurgeRound& round) {
+  return probe_nodes(
+      list_replicas(*round.metadata, round.metadata->get_schema(), round.first_token),
+      {round.first_token, round.last_token});
+}
+
+// The slowest clock decides, so one that runs fast cannot make the replicas refuse writes.
+WallSeconds PurgeService::choose_fence_time(const Probes& probes) {
+  WallSeconds slowest_time = clock_.get_seconds();
+  for (const auto& [node, probe] : probes) slowest_time = std::min(slowest_time, probe.wall_time);
+  return subtract_saturating(slowest_time, options_.margin);
+}
+
+Task<Result<>> PurgeService::raise_nodes(const Probes& probes, PurgeRaiseRequest request) {
+  std::vector<Task<Result<std::monostate>>> calls;
+  calls.reserve(probes.size());
+  for (const auto& [node, probe] : probes) {
+    request.process_id = probe.process_id;
+    calls.push_back(call_node(node, request));
+  }
+  for (auto& outcome : co_await when_all(std::move(calls))) CO_RETURN_IF_ERROR(outcome);
+  co_return Result<>();
+}
+
+Task<Result<>> PurgeService::raise_replicas(const PurgeRound& round, RangePurgeState range_state) {
+  const Schema& schema = round.metadata->get_schema();
+  const bool has_same_replicas =
+      std::ranges::all_of(list_replicas(*get_metadata(), schema, round.first_token),
+                          [&](NodeId node) { return round.probes.contains(node); });
+  if (!has_same_replicas) {
+    co_return make_error(ErrorCode::conflict, "the replicas changed during the purge round");
+  }
+  co_return co_await raise_nodes(round.probes,
+                                 {.topology_epoch = round.metadata->get_topology().epoch,
+                                  .first_token = round.first_token,
+                                  .last_token = round.last_token,
+                                  .min_write_time = round.min_write_time,
+                                  .range_state = range_state});
+}
+
+Task<Result<>> PurgeService::merge_state(PurgeState addition) {
+  queued_additions_.merge_from(addition);
+  const Semaphore::Permit lock = co_await state_mutex_.acquire();
+  PurgeState state = get_state();
+  state.merge_from(std::exchange(queued_additions_, {}));
+  // An earlier caller may have failed to save it.
+  state.merge_from(addition);
+  if (state == get_state() && cores_[0].gate->is_state_known()) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await save_record_file(kStateFormat, options_.state_path, state));
+  co_await run_on_all_cores([&] {
+    const PurgeCore& core = cores_[get_core_id()];
+    core.gate->install_state(state);
+    return core.coordinator->wait_for_accepted_writes();
+  });
+  co_return Result<>();
+}
+
+// Every round that let this node purge a range was also stored by the range's other replicas.
+Task<> PurgeService::recover_state() {
+  std::set<NodeId> pending_nodes;
+  visit_local_ranges(*get_metadata(), [&](Token /*token*/, std::span<const NodeId> replicas) {
+    pending_nodes.insert(replicas.begin(), replicas.end());
+  });
+  PurgeState learned_state;
+  while (true) {
+    for (const NodeId node : std::set(pending_nodes)) {
+      const auto state = co_await call_node(node, PurgeStateRequest());
+      if (!state) continue;
+      if (*state) learned_state.merge_from(**state);
+      pending_nodes.erase(node);
+    }
+    if (pending_nodes.empty() && co_await merge_state(learned_state)) break;
+    co_await sleep_for(kRecoveryRetryInterval);
+  }
+  log_info("recovered the purge state from the peers");
+}
+
+double PurgeService::measure_horizon_age() const {
+  const WallSeconds now = get_wall_seconds();
+  WallSeconds oldest_time = now;
+  visit_local_ranges(*get_metadata(), [&](Token token, std::span<const NodeId> /*replicas*/) {
+    oldest_time = std::min(oldest_time, get_state().get_range_state(token).horizon.time);
+  });
+  return now - oldest_time;
+}
+
+}  // namespace widecore::convergence

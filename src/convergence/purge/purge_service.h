@@ -1,0 +1,136 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
+#include "convergence/purge/purge_messages.h"
+#include "replication/coordinator.h"
+#include "rpc/rpc_service.h"
+#include "runtime/confirmed_clock.h"
+
+namespace widecore::convergence {
+
+struct PurgeOptions {
+  std::string state_path;  // The file of the node's PurgeState.
+  // The clock skew plus delay that a client's write may have and never be refused.
+  Duration margin = 5min;
+};
+
+// What PurgeService needs from one core. It uses the members only on that core.
+struct PurgeCore {
+  PurgeGate* gate = nullptr;
+  cluster::ClusterService* cluster = nullptr;
+  replication::Coordinator* coordinator = nullptr;
+};
+
+// A purge round between its two halves.
+struct PurgeRound {
+  Token first_token = 0;
+  Token last_token = 0;
+  // Its schema lists the tables to repair.
+  std::shared_ptr<const cluster::ClusterMetadata> metadata;
+  WallSeconds min_write_time = 0;
+  // At most min_write_time. Every logged batch from before it was complete when the round began.
+  WallSeconds min_replay_time = 0;
+  // The answer of each replica of any keyspace. If its process restarts, the round fails.
+  std::map<NodeId, PurgeProbeResponse> probes;
+};
+
+// Advances the purge horizon of token ranges, and takes part in the rounds of other nodes, as
+// docs/purging.md describes. One instance per node, used on core 0 only. Rounds may overlap, fail
+// at any step, and be repeated.
+class PurgeService {
+ public:
+  // `cores` is indexed by core id.
+  PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, PurgeOptions options);
+
+  // Loads the state into the gates. Call it before any core stores a mutation. If the file is
+  // damaged, the gates admit nothing until start_service() has learned the state from the peers.
+  // Errors: io_error, unsupported_version.
+  Task<Result<>> load_state();
+  // Call once the node has cluster metadata.
+  Task<> start_service();
+
+  // Starts a round for the tokens from `first_token` through `last_token`, which must lie in one
+  // range of the ring. Errors: those of a call to any of the replicas.
+  Task<Result<PurgeRound>> begin_round(Token first_token, Token last_token);
+  // Advances the horizon. Call it only after a repair that started after begin_round() returned has
+  // synced the round's tokens, in all tables of round.metadata that still exist, on all replicas,
+  // or after catch-up has delivered all that any replica had then.
+  // Errors: as begin_round(). conflict: a replica has restarted, or the replicas have changed.
+  Task<Result<>> complete_round(PurgeRound round);
+
+  // `settle_batches(time)` returns a time, at most `time`, before which no logged batch is
+  // unfinished or can still be stored. Until it is set, and while it fails, no horizon advances.
+  using SettleFunction = std::function<Task<Result<WallSeconds>>(WallSeconds time)>;
+  void set_settle_function(SettleFunction settle_batches) {
+    settle_batches_ = std::move(settle_batches);
+  }
+  // Makes `nodes` refuse the client writes that were made before the returned time, which is `time`
+  // unless one of their clocks is slow. The writes that they admitted earlier are then visible.
+  // Errors: unavailable: a node is down. conflict: the topology epoch is not `topology_epoch`.
+  //         Those of a call.
+  Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
+                                         cluster::Epoch topology_epoch);
+  // Returns the greatest state that a replica has of `token`. Errors: as learn_from_peer().
+  Task<Result<RangePurgeState>> fetch_range_state(Token token);
+
+  // Durably merges the state of `node` into this node's. A node that has lost data of a range, or
+  // is new to it, calls this for each source before it pulls the range. If has_fenced_range() then
+  // holds, it must discard what it has of the range and not merge it, because the tombstones that
+  // it lost may no longer exist anywhere. Errors: those of the call and of the filesystem.
+  Task<Result<>> learn_from_peer(NodeId node);
+  const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
+  // The clock that bounds this node's fences and horizons.
+  ConfirmedClock& get_clock() { return clock_; }
+
+ private:
+  const std::shared_ptr<const cluster::ClusterMetadata>& get_metadata() const {
+    return cores_[0].cluster->get_metadata();
+  }
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_node(NodeId node, Request request);
+  Task<Result<PurgeProbeResponse>> handle_request(PurgeProbeRequest request);
+  Task<Result<std::monostate>> handle_request(PurgeRaiseRequest request);
+  Task<Result<std::optional<PurgeState>>> handle_request(PurgeStateRequest request);
+
+  using Probes = std::map<NodeId, PurgeProbeResponse>;
+  Task<Result<Probes>> probe_nodes(std::set<NodeId> nodes, PurgeProbeRequest request);
+  Task<Result<Probes>> probe_replicas(const PurgeRound& round);
+  // The time before which the probed nodes may refuse client writes.
+  WallSeconds choose_fence_time(const Probes& probes);
+  // Sets the request's process_id for each node.
+  Task<Result<>> raise_nodes(const Probes& probes, PurgeRaiseRequest request);
+  Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
+  // Returns the latest time, up to `time`, before which all logged batches are known to be settled.
+  Task<WallSeconds> settle_batches(WallSeconds time);
+  Task<Result<PurgeState>> fetch_state(NodeId node);
+  Task<Result<>> merge_state(PurgeState addition);
+  Task<> recover_state();
+  double measure_horizon_age() const;
+
+  rpc::RpcService& rpc_;
+  const std::vector<PurgeCore> cores_;
+  const PurgeOptions options_;
+  const uint64_t process_id_ = get_random()();
+  ConfirmedClock clock_;
+  Semaphore state_mutex_{1};
+  // What the callers that wait for the mutex will add. One save stores all of it.
+  PurgeState queued_additions_;
+  SettleFunction settle_batches_;
+  Semaphore settle_mutex_{1};
+  uint64_t settle_attempt_count_ = 0;
+  WallSeconds settled_time_ = 0;
+  Counter& failed_settle_count_ = register_counter(
+      "widecore_purge_batch_delays_total",
+      "Times that the purge horizon was held back because a logged batch might be unfinished.");
+  Counter& completed_rounds_ = register_counter("widecore_purge_rounds_total",
+                                                "Purge rounds that this node led to completion.");
+};
+
+}  // namespace widecore::convergence

@@ -1,0 +1,71 @@
+#include "convergence/purge/purge_state.h"
+
+#include <algorithm>
+
+namespace widecore::convergence {
+
+void RangePurgeState::raise_to(const RangePurgeState& other) {
+  epoch = std::max(epoch, other.epoch);
+  min_copy_epoch = std::max(min_copy_epoch, other.min_copy_epoch);
+  min_replay_time = std::max(min_replay_time, other.min_replay_time);
+  horizon = std::max(horizon, other.horizon);
+}
+
+const RangePurgeState& PurgeState::get_range_state(Token token) const {
+  static constexpr RangePurgeState kInitialState;
+  const auto next = ranges_.upper_bound(token);
+  return next == ranges_.begin() ? kInitialState : std::prev(next)->second;
+}
+
+uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
+  uint64_t epoch = get_range_state(first).epoch;
+  for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;
+       ++entry) {
+    epoch = std::max(epoch, entry->second.epoch);
+  }
+  return epoch;
+}
+
+bool PurgeState::matches_any_token(const PurgeState& other, Token first, Token last,
+                                   RangePredicate predicate) const {
+  const auto matches_token = [&](Token token) {
+    return predicate(get_range_state(token), other.get_range_state(token));
+  };
+  const auto matches_boundary = [&](const PurgeState& state) {
+    return std::any_of(state.ranges_.upper_bound(first), state.ranges_.upper_bound(last),
+                       [&](const auto& entry) { return matches_token(entry.first); });
+  };
+  return matches_token(first) || matches_boundary(*this) || matches_boundary(other);
+}
+
+void PurgeState::raise_min_write_time(WallSeconds time) {
+  min_write_time_ = std::max(min_write_time_, time);
+}
+
+void PurgeState::raise_range_state(Token first, Token last, const RangePurgeState& state) {
+  if (first > last) return;
+  if (last != kMaxToken) ranges_.emplace(last + 1, get_range_state(last + 1));
+  ranges_.emplace(first, get_range_state(first));
+  for (auto entry = ranges_.find(first); entry != ranges_.end() && entry->first <= last; ++entry) {
+    entry->second.raise_to(state);
+  }
+  // Joins the changed ranges with equal neighbours.
+  for (auto entry = ranges_.find(first); entry != ranges_.end();) {
+    const bool is_after_last = entry->first > last;
+    const bool is_redundant =
+        entry->second == (entry == ranges_.begin() ? RangePurgeState() : std::prev(entry)->second);
+    entry = is_redundant ? ranges_.erase(entry) : std::next(entry);
+    if (is_after_last) break;
+  }
+}
+
+void PurgeState::merge_from(const PurgeState& other) {
+  raise_min_write_time(other.min_write_time_);
+  for (auto entry = other.ranges_.begin(); entry != other.ranges_.end(); ++entry) {
+    const auto next = std::next(entry);
+    raise_range_state(entry->first, next == other.ranges_.end() ? kMaxToken : next->first - 1,
+                      entry->second);
+  }
+}
+
+}  // namespace widecore::convergence

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "base/serialization.h"
+#include "model/cell.h"
+#include "model/token.h"
+
+// What a node has durably promised in purge rounds; docs/purging.md describes the protocol. Every
+// field only grows, so states merge in any order and rounds may overlap.
+namespace widecore::convergence {
+
+struct PurgeHorizon {
+  WallSeconds time = 0;
+  // Tables from this id on were created after the round began, so it did not repair them.
+  TableId table_id_limit = 0;
+  WIDECORE_FIELDS(time, table_id_limit)
+
+  // The time before which a table's tombstones and expired cells may be purged.
+  WallSeconds get_table_horizon(TableId table_id, WallSeconds gc_grace_seconds) const {
+    return table_id < table_id_limit ? time - std::min(time, gc_grace_seconds) : 0;
+  }
+  auto operator<=>(const PurgeHorizon&) const = default;
+};
+
+// The members are in the order in which a round raises them, after its repair.
+struct RangePurgeState {
+  // Stamps the rows that read repair and repair copy between replicas.
+  uint64_t epoch = 0;
+  // Copies with an earlier stamp are refused.
+  uint64_t min_copy_epoch = 0;
+  // Replays of client writes that were made before this time are refused.
+  WallSeconds min_replay_time = 0;
+  PurgeHorizon horizon;
+  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon)
+
+  void raise_to(const RangePurgeState& other);
+  bool operator==(const RangePurgeState&) const = default;
+};
+
+class PurgeState {
+ public:
+  // Client writes made before this time are refused, for all tokens.
+  WallSeconds get_min_write_time() const { return min_write_time_; }
+  const RangePurgeState& get_range_state(Token token) const;
+  // The greatest epoch of the tokens from `first` through `last`.
+  uint64_t get_max_epoch(Token first, Token last) const;
+  // False only if no replica, as far as this node took part, can have purged any of these tokens.
+  bool has_fenced_range(Token first, Token last) const { return get_max_epoch(first, last) != 0; }
+  // Whether `predicate(range_state, other_range_state)` holds for any of these tokens.
+  using RangePredicate = absl::FunctionRef<bool(const RangePurgeState&, const RangePurgeState&)>;
+  bool matches_any_token(const PurgeState& other, Token first, Token last,
+                         RangePredicate predicate) const;
+
+  void raise_min_write_time(WallSeconds time);
+  // Raises the state of the tokens from `first` through `last`.
+  void raise_range_state(Token first, Token last, const RangePurgeState& state);
+  void merge_from(const PurgeState& other);
+
+  bool operator==(const PurgeState&) const = default;
+
+ private:
+  WallSeconds min_write_time_ = 0;
+  // Keyed by the first token of a range, which extends to the next key. Ranges are independent of
+  // the ring, so they stay valid when it changes.
+  std::map<Token, RangePurgeState> ranges_;
+
+ public:
+  WIDECORE_FIELDS(min_write_time_, ranges_)
+};
+
+}  // namespace widecore::convergence

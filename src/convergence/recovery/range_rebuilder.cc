@@ -1,0 +1,317 @@
+#include "convergence/recovery/range_rebuilder.h"
+
+#include "base/logging.h"
+#include "cluster/suspension.h"
+#include "convergence/purge/purge_service.h"
+#include "convergence/recovery/concurrent_copies.h"
+#include "convergence/recovery/redundancy_check.h"
+#include "convergence/repair/repair_service.h"
+
+namespace widecore::convergence {
+namespace {
+
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kWaitReportPeriod = 30s;
+
+// The losses that one core's store has recorded by itself.
+struct StorageLosses {
+  bool has_lost_data = false;
+  std::vector<storage::LostSpan> spans;
+};
+
+Task<Result<>> clear_storage_losses(storage::Store& store, const StorageLosses& losses) {
+  for (const storage::LostSpan& span : losses.spans) {
+    CO_RETURN_IF_ERROR(co_await store.clear_lost_span(span));
+  }
+  if (losses.has_lost_data) CO_RETURN_IF_ERROR(co_await store.clear_data_loss());
+  co_return Result<>();
+}
+
+template <typename T>
+Result<> find_first_error(const std::vector<Result<T>>& results) {
+  for (const Result<T>& result : results) RETURN_IF_ERROR(result);
+  return {};
+}
+
+}  // namespace
+
+void RangeRebuilder::start() {
+  spawn(context_.run_on_cores([this](const RecoveryCore& core) {
+    core.store->set_loss_listener([this](storage::LostSpan) {
+      spawn(run_on_core(0, [this] { context_.has_new_losses.set(); }));
+    });
+  }));
+  spawn(SchedulingClass::system, run_rebuild_loop());
+}
+
+Task<Result<size_t>> RangeRebuilder::accept_data_loss() { return run_round(true); }
+
+Task<> RangeRebuilder::run_rebuild_loop() {
+  Duration delay = kMinRetryDelay;
+  MonotonicTime report_time = get_monotonic_time() + kMaxRetryDelay;
+  while (true) {
+    context_.has_new_losses.reset();
+    const Result<size_t> outcome = co_await run_round(false);
+    if (outcome && context_.state.losses.empty()) {
+      wait_reason_.clear();
+      delay = kMinRetryDelay;
+      co_await context_.has_new_losses.wait();
+      continue;
+    }
+    if (!outcome) wait_reason_ = outcome.error().message;
+    if (get_monotonic_time() >= report_time && !wait_reason_.empty()) {
+      log_warning("the recovery of {} spans is waiting: {}", context_.state.losses.size(),
+                  wait_reason_);
+      report_time = get_monotonic_time() + kWaitReportPeriod;
+    }
+    co_await sleep_for(delay);
+    delay = std::min(2 * delay, kMaxRetryDelay);
+  }
+}
+
+Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
+  const Semaphore::Permit permit = co_await round_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await import_storage_losses());
+  if (context_.state.losses.empty()) co_return 0;
+  round_gain_count_ = context_.state.gain_count;
+  if (!accepts_data_loss && !can_list_tables()) {
+    co_return make_error(ErrorCode::not_ready, "no peer has confirmed the local schema yet");
+  }
+  // A source's purge state may add losses, so the jobs are planned again once it is known.
+  std::set<NodeId> sources;
+  for (const Job& job : plan_jobs(accepts_data_loss)) {
+    sources.insert(job.sources.begin(), job.sources.end());
+  }
+  CO_RETURN_IF_ERROR(co_await fence_sources(sources));
+  for (const NodeId source : sources) {
+    CO_RETURN_IF_ERROR(co_await context_.purge.learn_from_peer(source));
+  }
+  std::vector<Job> jobs = plan_jobs(accepts_data_loss);
+  std::erase_if(jobs, [&](const Job& job) {
+    return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
+  });
+  CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs, accepts_data_loss));
+  // A discard may also have dropped writes that were acknowledged since the first fence.
+  CO_RETURN_IF_ERROR(co_await fence_sources(sources));
+
+  // The replicas that were left out still consider their writes delivered to this node.
+  if (!std::ranges::all_of(jobs, &Job::has_all_sources)) co_await request_repair_with_all_peers();
+
+  StreamPlanner streams(context_);
+  std::vector<Task<Result<>>> core_tasks;
+  core_tasks.reserve(context_.cores.size());
+  for (uint32_t core = 0; core < context_.cores.size(); ++core) {
+    core_tasks.push_back(run_core_jobs(core, jobs, streams));
+  }
+  const Result<> outcome = co_await when_all_succeed(std::move(core_tasks));
+  if (context_.state.losses.empty()) {
+    log_info("recovery is complete");
+    context_.state.is_rebuilding = false;
+  }
+  co_await context_.publish_restrictions();
+  CO_RETURN_IF_ERROR(co_await context_.save_state());
+  CO_RETURN_IF_ERROR(outcome);
+  co_return std::ranges::count(jobs, false, &Job::has_all_sources);
+}
+
+Task<> RangeRebuilder::request_repair_with_all_peers() {
+  const auto metadata = context_.get_metadata();
+  co_await context_.run_on_cores([&](const RecoveryCore& core) {
+    for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+      if (node.id != metadata->get_local_node_id()) core.coordinator->request_repair(node.id);
+    }
+  });
+}
+
+// The store refuses these reads itself until the gate does.
+Task<Result<>> RangeRebuilder::import_storage_losses() {
+  const std::vector<StorageLosses> losses =
+      co_await context_.run_on_cores([](const RecoveryCore& core) {
+        return StorageLosses{core.store->has_lost_data(), core.store->list_lost_spans()};
+      });
+  bool has_losses = false;
+  for (uint32_t core = 0; core < losses.size(); ++core) {
+    if (!losses[core].has_lost_data && losses[core].spans.empty()) continue;
+    has_losses = true;
+    log_warning("core {} has damaged data, which will be copied from the other replicas", core);
+    if (losses[core].has_lost_data) context_.add_loss({.core = core, .is_damaged = true});
+    for (const storage::LostSpan& lost : losses[core].spans) {
+      context_.add_loss({core, lost.table_id, lost.span, true});
+    }
+  }
+  if (!has_losses) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+  co_return find_first_error(co_await context_.run_on_cores([&](const RecoveryCore& core) {
+    return clear_storage_losses(*core.store, losses[get_core_id()]);
+  }));
+}
+
+// An old disk may also have an old schema.
+bool RangeRebuilder::can_list_tables() const {
+  return verifier_.get_first_round_completion().is_set() && context_.is_schema_confirmed &&
+         context_.get_metadata()->get_epoch() >= context_.witness_epoch;
+}
+
+// Every write of a gained range has reached a quorum of its current replicas.
+void RangeRebuilder::remove_redundant_sources(Job& job) const {
+  std::erase_if(job.sources,
+                [&](NodeId id) { return std::ranges::count(job.range.gaining_replicas, id) != 0; });
+  const auto metadata = context_.get_metadata();
+  const cluster::Topology& topology = metadata->get_topology();
+  const auto is_suspended = [&](NodeId id) { return !topology.is_active(id); };
+  if (std::ranges::any_of(job.sources, is_suspended) &&
+      cluster::check_range_can_move(topology, *job.range.placement, job.loss.span.last)) {
+    std::erase_if(job.sources, is_suspended);
+    job.needs_complete_sources = true;
+  }
+}
+
+// Also rewrites the losses so that each lies in one replicated range of an existing table.
+std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_loss) {
+  const auto metadata = context_.get_metadata();
+  const auto is_down = [&](NodeId id) {
+    return !context_.get_cluster().is_node_up(id) || !metadata->get_topology().is_active(id);
+  };
+  const std::vector<ReplicatedSpan> replicated_spans = list_replicated_spans(*metadata);
+  context_.state.losses = split_losses(context_.state.losses, replicated_spans);
+  std::vector<Job> jobs;
+  for (const Loss& loss : context_.state.losses) {
+    const ReplicatedSpan& range = find_overlapping_spans(replicated_spans, loss).front();
+    Job job{loss, range, range.other_replicas, metadata->get_topology().placement_epoch};
+    if (range.is_gained) remove_redundant_sources(job);
+    const auto down_source = std::ranges::find_if(job.sources, is_down);
+    if (job.sources.empty()) {
+      wait_reason_ = "a table has no other replica; see the admin command accept-data-loss";
+    } else if (down_source != job.sources.end()) {
+      wait_reason_ = fmt::format("replica {} is down", context_.format_node(*down_source));
+      std::erase_if(job.sources, is_down);
+    } else {
+      job.has_all_sources = true;
+    }
+    if (job.has_all_sources || accepts_data_loss) jobs.push_back(std::move(job));
+  }
+  return jobs;
+}
+
+Task<Result<>> RangeRebuilder::fence_sources(const std::set<NodeId>& sources) {
+  std::erase_if(context_.unreachable_peers, [&](NodeId id) { return !sources.contains(id); });
+  if (sources.empty()) co_return Result<>();
+  const NodeId local_id = context_.get_metadata()->get_local_node_id();
+  co_await context_.run_on_cores(
+      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(local_id); });
+  std::vector<Task<Result<>>> fences;
+  fences.reserve(sources.size());
+  for (const NodeId source : sources) fences.push_back(verifier_.request_fence(source));
+  co_return co_await when_all_succeed(std::move(fences));
+}
+
+bool RangeRebuilder::needs_discard(const Loss& loss) const {
+  return loss.is_damaged &&
+         context_.purge.get_state().has_fenced_range(loss.span.first, loss.span.last);
+}
+
+// A node records its loss before it asks, so of two that ask each other at the same time, at least
+// one sees the other's.
+std::vector<NodeId> RangeRebuilder::list_intact_sources(const Job& job) const {
+  std::vector<NodeId> sources = job.sources;
+  std::erase_if(sources, [&](NodeId source) {
+    return std::ranges::count(job.range.gaining_replicas, source) != 0 ||
+           context_.peer_losses[source].overlaps_span(job.loss.table_id, job.loss.span);
+  });
+  return sources;
+}
+
+// Removes the jobs that must wait. When data loss is accepted, what remains here may be the only
+// copy, so it is kept.
+Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
+                                                    bool accepts_data_loss) {
+  // A source that is slow to catch up must not cost a timeout for each of its spans.
+  std::set<std::vector<NodeId>> failed_source_sets;
+  for (Job& job : jobs) {
+    if (job.has_all_sources) {
+      if (!needs_discard(job.loss)) continue;
+      const Result<bool> is_discarded =
+          failed_source_sets.contains(job.sources) ? false : co_await discard_if_safe(job);
+      if (!is_discarded) {
+        wait_reason_ = is_discarded.error().message;
+        failed_source_sets.insert(job.sources);
+      }
+      job.has_all_sources = is_discarded.value_or(false);
+    }
+    if (!job.has_all_sources && !accepts_data_loss) continue;
+    std::erase(context_.state.losses, job.loss);
+    job.loss.is_damaged = false;
+    context_.add_loss(job.loss);
+  }
+  if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });
+  co_await context_.publish_restrictions();
+  co_return co_await context_.save_state();
+}
+
+Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {
+  const std::vector<NodeId> intact_sources = list_intact_sources(job);
+  // Every quorum includes an intact source.
+  if (job.range.is_gained || 2 * intact_sources.size() >= job.range.current_replica_count) {
+    CO_RETURN_IF_ERROR(co_await discard_span(job.loss));
+    co_return true;
+  }
+  for (const NodeId holder : intact_sources) {
+    CO_ASSIGN_OR_RETURN(const bool is_redundant,
+                        co_await is_span_redundant(context_, job.loss, holder));
+    if (!is_redundant) continue;
+    CO_RETURN_IF_ERROR(co_await discard_span(job.loss));
+    // Writes since the check are now only in the log, from which no replica copies.
+    CO_RETURN_IF_ERROR(co_await wait_for_delivery(context_, job.loss, holder));
+    co_return true;
+  }
+  wait_reason_ =
+      "several replicas have lost data, and this one has rows that no intact replica has; see the "
+      "admin command accept-data-loss";
+  co_return false;
+}
+
+Task<Result<>> RangeRebuilder::discard_span(const Loss& loss) {
+  co_return co_await run_on_core(loss.core, [&] {
+    return context_.cores[loss.core].store->discard_span(loss.span, loss.table_id);
+  });
+}
+
+// A job that fails does not stop the others, which may have other sources.
+Task<Result<>> RangeRebuilder::run_core_jobs(uint32_t core, const std::vector<Job>& jobs,
+                                             StreamPlanner& streams) {
+  return run_concurrently(
+      std::span(jobs), [this, core, &streams](const Job& job) -> Task<Result<>> {
+        const auto is_up = [&](NodeId id) { return context_.get_cluster().is_node_up(id); };
+        if (job.loss.core != core || !std::ranges::all_of(job.sources, is_up)) co_return Result<>();
+        // The next round plans with the new placement, which may not have the span any more.
+        if (job.placement_epoch != context_.get_metadata()->get_topology().placement_epoch) {
+          co_return Result<>();
+        }
+        co_return co_await run_job(job, streams);
+      });
+}
+
+Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
+  const Loss& loss = job.loss;
+  const RepairScope scope{loss.span, {loss.table_id}};
+  const std::vector<NodeId> row_sources =
+      co_await streams.stream_span(loss, job.range, job.sources);
+  for (const NodeId source : row_sources) {
+    CO_RETURN_IF_ERROR(co_await run_on_core(loss.core, [&] {
+      RepairService& repair = *context_.cores[loss.core].repair;
+      return job.needs_complete_sources ? repair.pull_from_complete_peer(source, scope)
+                                        : repair.pull_from_peer(source, scope);
+    }));
+  }
+  // If a purge round ended meanwhile, the next round discards the span and copies it again.
+  if (needs_discard(loss)) co_return Result<>();
+  // The span may have been given up and gained again, which needs a copy that starts later.
+  if (context_.state.gain_count != round_gain_count_) co_return Result<>();
+  std::erase(context_.state.losses, loss);
+  rebuilt_spans_.increment();
+  co_await context_.publish_restrictions();
+  co_return Result<>();
+}
+
+}  // namespace widecore::convergence

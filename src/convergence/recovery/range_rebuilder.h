@@ -1,0 +1,67 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "convergence/recovery/disk_verifier.h"
+#include "convergence/recovery/recovery_context.h"
+#include "convergence/streaming/stream_planner.h"
+
+namespace widecore::convergence {
+
+// Copies lost data from all of its other replicas: discard what may hold purged rows, fence, copy.
+// Ranges whose replicas are all up proceed while others wait.
+class RangeRebuilder {
+ public:
+  RangeRebuilder(RecoveryContext& context, DiskVerifier& verifier)
+      : context_(context), verifier_(verifier) {}
+
+  void start();
+
+  // Rebuilds every loss from the replicas that are up, even if they are not all, or none.
+  // Returns the number of spans for which a replica was missing.
+  Task<Result<size_t>> accept_data_loss();
+
+  // Why the last round left losses.
+  const std::string& get_wait_reason() const { return wait_reason_; }
+
+ private:
+  // One loss, within one ring range, and the replicas to copy it from.
+  struct Job {
+    Loss loss;
+    ReplicatedSpan range;
+    std::vector<NodeId> sources;
+    cluster::Epoch placement_epoch = 0;
+    bool has_all_sources = false;
+    // Set if a suspended replica is left out, so that the others must have lost nothing.
+    bool needs_complete_sources = false;
+  };
+
+  Task<> run_rebuild_loop();
+  // Returns the number of jobs that lacked a source.
+  Task<Result<size_t>> run_round(bool accepts_data_loss);
+  Task<Result<>> import_storage_losses();
+  bool can_list_tables() const;
+  void remove_redundant_sources(Job& job) const;
+  std::vector<Job> plan_jobs(bool accepts_data_loss);
+  Task<> request_repair_with_all_peers();
+  Task<Result<>> fence_sources(const std::set<NodeId>& sources);
+  bool needs_discard(const Loss& loss) const;
+  std::vector<NodeId> list_intact_sources(const Job& job) const;
+  Task<Result<>> discard_damaged_data(std::vector<Job>& jobs, bool accepts_data_loss);
+  // Returns false if the span may hold the last copy of an acknowledged write.
+  Task<Result<bool>> discard_if_safe(const Job& job);
+  Task<Result<>> discard_span(const Loss& loss);
+  Task<Result<>> run_core_jobs(uint32_t core, const std::vector<Job>& jobs, StreamPlanner& streams);
+  Task<Result<>> run_job(const Job& job, StreamPlanner& streams);
+
+  RecoveryContext& context_;
+  DiskVerifier& verifier_;
+  Semaphore round_mutex_{1};
+  uint64_t round_gain_count_ = 0;  // RecoveryState::gain_count when the round began.
+  std::string wait_reason_;
+  Counter& rebuilt_spans_ = register_counter("widecore_recovery_rebuilt_spans_total",
+                                             "Lost spans that were copied from other replicas.");
+};
+
+}  // namespace widecore::convergence

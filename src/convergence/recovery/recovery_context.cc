@@ -1,0 +1,134 @@
+#include "convergence/recovery/recovery_context.h"
+
+#include "base/logging.h"
+#include "replication/catch_up/catch_up_service.h"
+#include "runtime/reserved_file.h"
+
+namespace widecore::convergence {
+
+RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
+                                 std::vector<RecoveryCore> recovery_cores,
+                                 PurgeService& purge_service, std::string state_path)
+    : rpc(rpc_service),
+      cores(std::move(recovery_cores)),
+      purge(purge_service),
+      state_path_(std::move(state_path)) {
+  unverified.add_tables_from(0);
+}
+
+Task<Result<>> RecoveryContext::load_state() {
+  const LogPositions positions = co_await run_on_cores(
+      [](const RecoveryCore& core) { return core.store->get_durable_sequence(); });
+  Result<RecoveryState> loaded = co_await load_recovery_state(state_path_);
+  if (loaded) {
+    state = std::move(*loaded);
+    if (state.is_layout_changing()) {
+      for (const Loss& loss : std::exchange(state.losses, {})) add_loss_on_all_cores(loss);
+    } else if (!state.boots.empty() &&
+               !has_reached_positions(positions, state.boots.back().log_positions)) {
+      add_total_loss(true, "a commit log ends before a position that it had synced");
+    }
+  } else if (loaded.error().code == ErrorCode::not_found &&
+             std::ranges::max(positions) == storage::LogSequence{0}) {
+    state.is_new = true;
+  } else if (loaded.error().code == ErrorCode::not_found ||
+             loaded.error().code == ErrorCode::corruption) {
+    add_total_loss(true, loaded.error().message);
+  } else {
+    co_return std::unexpected(loaded.error());
+  }
+  // Without its purge state, the disk could be from before a purge round and not show it.
+  if (!is_purge_state_known()) add_total_loss(true, "its purge state is damaged");
+  state.start_boot(get_random()(), positions);
+  co_return co_await save_state();
+}
+
+Task<Result<>> RecoveryContext::save_state() {
+  const Semaphore::Permit permit = co_await save_mutex_.acquire();
+  const uint64_t gain_count = state.gain_count;
+  ByteBuffer contents = seal_recovery_state(state);
+  if (contents.view() == saved_contents_.view()) co_return Result<>();
+  saved_contents_.clear();
+  const Result<> saved = co_await replace_reserved_file(state_path_, contents);
+  has_save_error_ = !saved;
+  CO_RETURN_IF_ERROR(saved);
+  saved_contents_ = std::move(contents);
+  saved_gain_count_ = gain_count;
+  co_return Result<>();
+}
+
+Task<> RecoveryContext::publish_restrictions() {
+  const Semaphore::Permit permit = co_await publication_mutex_.acquire();
+  std::vector<Restrictions> restrictions(
+      cores.size(),
+      {.unverified = unverified, .lost = released, .missed_purge_rounds = missed_purge_rounds});
+  for (Restrictions& core_restrictions : restrictions) {
+    if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
+  }
+  for (const Loss& loss : state.losses) {
+    restrictions[loss.core].lost.add_span(loss.table_id, loss.span);
+    if (loss.is_damaged) restrictions[loss.core].damaged.add_span(loss.table_id, loss.span);
+  }
+  co_await run_on_cores([&](const RecoveryCore& core) {
+    core.gate->install_restrictions(restrictions[get_core_id()]);
+  });
+}
+
+Task<Result<>> RecoveryContext::commit_losses() {
+  co_await publish_restrictions();
+  has_new_losses.set();
+  co_return co_await save_state();
+}
+
+Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers) {
+  if (peers.empty()) co_return Result<>();
+  for (const Result<>& saved : co_await run_on_cores([&](const RecoveryCore& core) {
+         for (const NodeId peer : peers) core.coordinator->request_repair(peer);
+         return core.coordinator->get_catch_up().save_checkpoint();
+       })) {
+    CO_RETURN_IF_ERROR(saved);
+  }
+  co_return Result<>();
+}
+
+void RecoveryContext::add_loss(const Loss& loss) {
+  if (loss_listener) loss_listener(loss);
+  if (std::ranges::count(state.losses, loss) == 0) state.losses.push_back(loss);
+}
+
+void RecoveryContext::add_loss_on_all_cores(Loss loss) {
+  for (loss.core = 0; loss.core < cores.size(); ++loss.core) add_loss(loss);
+}
+
+void RecoveryContext::add_total_loss(bool is_damaged, std::string_view reason) {
+  log_warning("this node has lost data, and will copy it from the other replicas: {}", reason);
+  total_losses_.increment();
+  has_total_loss_ = true;
+  add_loss_on_all_cores({.is_damaged = is_damaged});
+}
+
+Task<DiskPosition> RecoveryContext::capture_position() {
+  LogPositions positions = co_await run_on_cores(
+      [](const RecoveryCore& core) { return core.store->get_durable_sequence(); });
+  DiskPosition& boot = state.boots.back();
+  std::ranges::transform(positions, boot.log_positions, boot.log_positions.begin(),
+                         std::ranges::max);
+  boot.gain_count = saved_gain_count_;
+  co_return boot;
+}
+
+std::string RecoveryContext::format_node(NodeId id) const {
+  return format_socket_address(get_metadata()->get_node(id).address);
+}
+
+Result<> RecoveryContext::check_sender(const Uuid& cluster_id, NodeId node) const {
+  const cluster::Topology& topology = get_cluster().get_metadata()->get_topology();
+  if (cluster_id != topology.cluster_id) {
+    return make_error(ErrorCode::unauthorized, "the sender belongs to cluster {}, not to {}",
+                      format_uuid(cluster_id), format_uuid(topology.cluster_id));
+  }
+  if (node < topology.nodes.size()) return {};
+  return make_error(ErrorCode::not_ready, "node {} is not in the local metadata yet", node);
+}
+
+}  // namespace widecore::convergence

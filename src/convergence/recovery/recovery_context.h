@@ -1,0 +1,121 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_service.h"
+#include "convergence/recovery/recovery_gate.h"
+#include "convergence/recovery/recovery_messages.h"
+#include "convergence/recovery/replicated_spans.h"
+#include "replication/coordinator.h"
+#include "rpc/rpc_service.h"
+#include "runtime/metrics.h"
+#include "storage/store.h"
+
+namespace widecore::convergence {
+
+class PurgeService;
+class RepairService;
+
+// The services of one core. Each is used only on that core.
+struct RecoveryCore {
+  storage::Store* store = nullptr;
+  cluster::ClusterService* cluster = nullptr;
+  replication::Coordinator* coordinator = nullptr;
+  RepairService* repair = nullptr;
+  RecoveryGate* gate = nullptr;
+  const PurgeGate* purge_gate = nullptr;
+  rpc::RpcService* rpc = nullptr;
+};
+
+// The state that the parts of recovery and of topology changes share, on core 0.
+class RecoveryContext {
+ public:
+  RecoveryContext(rpc::RpcService& rpc_service, std::vector<RecoveryCore> recovery_cores,
+                  PurgeService& purge_service, std::string state_path);
+
+  // Starts a new boot, durably, and records what the local files show to be lost.
+  Task<Result<>> load_state();
+  // Completes when the state as of the call is durable. Concurrent calls share writes.
+  Task<Result<>> save_state();
+  // Whether the last write of the state failed.
+  bool has_save_error() const { return has_save_error_; }
+  // Completes when every core's gate reflects `unverified`, `released` and the losses as of the
+  // call.
+  Task<> publish_restrictions();
+
+  // Publishes and saves the losses that were added to the state, and wakes the rebuilder.
+  Task<Result<>> commit_losses();
+  // Durably notes on all cores that `peers` may lack data that no replay will deliver.
+  Task<Result<>> request_repairs(std::set<NodeId> peers);
+  void add_loss(const Loss& loss);
+  void add_loss_on_all_cores(Loss loss);
+  void add_total_loss(bool is_damaged, std::string_view reason);
+  // Whether this process has called add_total_loss(), which covers all earlier boots.
+  bool has_total_loss() const { return has_total_loss_; }
+
+  bool is_purge_state_known() const { return cores[0].purge_gate->is_state_known(); }
+
+  // Updates and returns the position of the present boot.
+  Task<DiskPosition> capture_position();
+
+  cluster::ClusterService& get_cluster() const { return *cores[0].cluster; }
+  std::shared_ptr<const cluster::ClusterMetadata> get_metadata() const {
+    return get_cluster().get_metadata();
+  }
+  std::string format_node(NodeId id) const;
+  // Errors: unauthorized: `cluster_id` is another cluster's. not_ready: `node` is not known yet.
+  Result<> check_sender(const Uuid& cluster_id, NodeId node = 0) const;
+
+  // Fills in the request's cluster id and, if it has one, its sender.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_node(NodeId id, Request request, Duration timeout) {
+    const cluster::ClusterMetadata& metadata = *get_cluster().get_metadata();
+    request.cluster_id = metadata.get_topology().cluster_id;
+    if constexpr (requires { request.node; }) request.node = metadata.get_local_node_id();
+    return rpc.call({metadata.get_node(id).address, 0}, request, get_monotonic_time() + timeout);
+  }
+
+  // Runs `function(const RecoveryCore&)` on every core.
+  template <typename Function>
+  auto run_on_cores(Function function) {
+    return run_on_all_cores([this, function] { return function(cores[get_core_id()]); });
+  }
+
+  rpc::RpcService& rpc;
+  const std::vector<RecoveryCore> cores;
+  PurgeService& purge;
+  RecoveryState state;
+  TableSpans unverified;
+  // Witnesses that cannot replay what this node may have acknowledged last. Until it has pulled
+  // from them it serves no reads, but it does serve pulls, so that two such nodes do not deadlock.
+  std::set<NodeId> pending_pull_sources;
+  // Given to other nodes. A read that was planned earlier must not find them empty.
+  TableSpans released;
+  // Spans with a purge round that a peer has reported, and that the local purge state may lack.
+  TableSpans missed_purge_rounds;
+  // What each peer had lost, or not verified, at its last fence.
+  std::map<NodeId, TableSpans> peer_losses;
+  // The witnesses or sources that did not answer their last fence.
+  std::set<NodeId> unreachable_peers;
+  // The greatest epoch of a witness. Until the local metadata has it, tables may be unknown here.
+  cluster::Epoch witness_epoch = 0;
+  // Set once a peer has reported its epoch, or the node has found that it has no peers.
+  bool is_schema_confirmed = false;
+  Event has_new_losses;
+  // If set, add_loss() calls it, also for a dropped table, whose loss is never copied.
+  std::function<void(const Loss&)> loss_listener;
+
+ private:
+  const std::string state_path_;
+  Semaphore save_mutex_{1};
+  Semaphore publication_mutex_{1};
+  ByteBuffer saved_contents_;
+  uint64_t saved_gain_count_ = 0;
+  bool has_save_error_ = false;
+  bool has_total_loss_ = false;
+  Counter& total_losses_ = register_counter("widecore_recovery_disk_losses_total",
+                                            "Times that the disk was found empty, old or damaged.");
+};
+
+}  // namespace widecore::convergence

@@ -1,0 +1,52 @@
+#include "convergence/recovery/recovery_gate.h"
+
+#include <algorithm>
+
+namespace widecore::convergence {
+
+void TableSpans::add_span(TableId table_id, TokenSpan span) {
+  if (table_id == Loss::kAllTables) return add_tables_from(0);
+  spans_[table_id].push_back(span);
+}
+
+void TableSpans::add_tables_from(TableId first_table_id) {
+  first_whole_table_id_ = std::min(first_whole_table_id_, first_table_id);
+}
+
+bool TableSpans::overlaps_span(TableId table_id, TokenSpan span) const {
+  if (table_id >= first_whole_table_id_) return true;
+  const auto table = spans_.find(table_id);
+  return table != spans_.end() && std::ranges::any_of(table->second, [&](TokenSpan member) {
+           return member.overlaps_span(span);
+         });
+}
+
+RecoveryGate::RecoveryGate(const PurgeGate& purge_gate) : purge_gate_(purge_gate) {
+  restrictions_.unverified.add_tables_from(0);
+}
+
+bool RecoveryGate::can_serve_reads(TableId table_id, Token first, Token last) const {
+  return is_unrestricted_ ||
+         (!is_suspended_ && !restrictions_.unverified.overlaps_span(table_id, {first, last}) &&
+          !restrictions_.lost.overlaps_span(table_id, {first, last}));
+}
+
+bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) const {
+  if (restrictions_.unverified.overlaps_span(table_id, {first, last})) return false;
+  return !restrictions_.damaged.overlaps_span(table_id, {first, last}) ||
+         (purge_gate_.is_state_known() && !purge_gate_.get_state().has_fenced_range(first, last) &&
+          !restrictions_.missed_purge_rounds.overlaps_span(table_id, {first, last}));
+}
+
+void RecoveryGate::install_restrictions(const Restrictions& restrictions) {
+  restrictions_ = restrictions;
+  set_suspended(is_suspended_);
+}
+
+void RecoveryGate::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  is_unrestricted_ =
+      !is_suspended && restrictions_.unverified.is_empty() && restrictions_.lost.is_empty();
+}
+
+}  // namespace widecore::convergence

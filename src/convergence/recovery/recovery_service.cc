@@ -1,0 +1,46 @@
+#include "convergence/recovery/recovery_service.h"
+
+namespace widecore::convergence {
+namespace {
+
+constexpr Duration kVerificationTimeout = 3s;
+
+}  // namespace
+
+Task<Result<>> RecoveryService::load_state() {
+  CO_RETURN_IF_ERROR(co_await context_.load_state());
+  co_await peer_verifier_.enable_verification();
+  co_return Result<>();
+}
+
+Task<Result<>> RecoveryService::start_service() {
+  RecoveryState& state = context_.state;
+  const auto metadata = context_.get_metadata();
+  if (std::exchange(state.is_new, false) && metadata->get_local_node().has_rejoined) {
+    context_.add_total_loss(false, "its disk is empty");
+    state.is_rebuilding = true;
+  }
+  // A disk that has booted before may be an old copy of a rebuild, with rows that were purged
+  // since.
+  if (state.boots.back().boot_number > 1) state.is_rebuilding = false;
+  CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+  register_metric_function("widecore_recovery_lost_spans",
+                           "Spans of tokens that must be copied before they are served.",
+                           [this] { return static_cast<double>(context_.state.losses.size()); });
+  witness_.start();
+  verifier_.start();
+  rebuilder_.start();
+  co_await peer_verifier_.start();
+  const MonotonicTime deadline = get_monotonic_time() + kVerificationTimeout;
+  co_await verifier_.get_first_round_completion().wait_until(deadline);
+  // A peer may serve without writes that only this node has, until it is told.
+  co_await peer_verifier_.wait_for_first_attempts(deadline);
+  co_return Result<>();
+}
+
+RecoveryStatus RecoveryService::get_status() const {
+  return {context_.unverified.is_empty() && context_.pending_pull_sources.empty(),
+          context_.state.losses.size(), rebuilder_.get_wait_reason()};
+}
+
+}  // namespace widecore::convergence

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "convergence/recovery/peer_verifier.h"
+#include "convergence/recovery/range_rebuilder.h"
+#include "convergence/recovery/witness.h"
+
+namespace widecore::convergence {
+
+struct RecoveryStatus {
+  bool is_verified = false;
+  size_t lost_span_count = 0;
+  std::string wait_reason;  // Why lost spans are not being copied, if known.
+
+  bool is_recovering() const { return !is_verified || lost_span_count != 0; }
+};
+
+// Notices that this node's disk is empty, old or damaged, keeps the affected ranges out of reads,
+// and copies them from the other replicas; see docs/recovery.md. One instance per node, on core 0.
+class RecoveryService {
+ public:
+  // `cores` is indexed by core id.
+  RecoveryService(rpc::RpcService& rpc, std::vector<RecoveryCore> cores, PurgeService& purge,
+                  std::string state_path)
+      : context_(rpc, std::move(cores), purge, std::move(state_path)) {}
+
+  // Records a new boot. Call it before the node accepts any write.
+  // Errors: unsupported_version, and those of the filesystem.
+  Task<Result<>> load_state();
+  // Call once the node has cluster metadata. It waits, for a bounded time, until the reachable
+  // witnesses have been heard and verified. Errors: those of the filesystem.
+  Task<Result<>> start_service();
+  // See Witness::prepare_stop().
+  Task<> prepare_stop() { return witness_.prepare_stop(); }
+
+  RecoveryStatus get_status() const;
+  RecoveryContext& get_context() { return context_; }
+
+  // Serves the lost ranges again after copying what the replicas that are up still have. Returns
+  // the number of spans for which a replica was missing. Errors: those of the copy.
+  Task<Result<size_t>> accept_data_loss() { return rebuilder_.accept_data_loss(); }
+
+ private:
+  RecoveryContext context_;
+  Witness witness_{context_};
+  PeerVerifier peer_verifier_{context_, witness_};
+  DiskVerifier verifier_{context_};
+  RangeRebuilder rebuilder_{context_, verifier_};
+};
+
+}  // namespace widecore::convergence

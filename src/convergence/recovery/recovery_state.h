@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "model/placement.h"
+#include "runtime/task.h"
+#include "storage/log_record.h"
+#include "storage/sstable/token_span.h"
+
+// What a node durably knows about the history of its own disk and of its peers' disks.
+// docs/recovery.md describes the protocol.
+namespace widecore::convergence {
+
+using storage::TokenSpan;
+
+// The last synced commit log sequence of each core.
+using LogPositions = std::vector<storage::LogSequence>;
+
+// A point in the history of a node's disk.
+struct DiskPosition {
+  uint64_t boot_id = 0;      // Random, and new for each process.
+  uint64_t boot_number = 0;  // Counts the processes of this node, from 1, also over disk losses.
+  LogPositions log_positions;
+  uint64_t gain_count = 0;  // See RecoveryState::gain_count.
+  WIDECORE_FIELDS(boot_id, boot_number, log_positions, gain_count)
+
+  bool operator==(const DiskPosition&) const = default;
+};
+
+// Whether no core's position in `positions` is before the one in `required`.
+bool has_reached_positions(const LogPositions& positions, const LogPositions& required);
+
+// Data of one core that must be copied from the other replicas before it is read.
+struct Loss {
+  static constexpr TableId kAllTables = 0;
+
+  uint32_t core = 0;
+  TableId table_id = kAllTables;
+  TokenSpan span;
+  // False if the data is merely an earlier state. If true, a tombstone may be missing while the row
+  // that it covered is still there.
+  bool is_damaged = false;
+  WIDECORE_FIELDS(core, table_id, span, is_damaged)
+
+  bool operator==(const Loss&) const = default;
+};
+
+struct RecoveryState {
+  static constexpr size_t kMaxBootCount = 32;
+
+  // The recent boots, oldest first, each with the last positions known for it.
+  std::deque<DiskPosition> boots;
+  // Boots for which a loss was recorded, so that further reports about them need no action.
+  std::deque<uint64_t> recovered_boot_ids;
+  std::vector<Loss> losses;
+  // Set from the creation of the file until the node knows whether it ever had another disk.
+  bool is_new = false;
+  // Set while a node that started empty has losses. It cannot hold purged rows.
+  bool is_rebuilding = false;
+  // The last position at which each peer was observed.
+  std::map<NodeId, DiskPosition> witnessed_positions;
+  // The last Transition::plan_epoch whose gained ranges were added to `losses`.
+  uint64_t copying_plan_epoch = 0;
+  // False until a witness is told of the last boot. Such a boot is not kept, so that a crash loop
+  // does not evict the boots that witnesses know.
+  bool is_last_boot_witnessed = true;
+  // Counts the times that gained ranges were added to `losses`. Their files bypass the commit log,
+  // so its positions would not reveal a disk from before a gain.
+  uint64_t gain_count = 0;
+  // The last boot that recorded a total loss, which covers the writes of all earlier ones.
+  uint64_t total_loss_boot_number = 0;
+  WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
+                  copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number)
+
+  // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
+  void start_boot(uint64_t boot_id, const LogPositions& log_positions);
+  // Whether the disk has everything that it had at `witnessed`, or has been marked as lost since.
+  // A boot that is no longer in the history counts as lost.
+  bool includes_position(const DiskPosition& witnessed) const;
+  void mark_boot_recovered(uint64_t boot_id);
+  // Call if the present boot has recorded a total loss. A witness whose own disk is rolled back may
+  // later report any boot up to `witnessed`, which must not count as another loss.
+  void cover_earlier_boots(const DiskPosition& witnessed);
+  // True from a change of core count until the next start_boot(). The cores of `losses` are then
+  // those of an earlier count.
+  bool is_layout_changing() const { return !boots.empty() && boots.back().log_positions.empty(); }
+};
+
+// Errors: not_found, corruption, io_error, unsupported_version.
+Task<Result<RecoveryState>> load_recovery_state(std::string path);
+// Returns the contents of the file.
+ByteBuffer seal_recovery_state(const RecoveryState& state);
+
+}  // namespace widecore::convergence

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "convergence/recovery/recovery_context.h"
+
+// Lets a damaged span be discarded although other replicas have lost data too, so that this node
+// may hold the last copy of an acknowledged write. `holder` is a replica that has lost nothing.
+namespace widecore::convergence {
+
+// Completes when `holder` has every record of the calling core's log, apart from dropped ones.
+// Errors: not_ready: that takes over a second.
+Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder);
+
+// Completes when `holder` has synced all that the commit log of the core of `loss` held for it at
+// the call. Errors: not_ready: that takes too long.
+Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, NodeId holder);
+
+// Tells whether `holder` has every write that remains of `loss` here, except those that the commit
+// log still holds for it. What else remains are rows whose tombstones were lost.
+// Errors: not_ready, and those of RepairService.
+Task<Result<bool>> is_span_redundant(RecoveryContext& context, const Loss& loss, NodeId holder);
+
+}  // namespace widecore::convergence

@@ -1,0 +1,315 @@
+#include "convergence/recovery/witness.h"
+
+#include "base/logging.h"
+#include "convergence/purge/purge_service.h"
+
+namespace widecore::convergence {
+namespace {
+
+constexpr Duration kObservationPeriod = 1s;
+// Peers take turns to be observed while neither they nor this node write.
+constexpr size_t kIdleObservationsPerPeriod = 4;
+constexpr Duration kObservationTimeout = 2s;
+// Responses that arrive within this time of each other share one write of the state.
+constexpr Duration kSaveDelay = 5ms;
+// A peer does not wait longer for the save of its observation.
+constexpr Duration kSaveTimeout = 200ms;
+// Peers do not wait for a witness whose log takes longer to sync. The failure detector needs as
+// long for a frozen process, and a FenceRequest times out soon after.
+constexpr Duration kLogStallTimeout = 2500ms;
+constexpr Duration kFinalObservationTimeout = 300ms;
+constexpr Duration kReplayWaitTimeout = 1s;
+// Longer than the delay after which the writes of a dead coordinator are replayed.
+constexpr Duration kDeliveryWaitTimeout = 5s;
+constexpr Duration kReplayPollPeriod = 5ms;
+
+}  // namespace
+
+void Witness::start() {
+  context_.rpc.register_call_handler<FenceRequest>(
+      [this](rpc::Endpoint, FenceRequest request) { return handle_fence(request); });
+  context_.rpc.register_call_handler<ReplayWaitRequest>(
+      [this](rpc::Endpoint, ReplayWaitRequest request) { return handle_replay_wait(request); });
+  context_.rpc.register_call_handler<DeliveryWaitRequest>(
+      [this](rpc::Endpoint, DeliveryWaitRequest request) { return handle_delivery_wait(request); });
+  spawn(SchedulingClass::system, run_observation_loop());
+}
+
+Task<> Witness::run_observation_loop() {
+  std::set<NodeId> neighbors;
+  cluster::Epoch neighbors_epoch = 0;
+  for (size_t period = 0;; ++period) {
+    if (const auto metadata = context_.get_metadata(); metadata->get_epoch() != neighbors_epoch) {
+      neighbors = list_replica_neighbors(*metadata);
+      neighbors_epoch = metadata->get_epoch();
+    }
+    const DiskPosition local_position = co_await context_.capture_position();
+    const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
+    std::set<NodeId> peers = neighbors;
+    for (const auto& core_cursors : cursors->by_core) {
+      for (const auto& [peer, cursor] : core_cursors.cursors) peers.insert(peer);
+    }
+    const size_t turn_count = (peers.size() - 1) / kIdleObservationsPerPeriod + 1;
+    size_t turn = period;
+    for (const NodeId peer : peers) {
+      const bool has_turn = turn++ % turn_count == 0;
+      if (!context_.get_cluster().is_node_up(peer)) continue;
+      LogPositions progress = local_position.log_positions;
+      for (const auto& core_cursors : cursors->by_core) {
+        if (core_cursors.cursors.contains(peer)) progress.push_back(core_cursors.cursors.at(peer));
+      }
+      if (has_turn || progress != peers_[peer].idle_progress) {
+        spawn(observe_in_background(peer, cursors, std::move(progress)));
+      }
+    }
+    co_await sleep_for(kObservationPeriod);
+    // Saves the local position also if no peer was observed.
+    static_cast<void>(co_await context_.save_state());
+  }
+}
+
+Task<> Witness::prepare_stop() {
+  final_observations_.spawn(exchange_final_observations());
+  co_await final_observations_.wait_until(get_monotonic_time() + kFinalObservationTimeout);
+  co_await context_.run_on_cores(
+      [](const RecoveryCore& core) { return core.coordinator->get_catch_up().save_checkpoint(); });
+}
+
+Task<> Witness::exchange_final_observations() {
+  const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
+  const auto metadata = context_.get_metadata();
+  for (const NodeId peer : list_replica_neighbors(*metadata)) {
+    if (!context_.get_cluster().is_node_up(peer)) continue;
+    final_observations_.spawn(observe_peer(peer, cursors));
+    // Its handler first observes this node.
+    final_observations_.spawn(
+        context_.call_node(peer, DeliveryWaitRequest{.peer = metadata->get_local_node_id()},
+                           kFinalObservationTimeout));
+  }
+}
+
+Task<Result<>> Witness::observe_and_replay(NodeId peer) {
+  CO_RETURN_IF_ERROR(co_await record_observation(peer, co_await capture_cursors()));
+  co_return co_await wait_for_restart_replay(peer, get_monotonic_time() + kReplayWaitTimeout);
+}
+
+Task<Result<>> Witness::wait_for_restart_replay(NodeId peer, MonotonicTime deadline) {
+  return wait_on_all_cores(
+      [peer](const replication::CatchUpService& catch_up) {
+        return catch_up.is_restart_replay_complete(peer);
+      },
+      deadline);
+}
+
+Task<> Witness::observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors,
+                                      LogPositions progress) {
+  PeerState& state = peers_[peer];
+  if (std::exchange(state.is_being_observed, true)) co_return;
+  state.idle_progress.clear();
+  const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
+  if (const Result<> observed = co_await observe_peer(peer, std::move(cursors)); !observed) {
+    log_debug("cannot observe node {}: {}", peer, observed.error().message);
+  } else if (find_witnessed_position(peer) == last_position) {
+    state.idle_progress = std::move(progress);
+  }
+  state.is_being_observed = false;
+}
+
+std::optional<DiskPosition> Witness::find_witnessed_position(NodeId peer) const {
+  const std::map<NodeId, DiskPosition>& positions = context_.state.witnessed_positions;
+  return positions.contains(peer) ? std::optional(positions.at(peer)) : std::nullopt;
+}
+
+// The peer first compares its disk with the position that was witnessed last.
+Task<Result<DiskPosition>> Witness::request_position(NodeId peer) {
+  return context_.call_node(peer,
+                            ObservationRequest{.epoch = context_.get_metadata()->get_epoch(),
+                                               .last_position = find_witnessed_position(peer)},
+                            kObservationTimeout);
+}
+
+Task<Result<>> Witness::observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors) {
+  CO_RETURN_IF_ERROR(co_await record_observation(peer, std::move(cursors)));
+  co_await peers_[peer].confirmation.wait_until(get_monotonic_time() + kSaveTimeout);
+  co_return Result<>();
+}
+
+// The peer had every write below `cursors` when it reported its position. So while its disk
+// includes that position, it needs no earlier write again.
+Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cursors> cursors) {
+  PeerState& state = peers_[peer];
+  const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+  const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
+  CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await request_position(peer));
+  const bool has_restarted =
+      last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
+  if (!last_position || has_restarted) {
+    co_await context_.run_on_cores([&](const RecoveryCore& core) {
+      replication::PeerVerification& verification =
+          core.coordinator->get_catch_up().get_peer_verification();
+      verification.set_boot_id(peer, position.boot_id);
+      verification.require_verification(peer);
+    });
+  }
+  if (has_restarted) {
+    state.idle_progress.clear();
+    state.rewound_positions.clear();
+    state.has_requested_replay = false;
+    co_await track_log_wait(rewind_cursors(peer));
+    state.rewind_time = get_monotonic_time();
+  }
+  context_.state.witnessed_positions[peer] = position;
+  state.unconfirmed_cursors = std::move(cursors);
+  if (!std::exchange(state.is_confirming, true)) state.confirmation.spawn(save_and_confirm(peer));
+  co_return Result<>();
+}
+
+// While the state cannot be saved, the cursors stay unconfirmed. After a restart, this node then
+// replays to the peer everything since the position that it saved last.
+Task<> Witness::save_and_confirm(NodeId peer) {
+  PeerState& state = peers_[peer];
+  while (state.unconfirmed_cursors) {
+    co_await sleep_for(kSaveDelay);
+    const std::shared_ptr<const Cursors> cursors = std::exchange(state.unconfirmed_cursors, {});
+    if (const Result<> saved = co_await context_.save_state(); !saved) {
+      log_debug("cannot save the position of node {}: {}", peer, saved.error().message);
+      continue;
+    }
+    const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+    if (cursors->capture_time <= state.rewind_time) continue;
+    co_await context_.run_on_cores([&](const RecoveryCore& core) {
+      core.coordinator->get_catch_up().confirm_snapshot(peer, cursors->by_core[get_core_id()]);
+    });
+  }
+  state.is_confirming = false;
+}
+
+Task<std::shared_ptr<const Witness::Cursors>> Witness::capture_cursors() {
+  Cursors cursors{get_monotonic_time()};
+  cursors.by_core = co_await context_.run_on_cores(
+      [](const RecoveryCore& core) { return core.coordinator->get_catch_up().capture_cursors(); });
+  co_return std::make_shared<const Cursors>(std::move(cursors));
+}
+
+Task<> Witness::rewind_cursors(NodeId peer) {
+  LogPositions& positions = peers_[peer].rewound_positions;
+  positions =
+      co_await context_.run_on_cores([&](const RecoveryCore& core) -> Task<storage::LogSequence> {
+        co_await core.coordinator->wait_for_accepted_writes();
+        const storage::LogSequence last_sequence = core.store->get_durable_sequence();
+        core.coordinator->get_catch_up().rewind_cursor(
+            peer, positions.empty() ? 0 : positions[get_core_id()] + 1, last_sequence);
+        co_return last_sequence;
+      });
+}
+
+Task<> Witness::track_log_wait(Task<> wait) {
+  const auto entry = log_wait_start_times_.insert(get_monotonic_time());
+  co_await wait;
+  log_wait_start_times_.erase(entry);
+}
+
+Result<> Witness::check_log_progress() const {
+  if (log_wait_start_times_.empty() ||
+      get_monotonic_time() - *log_wait_start_times_.begin() < kLogStallTimeout) {
+    return {};
+  }
+  return make_error(ErrorCode::replica_failure, "the commit log has not synced its writes for {} s",
+                    to_seconds(kLogStallTimeout));
+}
+
+Task<> Witness::fence_peer(NodeId peer) {
+  co_await context_.run_on_cores(
+      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(peer); });
+}
+
+Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  if (const Result<> progress = check_log_progress(); !progress) {
+    // The sender will not wait for this witness, but must still learn of a rollback.
+    CO_RETURN_IF_ERROR(co_await request_position(request.node));
+    co_return std::unexpected(progress.error());
+  }
+  CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
+  co_await track_log_wait(fence_peer(request.node));
+  FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
+                         context_.state.losses};
+  // A disk that is not verified yet may turn out to be old.
+  if (!context_.unverified.is_empty()) response.losses.emplace_back();
+  co_return response;
+}
+
+// A write that another replica completed just before its fence may have arrived here after the
+// rewind at the restart, so the first request rewinds again.
+Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest request) {
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  CO_RETURN_IF_ERROR(check_log_progress());
+  const MonotonicTime deadline = get_monotonic_time() + kReplayWaitTimeout;
+  PeerState& state = peers_[request.node];
+  if (!state.has_requested_replay) {
+    const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
+    co_await track_log_wait(rewind_cursors(request.node));
+    state.has_requested_replay = true;
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_restart_replay(request.node, deadline));
+  const bool needs_pull =
+      co_await holds_on_any_core(&replication::CatchUpService::has_dropped_writes, request.node);
+  // Pulls need a verified disk, and the verification needs space for a replay.
+  if (needs_pull && !context_.unverified.is_empty() &&
+      (context_.has_save_error() || co_await is_disk_full())) {
+    co_return make_error(ErrorCode::replica_failure,
+                         "the disk refuses writes, and has not been verified");
+  }
+  co_return ReplayWaitResponse{needs_pull};
+}
+
+Task<bool> Witness::is_disk_full() {
+  const auto evaluate = [](const RecoveryCore& core) -> uint8_t {
+    return core.store->get_statistics().is_disk_full;
+  };
+  co_return std::ranges::max(co_await context_.run_on_cores(evaluate)) != 0;
+}
+
+// The observation moves the cursors back if the peer has restarted.
+Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitRequest request) {
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.peer));
+  if (!context_.unverified.is_empty() || !context_.pending_pull_sources.empty()) {
+    co_return make_error(ErrorCode::not_ready, "the disk has not been verified");
+  }
+  std::vector<Loss> losses = context_.state.losses;
+  CO_RETURN_IF_ERROR(co_await observe_peer(request.peer, co_await capture_cursors()));
+  const LogPositions positions = (co_await context_.capture_position()).log_positions;
+  const auto is_delivered = [&](const replication::CatchUpService& catch_up) {
+    return catch_up.get_cursor(request.peer) > positions[get_core_id()];
+  };
+  CO_RETURN_IF_ERROR(
+      co_await wait_on_all_cores(is_delivered, get_monotonic_time() + kDeliveryWaitTimeout));
+  if (co_await holds_on_any_core(&replication::CatchUpService::needs_repair, request.peer)) {
+    co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
+  }
+  co_return losses;
+}
+
+Task<Result<>> Witness::wait_on_all_cores(
+    std::function<bool(const replication::CatchUpService&)> is_delivered, MonotonicTime deadline) {
+  const auto evaluate = [&](const RecoveryCore& core) -> uint8_t {
+    return is_delivered(core.coordinator->get_catch_up());
+  };
+  while (std::ranges::min(co_await context_.run_on_cores(evaluate)) == 0) {
+    if (get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::not_ready, "recent writes are still being replayed");
+    }
+    co_await sleep_for(kReplayPollPeriod);
+  }
+  co_return Result<>();
+}
+
+Task<bool> Witness::holds_on_any_core(bool (replication::CatchUpService::*predicate)(NodeId) const,
+                                      NodeId peer) {
+  const auto evaluate = [&](const RecoveryCore& core) -> uint8_t {
+    return (core.coordinator->get_catch_up().*predicate)(peer);
+  };
+  co_return std::ranges::max(co_await context_.run_on_cores(evaluate)) != 0;
+}
+
+}  // namespace widecore::convergence

@@ -1,0 +1,151 @@
+#include "convergence/repair/data_chunk.h"
+
+#include "model/merge.h"
+#include "replication/messages/replica_hooks.h"
+#include "runtime/scheduler.h"
+#include "storage/store.h"
+
+namespace widecore::convergence {
+
+using storage::LostSpanPolicy;
+
+namespace {
+
+constexpr size_t kPartitionOverheadBytes = 16;
+// Bounds each read of a large partition, whose result is processed without yielding.
+constexpr size_t kMaxPartitionBytes = 64_KiB;
+
+class ChunkLoader {
+ public:
+  ChunkLoader(storage::Store& store, const replication::PurgeHooks& purge_hooks,
+              const ChunkBounds& bounds, size_t byte_limit, LostSpanPolicy policy)
+      : store_(store),
+        purge_hooks_(purge_hooks),
+        bounds_(bounds),
+        byte_limit_(byte_limit),
+        policy_(policy),
+        cursor_(bounds.start) {}
+
+  Task<Result<DataChunk>> load_chunk() {
+    while (!is_at_end_ && (!bounds_.end || cursor_ < *bounds_.end)) {
+      if (chunk_.byte_count >= byte_limit_) {
+        chunk_.cut = cursor_;
+        break;
+      }
+      const bool is_within_partition = cursor_.position != kMaxPosition;
+      CO_RETURN_IF_ERROR(co_await (is_within_partition ? continue_partition() : scan_partitions()));
+    }
+    co_return std::move(chunk_);
+  }
+
+ private:
+  uint32_t get_read_limit() const {
+    return std::min(byte_limit_ - chunk_.byte_count, kMaxPartitionBytes);
+  }
+
+  Task<Result<>> scan_partitions() {
+    const ScanCommand command{.table_id = bounds_.table_id,
+                              .first_token = cursor_.token,
+                              .after_key = cursor_.key,
+                              .last_token = bounds_.end ? bounds_.end->token : bounds_.last_token,
+                              .byte_limit = get_read_limit()};
+    CO_ASSIGN_OR_RETURN(ScanResult page, co_await store_.scan_partitions(command, policy_));
+    for (ScannedPartition& partition : page.partitions) {
+      cursor_ = {partition.token, std::move(partition.key)};
+      if (!bounds_.slice.contains_token(cursor_.token)) continue;
+      if (bounds_.end && cursor_ > *bounds_.end) {
+        // The end lies before this partition, or in it, which then is read again up to there.
+        cursor_.position = kMinPosition;
+        co_return {};
+      }
+      if (partition.result.has_more)
+        CO_RETURN_IF_ERROR(co_await complete_partition(partition.result));
+      append_result(std::move(partition.result), kMaxPosition);
+      co_await yield_if_needed();
+    }
+    is_at_end_ = !page.has_more;
+    co_return {};
+  }
+
+  // Replaces `result` with the whole partition at the cursor, unless that is too large.
+  Task<Result<>> complete_partition(ReadResult& result) {
+    const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
+                              .byte_limit = replication::get_atomic_repair_limit(store_),
+                              .bypass_cache = true};
+    ReadResult whole;
+    CO_RETURN_IF_ERROR(co_await store_.read_partition(command, whole, policy_));
+    if (!whole.has_more) result = std::move(whole);
+    co_return {};
+  }
+
+  Task<Result<>> continue_partition() {
+    const bool is_last =
+        bounds_.end && bounds_.end->token == cursor_.token && bounds_.end->key == cursor_.key;
+    const Bytes end_position = is_last ? bounds_.end->position : kMaxPosition;
+    ByteBuffer ranges;
+    append_range(ranges, {cursor_.position, end_position});
+    const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
+                              .slice = {.ranges = ranges},
+                              .byte_limit = get_read_limit(),
+                              .bypass_cache = true};
+    ReadResult result;
+    CO_RETURN_IF_ERROR(co_await store_.read_partition(command, result, policy_));
+    append_result(std::move(result), end_position);
+    co_return {};
+  }
+
+  // Adds what was read of the cursor's partition, up to `end_position`, and advances the cursor.
+  void append_result(ReadResult result, Bytes end_position) {
+    cursor_.position = result.has_more ? result.resume_position.view() : end_position;
+    chunk_.byte_count += kPartitionOverheadBytes + cursor_.key.size() + result.partition.size();
+    ByteBuffer data = std::move(result.partition);
+    const WallSeconds horizon = purge_hooks_.get_purge_horizon(bounds_.table_id, cursor_.token);
+    const CleanupRule rule = purge_hooks_.get_cleanup_rule(bounds_.table_id, cursor_.token);
+    if (horizon != 0 || needs_cleanup(parse_partition(data), rule)) {
+      data = normalize_partition(data, horizon, rule);
+    }
+    if (parse_partition(data).is_empty()) return;
+    chunk_.partitions.push_back({cursor_.token, cursor_.key, std::move(data)});
+  }
+
+  storage::Store& store_;
+  const replication::PurgeHooks& purge_hooks_;
+  const ChunkBounds& bounds_;
+  const size_t byte_limit_;
+  const LostSpanPolicy policy_;
+  DataBoundary cursor_;
+  bool is_at_end_ = false;
+  DataChunk chunk_;
+};
+
+}  // namespace
+
+Task<Result<DataChunk>> load_chunk(storage::Store& store,
+                                   const replication::PurgeHooks& purge_hooks,
+                                   const ChunkBounds& bounds, size_t byte_limit,
+                                   LostSpanPolicy policy) {
+  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy);
+  co_return co_await loader.load_chunk();
+}
+
+Task<ChunkData> merge_equal_partitions(ChunkData data) {
+  const auto get_key = [](const ChunkPartition& partition) {
+    return std::tie(partition.token, partition.key);
+  };
+  if (!std::ranges::is_sorted(data, {}, get_key)) std::ranges::sort(data, {}, get_key);
+  ChunkData merged;
+  for (ChunkPartition& partition : data) {
+    // The parts of a large partition stay apart.
+    if (merged.empty() || get_key(merged.back()) != get_key(partition) ||
+        merged.back().data.size() > replication::kMaxAtomicRepairBytes) {
+      merged.push_back(std::move(partition));
+      continue;
+    }
+    const ByteBuffer previous = std::exchange(merged.back().data, {});
+    merge_partitions(std::array<Bytes, 2>{previous, partition.data}, merged.back().data);
+    co_await yield_if_needed();
+  }
+  co_return merged;
+}
+
+}  // namespace widecore::convergence

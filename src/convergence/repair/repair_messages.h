@@ -1,0 +1,88 @@
+#pragma once
+
+#include <variant>
+
+#include "convergence/repair/fragment_set.h"
+#include "replication/messages/replica_hooks.h"
+#include "rpc/verb.h"
+
+// The messages of repair. The peer keeps no state between them. See docs/repair.md.
+namespace widecore::convergence {
+
+constexpr rpc::Verb make_repair_verb(uint8_t id) {
+  return {id, rpc::Lane::bulk, SchedulingClass::catch_up};
+}
+
+// What the peer reads and how it hashes.
+struct ChunkSelection {
+  ChunkBounds bounds;
+  uint32_t byte_limit = 0;
+  uint64_t seed = 0;
+  // Otherwise only a replica that has all of its data may answer.
+  bool accepts_incomplete_data = false;
+  WIDECORE_FIELDS(bounds, byte_limit, seed, accepts_incomplete_data)
+};
+
+// If the sums are equal and nothing was cut, all members are empty.
+struct CompareResponse {
+  // The peer's sums, if its total differs.
+  std::vector<uint64_t> bucket_sums;
+  // All of the peer's data up to `cut`, instead of sums, if it is cut or was requested.
+  std::optional<ChunkData> data;
+  std::optional<DataBoundary> cut;
+  WIDECORE_FIELDS(bucket_sums, data, cut)
+};
+
+struct CompareRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(80);
+  using Response = CompareResponse;
+
+  ChunkSelection selection;
+  // Of the initiator's fragments. If absent, the peer sends its data.
+  std::optional<uint64_t> hash_sum;
+  WIDECORE_FIELDS(selection, hash_sum)
+};
+
+struct FetchResponse {
+  // The peer's fragments that lie in buckets whose sums differ, and are not in `hashes`.
+  ChunkData data;
+  // Those of `hashes` that the peer does not have, in the same order.
+  std::vector<FragmentHash> missing_hashes;
+  WIDECORE_FIELDS(data, missing_hashes)
+};
+
+// It repeats the initiator's sums, because a write since the comparison may have moved a fragment's
+// successor into a bucket that was equal then.
+struct FetchRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(81);
+  using Response = FetchResponse;
+
+  ChunkSelection selection;
+  std::vector<uint64_t> bucket_sums;
+  // The initiator's fragments in the buckets that differed, ascending.
+  std::vector<FragmentHash> hashes;
+  WIDECORE_FIELDS(selection, bucket_sums, hashes)
+};
+
+// Answered when the data is synced.
+struct PushRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(82);
+  using Response = std::monostate;
+
+  TableId table_id = 0;
+  replication::MutationStamp stamp;
+  ChunkData data;
+  WIDECORE_FIELDS(table_id, stamp, data)
+};
+
+// Asks core 0 of a replica to run synchronize_replicas() on all of its cores.
+struct DelegateRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(83);
+  using Response = RepairSummary;
+
+  RepairMode mode = RepairMode::repair;
+  RepairScope scope;
+  WIDECORE_FIELDS(mode, scope)
+};
+
+}  // namespace widecore::convergence

@@ -1,0 +1,303 @@
+#include "convergence/topology/transition_participant.h"
+
+#include "convergence/recovery/concurrent_copies.h"
+#include "convergence/repair/repair_service.h"
+#include "replication/catch_up/catch_up_service.h"
+
+namespace widecore::convergence {
+namespace {
+
+using cluster::TransitionStage;
+
+constexpr Duration kResponseDelay = 500ms;
+constexpr Duration kRetryDelay = 50ms;
+// Reads of moving ranges are classic during the handover, so its waits start with a short delay,
+// which doubles up to kRetryDelay.
+constexpr Duration kMinPollDelay = 1ms;
+// Reads that were planned with the old placement have expired after this time.
+constexpr Duration kReleasedRangeGuardTime = 10min;
+
+// Returns the tokens of each table that the local node does not replicate.
+std::map<TableId, std::vector<TokenSpan>> list_foreign_spans(
+    const cluster::ClusterMetadata& metadata) {
+  std::map<TableId, std::vector<TokenSpan>> spans;
+  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
+    for (const auto& [table_name, table] : keyspace->tables) spans[table->table_id] = {TokenSpan{}};
+  }
+  for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
+    std::vector<TokenSpan>& table_spans = spans[part.table_id];
+    const TokenSpan remainder = table_spans.back();
+    table_spans.pop_back();
+    remainder.subtract_span(part.span, [&](TokenSpan span) { table_spans.push_back(span); });
+  }
+  return spans;
+}
+
+// A gained span is a loss that recovery fills. It counts as damaged, because late writes from when
+// the node last had the span may have survived its cleanup.
+void add_gained_span(RecoveryContext& context, TableId table_id, TokenSpan span) {
+  context.add_loss_on_all_cores({0, table_id, span, true});
+  ++context.state.gain_count;
+}
+
+std::string describe_broken_links(const RecoveryContext& context) {
+  std::string description;
+  for (const NodeId peer : context.unreachable_peers) {
+    description += fmt::format(", and it cannot reach {}", context.format_node(peer));
+  }
+  return description;
+}
+
+// Losses in other spans do not delay the transition.
+Result<> check_moving_spans_are_complete(const RecoveryContext& context,
+                                         std::span<const ReplicatedSpan> parts) {
+  const auto is_unverified = [&](const ReplicatedSpan& part) {
+    return part.is_moving && context.unverified.overlaps_span(part.table_id, part.span);
+  };
+  if (std::ranges::any_of(parts, is_unverified)) {
+    return make_error(ErrorCode::not_ready, "no other replica has verified its disk{}",
+                      describe_broken_links(context));
+  }
+  const size_t loss_count = std::ranges::count_if(context.state.losses, [&](const Loss& loss) {
+    return std::ranges::any_of(find_overlapping_spans(parts, loss), &ReplicatedSpan::is_moving);
+  });
+  if (loss_count == 0) return {};
+  return make_error(ErrorCode::not_ready, "{} spans are left to copy{}", loss_count,
+                    describe_broken_links(context));
+}
+
+Task<Result<>> pull_span(RepairService& repair, const ReplicatedSpan& part) {
+  for (const NodeId source : part.other_replicas) {
+    CO_RETURN_IF_ERROR(co_await repair.pull_from_peer(source, {part.span, {part.table_id}}));
+  }
+  co_return Result<>();
+}
+
+// The nodes that share a range with the local node, if either of them is new to that range.
+std::set<NodeId> list_new_partners(const cluster::ClusterMetadata& metadata) {
+  std::set<NodeId> partners;
+  for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
+    const std::vector<NodeId>& nodes = part.is_gained ? part.other_replicas : part.gaining_replicas;
+    partners.insert(nodes.begin(), nodes.end());
+  }
+  return partners;
+}
+
+}  // namespace
+
+Result<> check_repair_can_complete(const cluster::ClusterMetadata& metadata,
+                                   const replication::RecoveryHooks& local_state, NodeId peer) {
+  for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
+    if (std::ranges::count(part.other_replicas, peer) == 0) continue;
+    // Until the handover ends, an old replica receives writes that do not name the new one.
+    if (part.is_gained || std::ranges::count(part.gaining_replicas, peer) != 0 ||
+        !local_state.can_serve_reads(part.table_id, part.span.first, part.span.last)) {
+      return make_error(ErrorCode::not_ready, "tokens {} to {} are being copied", part.span.first,
+                        part.span.last);
+    }
+  }
+  return {};
+}
+
+void TransitionParticipant::start() {
+  context_.rpc.register_call_handler<StageRequest>(
+      [this](rpc::Endpoint, StageRequest request) -> Task<Result<std::monostate>> {
+        CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
+        co_return co_await complete_step(request);
+      });
+}
+
+Task<Result<std::monostate>> TransitionParticipant::complete_step(StageRequest request) {
+  // The request often arrives before the metadata of its stage.
+  Result<> barrier = co_await pass_barrier(request.stage_epoch);
+  for (Duration delay = kMinPollDelay; !barrier && delay < kRetryDelay; delay *= 2) {
+    co_await sleep_for(delay);
+    barrier = co_await pass_barrier(request.stage_epoch);
+  }
+  CO_RETURN_IF_ERROR(barrier);
+  if (request.step == StageStep::barrier) co_return std::monostate();
+  if (!find_stage_metadata(request.stage_epoch)) {
+    co_return make_error(ErrorCode::conflict, "the stage has ended");
+  }
+  if (!work_ || work_->stage_epoch != request.stage_epoch) {
+    work_ = std::make_shared<Work>();
+    work_->stage_epoch = request.stage_epoch;
+    spawn(run_work(work_));
+  }
+  const std::shared_ptr<Work> work = work_;
+  if (co_await work->completion.wait_for(kResponseDelay)) co_return std::monostate();
+  co_return make_error(ErrorCode::not_ready, "{}",
+                       work->last_error.empty() ? "the node is working" : work->last_error);
+}
+
+// A write that used an earlier placement and is still unfinished is repeated by its coordinator.
+Task<Result<>> TransitionParticipant::pass_barrier(cluster::Epoch stage_epoch) {
+  const auto epochs =
+      co_await context_.run_on_cores([](const RecoveryCore& core) -> Task<cluster::Epoch> {
+        const cluster::Epoch epoch = core.cluster->get_metadata()->get_epoch();
+        co_await core.coordinator->wait_for_accepted_writes();
+        co_return epoch;
+      });
+  if (std::ranges::min(epochs) < stage_epoch) {
+    co_return make_error(ErrorCode::not_ready, "the node lacks metadata epoch {}", stage_epoch);
+  }
+  if (context_.get_cluster().get_saved_epoch() >= stage_epoch) co_return Result<>();
+  co_return make_error(ErrorCode::not_ready, "the node has not saved metadata epoch {}",
+                       stage_epoch);
+}
+
+Task<> TransitionParticipant::run_work(std::shared_ptr<Work> work) {
+  // The work of an ended stage must not overlap that of the next.
+  const Semaphore::Permit permit = co_await work_mutex_.acquire();
+  while (const Metadata metadata = find_stage_metadata(work->stage_epoch)) {
+    const TransitionStage stage = metadata->get_topology().transition->stage;
+    if (stage == TransitionStage::copy) unrelated_plan_epoch_.reset();
+    const Result<> outcome =
+        co_await (stage == TransitionStage::copy       ? copy_ranges(metadata)
+                  : stage == TransitionStage::handover ? hand_over_ranges(metadata)
+                                                       : clean_up_ranges(metadata));
+    if (outcome) co_return work->completion.set();
+    work->last_error = outcome.error().message;
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
+  const cluster::Transition& transition = *metadata->get_topology().transition;
+  RecoveryState& state = context_.state;
+  const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
+  if (std::ranges::any_of(parts, &ReplicatedSpan::is_gained))
+    gaining_start_epoch_ = transition.start_epoch;
+  if (std::exchange(state.copying_plan_epoch, transition.plan_epoch) != transition.plan_epoch) {
+    for (const ReplicatedSpan& part : parts) {
+      if (part.is_gained) add_gained_span(context_, part.table_id, part.span);
+    }
+    context_.released = {};
+    context_.has_new_losses.set();
+    co_await context_.publish_restrictions();
+  }
+  CO_RETURN_IF_ERROR(co_await context_.save_state());
+  CO_RETURN_IF_ERROR(check_moving_spans_are_complete(context_, parts));
+  // With a lower replication factor, the replicas that stay may not intersect every old quorum.
+  for (const auto& [keyspace, settings] : transition.old_replication) {
+    const std::vector<TableId> table_ids =
+        RepairScope().select_tables(*metadata->get_schema().find_keyspace(keyspace));
+    std::vector<ReplicatedSpan> shrinking_parts;
+    std::ranges::copy_if(
+        parts, std::back_inserter(shrinking_parts), [&](const ReplicatedSpan& part) {
+          return part.is_shrinking && std::ranges::count(table_ids, part.table_id) != 0;
+        });
+    for (const Result<>& result : co_await context_.run_on_cores([&](const RecoveryCore& core) {
+           return run_concurrently(
+               std::span(std::as_const(shrinking_parts)),
+               [&core](const ReplicatedSpan& part) { return pull_span(*core.repair, part); },
+               ErrorPolicy::stop);
+         })) {
+      CO_RETURN_IF_ERROR(result);
+    }
+  }
+  // Tracked reads between a new pair of replicas need a repair first.
+  co_return co_await context_.request_repairs(list_new_partners(*metadata));
+}
+
+// A read of the old replicas may have returned a write that a new one has not received yet.
+Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
+  const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
+  std::set<NodeId> peers;
+  for (const ReplicatedSpan& part : parts) {
+    if (part.is_moving) peers.insert(part.other_replicas.begin(), part.other_replicas.end());
+  }
+  std::erase_if(peers, [&](NodeId peer) { return !metadata->get_topology().is_active(peer); });
+  const cluster::Transition& transition = *metadata->get_topology().transition;
+  if (std::ranges::none_of(parts, &ReplicatedSpan::is_moving) &&
+      gaining_start_epoch_ != transition.start_epoch) {
+    unrelated_plan_epoch_ = transition.plan_epoch;
+  }
+  const LogPositions positions = (co_await context_.capture_position()).log_positions;
+  for (const NodeId peer : peers) {
+    const auto is_delivered = [&](const RecoveryCore& core) -> uint8_t {
+      return core.coordinator->get_catch_up().get_cursor(peer) > positions[get_core_id()];
+    };
+    for (Duration delay = kMinPollDelay;
+         std::ranges::min(co_await context_.run_on_cores(is_delivered)) == 0;
+         delay = std::min(2 * delay, kRetryDelay)) {
+      if (!find_stage_metadata(transition.stage_epoch)) {
+        co_return make_error(ErrorCode::conflict, "the stage has ended");
+      }
+      work_->last_error = fmt::format("it holds writes that {} lacks", context_.format_node(peer));
+      co_await sleep_for(delay);
+    }
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> TransitionParticipant::clean_up_ranges(Metadata metadata) {
+  // After this stage the peers refuse a leaving node, which would fail its unfinished requests.
+  if (metadata->get_local_node().state == cluster::MemberState::leaving && !are_clients_drained_) {
+    co_return make_error(ErrorCode::not_ready, "the node is draining its clients");
+  }
+  if (unrelated_plan_epoch_ == metadata->get_topology().transition->plan_epoch)
+    co_return Result<>();
+  co_return co_await discard_released_ranges();
+}
+
+Task<Result<>> TransitionParticipant::discard_released_ranges() {
+  const Metadata metadata = context_.get_metadata();
+  const auto foreign_spans = list_foreign_spans(*metadata);
+  context_.released = {};
+  for (const auto& [table_id, spans] : foreign_spans) {
+    for (const TokenSpan span : spans) context_.released.add_span(table_id, span);
+  }
+  co_await context_.publish_restrictions();
+  guard_timer_.arm_after(kReleasedRangeGuardTime);
+  const cluster::Epoch placement_epoch = metadata->get_topology().placement_epoch;
+  const auto discard_spans = [&](const RecoveryCore& core) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await core.store->flush_memtables());
+    for (const auto& [table_id, spans] : foreign_spans) {
+      // A later transition may be giving the spans back.
+      if (core.cluster->get_metadata()->get_topology().placement_epoch != placement_epoch) {
+        co_return Result<>();
+      }
+      // Concurrent discards share a flush, and the wait for one compaction step.
+      std::vector<Task<Result<>>> discards;
+      for (const TokenSpan span : spans) {
+        if (core.store->get_stored_bytes(table_id, span) == 0) continue;
+        discards.push_back(core.store->discard_span(span, table_id));
+      }
+      CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(discards)));
+    }
+    co_return Result<>();
+  };
+  for (const Result<>& result : co_await context_.run_on_cores(discard_spans)) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
+  const Semaphore::Permit permit = co_await work_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await pass_barrier(metadata->get_epoch()));
+  std::set<NodeId> partners;
+  for (const cluster::MissedRange& range :
+       metadata->get_topology().suspensions.at(metadata->get_local_node_id()).missed_ranges) {
+    const auto keyspace = metadata->get_schema().find_keyspace(range.keyspace);
+    if (keyspace == nullptr) continue;
+    if (partners.empty()) partners = list_replica_neighbors(*metadata);
+    if (!range.is_gained) continue;
+    for (const TableId table_id : RepairScope().select_tables(*keyspace)) {
+      add_gained_span(context_, table_id, {range.first_token, range.last_token});
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await context_.commit_losses());
+  CO_RETURN_IF_ERROR(co_await context_.request_repairs(partners));
+  co_return co_await discard_released_ranges();
+}
+
+TransitionParticipant::Metadata TransitionParticipant::find_stage_metadata(
+    cluster::Epoch stage_epoch) const {
+  const Metadata metadata = context_.get_metadata();
+  const std::optional<cluster::Transition>& transition = metadata->get_topology().transition;
+  return transition && transition->stage_epoch == stage_epoch ? metadata : nullptr;
+}
+
+}  // namespace widecore::convergence

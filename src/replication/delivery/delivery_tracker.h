@@ -1,0 +1,129 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "replication/delivery/peer_verification.h"
+#include "replication/delivery/pending_writes.h"
+#include "replication/routing/replica_directory.h"
+#include "storage/store.h"
+
+namespace widecore::replication {
+
+// Why a peer may lack data that no replay will deliver.
+enum class RepairCause : uint8_t {
+  dropped_writes,  // The peer may have acknowledged some of them.
+  copied_range,    // This node or the peer has copied a range.
+};
+
+// Knows how far each peer has this core's commit log, and exchanges that knowledge, as watermarks,
+// with the cores to which this core sent writes. One instance per core.
+class DeliveryTracker {
+ public:
+  // Registers the handler of watermark reports.
+  DeliveryTracker(rpc::RpcService& rpc, const storage::Store& store);
+
+  PendingWrites& get_pending_writes() { return pending_writes_; }
+  PeerVerification& get_peer_verification() { return peer_verification_; }
+
+  // A watermark of the own stream covers the writes that this core coordinated. One of the replay
+  // stream covers all of its log.
+  StreamId get_own_stream_id() const { return own_stream_id_; }
+  StreamId get_replay_stream_id() const { return own_stream_id_ + 1; }
+
+  // Promises `receiver`, which was sent a write of a stream, the watermarks of `peers` until they
+  // pass `sequence`.
+  void add_report_recipient(Replica& receiver, StreamId stream_id, const NodeList& peers,
+                            LogSequence sequence);
+  // Call whenever a watermark may have advanced.
+  void schedule_reports() {
+    if (!recipients_.empty() && !report_timer_.is_armed()) report_timer_.arm_after(kReportDelay);
+  }
+
+  // `peer` has every record below the result that names it, unless needs_repair(peer).
+  LogSequence get_cursor(NodeId peer) const {
+    return std::min(pending_writes_.get_cursor(peer), get_default_cursor());
+  }
+  // The cursor of a peer for which nothing is pending.
+  LogSequence get_default_cursor() const {
+    return std::min(unrecovered_sequence_, store_.get_durable_sequence() + 1);
+  }
+  // Records from `sequence` on that an earlier process wrote are not in the pending set yet.
+  void set_unrecovered_sequence(LogSequence sequence) { unrecovered_sequence_ = sequence; }
+
+  // Call for every record that is appended to the log.
+  void record_write(const PartitionKey& key, LogSequence sequence) {
+    last_submitted_sequence_ = sequence;
+    last_writes_[get_slot_index(key)] = static_cast<uint32_t>(sequence);
+  }
+  LogSequence get_last_submitted_sequence() const { return last_submitted_sequence_; }
+  // Returns a sequence that is at least that of the partition's last record, synced or not.
+  LogSequence get_last_write(const PartitionKey& key) const {
+    return last_submitted_sequence_ -
+           (static_cast<uint32_t>(last_submitted_sequence_) - last_writes_[get_slot_index(key)]);
+  }
+  void prefetch_last_write(const PartitionKey& key) const {
+    __builtin_prefetch(&last_writes_[get_slot_index(key)]);
+  }
+  // True if `peer` is verified, and has synced all that it should have of this core's data up to
+  // `sequence`. The process that answers a later request may be another: see ReadRound.
+  bool is_delivered(NodeId peer, LogSequence sequence) {
+    return (peer < known_cursors_.size() && sequence < known_cursors_[peer]) ||
+           sequence < refresh_known_cursor(peer);
+  }
+
+  // is_delivered() remembers the result, so this must be called when a cursor moves back.
+  LogSequence refresh_known_cursor(NodeId peer);
+
+  // Records that `peer` may lack writes that will not be replayed.
+  void mark_for_repair(NodeId peer, RepairCause cause = RepairCause::dropped_writes);
+  // Call periodically. No watermark may pass a dropped write, or the other holders would forget it
+  // too, so after a drop the peer's watermarks resume only in new streams.
+  void renew_streams();
+  bool needs_repair(NodeId peer) const { return repair_marks_.contains(peer); }
+  bool has_dropped_writes(NodeId peer) const {
+    return needs_repair(peer) && peers_with_drops_.contains(peer);
+  }
+  // False if what `peer` answers to a request from `time` may lack a write that it once
+  // acknowledged.
+  bool has_acknowledged_writes(NodeId peer, MonotonicTime time) const {
+    return peer_verification_.is_verified_since(peer, time) && !has_dropped_writes(peer);
+  }
+  // The value changes with each mark_for_repair(), so a repair can tell whether it is outdated.
+  std::map<NodeId, uint64_t>& get_repair_marks() { return repair_marks_; }
+
+ private:
+  // Reports leave with other traffic on a busy core; the delay bounds their rate.
+  static constexpr Duration kReportDelay = 1ms;
+
+  // Partitions that share a slot only cause needless classic reads: about 0.2% at 50,000 writes/s.
+  static constexpr size_t kLastWriteSlotCount = 65536;
+
+  // The low bits of a token select its preferred replica, and the high bits its core.
+  static size_t get_slot_index(const PartitionKey& key) {
+    return ((static_cast<uint64_t>(key.token) >> 16) + key.table_id) % kLastWriteSlotCount;
+  }
+
+  LogSequence get_watermark(StreamId stream_id, NodeId peer);
+  void send_reports();
+  void send_report(Replica& receiver);
+  void handle_report(Bytes payload);
+
+  const storage::Store& store_;
+  PendingWrites pending_writes_;
+  PeerVerification peer_verification_;
+  StreamId own_stream_id_;
+  LogSequence unrecovered_sequence_ = 0;
+  LogSequence last_submitted_sequence_;
+  // The low 32 bits of a sequence, by partition hash. A value that wraps around only appears newer.
+  std::vector<uint32_t> last_writes_;
+  // Lower bounds of the cursors, by node id; 0 for a peer that is unverified or needs a repair.
+  std::vector<LogSequence> known_cursors_;
+  std::map<NodeId, uint64_t> repair_marks_;
+  std::set<NodeId> peers_with_drops_;   // Valid for the peers in `repair_marks_`.
+  std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
+  std::vector<Replica*> recipients_;    // The replicas that have promised watermarks.
+  Timer report_timer_;
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <optional>
+
+#include "base/checksum.h"
+#include "model/placement.h"
+#include "model/read_command.h"
+#include "replication/messages/sender_versions.h"
+#include "rpc/verb.h"
+
+// The requests that a coordinator sends to replicas. docs/internode-protocol.md lists the payloads.
+namespace widecore::replication {
+
+inline constexpr rpc::Verb kWriteVerb{64, rpc::Lane::foreground, SchedulingClass::write};
+inline constexpr rpc::Verb kReadVerb{65, rpc::Lane::foreground, SchedulingClass::read};
+inline constexpr rpc::Verb kScanVerb{66, rpc::Lane::bulk, SchedulingClass::scan};
+inline constexpr rpc::Verb kForwardVerb{67, rpc::Lane::foreground, SchedulingClass::read};
+inline constexpr rpc::Verb kWatermarkVerb{68, rpc::Lane::foreground, SchedulingClass::write};
+inline constexpr rpc::Verb kReplayVerb{69, rpc::Lane::bulk, SchedulingClass::catch_up};
+inline constexpr rpc::Verb kCheckVerb{70, rpc::Lane::foreground, SchedulingClass::read};
+
+inline uint64_t compute_digest(const ReadResult& result) {
+  return compute_hash(result.partition,
+                      result.has_more ? compute_hash(result.resume_position) : uint64_t{0});
+}
+
+enum class ReadMode : uint8_t {
+  // The response is empty if the replica's result has the expected digest, and otherwise a
+  // serialized ReadResult, so a mismatch needs no second round trip.
+  classic,
+  // The response is kNothingPendingResponse, without a read, if the coordinator has synced all that
+  // the replica has of the partition. Otherwise it is that of a classic read.
+  check,
+  // The response is a serialized ReadResult if the coordinator has synced all of it, and otherwise
+  // empty.
+  tracked_data,
+  // A classic read, which first waits until the writes that the replica has received are synced.
+  after_sync,
+};
+
+// Shorter than any serialized ReadResult.
+inline constexpr Bytes kNothingPendingResponse = "=";
+
+struct ReadRequest {
+  ReadCommand command;
+  std::optional<uint64_t> expected_digest;
+  ReadMode mode = ReadMode::classic;
+  NodeId coordinator = 0;
+  SenderVersions versions;
+};
+
+inline void append_read_request(ByteBuffer& output, const ReadRequest& request) {
+  append_read_command(output, request.command);
+  serialize_into(output, std::tie(request.expected_digest, request.mode, request.coordinator));
+  append_sender_versions(output, request.versions);
+}
+
+// The result points into the reader's input. The caller checks reader.has_failed().
+inline ReadRequest read_read_request(ByteReader& reader) {
+  ReadRequest request{read_read_command(reader)};
+  auto fields = std::tie(request.expected_digest, request.mode, request.coordinator);
+  deserialize_from(reader, fields);
+  request.versions = read_sender_versions(reader);
+  return request;
+}
+
+struct ScanRequest : ScanCommand {
+  SenderVersions versions;
+
+  // The versions extend the record of the command, which is all that protocol version 1 sends.
+  auto get_fields() {
+    return std::tuple_cat(ScanCommand::get_fields(), std::tie(versions.placement, versions.schema));
+  }
+  auto get_fields() const {
+    return std::tuple_cat(ScanCommand::get_fields(), std::tie(versions.placement, versions.schema));
+  }
+};
+
+// A request of kCheckVerb is a CheckHeader and up to kMaxCheckCount keys. Bit i of the response is
+// set if the coordinator has synced all that the replica has of key i.
+using CheckMask = uint64_t;
+inline constexpr size_t kMaxCheckCount = 64;
+
+struct CheckHeader {
+  // It is added to the node id if versions follow, which a replica of protocol version 1 refuses.
+  static constexpr uint64_t kHasVersions = uint64_t{std::numeric_limits<NodeId>::max()} + 1;
+
+  NodeId coordinator = 0;
+  SenderVersions versions;
+};
+
+inline void append_check_header(ByteBuffer& output, const CheckHeader& header,
+                                uint16_t protocol_version) {
+  if (protocol_version < 2) return append_varint(output, header.coordinator);
+  append_varint(output, CheckHeader::kHasVersions + header.coordinator);
+  append_sender_versions(output, header.versions);
+}
+
+// The caller checks reader.has_failed().
+inline CheckHeader read_check_header(ByteReader& reader) {
+  const uint64_t value = reader.read_varint();
+  if (value >= 2 * CheckHeader::kHasVersions) reader.mark_failed();
+  return {static_cast<NodeId>(value),
+          value >= CheckHeader::kHasVersions ? read_sender_versions(reader) : SenderVersions()};
+}
+
+// A check does not depend on the key's bytes.
+inline void append_checked_key(ByteBuffer& output, const PartitionKey& key) {
+  append_varint(output, key.table_id);
+  append_little_endian(output, key.token);
+}
+
+inline PartitionKey read_checked_key(ByteReader& reader) {
+  return {.table_id = reader.read_varint(), .token = reader.read_little_endian<Token>()};
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,79 @@
+#include "replication/messages/repair_mutation.h"
+
+#include "model/merge.h"
+#include "storage/store.h"
+
+namespace widecore::replication {
+namespace {
+
+// Passes the cells to `consume_cells` in groups of about `target_size` bytes, at least once.
+void split_cells(CellCursor cursor, size_t target_size,
+                 absl::FunctionRef<void(std::span<Cell>)> consume_cells) {
+  std::vector<Cell> cells;
+  size_t size = 0;
+  for (Cell cell; cursor.read_next(cell);) {
+    const size_t cell_size = sizeof(Liveness) + cell.path.size() + cell.value.size();
+    if (!cells.empty() && size + cell_size > target_size) {
+      consume_cells(cells);
+      cells.clear();
+      size = 0;
+    }
+    cells.push_back(cell);
+    size += cell_size;
+  }
+  consume_cells(cells);
+}
+
+// Appends a partition for each entry of `block`, or several for a large row.
+void split_entries(Bytes block, size_t target_size, std::vector<ByteBuffer>& parts) {
+  const auto add_part = [&](absl::FunctionRef<void(EntryWriter&)> write_entries) {
+    append_header(parts.emplace_back());
+    EntryWriter writer(parts.back());
+    write_entries(writer);
+    writer.finish();
+  };
+  Bytes marker_position = kMinPosition;
+  for (EntryCursor entry(block); entry.is_valid(); entry.advance()) {
+    if (entry.is_row()) {
+      const Row row = entry.get_row();
+      split_cells(row.get_cells(), target_size, [&](std::span<Cell> cells) {
+        add_part([&](EntryWriter& writer) {
+          writer.append_row(entry.get_position(), row.marker, cells, row.tombstone);
+        });
+      });
+      continue;
+    }
+    if (const Tombstone tombstone = entry.get_range_tombstone()) {
+      add_part([&](EntryWriter& writer) {
+        writer.append_range_tombstone({marker_position, entry.get_position()}, tombstone);
+      });
+    }
+    marker_position = entry.get_position();
+  }
+}
+
+}  // namespace
+
+uint32_t get_atomic_repair_limit(const storage::Store& store) {
+  // The other half is for the key, and for what the other replicas add.
+  return std::min(kMaxAtomicRepairBytes, store.get_max_record_size() / 2);
+}
+
+std::vector<ByteBuffer> split_partition(Bytes partition, size_t target_size) {
+  std::vector<ByteBuffer> parts;
+  const PartitionView view = parse_partition(partition);
+  if (!view.header.is_empty()) {
+    split_cells(CellCursor(view.header.static_cells), target_size, [&](std::span<Cell> cells) {
+      append_header(parts.emplace_back(), view.header.tombstone, cells);
+    });
+  }
+  split_block(view.entries, {}, target_size, [&](PositionRange /*range*/, Bytes block) {
+    if (block.size() > 2 * target_size) return split_entries(block, target_size, parts);
+    if (block.empty()) return;
+    append_header(parts.emplace_back());
+    parts.back().append(block);
+  });
+  return parts;
+}
+
+}  // namespace widecore::replication

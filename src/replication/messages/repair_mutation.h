@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace widecore::storage {
+class Store;
+}
+
+// The sizes in which read repair and repair write rows.
+namespace widecore::replication {
+
+inline constexpr size_t kMaxAtomicRepairBytes = 256_KiB;
+
+// A partition of up to this size is read at one moment and repaired by one mutation, so that no
+// replica has a part of a write without the rest. It bounds the work that is done without yielding.
+uint32_t get_atomic_repair_limit(const storage::Store& store);
+
+// Cuts an encoded partition into ones of about `target_size` bytes, whose merge equals it. Only a
+// single cell can make one larger.
+std::vector<ByteBuffer> split_partition(Bytes partition, size_t target_size);
+
+}  // namespace widecore::replication

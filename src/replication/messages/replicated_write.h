@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "model/mutation.h"
+#include "model/placement.h"
+#include "replication/messages/replica_hooks.h"
+#include "storage/log_record.h"
+
+namespace widecore::replication {
+
+using storage::LogSequence;
+using NodeList = absl::InlinedVector<NodeId, 8>;
+
+// Names the writes that one core has sent since it started, by their sequences in its commit log.
+using StreamId = uint64_t;
+// The sender could not store the write, so each receiver delivers it to the other replicas.
+inline constexpr StreamId kNoStream = 0;
+
+// What a replica keeps with each mutation in its commit log.
+struct WriteMetadata {
+  MutationStamp stamp;
+  // Set on the core that coordinated the write.
+  bool is_own = false;
+  // The other replicas, which may lack the write.
+  NodeList peers;
+};
+
+// A mutation as one replica sends it to another.
+struct ReplicatedWrite {
+  Mutation mutation;
+  WriteMetadata metadata;
+  StreamId stream_id = kNoStream;
+  LogSequence stream_sequence = 0;
+  // The stream's watermarks do not cover this many of the last peers. It is not encoded.
+  size_t added_peer_count = 0;
+};
+
+void append_write_metadata(ByteBuffer& output, const WriteMetadata& metadata);
+void append_replicated_write(ByteBuffer& output, const ReplicatedWrite& write);
+// The caller checks reader.has_failed(). The mutation points into the reader's input.
+WriteMetadata read_write_metadata(ByteReader& reader);
+ReplicatedWrite read_replicated_write(ByteReader& reader);
+
+}  // namespace widecore::replication

@@ -1,0 +1,311 @@
+#include "replication/read/read_repair.h"
+
+#include "model/merge.h"
+#include "model/result_builder.h"
+#include "replication/messages/repair_mutation.h"
+#include "replication/read/reconciliation.h"
+#include "replication/write/write_round.h"
+
+namespace widecore::replication {
+namespace {
+
+// For the reads that precede a repair, whose latency says nothing about ordinary reads.
+constexpr RoundSettings kRepairReadSettings{.verb = kReadVerb, .fixed_hedge_delay = 2ms};
+constexpr Duration kSpareReplicaTimeout = 100ms;
+// Fits the smallest commit log segment.
+constexpr size_t kRepairPartBytes = 16_KiB;
+
+std::vector<const ReadResult*> list_versions(std::span<const std::optional<ReadResult>> results) {
+  std::vector<const ReadResult*> versions;
+  for (const std::optional<ReadResult>& result : results) {
+    if (result) versions.push_back(&*result);
+  }
+  return versions;
+}
+
+bool has_whole_partition(const Slice& slice, std::span<const ReadResult* const> versions) {
+  return slice.ranges.empty() && slice.group_component_count == 0 &&
+         std::ranges::none_of(versions, &ReadResult::has_more);
+}
+
+// Whether reconciliation ended `result` before a limit of `command` did.
+bool is_short_read(const ReadCommand& command, const ReadResult& result) {
+  return result.has_more && result.live_row_count < command.slice.row_limit &&
+         result.partition.size() < command.byte_limit;
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> MismatchResolver::resolve_answers(const ReadRound& first_round,
+                                                           const ReadResult& local_result) {
+  context_.metrics.read_mismatches.increment();
+  CO_ASSIGN_OR_RETURN(ReplicaResults results, decode_answers(first_round, local_result));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Attempt attempt, co_await complete_short_read(std::move(results)));
+    if (!options_.has_blocking_read_repair) {
+      ReadResult reconciled = copy_result(attempt.reconciled);
+      if (Semaphore::Permit permit = context_.background_read_repair_slots.try_acquire()) {
+        ByteBuffer encoded_command;
+        append_read_command(encoded_command, command_);
+        spawn(repair_in_background(context_, plan_, std::move(encoded_command), options_, start_,
+                                   std::move(attempt), std::move(permit)));
+      }
+      co_return reconciled;
+    }
+    CO_RETURN_IF_ERROR(co_await repair_result(attempt.reconciled, attempt.results, attempt.slice));
+    // A replica that was counted may have lost its copy since.
+    if (std::exchange(start_.fence_count, context_.fence_count) == context_.fence_count) {
+      co_return std::move(attempt.reconciled);
+    }
+    CO_ASSIGN_OR_RETURN(results,
+                        co_await read_replicas({command_}, {kReadVerb, &context_.hedge_policy}));
+  }
+}
+
+// If the caller continued after a short result, it would combine two states of the partition and
+// could return a part of a batch. So each repetition starts at the beginning of the slice.
+Task<Result<MismatchResolver::Attempt>> MismatchResolver::complete_short_read(
+    ReplicaResults results) {
+  ReadRequest request{command_};
+  std::optional<Attempt> longest;
+  while (true) {
+    Attempt attempt{request.command.slice, std::exchange(results, {})};
+    const std::vector<const ReadResult*> versions = list_versions(attempt.results);
+    co_await yield_if_needed();
+    attempt.reconciled = reconcile_results(command_, attempt.slice, versions);
+    if (!is_short_read(command_, attempt.reconciled)) co_return attempt;
+    const bool is_widened = widen_slice(request.command.slice, versions);
+    // Without grouping, the byte limit may end a read of a large partition earlier than before.
+    if (!longest || attempt.reconciled.live_row_count >= longest->reconciled.live_row_count) {
+      longest = std::move(attempt);
+    }
+    if (!is_widened) co_return std::move(*longest);
+    context_.metrics.short_read_retries.increment();
+    CO_ASSIGN_OR_RETURN(results,
+                        co_await read_replicas(request, {kReadVerb, &context_.hedge_policy}));
+  }
+}
+
+Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::read_replicas(
+    ReadRequest request, RoundSettings settings) {
+  request.versions = plan_.versions;
+  const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
+    append_read_request(output, request);
+  };
+  ReadRound round(context_, plan_, settings, append_request, options_.deadline);
+  co_await round;
+  round.record_wait(options_.trace);
+  if (!round.is_complete()) co_return round.report_failure();
+  co_return decode_answers(round, {});
+}
+
+Result<MismatchResolver::ReplicaResults> MismatchResolver::decode_answers(
+    const ReadRound& round, const ReadResult& local_result) const {
+  ReplicaResults results(plan_.replicas.size());
+  for (size_t index = 0; index < results.size(); ++index) {
+    const ByteBuffer* answer = round.find_answer(index);
+    if (answer == nullptr) continue;
+    if (answer->empty()) {
+      results[index] = copy_result(local_result);
+    } else {
+      ASSIGN_OR_RETURN(results[index], deserialize<ReadResult>(*answer));
+    }
+  }
+  return results;
+}
+
+Task<> MismatchResolver::repair_in_background(CoordinatorContext& context, ReplicaPlan plan,
+                                              ByteBuffer encoded_command, RequestOptions options,
+                                              ReadStart start, Attempt attempt,
+                                              Semaphore::Permit /*permit*/) {
+  ByteReader reader(encoded_command);
+  const ReadCommand command = read_read_command(reader);
+  options.trace = nullptr;
+  MismatchResolver resolver(context, plan, command, options, start);
+  attempt.slice.ranges = command.slice.ranges;
+  std::ignore = co_await resolver.repair_result(attempt.reconciled, attempt.results, attempt.slice);
+}
+
+// A slice may hold only some rows of a write, which must not reach a replica without the others.
+Task<Result<>> MismatchResolver::repair_result(ReadResult& reconciled,
+                                               const ReplicaResults& results, Slice slice) {
+  const ByteBuffer required = get_required_data(reconciled.partition);
+  const Differences differences = co_await compute_differences(required, results);
+  if (std::ranges::all_of(differences, &ByteBuffer::empty)) co_return {};
+  const bool is_partial =
+      reconciled.has_more || !has_whole_partition(command_.slice, list_versions(results));
+  if (is_partial) {
+    // Most mismatches are writes in flight, which need no repair once they are synced.
+    CO_ASSIGN_OR_RETURN(const bool is_stored,
+                        co_await check_result_is_stored(slice, required, results, differences));
+    if (is_stored) co_return {};
+  }
+  if (context_.read_repair_budget.is_exhausted(get_cached_time())) {
+    if (co_await check_other_replicas(slice, required, results, differences)) co_return {};
+  }
+  context_.read_repair_budget.record_start(get_cached_time());
+  if (is_partial) {
+    CO_ASSIGN_OR_RETURN(const bool is_repaired, co_await repair_whole_partition(reconciled));
+    if (is_repaired) co_return {};
+  }
+  co_return co_await repair_replicas(required, results, differences);
+}
+
+Task<Result<bool>> MismatchResolver::check_result_is_stored(Slice slice, Bytes required,
+                                                            const ReplicaResults& results,
+                                                            const Differences& differences) {
+  ReadRequest request{.command = command_, .mode = ReadMode::after_sync};
+  request.command.slice = slice;
+  CO_ASSIGN_OR_RETURN(const ReplicaResults later_results,
+                      co_await read_replicas(request, kRepairReadSettings));
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!later_results[index] || (results[index] && differences[index].empty())) continue;
+    if (!compute_repair(results[index] ? differences[index] : required, *later_results[index])
+             .empty()) {
+      co_return false;
+    }
+    co_await yield_if_needed();
+  }
+  co_return true;
+}
+
+// Every later read at the same level meets one of these replicas, and catch-up or a scheduled
+// repair completes the stale one.
+Task<bool> MismatchResolver::check_other_replicas(Slice slice, Bytes required,
+                                                  const ReplicaResults& results,
+                                                  const Differences& differences) {
+  const size_t stalest_index =
+      std::ranges::max_element(differences, {}, &ByteBuffer::size) - differences.begin();
+  if (plan_.quorum.get_group_count() != 1) co_return false;
+  ReplicaPlan others{.replicas = plan_.replicas, .versions = plan_.versions};
+  others.quorum.add_group(plan_.quorum.get_missing_count(0));
+  for (size_t index = 0; index < others.replicas.size(); ++index) {
+    PlannedReplica& target = others.replicas[index];
+    if (index == stalest_index || !target.is_live) target.group = Quorum::kNoGroup;
+    others.quorum.add_member(target.group, target.is_live);
+    target.is_preferred = results[index].has_value();
+  }
+  if (!others.quorum.is_available()) co_return false;
+  // The repair must still succeed if a replica that was not read is unresponsive.
+  const MonotonicTime now = get_cached_time();
+  RequestOptions options = options_;
+  options.deadline = now + std::min(kSpareReplicaTimeout, (options_.deadline - now) / 4);
+  MismatchResolver resolver(context_, others, command_, options, start_);
+  const Result<bool> is_stored =
+      co_await resolver.check_result_is_stored(slice, required, results, differences);
+  co_return is_stored.value_or(false);
+}
+
+Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconciled) {
+  const ReadCommand command{.key = command_.key,
+                            .byte_limit = get_atomic_repair_limit(context_.store),
+                            .now = command_.now,
+                            .bypass_cache = command_.bypass_cache};
+  CO_ASSIGN_OR_RETURN(const ReplicaResults results,
+                      co_await read_replicas({command}, kRepairReadSettings));
+  const std::vector<const ReadResult*> versions = list_versions(results);
+  if (!has_whole_partition(command.slice, versions)) co_return false;
+  std::vector<Bytes> partitions(versions.size());
+  std::ranges::transform(versions, partitions.begin(), &ReadResult::partition);
+  ByteBuffer merged;
+  merge_partitions(partitions, merged);
+  co_await yield_if_needed();
+  select_from_partition(command_, merged, reconciled);
+  const ByteBuffer required = get_required_data(merged);
+  const Differences differences = co_await compute_differences(required, results);
+  CO_RETURN_IF_ERROR(co_await repair_replicas(required, results, differences));
+  co_return true;
+}
+
+ByteBuffer MismatchResolver::get_required_data(Bytes partition) const {
+  const PartitionKey& key = command_.key;
+  return context_.local_replica.get_purge_hooks().normalize_result(key.table_id, key.token,
+                                                                   partition);
+}
+
+Task<MismatchResolver::Differences> MismatchResolver::compute_differences(
+    Bytes required, const ReplicaResults& results) {
+  Differences differences(results.size());
+  for (size_t index = 0; index < results.size(); ++index) {
+    co_await yield_if_needed();
+    if (results[index]) differences[index] = compute_repair(required, *results[index]);
+  }
+  co_return differences;
+}
+
+// Completes when the consistency level's number of replicas have all of `required`.
+Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaResults& results,
+                                                 const Differences& differences) {
+  ReplicaPlan repair_plan = plan_;
+  std::vector<Bytes> missing_parts;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!differences[index].empty()) {
+      missing_parts.push_back(differences[index]);
+    } else if (results[index]) {
+      repair_plan.quorum.record_answer(
+          std::exchange(repair_plan.replicas[index].group, Quorum::kNoGroup));
+    }
+  }
+  if (missing_parts.empty()) co_return {};
+  context_.metrics.read_repairs.increment();
+
+  for (const NodeId node : context_.directory.list_gaining_replicas(command_.key)) {
+    if (std::ranges::count(plan_.replicas, node, &PlannedReplica::node) != 0) continue;
+    const CoreId core = context_.cluster.get_metadata()->get_owning_core(node, command_.key.token);
+    repair_plan.replicas.push_back({.replica = &context_.directory.get_remote_replica(node, core),
+                                    .node = node,
+                                    .group = Quorum::kNoGroup,
+                                    .is_live = context_.cluster.is_node_up(node)});
+  }
+  // Every replica gets the repair, and one that was not read may lack more than the others.
+  ByteBuffer difference;
+  if (repair_plan.replicas.size() == results.size() &&
+      std::ranges::all_of(results, &std::optional<ReadResult>::has_value)) {
+    merge_partitions(missing_parts, difference);
+    required = difference;
+  }
+  context_.read_repair_budget.record_bytes(required.size(), get_cached_time());
+  Result<> written;
+  if (required.size() <= get_atomic_repair_limit(context_.store)) {
+    written = co_await write_repair(repair_plan, {&required, 1});
+    // A replica with smaller log segments may have refused it.
+    if (!written && required.size() > kRepairPartBytes &&
+        written.error().code == ErrorCode::invalid_argument) {
+      written = co_await write_repair_in_parts(repair_plan, required);
+    }
+  } else {
+    written = co_await write_repair_in_parts(repair_plan, required);
+  }
+  if (!written) co_return context_.report_failure(std::move(written.error()));
+  co_return {};
+}
+
+Task<Result<>> MismatchResolver::write_repair_in_parts(const ReplicaPlan& plan, Bytes partition) {
+  const std::vector<ByteBuffer> parts = split_partition(partition, kRepairPartBytes);
+  co_return co_await write_repair(plan, std::vector<Bytes>(parts.begin(), parts.end()));
+}
+
+Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan,
+                                              std::span<const Bytes> parts) {
+  const MutationStamp stamp{MutationSource::read_repair, false, command_.now, start_.purge_epoch};
+  size_t total_bytes = 0;
+  for (const Bytes part : parts) total_bytes += part.size();
+  const Semaphore::Permit permit =
+      co_await WriteRound::acquire_memory(context_, total_bytes, options_.deadline);
+  if (!permit) co_return std::unexpected(WriteRound::describe_memory_timeout(context_));
+  std::vector<WriteRound::Handle> rounds;
+  rounds.reserve(parts.size());
+  for (const Bytes part : parts) {
+    rounds.push_back(
+        WriteRound::start_round(context_, plan, {command_.key, part}, stamp, options_.deadline));
+  }
+  for (const WriteRound::Handle& round : rounds) {
+    const MonotonicTime start_time = get_cached_time();
+    co_await round->wait_for_outcome();
+    round->record_wait(options_.trace, start_time);
+    if (!round->has_succeeded()) co_return std::unexpected(round->describe_failure());
+  }
+  co_return {};
+}
+
+}  // namespace widecore::replication

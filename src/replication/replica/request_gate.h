@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "replication/routing/replica_directory.h"
+#include "runtime/metrics.h"
+
+namespace widecore::replication {
+
+// Refuses the requests that were planned with outdated metadata. A schema change that destroys data
+// is acknowledged only when every quorum includes a replica that has applied it, so no request that
+// starts later can use what it destroyed. See journal/metadata-fence.md. One instance per core.
+class RequestGate {
+ public:
+  RequestGate(cluster::ClusterService& cluster, ReplicaDirectory& directory);
+
+  // Errors: stale_metadata: the table was dropped or truncated, or it has lost a column.
+  Result<> check_table(TableId table_id, const SenderVersions& versions) {
+    return is_current(versions) ? Result<>() : check_definition(table_id, versions);
+  }
+  // Also stale_metadata if ranges have moved, and the sender's placement is older than the
+  // handover, during which requests have a quorum in the old and in the new replicas.
+  Result<> check_write(TableId table_id, const SenderVersions& versions);
+  // Also refuses an inclusive range unless this node is a replica of all its tokens: with
+  // stale_metadata if the sender's placement is older, and otherwise with not_ready.
+  Result<> check_read(TableId table_id, Token first, Token last, const SenderVersions& versions) {
+    return is_current(versions) ? Result<>() : check_range(table_id, first, last, versions);
+  }
+
+  // Starts to fetch the metadata of `sender` if `versions` are newer than this core's.
+  void follow_sender(const rpc::Endpoint& sender, const SenderVersions& versions) {
+    if (is_behind(versions)) [[unlikely]]
+      fetch_metadata(sender);
+  }
+  bool is_behind(const SenderVersions& versions) const {
+    const auto& metadata = cluster_.get_metadata();
+    return metadata != nullptr &&
+           std::max(versions.placement, versions.schema) > metadata->get_epoch();
+  }
+  // Completes when is_behind() is false, or the fetch has taken too long.
+  Task<bool> wait_for_sender(SenderVersions versions);
+  // Call with a replica that has answered stale_metadata.
+  void fetch_metadata(const rpc::Endpoint& source);
+
+ private:
+  // The sender has then chosen the table and this replica from the same metadata.
+  bool is_current(const SenderVersions& versions) const {
+    const auto& metadata = cluster_.get_metadata();
+    return metadata == nullptr || (versions.schema == metadata->get_epoch() &&
+                                   versions.placement == metadata->get_topology().epoch);
+  }
+  Result<> check_definition(TableId table_id, const SenderVersions& versions);
+  Result<> check_range(TableId table_id, Token first, Token last, const SenderVersions& versions);
+  std::unexpected<Error> refuse_request(const SenderVersions& versions, std::string reason);
+  cluster::Epoch get_min_schema_epoch(const TableSchema& table) const;
+  void record_changes(const cluster::ClusterMetadata& previous,
+                      const cluster::ClusterMetadata& current);
+  Task<> run_fetch(SocketAddress source);
+
+  cluster::ClusterService& cluster_;
+  ReplicaDirectory& directory_;
+  // The history is known from this epoch on. It is unset until the metadata changes.
+  std::optional<cluster::Epoch> first_epoch_;
+  std::optional<cluster::Epoch> min_placement_version_;
+  // When a table or a column was last dropped, or a table truncated.
+  std::optional<cluster::Epoch> last_drop_epoch_;
+  std::map<TableId, cluster::Epoch> column_drop_epochs_;
+  bool is_fetching_ = false;
+  Counter& refused_requests_ =
+      register_counter("widecore_replica_stale_requests_total",
+                       "Requests refused because they were planned with outdated metadata.");
+};
+
+}  // namespace widecore::replication
