@@ -9,6 +9,7 @@ namespace {
 
 ReplicaMap make_replica_map(const std::vector<std::vector<Token>>& tokens_by_node) {
   std::vector<RingNode> nodes;
+  nodes.reserve(tokens_by_node.size());
   for (const auto& tokens : tokens_by_node) nodes.push_back({"dc", "rack", tokens});
   return {std::make_shared<TokenRing>(std::move(nodes)), {.replication_factor = 3}};
 }
