@@ -252,13 +252,16 @@ void FaultInjector::load_hot_partition() {
 }
 
 void FaultInjector::overload_writes(size_t node) {
-  if (random_.draw_bool(0.3)) return inserts_.start_hot_partition_writes(node);
-  if (random_.draw_bool(0.15)) {
+  if (random_.draw_bool(0.35)) {
     for (const size_t index : cluster_.list_active_nodes()) {
       inject_disk_fault(FaultKind::slow_disk, index);
       cluster_.get_machine(index).get_disk().get_options().max_latency = settings_.request_timeout;
     }
-    inserts_.start_write_flood(node);
+    if (random_.draw_bool(0.65)) {
+      inserts_.start_hot_partition_writes(node);
+    } else {
+      inserts_.start_write_flood(node);
+    }
     return simulation_.run_for(settings_.request_timeout);
   }
   if (random_.draw_bool(0.5)) inject_disk_fault(FaultKind::slow_disk, inserts_.draw_node());

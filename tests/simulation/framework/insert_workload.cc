@@ -20,10 +20,8 @@ constexpr Duration kBatchReplayDelay = 11s;
 constexpr std::string_view kValueMarkers = "?, ?, ?, ?";
 constexpr std::string_view kDoubleType{"\x00\x07", 2};
 constexpr std::string_view kValueColumnPrefix = "value";
-// A core samples about 500 requests before a partition is hot, and then allows it 64 unfinished
-// writes if other partitions have requests too.
-constexpr int kHotReadCount = 900;
-constexpr int kHotWriteCount = 90;
+// A core samples about 500 requests before a partition is hot.
+constexpr int kHotReadCount = 1500;
 // A core sheds requests when it admits no more and 2,048 are queued.
 constexpr int kFloodWriteCount = 3200;
 
@@ -219,11 +217,15 @@ void InsertWorkload::start_hot_partition_writes(size_t node) {
       const std::string key = encode_integer(index % 4 == 0 ? -index - 1 : hot_row.partition);
       reads.push_back(encode_frame(protocol::QueryRequest{text, {.values = {Bytes(key)}}}));
     }
-    std::vector<WriteRequest> writes(kHotWriteCount, {.rows = {hot_row}});
+    // Only a prepared statement is limited by its partition.
+    if (!co_await prepare_statement(node, format_insert(hot_row, kValueMarkers))) co_return;
+    co_await send_direct_requests(cluster_.get_machine(node).get_address(), std::move(reads),
+                                  settings_.request_timeout);
+    std::vector<WriteRequest> writes(kFloodWriteCount, {.rows = {hot_row}, .is_prepared = true});
     for (const WriteKind kind : {unlogged_batch, unlogged_batch, logged_batch}) {
       writes.push_back({kind, {draw_row(kStableTable), hot_row, draw_row(kStableTable)}});
     }
-    std::ignore = co_await run_writes(node, std::move(writes), std::move(reads));
+    std::ignore = co_await run_writes(node, std::move(writes));
   });
 }
 
@@ -324,8 +326,7 @@ Task<Result<>> InsertWorkload::run_write(size_t node, WriteRequest request) {
   co_return co_await run_writes(node, requests);
 }
 
-Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest> requests,
-                                          std::vector<ByteBuffer> other_frames) {
+Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest> requests) {
   for (const WriteRequest& request : requests) {
     for (const InsertedRow& row : request.rows) {
       std::string text = format_insert(row, kValueMarkers);
@@ -333,8 +334,7 @@ Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest>
         CO_RETURN_IF_ERROR(co_await prepare_statement(node, std::move(text)));
     }
   }
-  const size_t first_reply = other_frames.size();
-  std::vector<ByteBuffer> frames = std::move(other_frames);
+  std::vector<ByteBuffer> frames;
   std::vector<size_t> writes;
   for (const WriteRequest& request : requests) {
     constexpr std::string_view kNames[] = {"INSERT", "unlogged batch", "logged batch"};
@@ -354,7 +354,7 @@ Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest>
       cluster_.get_machine(node).get_address(), std::move(frames), 2 * settings_.request_timeout);
   Result<> status;
   for (size_t index = 0; index < requests.size(); ++index) {
-    const DirectReply& reply = replies[first_reply + index];
+    const DirectReply& reply = replies[index];
     record_write_reply(writes[index], requests[index], reply);
     if (status && !reply.message) status = std::unexpected(reply.message.error());
   }

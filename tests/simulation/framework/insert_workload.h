@@ -51,7 +51,7 @@ class InsertWorkload {
   void start_large_writes(size_t node);
   // So many writes that a core with a slow disk sheds some.
   void start_write_flood(size_t node);
-  // Makes a partition hot, and then exceeds its limit of unfinished writes, also with batches.
+  // Makes a partition hot, and then floods it with writes, also with batches.
   void start_hot_partition_writes(size_t node);
 
   // Writes a row and reads it, at QUORUM. Errors: those of the requests.
@@ -89,10 +89,8 @@ class InsertWorkload {
   std::string format_insert(const InsertedRow& row, std::string_view values) const;
   // Encodes the rows with ids from `first_id` on.
   ByteBuffer encode_write(const WriteRequest& request, RowId first_id) const;
-  // Sends `other_frames`, whose replies are ignored, and `requests` on one connection. Returns the
-  // first error.
-  Task<Result<>> run_writes(size_t node, std::vector<WriteRequest> requests,
-                            std::vector<ByteBuffer> other_frames = {});
+  // Sends `requests` on one connection. Returns the first error.
+  Task<Result<>> run_writes(size_t node, std::vector<WriteRequest> requests);
   Task<Result<>> run_write(size_t node, WriteRequest request);
   void record_write_reply(size_t write, const WriteRequest& request, const DirectReply& reply);
 
