@@ -170,7 +170,7 @@ independent check had passed. It was never measured at full scale. A second atte
 # Draining the full outage
 
 The 900 s outage now drains in 139 s, with 108 read repairs instead of 245,000. Latency still misses its target;
-`docs/failure-scenarios.md` has the figures. Every figure here is from a single run on a shared machine, where a survivor's
+[the scenario runs](scenario-runs.md#outage) have the figures. Every figure here is from a single run on a shared machine, where a survivor's
 task time for the same load varied from 0.6 to 0.9 s per second. No pair was alternated, so counters compare and latencies hardly do.
 
 | Run | Scale, cut | Added | Replay, writes/s | Late reads: cut, replay | Refused writes |

@@ -104,6 +104,23 @@ apart and the layouts overlapped. Their late shares at 3,000, 4,000 and 6,000 we
 
 Replica groups resolved that conflict: see [token allocation](token-allocation.md).
 
+## Forty nodes against six, with replica groups
+
+[docs/scale.md](../docs/scale.md#forty-nodes-against-six) has the set-up. Each figure is one run of 7 s.
+
+| Operations/s per core | 6 nodes: reads over 20 ms | 40 nodes | 40 nodes, `replica_groupings: 0` |
+|---|---|---|---|
+| 2,000 | 0.1% | 0.1% | 0.2% |
+| 3,000 | 0.2% | 0.9%, 0.6%, 0.4% | 1.0% |
+| 3,600 | | 0.6%, 0.6%, 0.4% | |
+| 4,500 | 0.2% | 2.6% | 6.5% |
+| 5,200 | 0.1%, 0.2%, 0.2% | | |
+| 6,000 | 1.1%, 0.3%, 0.3% | 4.8% | |
+| 8,000 | 1.1% | 10% | |
+
+For 55 s, 42 nodes then served 3,000 operations/s per core. One node was frozen after 11 s, and started with an empty disk 12 s
+later. It streamed its 770 MB in 21 s. Of 7 million operations 16 failed, no answer was wrong, and 0.5% of the reads took over 20 ms.
+
 ## The scale check without replica groups
 
 Each column is one run, on virtual machines of one core.

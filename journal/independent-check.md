@@ -144,7 +144,7 @@ Its last commit, `8a44c9e`, was later reverted because it failed fault tests.
 
 ### Promises
 
-From the brief, the README and `docs/`. Speed targets are in `docs/performance.md` and `docs/failure-scenarios.md`.
+From the requirements, the README and `docs/`. Speed targets are in `docs/performance.md` and `docs/failure-scenarios.md`.
 
 | Promise | Checked by | Result at `8a44c9e` |
 |---|---|---|

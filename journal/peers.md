@@ -6,6 +6,63 @@ A ratio against a peer needs all systems on the same cores, with the same client
 durability. `docs/comparison.md` has the result and the settings of the second series, below. The first
 series, at the end, had only ScyllaDB and cached data, on a busy machine.
 
+## Results of the second series
+
+widecore was at commit `6524d8a`.
+
+![Read p99 against throughput per core](latency.svg)
+
+Each point is one run of the standard mix; it is hollow if it missed 2 ms for reads or 10 ms for writes.
+The three systems took turns on the same six cores, driven by one `widecore bench`. No answer was wrong.
+Runs lasted 3 to 12 s, not the 120 s of the [method](../docs/benchmark.md), on a virtual machine whose identical
+runs differ by up to a factor of two.
+
+### Saturation
+
+Operations/s per server core in a closed loop, and in parentheses microseconds of server CPU per
+operation, summed over replicas. One run of 4 s each; the better run where there were two.
+
+| Workload | widecore | ScyllaDB 6.2.3 | Cassandra 5.0.6 | Against the faster peer |
+|---|---:|---:|---:|---:|
+| `bid-lookup`, quarter scale | 31,300 (32) | 1,430 (710) | 1,210 (787) | 22 times |
+| The same without `GROUP BY` | 28,500 (35) | 2,280 (443) | 1,460 (642) | 12 times |
+| `bid-lookup-cached` | 79,100 (13) | 2,210 (460) | 1,190 (804) | 36 times |
+| The same without `GROUP BY` | 69,300 (14) | 3,560 (290) | 1,440 (646) | 19 times |
+| The same with 128 connections per core | 36,400 (28) | 1,390 (724) | 1,110 (847) | 26 times |
+
+ScyllaDB's best runs at other times were 1,940 on `bid-lookup` and 2,530 cached, which makes the first and
+third ratios 16 and 31. The runs of the second row shared the disk with another cluster's warm-up.
+
+### Within a latency budget
+
+Operations/s per server core, with the read p99 of three alternating runs in ms. **No run of a peer passed at
+2 ms**, so they are shown at rates near a p99 of 5 ms.
+
+| Workload | widecore | ScyllaDB 6.2.3 | Cassandra 5.0.6 |
+|---|---|---|---|
+| `bid-lookup`, quarter scale | 15,000: 0.90, 0.82, 1.31 | 750: 4.3, 5.2, 9.4 | 250: 3.8, 3.3, 6.0 |
+| `bid-lookup-cached` | 30,000: 1.18, 1.25, 1.11 | 500: 2.6, 2.6, 2.8; 750: 3.6, 3.2, 2.7 | 100: 4.5, 6.6, 5.8 |
+| The same, one step higher | 40,000: 1.34, 5.11, 1.38 | 1,000: 7.0, 7.3, 5.4 | |
+| The same without `GROUP BY` | 40,000: 2.10, 1.83, 1.31 | 1,000: 3.9, 2.8, 2.3 | |
+| The same with 128 connections per core | 20,000: 11.0, 0.79, 0.80 | 750: 2.3, 2.0, 2.1 | |
+
+widecore's third `bid-lookup` run missed the write budget, with a p99 of 12 ms. In an earlier series ScyllaDB held
+2 ms in two of three cached runs at 500 per core, and without `GROUP BY` at 1,000.
+
+### With another load generator
+
+[latte](../docs/benchmark.md#other-tools) 0.29 sends the same mix through the Rust driver, to any replica, and checks
+no answer. It had no errors.
+
+| Workload | System | Operations/s per core | Read p99, ms |
+|---|---|---|---|
+| `bid-lookup`, quarter scale | widecore | 7,500; 15,000 | 1.5; 7.9 |
+| `bid-lookup-cached` | widecore | 20,000; 30,000 | 3.4; 3.0, 4.3, 5.6 |
+| `bid-lookup-cached`, saturated | widecore; ScyllaDB | 53,600; 1,870 | |
+
+It confirms the throughput and the ratio, but shows a higher p99 than `widecore bench`, whose client
+prefers one replica for each key and hedges.
+
 ## Second series
 
 Six clusters stayed up, and the idle ones were moved to other CPUs. The machine was reserved for these runs.

@@ -43,7 +43,7 @@ On three real nodes running `bid-lookup-cached` (40,000 users, 90,000 operations
 of the 52 us of CPU per operation, and 1.0 us of it is the two row loops. Nothing else in the layer
 exceeded 0.2 us, so it was not tuned further.
 
-In the timings of `docs/cql.md`, the worst gap to Cassandra is a small logged batch, 16.5 ms against
+In the first timings beside Cassandra, the worst gap to Cassandra is a small logged batch, 16.5 ms against
 9.3, because the record and the mutations are synced one after the other. Atomicity needs that order.
 
 ## A fast path after all
@@ -117,3 +117,47 @@ is not enough: `count()` of 18 nested calls stays below it, and takes 0.5 MB for
 yield. A deadline would make the result depend on the machine's load. So calls charge the bytes that they read and compute
 to one counter, for each write request or read result. The same growth existed at compile time, where each term copies its type:
 50,000 empty literals of a user type with 1,000 fields are a statement of 150 KB.
+
+## Speed beside Cassandra
+
+Median milliseconds of 15 alternating runs through the Python scylla-driver, whose own time is
+included and dominates the large writes. Each system is one node on two cores of a busy 32-core AMD
+EPYC virtual machine, and syncs before it acknowledges; differences under 1 ms between writes are noise.
+Small operations ran 2,000 times beforehand, large ones 20 times and schema operations 3 times, so
+Cassandra's compiler was fully warm only for the first. The command is
+`PYTHONPATH=tests python -m differential.timing ADDRESS...`, and `scripts/cassandra.sh` starts Cassandra.
+
+| Operation | widecore | Cassandra 5.0.6 |
+|---|---:|---:|
+| Batch of 2 rows, one partition | 2.44 | 4.54 |
+| Unlogged batch of 2 partitions | 2.95 | 4.52 |
+| Logged batch of 2 partitions | 1.93 | 5.26 |
+| IN with 2 partitions | 0.59 | 1.34 |
+| Unprepared IN with 2 rows | 0.89 | 2.75 |
+| Reversed read of 2 rows | 0.58 | 0.86 |
+| Scan of 4 rows | 0.81 | 1.51 |
+| count(*) of 4 rows | 0.80 | 1.36 |
+| JSON of 2 rows | 0.59 | 1.00 |
+| Write of a map of 20 | 1.71 | 6.39 |
+| Size of a map of 20 | 0.60 | 0.78 |
+| Batch of 1000 rows, one partition | 46.75 | 58.41 |
+| Unlogged batch of 1000 partitions | 50.39 | 587.78 |
+| Logged batch of 1000 partitions | 48.40 | 827.91 |
+| IN with 1000 partitions | 3.08 | 70.49 |
+| Unprepared IN with 1000 rows | 2.21 | 8.97 |
+| Reversed read of 1000 rows | 0.92 | 2.26 |
+| Scan of 2000 rows | 2.71 | 19.24 |
+| count(*) of 2000 rows | 1.98 | 13.28 |
+| JSON of 1000 rows | 1.94 | 6.81 |
+| Write of a map of 10000 | 59.80 | 57.03 |
+| Size of a map of 10000 | 1.11 | 11.12 |
+| CREATE TABLE, 20 tables | 7.52 | 28.91 |
+| Connect and load the schema, 20 tables | 22.11 | 73.47 |
+| DESCRIBE KEYSPACE, 20 tables | 0.82 | 3.82 |
+| Count system_schema.columns, 20 tables | 1.02 | 4.32 |
+| Unprepared read of one row, 20 tables | 0.55 | 1.86 |
+| CREATE TABLE, 1000 tables | 28.72 | 53.38 |
+| Connect and load the schema, 1000 tables | 360.09 | 496.69 |
+| DESCRIBE KEYSPACE, 1000 tables | 10.98 | 61.50 |
+| Count system_schema.columns, 1000 tables | 17.41 | 83.38 |
+| Unprepared read of one row, 1000 tables | 1.76 | 5.43 |

@@ -28,7 +28,18 @@ could pass a live node's challenge to a peer that connects to it, and forward th
 
 ## Measurements
 
-`docs/security.md` has the table. A first attempt offered 150,000 operations/s while other jobs used
+TLS on all ports adds about 10% to the server's CPU time. The table has three alternating runs of
+`widecore bench bid-lookup --users 275000 --duration 6`, with `--rate 60000` and `--concurrency 2048`, on
+3 nodes of 2 cores with 128 MiB each, over loopback, on a busy 32-CPU virtual machine. Other jobs set
+the tail latency, and the data fragments from run to run.
+
+| TLS | CPU per operation at 60,000/s, us | Read p99 at 60,000/s, ms | Saturation, 1,000 operations/s |
+|---|---|---|---|
+| None | 53, 59, 63 | 8.7, 2.2, 1.0 | 197, 190, 146 |
+| `cql_tls` | 56, 61, 64 | 10.2, 1.7, 1.2 | 182, 168, 145 |
+| `cql_tls` and `internode_tls` | 59, 63, 71 | 8.7, 0.7, 59.8 | 179, 179, 138 |
+
+A first attempt offered 150,000 operations/s while other jobs used
 the disk: all three variants overflowed the log queue, and the comparison was void. The table's runs
 were always in the order none, client TLS, all TLS, on data that kept fragmenting, which overstates the
 cost a little.

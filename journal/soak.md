@@ -62,3 +62,22 @@ compacted beyond it. Nor would repeating the chunk: a round that fails in its la
 3. **A wrong guess:** that this garbage caused the growth of p99. The run without any purging has more of it and no such growth.
    The host is the likelier cause: the cores of node 1 were interrupted 458, 874 and 4,859 times in the three cycles.
    On shared machines the p99 check can thus fail, or pass, for reasons outside the server.
+
+## The two hours at `5c9dce0`
+
+Two runs at commit `5c9dce0` passed, each on a shared 8-core AMD EPYC virtual machine. The medians of sizes are those of node 1.
+
+| Quantity | Medians of the three cycles | In the second run | Maximum | Growth limit |
+|---|---|---|---:|---:|
+| Resident memory, MiB | 529, 529, 529 | 529, 529, 529 | 529 | 3% |
+| Heap, MiB | 349, 349, 350 | 348, 349, 350 | 365 | 3% |
+| Disk, MiB | 3,297, 3,304, 3,289 | 3,303, 3,299, 3,274 | 3,438 | 5% |
+| File descriptors | 298, 299, 300 | 300, 298, 297 | 407 | 10% |
+| Read p99 of a minute's median second, ms | 1.42, 0.97, 1.17 | 1.05, 0.97, 1.20 | 7.9 | 25% |
+| The same for writes, ms | 6.0, 5.9, 5.8 | 5.8, 5.9, 6.0 | 12.3 | 25% |
+
+Each run had 86.4 million operations, no wrong answer and identical replicas. In the first, which is plotted, 26 reads
+and 1,340 writes failed, and 1.62% of the reads took over 2 ms. In the second, 1,030 writes failed, and 1.31% of the reads
+were that late. Read p99 grew by 21% and 24% in the last cycle, which is close to its limit.
+
+![Memory, disk use, descriptors and p99 during the soak](soak.svg)

@@ -91,3 +91,22 @@ the metrics below separate them.
 runs that period ended when the three old nodes had truncated their released files, at 32 MiB/s on each core. The new node's cache
 fills in the same seconds, and the disk serves 27,000 to 33,000 reads/s instead of 17,000, so **which of the two is the cause is not established**.
 Freeing at the free bytes divided by 60 s, between 4 and 32 MiB/s, was written but could not be measured, and is not included.
+
+## Rates before the disk scheduler
+
+Measured with the release build on a shared 32-core EPYC virtual machine, all nodes on one virtio disk:
+
+| Case | Result |
+|---|---|
+| Idle, 3 nodes x 2 cores, an emptied node copies 1.6 GB, process start included | 146, 150 and 164 MB/s per receiving core, for 3.4 s of its CPU per GB |
+| The same with 3.1 GB, directly after the load and then again | 89 and 173 MB/s per receiving core |
+| A node is replaced at 80,000 operations/s, and streams 3.1 GB in 56 s | 0.57% of reads take over 2 ms, against 0.11% before, and 3.7% in the worst second. None fails |
+| A fourth node joins at 80,000 operations/s, and streams 2.4 GB in 37 s | **1.35%** of reads take over 2 ms (the limit is 1%), against 0.18% before, and 5.8% in the worst second. None fails |
+
+The loaded runs are `scripts/scenarios.sh --server-cpus 0-7 --client-cpus 8-11 --memory-per-core 256M --users 550000
+--rate 80000 --event-s 8 replacement join`, at half of the maximum load. A join's late reads peak in the 8 s after its
+cleanup, while the new node's cache is cold and the others free their files.
+
+A node of 2.25 TB and 32 cores has 70 GB per core. At 150 MB/s per core that is 8 minutes, so an idle cluster is limited
+by the receiver's network or disk: 12 minutes at 25 Gbit/s, 30 at 10 Gbit/s. Under load, each core has four streams from
+different sources, up to 67 MB/s and 18 minutes. These are extrapolations.
