@@ -4,7 +4,7 @@
 
 The path of each list element began with the coordinator's time. An `INSERT` that a driver retried, or
 sent twice by speculative execution, had one timestamp and two sets of paths, and `[4,5,6]` became
-`[4,5,6,4,5,6]`. Cassandra does the same, but our documents recommend speculative execution.
+`[4,5,6,4,5,6]`. Cassandra does the same, but the manual recommends speculative execution.
 
 ## Options
 
