@@ -73,4 +73,4 @@ groups:
         expr: max by (instance) (widecore_repair_oldest_range_age_seconds) > 7 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "A range of {{ $labels.instance }} has had no repair for a week; tombstones accumulate."
+          summary: "A range of {{ $labels.instance }} has had no repair for a week."
