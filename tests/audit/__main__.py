@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, required=True)
     add("--recorder", type=Path, required=True, help="the binary built from recorder/")
     add("--recorder-flag", action="append", default=[], metavar="FLAG")
-    add("--old-binary", type=Path, default=BINARY, help="runs until the schedule 'upgrade'")
+    add("--old-binary", type=Path, default=BINARY, help="runs until an upgrade schedule")
     add("--backup", action="store_true", help="take a backup under load, and check its restore")
     add("--concurrent", action="store_true", help="run each schedule on a cluster of its own")
     add("--memory-per-core", default="128M")
@@ -168,7 +168,7 @@ def run_one_of_several(arguments: argparse.Namespace, index: int) -> None:
         for stream in (sys.stdout, sys.stderr):
             os.dup2(log.fileno(), stream.fileno())
     arguments.schedules, arguments.directory = [name], arguments.directory / name
-    arguments.old_binary = arguments.old_binary if name == "upgrade" else BINARY
+    arguments.old_binary = arguments.old_binary if name.startswith("upgrade") else BINARY
     arguments.backup &= index == 0
     arguments.recorder_flag.insert(0, f"-rate={HOST_RATE_PER_CPU * cpu_count // run_count}")
     arguments.set.insert(0, "idle_poll_us=0")

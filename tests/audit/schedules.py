@@ -180,6 +180,23 @@ def upgrade_with_backlog(context: Context) -> None:
     context.start_node(holder)
 
 
+def repair_after_isolation(context: Context) -> None:
+    """Each node leads a repair that overlaps a replay, and compacts with the new horizon."""
+    for node in context.draw_members():
+        with context.isolate_node(random.choice(context.members)):
+            sleep_between(1, 6)
+        retry_admin_command(node, "repair")
+        retry_admin_command(node, "compact")
+
+
+def upgrade_all_nodes(context: Context) -> None:
+    for node in context.members:
+        if context.old_binaries.pop(node, None):
+            context.cluster.stop_node_safely(node)
+            context.start_node(node)
+    context.upgrade_time_us = time.time_ns() // 1000
+
+
 def draw_with_non_seed_first(context: Context) -> list[Node]:
     """The first member must stay, because a new node needs one running seed."""
     nodes = context.draw_members()
@@ -333,5 +350,13 @@ SCHEDULES: dict[str, list[Fault]] = {
         *MIXED_VERSION_FAULTS,
         finish_upgrade,
         miss_changes_while_paused,
+    ],
+    "upgrade-topology": [
+        upgrade_one_node,
+        repair_after_isolation,
+        join_and_decommission,
+        repair_after_isolation,
+        upgrade_all_nodes,
+        empty_disk,
     ],
 }
