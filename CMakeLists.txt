@@ -16,8 +16,13 @@ add_link_options(-fuse-ld=lld-19 -Wl,--thinlto-cache-dir=${CMAKE_BINARY_DIR}/lto
 add_compile_definitions(WIDECORE_VERSION="${PROJECT_VERSION}"
                         $<$<BOOL:${WIDECORE_SANITIZE}>:WIDECORE_SANITIZE>)
 if(WIDECORE_PROFILE)
+  # The copy's name is on the compiler's command line, so a new profile rebuilds every file.
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${WIDECORE_PROFILE})
+  file(MD5 ${WIDECORE_PROFILE} profile_hash)
+  set(profile ${CMAKE_BINARY_DIR}/${profile_hash}.profdata)
+  file(COPY_FILE ${WIDECORE_PROFILE} ${profile} ONLY_IF_DIFFERENT)
   # Code that the training never ran, such as failure handling, is still optimized for speed.
-  add_compile_options(-fprofile-use=${WIDECORE_PROFILE} -Wno-backend-plugin "SHELL:-mllvm -pgso=false")
+  add_compile_options(-fprofile-use=${profile} -Wno-backend-plugin "SHELL:-mllvm -pgso=false")
   add_link_options(-Wl,-mllvm,-pgso=false)
 endif()
 

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Builds an instrumented binary, runs varied workloads on a local cluster, and writes the compiler's
-# profile to OUTPUT_FILE. It needs 4 GB of memory and 4 GB of disk space.
-# Usage: scripts/train_profile.sh OUTPUT_FILE
+# profile to OUTPUT_FILE. It needs 4 GB of memory and 4 GB of disk space. Run it without an argument
+# before a release: a function that has changed since is compiled without a profile.
+# Usage: scripts/train_profile.sh [OUTPUT_FILE]
 source "$(dirname "$0")/common.sh"
 
-output_file=${1:?usage: scripts/train_profile.sh OUTPUT_FILE}
+output_file=${1:-cmake/release.profdata}
 install_packages "${BUILD_PACKAGES[@]}" libclang-rt-19-dev
 configure_preset instrumented
 cmake --build build/instrumented --target widecore --parallel "$(nproc)"
@@ -31,4 +32,4 @@ run_workload bid-lookup --users 50 --features 50 --versions 100
 run_workload ingest
 $widecore admin --host "${prefix}1" repair
 $widecore cluster stop --directory "$directory/cluster"
-llvm-profdata-19 merge --output "$output_file" "$directory"/*.profraw
+llvm-profdata-19 merge --sparse --output "$output_file" "$directory"/*.profraw
