@@ -32,10 +32,6 @@ constexpr bool is_background(SchedulingClass scheduling_class) {
 std::string_view get_scheduling_class_name(SchedulingClass scheduling_class);
 SchedulingClass get_scheduling_class();
 
-// Sets the weight of a background class, for CPU time and disk bandwidth, from 1 to 1000. The
-// default is 100, and all foreground work together has 1000. Idle capacity is always usable.
-void set_scheduling_shares(SchedulingClass scheduling_class, uint32_t shares);
-
 // The fraction of recent time (about 10 ms) that this core spent on foreground work, 0 to 1.
 double get_foreground_load();
 
