@@ -76,3 +76,36 @@ mismatches 0.19%. Near saturation nearly all late reads come in bursts, while a 
 
 Caching encoded responses, validated by the slot of the last write, would hit for about a quarter of the
 reads of `bid-lookup-cached` and save an estimated 0.6 us for each operation.
+
+## One check until the send is due
+
+With 128 connections per core each request arrives alone, so "one batch for each loop iteration" was one round, timer and
+frame for each read, although the frames then waited for the same send. The option that was rejected above is now used
+for the check only: the cache is still read at the end of the iteration, so a miss is not delayed.
+
+- **Every plan prefers the next node id,** not only batches in clusters of up to six nodes. Otherwise the checks of cache misses
+  pass each link in the other direction and double its sends. The test that had prevented this showed a real flaw: a peer
+  counted as silent only because nothing else was asked of it. A ping now accompanies the request to a data replica.
+- **Misses in the batch** were considered and not built. The check of a single read must stay, because it falls back to
+  a classic read in the same exchange, so that would be a third path for about 2% of the CPU.
+- **Reads as an array of records, without coroutines,** were not built. In a profile the replication layer had 6% of a core, and
+  the CQL layer without the rows 9%, of which a rewrite would remove an estimated half.
+- **A hot key no longer ends the batch; only a heavy one does.** The most read of 250,000 users passes 4,000 reads/s at 24,000 operations/s
+  on each of 12 cores, and then made three nodes send a check for nearly each of its reads. Not timed by itself.
+
+Three alternating runs of 3 s on a quiet machine, with the profile below and the [socket changes](socket-batching.md#sparse-connections),
+against 83755f4. The changes were not timed apart. **The comparison flatters them:** both servers were driven by the new client, whose
+preferred replicas the old server does not share, so it forwarded reads of unknown users.
+
+| Cached | 83755f4 | With the changes |
+|---|---|---|
+| 3 x 1 cores, 128 connections, 40,000 per core: CPU per operation, us | 20.6, 21.2, 22.4 | 18.5, 18.1, 17.1 |
+| 3 x 2 cores, 85,000 per core: read p99, ms | 3.3, 7.1, errors | 1.67, 1.83, 1.54 |
+| 3 x 2 cores, saturation per core | 93,000, 96,000, 101,000 | 130,000, 122,000, 117,000 |
+
+## The profile is committed
+
+Nobody who ran the documented build command got the gain of profile-guided optimization, so `cmake/release.profdata` is now part of the
+source, as Go's `default.pgo` is. A stale profile is harmless: a function whose control flow has changed is compiled without one.
+Functions of internal linkage are named without their directory, or no profile would match another checkout. The file has 3 MB, and 0.7 MB compressed.
+Its gain on workloads outside the training has not been measured by itself.

@@ -134,3 +134,29 @@ disk stall, so the choice now applies only to batches of cached reads.
 With 128 connections per core each send carries one response. Empty acknowledgements take 3% of the samples,
 and 8% under overload. At 22,000 operations/s per core p99 is still 0.9 ms, against 0.6 without batching, and an
 operation reports 31 us: it has 1.2 sends of its own, on a core that has nothing else to do.
+
+## Sparse connections
+
+A connection with 300 requests a second never has two in one interval, but paid for a timer, a failed receive and a new poll
+for each: an estimated 4% of a core, from a profile. It now uses a multishot receive until its mean gap is below two intervals. The earlier
+series above found no gain in that, and it was again not timed by itself.
+
+Writes and their acknowledgements now wait longer than reads, so that they leave with a check or its answer.
+
+## The interval with four peers
+
+Twelve nodes of one core, with four peers each, still made 13,000 internode sends a second at 33,000 operations/s, with a median latency of only 0.4 ms.
+One run of 4 s each on a quiet machine, as read p99 in ms and CPU per operation in us:
+
+| Interval, us | Client threads | 30,000 per core | 35,000 | 40,000 |
+|---|---|---|---|---|
+| 400 | 16 | 3.67, 27.7 | 6.03, 25.7 | |
+| 400 | 10 | 1.80, 25.1 | 2.69, 23.8 | 8.9, 22.4 |
+| 700 | 16 | 2.36, 24.5 | 2.49, 23.1 | |
+| 700 | 10 | 1.34, 23.6 | 1.44, 20.4 | 3.8, 19.7 |
+
+- The interval now grows with the square root of the peers, to 600 us at four. A fixed 700 us was rejected on paper, because three nodes with
+  dense connections also spend 600 us on receives, and have a p99 of 1.7 ms at 85,000 per core.
+- **Sixteen polling client threads slow the servers,** by up to 12% of their CPU time. The 32 CPUs are probably hyperthreads of the host, which was not verified.
+  The fleet shape therefore uses ten. The generator kept its schedule in all these runs.
+- The busiest core had 90% load where the mean was 77%, so skew takes about a sixth of the rate.
