@@ -1,4 +1,6 @@
+#include "client/result_set.h"
 #include "simulation/framework/direct_request.h"
+#include "simulation/framework/replica_divergence.h"
 #include "simulation/framework/replica_inspector.h"
 #include "simulation/framework/workload.h"
 #include "storage/store.h"
@@ -21,11 +23,24 @@ class RegressionTest : public testing::Test {
     return simulation.run_task(client, [&] { return workload.access_all_partitions(consistency); });
   }
 
-  Task<DirectReply> execute_query(size_t node, std::string_view text) {
+  Task<DirectReply> execute_query(size_t node, std::string_view text,
+                                  ConsistencyLevel consistency = ConsistencyLevel::quorum) {
     ByteBuffer frame;
-    protocol::append_request_frame(
-        frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+    protocol::append_request_frame(frame, 0,
+                                   protocol::QueryRequest{text, {.consistency = consistency}});
     return send_direct_request(cluster.get_machine(node).get_address(), std::move(frame), 10s);
+  }
+
+  void corrupt_sstables(size_t node) {
+    SimulatedMachine& machine = cluster.get_machine(node);
+    const auto get_store = [&]() -> auto& { return *cluster.get_node(node).get_services().store; };
+    ASSERT_OK(simulation.run_task(machine, [&] { return get_store().compact_sstables(); }));
+    for (const std::string& path : machine.get_disk().list_files()) {
+      if (path.ends_with(".sst")) machine.get_disk().corrupt_byte(path, 10);
+    }
+    simulation.run_task(machine,
+                        [&]() -> Task<> { EXPECT_OK(co_await get_store().scrub_sstables()); });
+    ASSERT_TRUE(simulation.run_until([&] { return !cluster.has_recovered(node); }, 1s));
   }
 
   // Fills several log segments of node 0, without touching the test table.
@@ -88,17 +103,39 @@ TEST_F(RegressionTest, ShortRollbackIsRepairedAlthoughTheWitnessDroppedItsBacklo
 
 TEST_F(RegressionTest, FounderRecoversFromCorruptionWithoutARestart) {
   ASSERT_TRUE(access_all_partitions(ConsistencyLevel::all));
-  SimulatedMachine& founder = cluster.get_machine(0);
-  const auto get_store = [&]() -> auto& { return *cluster.get_node(0).get_services().store; };
-  ASSERT_OK(simulation.run_task(founder, [&] { return get_store().compact_sstables(); }));
-  for (const std::string& path : founder.get_disk().list_files()) {
-    if (path.ends_with(".sst")) founder.get_disk().corrupt_byte(path, 10);
-  }
-  simulation.run_task(founder,
-                      [&]() -> Task<> { EXPECT_OK(co_await get_store().scrub_sstables()); });
-  ASSERT_TRUE(simulation.run_until([&] { return !cluster.has_recovered(0); }, 1s));
+  ASSERT_NO_FATAL_FAILURE(corrupt_sstables(0));
   EXPECT_TRUE(simulation.run_until([&] { return cluster.has_recovered(0); }, 1min));
   EXPECT_TRUE(access_all_partitions(ConsistencyLevel::all));
+}
+
+TEST_F(RegressionTest, RebuiltSpanHasTheWritesThatOnlyItsOwnCommitLogHeld) {
+  for (const size_t peer : {1, 2}) set_catch_up_postponement(cluster, peer, true);
+  cluster.isolate_node(0);
+  // The write times out, and only node 0 stores it.
+  ASSERT_FALSE(
+      simulation
+          .run_task(
+              client,
+              [&] { return execute_query(0, "INSERT INTO simulation.cold_keys (id) VALUES (1)"); })
+          .message);
+  cluster.reset_internode_connections(0);
+  cluster.evict_cached_rows(0);
+  simulation.run_for(100ms);
+  ASSERT_NO_FATAL_FAILURE(corrupt_sstables(0));
+  cluster.end_isolations();
+  simulation.run_for(10s);
+  for (const size_t peer : {1, 2}) set_catch_up_postponement(cluster, peer, false);
+  simulation.run_for(10s);
+
+  for (const size_t node : {0, 1, 2}) {
+    ASSERT_TRUE(cluster.has_recovered(node));
+    DirectReply reply = simulation.run_task(client, [&] {
+      return execute_query(node, "SELECT id FROM simulation.cold_keys WHERE id = 1",
+                           ConsistencyLevel::one);
+    });
+    ASSERT_OK(reply.message);
+    EXPECT_EQ(client::ResultSet::decode(std::move(*reply.message))->get_row_count(), 1U) << node;
+  }
 }
 
 TEST_F(RegressionTest, WriteThatAStaleNodeAppliedToADroppedTableIsNotReportedAsInvalid) {

@@ -228,16 +228,31 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
                                                     bool accepts_data_loss) {
   // A source that is slow to catch up must not cost a timeout for each of its spans.
   std::set<std::vector<NodeId>> failed_source_sets;
+  // The cores and sources whose backlog has been delivered since the last discard.
+  std::set<std::pair<uint32_t, std::vector<NodeId>>> delivered_backlogs;
   for (Job& job : jobs) {
     if (job.has_all_sources) {
-      if (!needs_discard(job.loss)) continue;
-      const Result<bool> is_discarded =
-          failed_source_sets.contains(job.sources) ? false : co_await discard_if_safe(job);
-      if (!is_discarded) {
-        wait_reason_ = is_discarded.error().message;
+      if (!job.loss.is_damaged) continue;
+      const bool requires_discard = needs_discard(job.loss);
+      Result<bool> is_ready = !failed_source_sets.contains(job.sources);
+      if (*is_ready && requires_discard) {
+        delivered_backlogs.clear();
+        is_ready = co_await discard_if_safe(job);
+      }
+      // A lost write that only the local commit log holds must reach a source before the copy. A
+      // later replay would leave it on all replicas but this one.
+      if (is_ready.value_or(false) && !job.range.is_gained &&
+          delivered_backlogs.emplace(job.loss.core, job.sources).second) {
+        const Result<> delivered =
+            co_await wait_for_delivery_to_sources(context_, job.loss, job.sources);
+        if (!delivered) is_ready = std::unexpected(delivered.error());
+      }
+      if (!is_ready) {
+        wait_reason_ = is_ready.error().message;
         failed_source_sets.insert(job.sources);
       }
-      job.has_all_sources = is_discarded.value_or(false);
+      job.has_all_sources = is_ready.value_or(false);
+      if (job.has_all_sources && !requires_discard) continue;
     }
     if (!job.has_all_sources && !accepts_data_loss) continue;
     std::erase(context_.state.losses, job.loss);

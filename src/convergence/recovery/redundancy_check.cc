@@ -25,6 +25,26 @@ Task<Result<bool>> check_redundancy(const RecoveryCore& core, const Loss& loss, 
                        holder);
 }
 
+// One complete source is enough, so a source with a full disk does not delay the rebuild.
+Task<Result<>> wait_for_source_cursors(const RecoveryCore& core, std::span<const NodeId> sources) {
+  const storage::LogSequence last_sequence = core.store->get_durable_sequence();
+  const replication::CatchUpService& catch_up = core.coordinator->get_catch_up();
+  const auto has_no_backlog = [&](NodeId id) { return catch_up.get_cursor(id) > last_sequence; };
+  const auto has_all_writes = [&](NodeId id) {
+    return has_no_backlog(id) && !catch_up.has_dropped_writes(id);
+  };
+  const MonotonicTime deadline = get_monotonic_time() + kDeliveryTimeout;
+  while (std::ranges::none_of(sources, has_all_writes) &&
+         !std::ranges::all_of(sources, has_no_backlog)) {
+    if (get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::not_ready,
+                           "no other replica has received all writes of the commit log yet");
+    }
+    co_await sleep_for(kDeliveryPollPeriod);
+  }
+  co_return Result<>();
+}
+
 }  // namespace
 
 Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder) {
@@ -42,6 +62,12 @@ Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder) {
 Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, NodeId holder) {
   co_return co_await run_on_core(loss.core,
                                  [&] { return wait_for_cursor(context.cores[loss.core], holder); });
+}
+
+Task<Result<>> wait_for_delivery_to_sources(RecoveryContext& context, const Loss& loss,
+                                            std::span<const NodeId> sources) {
+  co_return co_await run_on_core(
+      loss.core, [&] { return wait_for_source_cursors(context.cores[loss.core], sources); });
 }
 
 Task<Result<bool>> is_span_redundant(RecoveryContext& context, const Loss& loss, NodeId holder) {

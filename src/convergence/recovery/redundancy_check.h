@@ -14,6 +14,11 @@ Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder);
 // the call. Errors: not_ready: that takes too long.
 Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, NodeId holder);
 
+// Completes when a copy from all `sources` includes every write that the commit log of the core of
+// `loss` could still replay to them. Errors: not_ready: that takes over a second.
+Task<Result<>> wait_for_delivery_to_sources(RecoveryContext& context, const Loss& loss,
+                                            std::span<const NodeId> sources);
+
 // Tells whether `holder` has every write that remains of `loss` here, except those that the commit
 // log still holds for it. What else remains are rows whose tombstones were lost.
 // Errors: not_ready, and those of RepairService.
