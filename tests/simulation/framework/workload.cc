@@ -89,11 +89,13 @@ Task<bool> Workload::change_schema() {
                   : fmt::format("DROP TABLE {}.{}", kKeyspace, name);
   const auto result = co_await clients_.back().session->execute_query(statement.text);
   // The protocol has no timeout error for schema changes, so only the message identifies one.
-  if (!result && !result.error().message.contains("may or may not have been applied")) {
+  const bool is_committed =
+      result || (!is_creation && result.error().message.contains("TRUNCATE is committed"));
+  if (!is_committed && !result.error().message.contains("may or may not have been applied")) {
     record_failure(statement, result.error());
   }
-  if (result || result.error().code == ErrorCode::unavailable) {
-    expected_tables_[name] = result.has_value() == is_creation;
+  if (is_committed || result.error().code == ErrorCode::unavailable) {
+    expected_tables_[name] = is_committed == is_creation;
   }
   pending_.mark_done();
   co_return result.has_value();
