@@ -8,10 +8,12 @@
 namespace widecore::storage {
 namespace {
 
-// Even if half of all reads fail at random, a sound sector is given up with a probability of 2^-24.
+// Even if half of all reads fail at random, a sound sector is given up with a probability of 2^-23.
 constexpr int kAttemptCount = 12;
+// A control file may be truncated or deleted at any time, or have a bad sector of its own.
+constexpr int kMaxControlFileCount = 4;
 
-// Opens a random other file, so that one with a bad sector does not block the decision for ever.
+// Opens a random other file of the same directory.
 Task<Result<File>> open_control_file(const File& file) {
   const std::string directory = get_parent_directory(file.get_path());
   CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries, co_await list_directory(directory));
@@ -27,17 +29,19 @@ Task<Result<File>> open_control_file(const File& file) {
 // `destination` lies within one sector.
 Task<Result<>> salvage_sector(const File& file, uint64_t offset, std::span<char> destination) {
   Result<File> control_file;
-  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+  for (int attempt_count = 0, control_file_count = 0; attempt_count < kAttemptCount;) {
     const Result<AlignedBuffer> data = co_await file.read_at(offset, destination.size());
     if (data) {
       std::ranges::copy(data->view(), destination.begin());
       co_return {};
     }
     if (data.error().code != ErrorCode::io_error) co_return std::unexpected(data.error());
-    if (attempt == 0) control_file = co_await open_control_file(file);
-    if (!control_file || !co_await control_file->read_at(0, 1)) {
-      co_return std::unexpected(data.error());
+    if (attempt_count == 0) {
+      if (++control_file_count > kMaxControlFileCount) co_return std::unexpected(data.error());
+      control_file = co_await open_control_file(file);
     }
+    const bool is_disk_readable = control_file && co_await control_file->read_at(0, 1);
+    attempt_count = is_disk_readable ? attempt_count + 1 : 0;
   }
   log_error("{}: the sector at offset {} is unreadable", file.get_path(), offset);
   std::ranges::fill(destination, 0);

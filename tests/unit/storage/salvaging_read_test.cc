@@ -1,0 +1,37 @@
+#include "storage/salvaging_read.h"
+
+#include "runtime/synchronization.h"
+#include "support/coroutine_test.h"
+
+namespace widecore::storage {
+namespace {
+
+TEST(SalvagingReadTest, SectorIsSalvagedAlthoughItsControlFileIsTruncated) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  SimulatedDisk& disk = machine.get_disk();
+  disk.write_file("/data/damaged", "contents");
+  disk.write_file("/data/first_control", "contents");
+  disk.make_sector_unreadable("/data/damaged", 0);
+  simulation.run_task(machine, [&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const File file,
+                            co_await open_file("/data/damaged", OpenMode::read_only));
+    CO_ASSERT_OK_AND_ASSIGN(File control_file,
+                            co_await open_file("/data/first_control", OpenMode::read_write));
+    const auto replace_control_file = [&]() -> Task<> {
+      // Ten reads take about half as long as the salvage.
+      for (int count = 0; count < 10; ++count) EXPECT_FALSE(co_await file.read_at(0, 8));
+      disk.write_file("/data/second_control", "contents");
+      EXPECT_OK(co_await control_file.truncate_to(0));
+    };
+    WaitGroup replacement;
+    replacement.spawn(replace_control_file());
+    const Result<AlignedBuffer> data = co_await salvage_range(file, 0, 8);
+    co_await replacement.wait();
+    CO_ASSERT_OK(data);
+    EXPECT_EQ(data->view(), std::string(8, '\0'));
+  });
+}
+
+}  // namespace
+}  // namespace widecore::storage
