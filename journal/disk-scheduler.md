@@ -85,3 +85,9 @@ On a loop device, with a second thread creating and syncing files, 3,000 synced 
 | `IOSQE_ASYNC` | 0, 0, 0 | 0.05, 0.09, 0.22 ms | 2.0, 3.1, 3.0 ms |
 
 A kernel worker costs a wake-up, so it is used only where sysfs shows an ext4 journal.
+
+## Work that somebody waits for
+
+Repairs and snapshots first reported no backlog. On a disk that other processes kept slow, the budget stayed at its floor, and a node
+that rebuilt after a rollback compared 0.9 MB/s per core while it was out of service. The initiator now sends a backlog with each repair
+request, and only automatic repairs and comparisons after a copy have none.

@@ -162,6 +162,7 @@ Task<Result<>> repair_with_marked_peer(CoreServices& services, uint64_t bytes_pe
       convergence::check_repair_can_complete(metadata, *services.recovery_gate, peer));
   convergence::RepairScope scope;
   if (!services.coordinator->get_catch_up().has_dropped_writes(peer)) {
+    scope.backlog = 0;
     scope.max_bytes_per_second = static_cast<uint64_t>(
         std::ceil(bytes_per_second * convergence::compute_shared_fraction(metadata, peer) / 2));
   }

@@ -5,6 +5,7 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "runtime/cross_core.h"
+#include "runtime/scheduling/backlog.h"
 #include "storage/cache_warmer.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
@@ -509,7 +510,8 @@ Task<Result<>> Store::clear_lost_span(LostSpan lost) {
 }
 
 Task<Result<>> Store::scrub_sstables() {
-  return run_in_class(SchedulingClass::scan, components_.tree->scrub_sstables());
+  const BacklogReporter backlog_reporter(SchedulingClass::scan, kAwaitedWorkBacklog);
+  co_return co_await run_in_class(SchedulingClass::scan, components_.tree->scrub_sstables());
 }
 
 Task<Result<>> Store::discard_span(TokenSpan span, std::optional<TableId> table_id) {

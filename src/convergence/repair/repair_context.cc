@@ -76,6 +76,7 @@ Task<Result<std::monostate>> serve_push(RepairContext& context, PushRequest requ
 }  // namespace
 
 Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& selection) const {
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, selection.backlog);
   const ChunkBounds& bounds = selection.bounds;
   const auto check_recovery_state = [&]() -> Result<> {
     const replication::RecoveryHooks& hooks = coordinator.get_recovery_hooks();

@@ -20,7 +20,8 @@ struct ChunkSelection {
   uint64_t seed = 0;
   // Otherwise only a replica that has all of its data may answer.
   bool accepts_incomplete_data = false;
-  WIDECORE_FIELDS(bounds, byte_limit, seed, accepts_incomplete_data)
+  double backlog = kAwaitedWorkBacklog;  // See RepairScope.
+  WIDECORE_FIELDS(bounds, byte_limit, seed, accepts_incomplete_data, backlog)
 };
 
 // If the sums are equal and nothing was cut, all members are empty.

@@ -94,7 +94,8 @@ Task<> RepairScheduler::run_schedule() {
       if (get_wall_microseconds() - repair_times_[span.last] < interval_us) continue;
       const auto is_down = [&](NodeId node) { return !cluster_.is_node_up(node); };
       if (has_replica(*cluster_.get_metadata(), span.last, is_down)) continue;
-      const auto repaired = co_await repair_whole_span(span, options_.max_bytes_per_second);
+      const auto repaired = co_await repair_whole_span(
+          {.span = span, .max_bytes_per_second = options_.max_bytes_per_second, .backlog = 0});
       if (repaired) continue;
       log_warning("automatic repair of tokens {} to {} failed and will be retried: {}", span.first,
                   span.last, repaired.error().message);
@@ -139,7 +140,7 @@ Task<Result<RepairSummary>> RepairScheduler::synchronize_ring(RingRepairRequest 
     while (started_count < spans.size()) {
       const RepairScope scope{spans[started_count++], request.table_ids};
       const auto run_attempt = [&] {
-        return is_whole_repair ? repair_whole_span(scope.span, 0)
+        return is_whole_repair ? repair_whole_span({.span = scope.span})
                                : synchronize_span(request.mode, scope);
       };
       Result<RepairSummary> part = co_await run_attempt();
@@ -167,15 +168,13 @@ Task<Result<RepairSummary>> RepairScheduler::synchronize_ring(RingRepairRequest 
                        spans.size(), first_error->message);
 }
 
-Task<Result<RepairSummary>> RepairScheduler::repair_whole_span(TokenSpan span,
-                                                               uint64_t max_bytes_per_second) {
+Task<Result<RepairSummary>> RepairScheduler::repair_whole_span(RepairScope scope) {
+  const TokenSpan span = scope.span;
   const int64_t start_time = get_wall_microseconds();
   const auto run_round = [&]() -> Task<Result<RepairSummary>> {
     CO_ASSIGN_OR_RETURN(PurgeRound round, co_await purge_.begin_round(span.first, span.last));
-    CO_ASSIGN_OR_RETURN(
-        RepairSummary summary,
-        co_await synchronize_span(RepairMode::repair,
-                                  {.span = span, .max_bytes_per_second = max_bytes_per_second}));
+    CO_ASSIGN_OR_RETURN(RepairSummary summary,
+                        co_await synchronize_span(RepairMode::repair, scope));
     CO_RETURN_IF_ERROR(co_await purge_.complete_round(std::move(round)));
     co_return summary;
   };

@@ -62,7 +62,7 @@ class RepairScheduler {
   Task<> run_schedule();
   Task<> load_repair_times();
   Task<> store_repair_times();
-  Task<Result<RepairSummary>> repair_whole_span(TokenSpan span, uint64_t max_bytes_per_second);
+  Task<Result<RepairSummary>> repair_whole_span(RepairScope scope);
   // `scope.span` lies in one ring range.
   Task<Result<RepairSummary>> synchronize_span(RepairMode mode, RepairScope scope);
   Task<Result<RepairSummary>> synchronize_on_all_cores(RepairMode mode, RepairScope scope);

@@ -107,6 +107,7 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
     co_return make_error(ErrorCode::not_ready, "repair needs the metadata of epoch {}",
                          scope.min_epoch);
   }
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, scope.backlog);
   const NodeId local_node = metadata->get_local_node_id();
   RepairSummary summary;
   for (const auto& [keyspace_name, keyspace] : metadata->get_schema().keyspaces) {
@@ -145,7 +146,8 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
             .span = span,
             .local_node = local_node,
             .has_all_replicas = peers.size() + 1 == replicas.size(),
-            .max_bytes_per_second = scope.max_bytes_per_second};
+            .max_bytes_per_second = scope.max_bytes_per_second,
+            .backlog = scope.backlog};
         CO_ASSIGN_OR_RETURN(const RepairSummary part,
                             co_await synchronize_table(*context_, *metadata, peers, job));
         summary.merge_from(part);

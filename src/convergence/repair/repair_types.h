@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/placement.h"
+#include "runtime/scheduling/backlog.h"
 #include "storage/sstable/token_span.h"
 
 namespace widecore {
@@ -31,7 +32,9 @@ struct RepairScope {
   uint64_t min_epoch = 0;
   // Limits the data that each core compares. 0 leaves the pace to the catch_up scheduling class.
   uint64_t max_bytes_per_second = 0;
-  WIDECORE_FIELDS(span, table_ids, min_epoch, max_bytes_per_second)
+  // What all participants report: see BacklogReporter.
+  double backlog = kAwaitedWorkBacklog;
+  WIDECORE_FIELDS(span, table_ids, min_epoch, max_bytes_per_second, backlog)
 
   std::vector<TableId> select_tables(const KeyspaceSchema& keyspace) const;
 };

@@ -100,7 +100,8 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
       job_.mode != RepairMode::repair && job_.mode != RepairMode::compare;
   Step step{
       .selection = {bounds_, 2 * chunk_bytes, get_random()(),
-                    accepts_incomplete_data && job_.mode != RepairMode::pull_complete},
+                    accepts_incomplete_data && job_.mode != RepairMode::pull_complete,
+                    job_.backlog},
       .stamp = {.source = replication::MutationSource::repair,
                 .creation_time = get_wall_seconds(),
                 .purge_epoch = purge_hooks.get_range_purge_epoch(job_.span.first, job_.span.last)}};

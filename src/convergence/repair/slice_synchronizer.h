@@ -21,6 +21,7 @@ struct SliceJob {
   // Whether the local node and `peers` are all the replicas of `span`.
   bool has_all_replicas = false;
   uint64_t max_bytes_per_second = 0;
+  double backlog = 0;
 };
 
 // The initiator's side of a repair. It walks through the data in chunks. For each it finds what

@@ -6,6 +6,9 @@ namespace widecore {
 
 class BacklogTable;
 
+// For work that an operator waits for, or that keeps a replica out of service.
+inline constexpr double kAwaitedWorkBacklog = 0.5;
+
 // Reports the urgency of one source of background work. The largest backlog in a class sets that
 // class's CPU and disk shares on this core. Background work limits its rate in no other way, except
 // for an upper bound that the user has set.

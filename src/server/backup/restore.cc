@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_service.h"
 #include "replication/coordinator.h"
+#include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
 #include "server/backup/partition_converter.h"
 #include "server/backup/restore_ledger.h"
@@ -286,6 +287,7 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
   for (const Result<bool>& is_intact : co_await run_on_all_cores([&]() -> Task<Result<bool>> {
+         const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
          FileRestorer restorer(node.get_services(), targets, progress);
          for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
               index += get_core_count()) {

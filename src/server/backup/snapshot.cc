@@ -5,6 +5,7 @@
 #include "convergence/purge/purge_gate.h"
 #include "convergence/recovery/recovery_service.h"
 #include "cql/system/describe.h"
+#include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/snapshot_format.h"
@@ -36,6 +37,7 @@ class CoreSnapshotWriter {
   Task<Result<std::pair<uint64_t, uint64_t>>> write_files(const Snapshot& snapshot,
                                                           const Snapshot* base,
                                                           const std::vector<TableId>& table_ids) {
+    const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
     CO_ASSIGN_OR_RETURN(data_file_, co_await data_file_.create(snapshot, get_core_id()));
     CO_ASSIGN_OR_RETURN(index_file_, co_await index_file_.create(snapshot, get_core_id()));
     if (base != nullptr) {
