@@ -1,6 +1,6 @@
 #include "replication/catch_up/log_replay.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
@@ -34,7 +34,7 @@ constexpr double kReplayBacklog = 0.5;
 constexpr Duration kCompactionPollInterval = 500ms;
 // In multiples of the replay's duration. A longer compaction backlog has another cause.
 constexpr int kMaxCompactionWaitFactor = 10;
-constexpr size_t kMaxSentCopyCount = 14'000;  // 144 KiB of memory.
+constexpr size_t kMaxSentCopyCount = 14'000;  // Under 1 MiB of memory.
 
 struct ReplayRequest {
   static constexpr rpc::Verb kVerb = kReplayVerb;
@@ -221,7 +221,7 @@ class BacklogSender {
                              peer_);
       }
       // The cursor moves back when the peer may have lost what it was sent.
-      if (range->first < reader_.get_next_sequence()) sent_copy_hashes_.clear();
+      if (range->first < reader_.get_next_sequence()) sent_copies_.clear();
       reader_.seek_to(range->first);
       const Result<> sent = co_await send_range(*range);
       // These follow a batch that failed, so their records stay pending.
@@ -324,7 +324,7 @@ class BacklogSender {
     } else {
       return 0;
     }
-    if (write.metadata.stamp.is_replayed && !record_sent_copy(record)) return 0;
+    if (write.metadata.stamp.is_replayed && !record_sent_copy(write)) return 0;
     write.metadata.is_own = false;
     const bool is_copy = std::exchange(write.metadata.stamp.is_replayed, true);
     // A former replica does not learn the range's purge fences, so it cannot tell what is too old.
@@ -373,14 +373,23 @@ class BacklogSender {
   }
 
   // Each restart leaves further copies of a write in the logs, and sending all of them would make
-  // their number grow exponentially. Returns false if an identical record has been sent.
-  bool record_sent_copy(const storage::LogRecord& record) {
-    if (sent_copy_hashes_.size() == kMaxSentCopyCount) sent_copy_hashes_.clear();
-    uint64_t hash = hash_seed_ + record.mutation.key.table_id;
-    for (const Bytes part : {record.origin, record.mutation.key.bytes, record.mutation.partition}) {
+  // their number grow exponentially. Copies differ in their peers, so it returns false if the write
+  // has been sent with each of these.
+  bool record_sent_copy(const ReplicatedWrite& write) {
+    if (sent_copies_.size() == kMaxSentCopyCount) sent_copies_.clear();
+    ByteBuffer stamp;
+    append_write_metadata(stamp, {.stamp = write.metadata.stamp});
+    uint64_t hash = hash_seed_ + write.mutation.key.table_id;
+    for (const Bytes part : {stamp.view(), write.mutation.key.bytes, write.mutation.partition}) {
       hash = compute_hash(part, hash);
     }
-    return sent_copy_hashes_.insert(hash).second;
+    auto [entry, is_needed] = sent_copies_.try_emplace(hash);
+    for (const NodeId peer : write.metadata.peers) {
+      if (std::ranges::count(entry->second, peer) != 0) continue;
+      entry->second.push_back(peer);
+      is_needed = true;
+    }
+    return is_needed;
   }
 
   // The range has left the peer since the write, which does not name the new owners.
@@ -442,8 +451,8 @@ class BacklogSender {
   const NodeId peer_;
   RecordReader reader_;
   const uint64_t hash_seed_ = get_random()();
-  absl::flat_hash_set<uint64_t> sent_copy_hashes_;
-  std::deque<Batch> batches_;  // In flight, oldest first.
+  absl::flat_hash_map<uint64_t, NodeList> sent_copies_;  // The named peers, by hash of the write.
+  std::deque<Batch> batches_;                            // In flight, oldest first.
 };
 
 }  // namespace
