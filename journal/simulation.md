@@ -203,3 +203,39 @@ of 3,200 small writes behind slow disks does.
 With the fixes, seeds 1 to 6,000 of the default mixture pass just before `e017d9f`, and so do 1,500 biased seeds. A seed takes
 0.59 s instead of 0.49 s on a busy machine, which includes the changes of the server. `unavailable_for_applied_write` passed
 600 seeds, because the coordinator now corrects that error later; the planted bug removes both safeguards.
+
+## Sweeps after admission, background pacing and purging without repair
+
+| Source | Default seeds | Failed | Biased seeds | Failed |
+|---|---|---|---|---|
+| `e6dff67` | 100,000 | 2 | 32,000 | 0 |
+| With the fixes of the first two rows below | 100,000 | 4 | | |
+| `94c04d9` | 100,000 | 0 | 16,000 | 2 |
+
+| Failed seeds | Bug | Fix |
+|---|---|---|
+| 1 in 100,000 | Only its coordinator had stored a write, and lost it with an SSTable block. It copied the span, and only then replayed the write from its commit log. All other replicas then had the write, and no cursor showed that. | A damaged node delivers its backlog to one source before it copies. Waiting for all sources would let one full disk stop the rebuild. A repair mark would not do: the repair can precede the replay. |
+| 1 in 100,000 | The test took the documented error of a committed but unconfirmed `DROP` for a failure. | It accepts that error for a `DROP` only, and then requires the table to be absent. A second model accepted this. |
+| 3 in 100,000 | A scrub failed with `io_error` at an unreadable sector. The control file, whose reads show that the disk works, was a surplus SSTable that was being truncated. | Up to four control files are tried. |
+| 1 in 100,000 | A seed with five replicas, a flood of writes and several restarts exceeded its real-time limit. A replay skipped only identical records, but a write has up to 16 copies that differ in their peers. | A copy is skipped unless it names a further peer. Repeated restarts of five replicas replayed each write 546 times per restart, and now 97 times. |
+
+Wrong guess for the last one: that the limit of 14,000 remembered copies was the cause. The seed did reach 21,000, but with a
+hundredfold limit it still exceeded its time. A backlog with copies of over 14,000 writes still clears the table and can send a copy twice.
+
+Two biased seeds at `94c04d9` are not fixed:
+
+- Seed 3252. A node that was cut off held hedged deletions in its admission queue for 2.5 s, five times their timeout, and dated them
+  by their execution. With a purge margin of 1 s, they outlived a newer partition tombstone. Only tombstones differed, but an insert
+  would have become visible. The default margin is 300 s. Dating a statement by its arrival should close this; it was not tried.
+- Seed 1402. A node that had been isolated during a topology change found its disk older than the purge horizon. Another node was replaced
+  during that rebuild, and two spans waited for `accept-data-loss`. Whether the first rebuild was necessary was not examined.
+
+Two planted bugs had stopped failing with their fault kinds, in 100 s on eight cores each:
+
+| Bug | Cause | Now |
+|---|---|---|
+| `partial_batch_is_denied` | The rate limit now refuses a request before any part is sent. | It fails at seed 61 with `write_overload,batch_outage,disk_exhaustion`. |
+| `last_copies_are_discarded` | Unknown. It is rare: two of four searches of 40 s found it. | It fails at seed 83 with only `concurrent_disk_losses`. The bug also removes the new wait for the backlog, which protects the same copies. |
+
+`lower_replication_factor_copies_nothing` fails at seed 201 with `suspension`. All 51 bugs were compiled with the commands of the dev build and
+linked by a temporary script, and the unchanged program passes each first failing seed.
