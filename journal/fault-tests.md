@@ -78,3 +78,15 @@ fetched a truncation, and a pause shortened the TTL of a client with a [slow clo
 The speed work that followed changed tests of policies that it replaced: the choice of the checker, sync pacing, the disk
 scheduler, admission, snapshots of dropped tables and compaction. No check of an answer was weakened. Three cost limits of `LsmCostTest` were: 1 read per lookup
 became 1.05 during appends, 3 recycled files per new one became 2, and 1.5 rewrites of an unread table became 2.5.
+
+A third reader, who wrote none of them, reviewed these changes again.
+
+| Change | Verdict |
+|---|---|
+| `CheckerChoiceTest` replaces four `ReadTest`s | Accepted. The pause and the delay now hit the one peer that checks, or they would test nothing. The limits on latency and hedges are unchanged; the even use of both peers was the replaced policy. |
+| `test_rejected_writes_store_nothing` replaces `test_rate_limited_batch_stores_nothing` | Accepted. It is stricter for single writes: a rejection must occur, and the stored rows must equal the acknowledged ones. It sends no batch, because batches no longer get that error; `appends.py` and the simulation check batches that are shed. |
+| Two `NodeTest`s execute their statement once before the flood | Accepted as set-up; the assertions are unchanged. They no longer cover a flood of a statement that has never had a response. |
+| 40% of the seeds with fast purging repair every 2 s, instead of all | Accepted. A constant repair would hide a wrong horizon from delivery cursors, and the new `PurgeChecker` compares each horizon with the replicas' data. Rounds by repair get 60% fewer seeds, and a third of the purging seeds have a `gc_grace_seconds` that lets no tombstone be purged. |
+| A failed logged batch on one partition need not complete once a read has seen it | Accepted. It has no record, so it promises what an `INSERT` does; an acknowledged or refused one is still checked. The exemption also covers the table whose columns never change. The audit checks that such a batch is visible as a whole. |
+| `Workload::change_schema` accepts the error "a `DROP` or `TRUNCATE` is committed" | Accepted. It does so only for a `DROP`, and then requires that no node has the table. |
+| The simulation floods a hot partition with prepared writes on slow disks | Accepted. Only the workload changed, so that it reaches the rate limit again. |
