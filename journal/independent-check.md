@@ -6,6 +6,47 @@ The fault tests and the simulation were written beside the server, and share its
 below was made by a model that wrote none of them, with its own client, recorder and checker, and by
 reading the changed code. The newest comes first, and its tools are in `tests/audit`.
 
+## The sixth check
+
+Purging by delivery cursors, SSTable version 2, compaction by read role, replica groups, sync pacing, the disk scheduler and the new
+admission had not run in a cluster of two versions. The promises are those of `docs/guarantees.md`. The new schedule
+`upgrade-topology` adds repair, a join and a decommission between old and new nodes. All runs used the `dev` build, on a machine
+whose CPUs and disk other work kept saturated.
+
+| Commit | Runs | Operations | Violations |
+|---|---|---:|---|
+| `e6dff67` | Nine schedules, with a backup | 3,413,155 | None |
+| `e6dff67` | `purge_margin_s` of 4 or 8: 17 clusters, four of them upgrades and four with 40 keys | 4,034,925 | None |
+| `e6dff67` | 120,000 keys: `processes`, `disks`, `upgrade-topology` | 12,938,120 | None, but `disks` timed out and `upgrade-topology` was stopped after 17 minutes: finding 1 |
+| `94c04d9` | The retest of finding 1, and both upgrades | 1,555,551 | None |
+| `94c04d9` | The final runs, which `docs/guarantees.md` lists | 7,685,754 | None |
+
+By hand at `e6dff67`, through the Python driver, with no wrong result:
+
+- 2,650 reads of large partitions against a model, with TTLs, range deletions and backfills below the horizon, between random flushes
+  and compactions. They were sliced, reversed, grouped and paged.
+- Restores of a dropped table and of an incremental snapshot, after files were recycled and `erase-deleted-data` had run.
+- About 80 statements: values at the limits of their types, JSON, lists, prepared statements after type changes, batches with one
+  invalid part, and pages of one row. Also nine unusable certificates, and eight configuration files.
+
+Not checked: the other four drivers, clock steps, separate machines, and that syncs are issued.
+
+### Findings
+
+1. **Rebuilds, requested repairs and snapshots ran at the floor of the disk budget.** Other users of the disk kept foreground reads
+   late, and these jobs reported no backlog, so each class got 1/64 of a request in flight. A rolled-back node compared 0.9 MB/s per
+   core. The runs with 15,000 keys passed, because their data fits in memory. Fixed in `da4093e`. One run each, with 120,000 keys:
+
+   | Commit | A rollback, from the fault to the end of the rebuild | A snapshot under load |
+   |---|---:|---:|
+   | `83755f4` | 27 s | 19 s |
+   | `e6dff67` | Over 300 s | 314 s |
+   | `94c04d9` | 37 s | 33 s |
+
+2. **The server still reported version 0.1.0**, so `status` could not name a node that was not upgraded. Fixed in `2cb554c`.
+3. **An upgraded cluster admits a node of 0.1.0 that has an empty disk.** It rebuilt a small table by rows and became ready. What it does
+   with a streamed SSTable of version 2 was not tried. This is not fixed, and is now documented.
+
 ## The fifth check
 
 The fourth check passed `83755f4`, which loses acknowledged writes. Its checks had these gaps:
