@@ -20,6 +20,8 @@ std::string encode_sample_index() {
   index.filter = BloomFilter::create_empty(1, 1);
   index.append_string("key");
   index.append_string("boundary");
+  index.max_timestamps = {1000};
+  index.max_purge_times = {100, 200};
   ByteBuffer header;
   std::string encoded;
   for (const Bytes part : index.encode_parts(header)) encoded += part;
