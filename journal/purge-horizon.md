@@ -99,3 +99,13 @@ These are single runs of a development build on a busy machine, with `purge_marg
 Planted violations: the simulation catches a round without delivery (seed 4 of `replica_divergence`) and a value dropped by the
 local clock (seed 6). The first was missed until a divergence could outlast both margins. In a few hundred seeds it missed the removal of a whole
 expired cell and a skip by the local clock. The tests in `tests/unit/purge` catch those two, and a skip over another run's rows.
+
+## An unexplained plateau of disk use
+
+`test_disk_use_levels_off_under_steady_ttl_load` failed once on `2cb554c`, while other processes saturated the disk. Disk
+use stayed at 15 MB for 20 s, grew by 1 MB/s, and then stayed at 27 to 32 MB; the limit is 30.7 MB. The test is unchanged,
+and passed on `94c04d9`, which has no fix for this. Seven manual runs did not reproduce the plateau.
+
+Wrong guess: a single stall of the purge rounds. With one node paused for 16 s, disk use rose to 47 MB, but returned to
+13 MB within 7 s. Not tested: that a step which freed little postponed its garbage by `kResidualRetryDelay`, or that the
+disk scheduler kept compaction at a higher backlog.
