@@ -123,3 +123,25 @@ A biased seed lost a write that had been acknowledged at `ALL` to one wiped disk
 proceeded without the node that gained the range: half of the new replicas intersect every quorum, which is enough for
 reads, but they are no quorum. The copy now ends only if a majority of the new replicas has the range. The leader checks
 that before it proposes, because a new rule in the state machine would make old and new versions apply the log differently.
+
+## What a returning node discards
+
+In seed 1402, a node missed a decommission, returned with an intact disk, and reported that it was older than the purge
+horizon. Another node was replaced before it had copied anything, and two spans waited for `accept-data-loss`.
+
+Wrong guess: a purge round had run without the node. None can while it is a replica. It had gained one token, whose earlier
+rounds it had had no part in, and the decommission had joined that token to a ring range that it had always held. The
+comparison of purge states marked the whole ring range as damaged, with two undelivered writes in it. With both other
+replicas intact, the range would have been discarded, and any write that only this node had would have been lost. The
+comparison now marks exactly the tokens whose epoch is behind.
+
+A gained range could wait in the same way, if the node still had rows from an earlier time as its replica. After the
+resumption, those cannot be told from writes that it acknowledged together with the lost node.
+
+| Option | Outcome |
+|---|---|
+| Always discard a gained range when its copy starts | Can lose a `QUORUM` write of this node and the lost one, if the third replica's backlog was dropped |
+| Discard before the resumption, and treat the range as undamaged | The node must first fetch the purge fence, or it could admit an old replay afterwards. Its resumption would wait for the other replicas |
+| Discard before the resumption, and again under the usual conditions when the copy starts (chosen) | The comparison with an intact replica then sees only writes since the resumption, which catch-up delivers |
+
+The first discard must not be repeated after a crash, so `recovery_state` has its placement epoch as an appended member.

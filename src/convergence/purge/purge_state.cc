@@ -26,16 +26,23 @@ uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
   return epoch;
 }
 
-bool PurgeState::matches_any_token(const PurgeState& other, Token first, Token last,
-                                   RangePredicate predicate) const {
-  const auto matches_token = [&](Token token) {
-    return predicate(get_range_state(token), other.get_range_state(token));
-  };
-  const auto matches_boundary = [&](const PurgeState& state) {
-    return std::any_of(state.ranges_.upper_bound(first), state.ranges_.upper_bound(last),
-                       [&](const auto& entry) { return matches_token(entry.first); });
-  };
-  return matches_token(first) || matches_boundary(*this) || matches_boundary(other);
+std::vector<storage::TokenSpan> PurgeState::list_matching_spans(const PurgeState& other,
+                                                                storage::TokenSpan span,
+                                                                RangePredicate predicate) const {
+  std::vector<storage::TokenSpan> spans;
+  for (Token first = span.first;;) {
+    Token last = span.last;
+    for (const PurgeState* state : {this, &other}) {
+      const auto next = state->ranges_.upper_bound(first);
+      if (next != state->ranges_.end()) last = std::min(last, next->first - 1);
+    }
+    if (predicate(get_range_state(first), other.get_range_state(first))) {
+      if (spans.empty() || spans.back().last + 1 != first) spans.push_back({.first = first});
+      spans.back().last = last;
+    }
+    if (last == span.last) return spans;
+    first = last + 1;
+  }
 }
 
 void PurgeState::raise_min_write_time(WallSeconds time) {

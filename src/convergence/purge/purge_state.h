@@ -3,10 +3,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <vector>
 
 #include "base/serialization.h"
 #include "model/cell.h"
 #include "model/token.h"
+#include "storage/sstable/token_span.h"
 
 // What a node has durably promised in purge rounds; docs/purging.md describes the protocol. Every
 // field only grows, so states merge in any order and rounds may overlap.
@@ -49,10 +51,11 @@ class PurgeState {
   uint64_t get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.
   bool has_fenced_range(Token first, Token last) const { return get_max_epoch(first, last) != 0; }
-  // Whether `predicate(range_state, other_range_state)` holds for any of these tokens.
+  // Returns the maximal parts of `span` in which `predicate(range_state, other_range_state)` holds.
   using RangePredicate = absl::FunctionRef<bool(const RangePurgeState&, const RangePurgeState&)>;
-  bool matches_any_token(const PurgeState& other, Token first, Token last,
-                         RangePredicate predicate) const;
+  std::vector<storage::TokenSpan> list_matching_spans(const PurgeState& other,
+                                                      storage::TokenSpan span,
+                                                      RangePredicate predicate) const;
 
   void raise_min_write_time(WallSeconds time);
   // Raises the state of the tokens from `first` through `last`.

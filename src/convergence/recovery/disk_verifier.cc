@@ -170,9 +170,17 @@ TableSpans DiskVerifier::compute_unverified_spans() const {
 // Every replica raises its epoch before any raises the fence. A disk that lacks the epoch is from
 // before the round, so it may hold rows whose tombstones no longer exist. After a known rollback
 // the peer's epoch is enough: the round's remaining steps may still reach the peer during the pull.
+// Only the tokens of that round are lost. The rest of their ring range may have had other replicas
+// then, and this node may hold the only copy of a write there.
 Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& peer_state) {
   if (context_.state.is_rebuilding || !context_.is_purge_state_known()) co_return Result<>();
+  // Gained spans are among them, and their rounds did not include this node.
+  TableSpans known_damage;
+  for (const Loss& loss : context_.state.losses) {
+    if (loss.is_damaged) known_damage.add_span(loss.table_id, loss.span);
+  }
   bool is_behind = false;
+  bool has_new_damage = false;
   for (const ReplicatedSpan& part : list_replicated_spans(*context_.get_metadata())) {
     if (part.is_gained) continue;
     const auto has_missed_round = [&](const RangePurgeState& local, const RangePurgeState& remote) {
@@ -180,19 +188,23 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
       // This node need not have taken part in rounds from before the table existed.
       return part.table_id < remote.horizon.table_id_limit && remote.min_copy_epoch > local.epoch;
     };
-    if (!context_.purge.get_state().matches_any_token(peer_state, part.span.first, part.span.last,
-                                                      has_missed_round)) {
-      continue;
-    }
+    const std::vector<TokenSpan> spans =
+        context_.purge.get_state().list_matching_spans(peer_state, part.span, has_missed_round);
+    if (spans.empty()) continue;
     is_behind = true;
     if (!context_.missed_purge_rounds.overlaps_span(part.table_id, part.span)) {
       context_.missed_purge_rounds.add_span(part.table_id, part.span);
     }
-    context_.add_loss_on_all_cores({0, part.table_id, part.span, true});
+    for (const TokenSpan span : spans) {
+      has_new_damage |= !known_damage.overlaps_span(part.table_id, span);
+      context_.add_loss_on_all_cores({0, part.table_id, span, true});
+    }
   }
   if (!is_behind) co_return Result<>();
-  log_warning("this disk is older than the purge horizon of {}, and will be rebuilt",
-              context_.format_node(peer));
+  if (has_new_damage) {
+    log_warning("this disk is older than the purge horizon of {}, and will be rebuilt",
+                context_.format_node(peer));
+  }
   co_return co_await commit_losses();
 }
 

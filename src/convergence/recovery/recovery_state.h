@@ -71,8 +71,12 @@ struct RecoveryState {
   uint64_t gain_count = 0;
   // The last boot that recorded a total loss, which covers the writes of all earlier ones.
   uint64_t total_loss_boot_number = 0;
+  // The last Topology::placement_epoch at which the node, while suspended, discarded its rows of
+  // the ranges that it had gained.
+  uint64_t resumption_placement_epoch = 0;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
-                  copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number)
+                  copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number,
+                  resumption_placement_epoch)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);

@@ -17,10 +17,11 @@ constexpr Duration kMinPollDelay = 1ms;
 // Reads that were planned with the old placement have expired after this time.
 constexpr Duration kReleasedRangeGuardTime = 10min;
 
+using SpansByTable = std::map<TableId, std::vector<TokenSpan>>;
+
 // Returns the tokens of each table that the local node does not replicate.
-std::map<TableId, std::vector<TokenSpan>> list_foreign_spans(
-    const cluster::ClusterMetadata& metadata) {
-  std::map<TableId, std::vector<TokenSpan>> spans;
+SpansByTable list_foreign_spans(const cluster::ClusterMetadata& metadata) {
+  SpansByTable spans;
   for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) spans[table->table_id] = {TokenSpan{}};
   }
@@ -38,6 +39,32 @@ std::map<TableId, std::vector<TokenSpan>> list_foreign_spans(
 void add_gained_span(RecoveryContext& context, TableId table_id, TokenSpan span) {
   context.add_loss_on_all_cores({0, table_id, span, true});
   ++context.state.gain_count;
+}
+
+// Ends early if `placement_epoch` is no longer the present one.
+Task<Result<>> discard_spans(RecoveryContext& context, const SpansByTable& table_spans,
+                             cluster::Epoch placement_epoch) {
+  const auto discard_on_core = [&](const RecoveryCore& core) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await core.store->flush_memtables());
+    for (const auto& [table_id, spans] : table_spans) {
+      // A later transition may be giving the spans back.
+      if (core.cluster->get_metadata()->get_topology().placement_epoch != placement_epoch) {
+        co_return Result<>();
+      }
+      // Concurrent discards share a flush, and the wait for one compaction step.
+      std::vector<Task<Result<>>> discards;
+      for (const TokenSpan span : spans) {
+        if (core.store->get_stored_bytes(table_id, span) == 0) continue;
+        discards.push_back(core.store->discard_span(span, table_id));
+      }
+      CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(discards)));
+    }
+    co_return Result<>();
+  };
+  for (const Result<>& result : co_await context.run_on_cores(discard_on_core)) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  co_return Result<>();
 }
 
 std::string describe_broken_links(const RecoveryContext& context) {
@@ -250,34 +277,15 @@ Task<Result<>> TransitionParticipant::discard_released_ranges() {
   }
   co_await context_.publish_restrictions();
   guard_timer_.arm_after(kReleasedRangeGuardTime);
-  const cluster::Epoch placement_epoch = metadata->get_topology().placement_epoch;
-  const auto discard_spans = [&](const RecoveryCore& core) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await core.store->flush_memtables());
-    for (const auto& [table_id, spans] : foreign_spans) {
-      // A later transition may be giving the spans back.
-      if (core.cluster->get_metadata()->get_topology().placement_epoch != placement_epoch) {
-        co_return Result<>();
-      }
-      // Concurrent discards share a flush, and the wait for one compaction step.
-      std::vector<Task<Result<>>> discards;
-      for (const TokenSpan span : spans) {
-        if (core.store->get_stored_bytes(table_id, span) == 0) continue;
-        discards.push_back(core.store->discard_span(span, table_id));
-      }
-      CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(discards)));
-    }
-    co_return Result<>();
-  };
-  for (const Result<>& result : co_await context_.run_on_cores(discard_spans)) {
-    CO_RETURN_IF_ERROR(result);
-  }
-  co_return Result<>();
+  co_return co_await discard_spans(context_, foreign_spans,
+                                   metadata->get_topology().placement_epoch);
 }
 
 Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
   const Semaphore::Permit permit = co_await work_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await pass_barrier(metadata->get_epoch()));
   std::set<NodeId> partners;
+  SpansByTable gained_spans;
   for (const cluster::MissedRange& range :
        metadata->get_topology().suspensions.at(metadata->get_local_node_id()).missed_ranges) {
     const auto keyspace = metadata->get_schema().find_keyspace(range.keyspace);
@@ -285,11 +293,22 @@ Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
     if (partners.empty()) partners = list_replica_neighbors(*metadata);
     if (!range.is_gained) continue;
     for (const TableId table_id : RepairScope().select_tables(*keyspace)) {
-      add_gained_span(context_, table_id, {range.first_token, range.last_token});
+      const TokenSpan span{range.first_token, range.last_token};
+      add_gained_span(context_, table_id, span);
+      gained_spans[table_id].push_back(span);
     }
   }
   CO_RETURN_IF_ERROR(co_await context_.commit_losses());
   CO_RETURN_IF_ERROR(co_await context_.request_repairs(partners));
+  // Until the resumption, the node has not acknowledged a write as a current replica of these
+  // spans. Later, their old rows could not be told from the last copies of writes. A repetition
+  // must not discard, because the metadata log may have a resumption that the local metadata lacks.
+  const cluster::Epoch placement_epoch = metadata->get_topology().placement_epoch;
+  if (!gained_spans.empty() && context_.state.resumption_placement_epoch != placement_epoch) {
+    CO_RETURN_IF_ERROR(co_await discard_spans(context_, gained_spans, placement_epoch));
+    context_.state.resumption_placement_epoch = placement_epoch;
+    CO_RETURN_IF_ERROR(co_await context_.save_state());
+  }
   co_return co_await discard_released_ranges();
 }
 

@@ -14,7 +14,7 @@ Result<> check_repair_can_complete(const cluster::ClusterMetadata& metadata,
                                    const replication::RecoveryHooks& local_state, NodeId peer);
 
 // Performs the local node's part of each stage of a transition, on core 0. Every step may be
-// repeated, so a restart needs no state but RecoveryState::copying_plan_epoch.
+// repeated, so a restart needs no state but two epochs in RecoveryState.
 class TransitionParticipant {
  public:
   using Metadata = std::shared_ptr<const cluster::ClusterMetadata>;

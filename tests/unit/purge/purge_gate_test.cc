@@ -34,11 +34,16 @@ TEST(PurgeStateTest, MatchesModelInAnyMergeOrder) {
                               const convergence::RangePurgeState& remote) {
       return remote.min_copy_epoch > local.epoch;
     };
-    ASSERT_EQ(halves[0].matches_any_token(halves[1], kMinToken, kMaxToken, is_behind),
-              std::ranges::any_of(tokens, [&](Token token) {
-                return is_behind(halves[0].get_range_state(token),
-                                 halves[1].get_range_state(token));
-              }));
+    const std::vector<storage::TokenSpan> spans =
+        halves[0].list_matching_spans(halves[1], {}, is_behind);
+    for (const Token token : tokens) {
+      const auto contains_token = [&](storage::TokenSpan span) {
+        return span.contains_token(token);
+      };
+      ASSERT_EQ(
+          std::ranges::count_if(spans, contains_token),
+          is_behind(halves[0].get_range_state(token), halves[1].get_range_state(token)) ? 1 : 0);
+    }
     halves[1].merge_from(halves[0]);
     ASSERT_EQ(halves[1], state);
   }
