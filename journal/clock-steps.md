@@ -38,3 +38,40 @@ could be expired when it was acknowledged. Now the timestamp must also follow th
 connection's last write must have had a current one. Only a slow client's first write on an old connection remains ambiguous.
 
 A copy that the network delayed cannot be told from the write of a client with a slow clock.
+
+## Dating every write by its arrival
+
+Seed 3252 of `concurrent_disk_losses,replica_divergence,flush` showed that a pause is only one of the waits. A hedged copy
+waited in the admission queue for longer than the purge margin, got the time of its execution, and outlived a purged
+tombstone. The same held for a socket that back-pressure left unread, and for a request that was planned again. Forwarding
+was already correct, because it carries the finished mutation and its stamp.
+
+Each request now has an interval in which it reached the host. A TTL counts from its end, so none is shortened, and purge fences check its start.
+
+| Source of the interval | Outcome |
+|---|---|
+| The time at which the frame is parsed | Enough for the queue, and wrong for an unread socket or a pause |
+| `SO_TIMESTAMPING` | It needs `recvmsg` on the hot path, and TCP keeps one time for coalesced segments. Not built |
+| The last time at which the socket was empty | A bulk load never empties it, so its writes would seem arbitrarily old. Not built |
+| `FIONREAD` samples | They miss the bytes in io_uring completions that are not handled yet. Not built |
+| `TCP_INFO` samples, only while the reader lags and after a pause (chosen) | Three comparisons per request otherwise. TLS maps plaintext to ciphertext offsets, since record overhead would date writes too early |
+
+After a pause, the kernel knows only the time of the last segment. For earlier writes:
+
+| The connection's last write had | The write is |
+|---|---|
+| A current timestamp | Dated by its own timestamp, plus the measured lag |
+| Another timestamp, or none; or there was no write | Refused if it needs an expiry or a timestamp and the interval exceeds its timeout. Otherwise applied, and fenced by the start of the interval |
+
+That settles the slow client's first write, which is refused instead of losing TTL. The earlier objection to refusing, that
+no interval is known to be long enough, applies only to bytes that had not reached the host.
+
+Wrong guess: that the kernel's buffer holds whatever a client sends. A test with 400 KiB of earlier requests filled the window, and
+the write waited at the client. So the 2 s after a stall of one connection are treated like those after a pause. A write that waits
+there without a usable timestamp still gets a late time.
+
+A core's timestamps only increase, so a delayed write cannot take one of them. After a second, or the write timeout, it gets its
+arrival time, and follows only the earlier writes of its connection.
+
+A backward step was first recognized by the lead of the last timestamp. After a step of 3 s and 2 s without a write, the lead was
+under the threshold and stayed. The offset between the wall clock and the monotonic clock shows the whole step.

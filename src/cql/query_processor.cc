@@ -73,6 +73,8 @@ void QueryProcessor::connect_cores(std::vector<QueryProcessor*> processors_by_co
 
 BatchLog& QueryProcessor::get_batch_log() { return services_->batch_log; }
 
+PauseDetector& QueryProcessor::get_pause_detector() { return services_->pause_detector; }
+
 std::string QueryProcessor::get_statement_summary(const Response& response) {
   if (!response.is_statement_prepared) return summarize_statement(response.statement);
   const StatementPointer statement = statements_->find_statement(response.statement);
@@ -82,7 +84,7 @@ std::string QueryProcessor::get_statement_summary(const Response& response) {
 // This and the EXECUTE overload are not coroutines, which saves a frame for each.
 Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
                                                  const protocol::QueryParameters& parameters,
-                                                 Response& response) {
+                                                 Response& response, ArrivalInterval arrival) {
   if (Result<> result = authorize_session(*services_, session, *statement->plan); !result) {
     return make_failed_task(std::move(result.error()));
   }
@@ -97,12 +99,12 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
   }
   if (std::holds_alternative<ModificationPlan>(body)) {
     operation = OperationKind::write;
-    return execute_modification(*services_, session.client_clock, std::move(statement), parameters,
-                                response);
+    return execute_modification(*services_, session.client_clock, arrival, std::move(statement),
+                                parameters, response);
   }
   if (const auto* batch = std::get_if<BatchPlan>(&body)) {
     operation = batch->is_logged ? OperationKind::logged_batch : OperationKind::unlogged_batch;
-    return execute_batch_statement(*services_, session.client_clock, std::move(statement),
+    return execute_batch_statement(*services_, session.client_clock, arrival, std::move(statement),
                                    parameters, response);
   }
   return execute_utility(*services_, std::move(statement), session, response);
@@ -110,17 +112,18 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::QueryRequest& request,
-                                               Response& response) {
+                                               Response& response, ArrivalInterval arrival) {
   begin_response(response, request.parameters.consistency, request.text);
   compiled_query_count_.increment();
   CO_ASSIGN_OR_RETURN(StatementPointer statement,
                       co_await statements_->compile_text(request.text, session.keyspace));
-  co_return co_await execute_statement(std::move(statement), session, request.parameters, response);
+  co_return co_await execute_statement(std::move(statement), session, request.parameters, response,
+                                       arrival);
 }
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::ExecuteRequest& request,
-                                               Response& response) {
+                                               Response& response, ArrivalInterval arrival) {
   begin_response(response, request.parameters.consistency, request.statement_id,
                  /*is_prepared=*/true);
   StatementPointer statement = statements_->find_statement(request.statement_id);
@@ -128,7 +131,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     unknown_statement_count_.increment();
     return make_failed_task(make_unprepared_error(request.statement_id, response).error());
   }
-  return execute_statement(std::move(statement), session, request.parameters, response);
+  return execute_statement(std::move(statement), session, request.parameters, response, arrival);
 }
 
 std::optional<PartitionAccess> QueryProcessor::find_partition(
@@ -158,7 +161,7 @@ Task<> QueryProcessor::adopt_statement(Bytes id, StatementIdKind id_kind, std::s
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::PrepareRequest& request,
-                                               Response& response) {
+                                               Response& response, ArrivalInterval /*arrival*/) {
   begin_response(response, ConsistencyLevel::one);
   const std::string keyspace = session.keyspace;
   const StatementIdKind id_kind = session.statement_id_kind;
@@ -176,7 +179,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::BatchRequest& request,
-                                               Response& response) {
+                                               Response& response, ArrivalInterval arrival) {
   const bool has_entries = !request.entries.empty();
   begin_response(response, request.consistency,
                  has_entries ? request.entries[0].statement : Bytes(),
@@ -207,8 +210,8 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     }
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements.back()->plan));
   }
-  co_return co_await execute_batch_request(*services_, session.client_clock, statements, request,
-                                           response);
+  co_return co_await execute_batch_request(*services_, session.client_clock, arrival, statements,
+                                           request, response);
 }
 
 }  // namespace widecore::cql

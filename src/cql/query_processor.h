@@ -20,6 +20,7 @@ namespace widecore::cql {
 
 class BatchLog;
 struct ExecutionServices;
+class PauseDetector;
 struct PreparedStatement;
 class StatementRegistry;
 
@@ -40,25 +41,26 @@ class QueryProcessor {
   // then makes a statement known to all of them.
   void connect_cores(std::vector<QueryProcessor*> processors_by_core);
   BatchLog& get_batch_log();
+  PauseDetector& get_pause_detector();
   // See summarize_statement(). The request of `response` must still be valid.
   std::string get_statement_summary(const Response& response);
 
   // Each stores a RESULT body in `response.body`, and sets `response.error_context` also on
   // success. The task must be awaited at once. The arguments, and the bytes that `request` points
-  // to, must stay valid until it ends.
+  // to, must stay valid until it ends. A write is dated by `arrival`.
   // Errors: syntax_error, invalid_argument, invalid_configuration, unauthorized, already_exists:
   //           nothing was applied.
   //         unprepared: the statement id is unknown, or its table was changed or dropped.
   //         protocol_error: the paging state does not belong to the query.
   //         Those of the Coordinator and of the metadata log.
   Task<Result<>> execute_request(Session& session, const protocol::QueryRequest& request,
-                                 Response& response);
+                                 Response& response, ArrivalInterval arrival = {});
   Task<Result<>> execute_request(Session& session, const protocol::PrepareRequest& request,
-                                 Response& response);
+                                 Response& response, ArrivalInterval arrival = {});
   Task<Result<>> execute_request(Session& session, const protocol::ExecuteRequest& request,
-                                 Response& response);
+                                 Response& response, ArrivalInterval arrival = {});
   Task<Result<>> execute_request(Session& session, const protocol::BatchRequest& request,
-                                 Response& response);
+                                 Response& response, ArrivalInterval arrival = {});
 
   // Returns nothing unless `request` reads or writes one partition, whose key consists of its bound
   // values. The key points into `request` or into the empty `buffer`.
@@ -68,7 +70,7 @@ class QueryProcessor {
  private:
   Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,
                                    Session& session, const protocol::QueryParameters& parameters,
-                                   Response& response);
+                                   Response& response, ArrivalInterval arrival);
   // Makes a statement that another core has prepared known to this one.
   Task<> adopt_statement(Bytes id, StatementIdKind id_kind, std::string_view text,
                          std::string_view keyspace);

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "protocol/error.h"
 #include "replication/request_trace.h"
+#include "runtime/clock.h"
 
 namespace widecore::cql {
 
@@ -26,11 +27,24 @@ enum class StatementIdKind : uint8_t {
   exact,
 };
 
-// What a connection has shown about the timestamps of its requests. See PauseDetector.
+// The bounds of the time at which a request reached this host. They differ for a request that
+// waited in its socket. The default means that the request arrives as it is executed.
+struct ArrivalInterval {
+  MonotonicTime earliest = kNoDeadline;
+  MonotonicTime latest = kNoDeadline;
+  // If set, a full receive window may have kept the request at its client since this time.
+  MonotonicTime stall_start_time = kNoDeadline;
+};
+
+// What a connection has shown about the timestamps of its requests. See WriteTimeEstimator.
 struct ClientClock {
+  enum class State : uint8_t { unknown, synchronized, skewed };
+
   int64_t connect_time = 0;  // Unix microseconds.
-  // Its last write had an old timestamp, although it had not waited in a pause.
-  bool is_lagging = false;
+  // Compares the timestamp and the arrival of the last write whose arrival time was known.
+  State state = State::unknown;
+  int64_t lag_microseconds = 0;         // Of that timestamp, if the state is `synchronized`.
+  int64_t last_assigned_timestamp = 0;  // Of the last write without a client timestamp.
 };
 
 // The state of one client connection.

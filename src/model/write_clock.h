@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "model/cell.h"
 #include "runtime/unix_time.h"
@@ -18,10 +19,15 @@ class WriteClock {
   // Returns the wall time in microseconds. Call it at the start of each request.
   int64_t read_time() {
     const int64_t now = get_wall_microseconds();
-    if (last_timestamp_ - now > to_microseconds(kMaxLead)) [[unlikely]]
-      last_timestamp_ = now;
+    // The time since the last reading hides a part of a step, but not from the clocks' offset.
+    const int64_t offset = now - to_microseconds(get_cached_time().time_since_epoch());
+    const int64_t backward_step = std::exchange(clock_offset_, offset) - offset;
+    if (std::max(last_timestamp_ - now, backward_step) > to_microseconds(kMaxLead)) [[unlikely]]
+      last_timestamp_ = std::min(last_timestamp_, now);
     return now;
   }
+  // Whether issue_timestamp() may have returned `timestamp` since the last backward step.
+  bool has_reached(Timestamp timestamp) const { return timestamp <= last_timestamp_; }
   // `now_microseconds` is the request's time, which may be long past.
   Timestamp issue_timestamp(int64_t now_microseconds) {
     return last_timestamp_ = std::max(last_timestamp_ + 1, now_microseconds);
@@ -29,6 +35,7 @@ class WriteClock {
 
  private:
   Timestamp last_timestamp_ = 0;
+  int64_t clock_offset_ = 0;  // The wall clock minus the monotonic clock, in microseconds.
 };
 
 }  // namespace widecore

@@ -98,6 +98,12 @@ size_t Socket::get_unconsumed_bytes() const {
   return stream_->get_input_size() + stream_->staged_input_.size();
 }
 
+ArrivedInput Socket::get_arrived_input() const { return stream_->get_arrived_input(); }
+
+uint64_t Socket::get_transport_offset(size_t size) const {
+  return stream_->get_transport_offset(stream_->get_consumed_offset() + size);
+}
+
 void Socket::set_batching_intervals(BatchingIntervals intervals) {
   stream_->set_batching_intervals(intervals);
 }

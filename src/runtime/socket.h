@@ -28,6 +28,12 @@ struct BatchingIntervals {
   Duration receive{};
 };
 
+// The TCP bytes of a connection that have reached this host, whether or not they were read.
+struct ArrivedInput {
+  uint64_t end_offset = 0;
+  Duration min_age{};  // Of the last byte.
+};
+
 // Returns `interval`, which is meant for a fully loaded core, reduced for the current load.
 Duration scale_batching_interval(Duration interval);
 
@@ -89,6 +95,11 @@ class Socket {
   void consume_input(size_t size);
   // The size of get_input(), and of what has been received behind it.
   size_t get_unconsumed_bytes() const;
+  // This is a system call.
+  ArrivedInput get_arrived_input() const;
+  // The value of ArrivedInput::end_offset at which the first `size` bytes of get_input() were
+  // complete. Both require that no preamble was read.
+  uint64_t get_transport_offset(size_t size) const;
 
   // Call it before the first wait_for_input(). By default both intervals are zero.
   void set_batching_intervals(BatchingIntervals intervals);

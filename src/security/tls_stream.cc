@@ -2,7 +2,9 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
 #include <array>
+#include <vector>
 
 #include "base/assert.h"
 #include "runtime/core/core.h"
@@ -24,6 +26,12 @@ class TlsStream final : public SocketStream {
   }
 
  private:
+  // The end of a decrypted record, in the plaintext and in the ciphertext.
+  struct RecordEnd {
+    uint64_t input_offset = 0;
+    uint64_t transport_offset = 0;
+  };
+
   void start_send(Bytes bytes) override {
     tasks_.spawn(send_records(bytes.substr(0, kMaxStepBytes)));
   }
@@ -32,6 +40,11 @@ class TlsStream final : public SocketStream {
   void set_batching_intervals(BatchingIntervals intervals) override {
     SocketStream::set_batching_intervals({.send = intervals.send});
     transport_.set_batching_intervals({.receive = intervals.receive});
+  }
+  ArrivedInput get_arrived_input() const override { return transport_.get_arrived_input(); }
+  uint64_t get_transport_offset(uint64_t input_offset) const override {
+    const auto record = find_record(input_offset);
+    return record == record_ends_.end() ? 0 : record->transport_offset;
   }
   void close_transport() override {
     transport_.close();
@@ -42,6 +55,10 @@ class TlsStream final : public SocketStream {
       co_await stream->tasks_.wait();
       delete stream;
     }(this);
+  }
+
+  std::vector<RecordEnd>::const_iterator find_record(uint64_t input_offset) const {
+    return std::ranges::lower_bound(record_ends_, input_offset, {}, &RecordEnd::input_offset);
   }
 
   Task<> send_records(Bytes plaintext) {
@@ -70,9 +87,13 @@ class TlsStream final : public SocketStream {
   // Returns false at the end of the stream.
   bool decrypt_input() {
     std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> plaintext;
+    record_ends_.erase(record_ends_.begin(), find_record(get_consumed_offset()));
+    const uint64_t imported_offset = transport_.get_transport_offset(0);
     int size = 0;
     while ((size = SSL_read(engine_.get(), plaintext.data(), plaintext.size())) > 0) {
       deliver_input({plaintext.data(), static_cast<size_t>(size)});
+      record_ends_.emplace_back(get_delivered_offset(),
+                                imported_offset - BIO_ctrl_pending(SSL_get_rbio(engine_.get())));
     }
     const int status = SSL_get_error(engine_.get(), size);
     engine_.export_ciphertext(transport_);
@@ -88,6 +109,7 @@ class TlsStream final : public SocketStream {
 
   Socket transport_;
   TlsEngine engine_;
+  std::vector<RecordEnd> record_ends_;  // From the last consumed byte on.
   ConditionVariable input_capacity_;
   WaitGroup tasks_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
+#include "cql/execution/pause_detector.h"
 #include "cql/query_processor.h"
 #include "cql/statement_id.h"
 #include "protocol/error.h"
@@ -106,10 +107,15 @@ Task<> CqlConnection::read_frames() {
             kFrameHeaderSize, phase_ == Phase::ready ? kNoDeadline : handshake_deadline)) {
       co_return;
     }
-    while (!server_.admission_.has_space_for(*this)) [[unlikely]]
+    server_.pause_detector_.record_activity();
+    const cql::ArrivalInterval arrival = arrivals_.get_arrival(kFrameHeaderSize);
+    while (!server_.admission_.has_space_for(*this)) [[unlikely]] {
+      const ArrivalTracker::ReaderWait wait(arrivals_);
       co_await wait_for_dequeue();
+    }
     // Errors and rejections are output too.
     if (socket_.get_unsent_bytes() > kMaxUnsentBytes && !is_abandoned_) [[unlikely]] {
+      const ArrivalTracker::ReaderWait wait(arrivals_);
       if (!co_await socket_.drain_output(kMaxUnsentBytes / 2, get_client_deadline())) abandon();
     }
     if (is_abandoned_) co_return;
@@ -121,11 +127,13 @@ Task<> CqlConnection::read_frames() {
     is_inside_frame_ = true;
     auto request = std::make_unique<QueuedRequest>();
     request->header = header;
+    request->socket_arrival = arrival;
     if (header.body_size <= kMaxSmallBodySize || phase_ != Phase::ready) [[likely]] {
       if (!co_await socket_.wait_for_input(header.body_size, get_client_deadline())) co_return;
       request->body.assign(socket_.get_input().substr(0, header.body_size));
       socket_.consume_input(header.body_size);
     } else {
+      const ArrivalTracker::ReaderWait wait(arrivals_);
       Result<Semaphore::Permit> permit = co_await server_.frame_receiver_.receive_body(
           socket_, header.body_size, kClientTimeout, request->body);
       if (!permit) {
@@ -411,15 +419,16 @@ Result<> CqlConnection::handle_register(int16_t stream, Bytes message) {
 }
 
 template <typename Request>
-Task<Result<>> CqlConnection::replan_request(const Request& request, uint64_t refused_epoch,
-                                             cql::Response& response) {
+Task<Result<>> CqlConnection::replan_request(const Request& request, cql::ArrivalInterval arrival,
+                                             uint64_t refused_epoch, cql::Response& response) {
   const MonotonicTime deadline = get_cached_time() + kReplanTimeout;
   const protocol::OperationKind operation = response.error_context.operation;
   while (true) {
     co_await server_.cluster_.wait_for_epoch(refused_epoch + 1,
                                              get_cached_time() + kReplanInterval);
     refused_epoch = server_.cluster_.get_metadata()->get_epoch();
-    Result<> result = co_await server_.processor_.execute_request(session_, request, response);
+    Result<> result =
+        co_await server_.processor_.execute_request(session_, request, response, arrival);
     if (result || result.error().code != ErrorCode::stale_metadata ||
         get_cached_time() >= deadline) {
       // Clients may have read the refused write from its table before that was dropped.
@@ -446,13 +455,15 @@ DetachedTask CqlConnection::serve_request(Bytes message, std::unique_ptr<Request
   };
   const cluster::Epoch epoch = server_.cluster_.get_metadata()->get_epoch();
   if (result) {
-    Task<Result<>> execution = server_.processor_.execute_request(session_, request, response);
+    const cql::ArrivalInterval arrival = state->request->socket_arrival;
+    Task<Result<>> execution =
+        server_.processor_.execute_request(session_, request, response, arrival);
     const size_t read_count = is_read() ? 1 : 0;
     unfinished_read_count_ += read_count;
     result = co_await execution;
     unfinished_read_count_ -= read_count;
     if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
-      result = co_await replan_request(request, epoch, response);
+      result = co_await replan_request(request, arrival, epoch, response);
   }
   if (result) [[likely]] {
     server_.response_sizes_.record_size(state->size_entry, response.body.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/frame.h"
+#include "server/admission/arrival_tracker.h"
 #include "server/cql_server.h"
 
 namespace widecore::server {
@@ -21,6 +22,7 @@ class CqlConnection final : private AdmissionQueue::Client {
   // Whether the client's driver by default sends a request to another node after IsBootstrapping.
   bool retries_refused_requests() const { return retries_refused_requests_; }
   cql::ClientInfo describe_client() const;
+  ArrivalTracker& get_arrival_tracker() { return arrivals_; }
 
   size_t index_in_server = 0;
 
@@ -66,8 +68,8 @@ class CqlConnection final : private AdmissionQueue::Client {
   DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
   // Executes a request again that was refused with stale_metadata, and so has no visible effect.
   template <typename Request>
-  Task<Result<>> replan_request(const Request& request, uint64_t refused_epoch,
-                                cql::Response& response);
+  Task<Result<>> replan_request(const Request& request, cql::ArrivalInterval arrival,
+                                uint64_t refused_epoch, cql::Response& response);
   void send_result(int16_t stream, const cql::Response& response);
   void send_error(int16_t stream, const Error& error, const protocol::ErrorContext& context = {});
   // Schedules the send of a read's response, which may wait for the other reads of its batch.
@@ -76,6 +78,7 @@ class CqlConnection final : private AdmissionQueue::Client {
 
   CqlServer& server_;
   Socket socket_;
+  ArrivalTracker arrivals_{socket_};
   Duration batching_interval_{};
   ByteBuffer rejections_;  // Their frames.
   Timer rejection_timer_;

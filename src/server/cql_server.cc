@@ -1,6 +1,8 @@
 #include "server/cql_server.h"
 
+#include "cql/execution/pause_detector.h"
 #include "cql/query_options.h"
+#include "cql/query_processor.h"
 #include "server/cql_connection.h"
 #include "server/node_security.h"
 
@@ -36,6 +38,7 @@ CqlServer::Metrics::Metrics()
 CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
                      replication::HotKeyMonitor& hot_keys, CqlServerOptions options)
     : processor_(processor),
+      pause_detector_(processor.get_pause_detector()),
       cluster_(cluster),
       hot_keys_(hot_keys),
       options_(options),
@@ -44,6 +47,11 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterServi
                   .max_queue_delay = options.max_queue_delay}),
       frame_receiver_(options.max_frame_size),
       response_sizes_(cql::QueryOptions().page_bytes) {
+  pause_detector_.set_pause_handler([this](MonotonicTime start_time) {
+    for (CqlConnection* connection : connections_) {
+      connection->get_arrival_tracker().record_pause(start_time);
+    }
+  });
   register_metric_function("widecore_cql_connections", "Open CQL connections.",
                            [this] { return connections_.size(); });
   register_metric_function("widecore_cql_requests_in_flight", "CQL requests being executed.",

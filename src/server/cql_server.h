@@ -25,8 +25,9 @@ namespace widecore::replication {
 class HotKeyMonitor;
 }
 namespace widecore::cql {
+class PauseDetector;
 class QueryProcessor;
-}
+}  // namespace widecore::cql
 
 namespace widecore::server {
 
@@ -98,6 +99,7 @@ class CqlServer {
   void release_request_state(std::unique_ptr<RequestState> state);
 
   cql::QueryProcessor& processor_;
+  cql::PauseDetector& pause_detector_;
   const cluster::ClusterService& cluster_;
   replication::HotKeyMonitor& hot_keys_;
   const CqlServerOptions options_;

@@ -1,10 +1,20 @@
-"""A write that waits in the socket of a paused node keeps the time at which it was sent."""
+"""A write that waits in a socket, because of a pause or back-pressure, keeps its time."""
 
 import signal
+import ssl
 import time
 from collections.abc import Callable
+from pathlib import Path
 
-from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+import pytest
+
+from harness.certificates import create_certificate, create_node_certificate
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, run_cluster, select_rows
+from harness.frames import Frame, Opcode, RawConnection, make_query_frame
+
+# Their responses exceed the socket buffers.
+READ_COUNT = 400
+WRITE_COUNT = 2
 
 
 def test_copy_that_waited_at_a_paused_node_does_not_restart_its_ttl(
@@ -26,3 +36,48 @@ def test_copy_that_waited_at_a_paused_node_does_not_restart_its_ttl(
     copy.result()
     [(remaining_seconds,)] = select_rows(session, "SELECT ttl(v) FROM t WHERE k = 1")
     assert remaining_seconds <= 995
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_write_behind_unread_responses_is_dated_by_its_arrival(
+    tmp_path: Path, uses_tls: bool
+) -> None:
+    settings = {
+        "cql_tls": "true",
+        "tls_certificate_file": tmp_path / "node.pem",
+        "tls_key_file": tmp_path / "node.key",
+        "tls_ca_file": tmp_path / "ca.pem",
+    }
+
+    def create_certificates(cluster: LocalCluster) -> None:
+        create_certificate(tmp_path, "ca")
+        create_node_certificate(tmp_path, [cluster.nodes[0].address])
+
+    options = ClusterOptions(1, 1, settings=settings if uses_tls else {})
+    with run_cluster(tmp_path, options, create_certificates) as cluster:
+        context = ssl.create_default_context(cafile=tmp_path / "ca.pem") if uses_tls else None
+        session = cluster.open_session(ssl_context=context)
+        create_keyspace(session, "ks", replication_factor=1)
+        session.execute("CREATE TABLE t (k int PRIMARY KEY, v blob)")
+        session.execute("INSERT INTO t (k, v) VALUES (0, %s)", [bytes(200_000)])
+        send_times = {}
+        with RawConnection(cluster.nodes[0].address, tls_context=context) as connection:
+            connection.send_startup()
+            read = make_query_frame("SELECT v FROM ks.t WHERE k = 0").encode()
+            connection.socket.sendall(read * READ_COUNT)
+            for key in range(1, WRITE_COUNT + 1):
+                time.sleep(2)
+                # With TLS, these records make the ciphertext much longer than the plaintext.
+                for _ in range(100):
+                    connection.socket.sendall(Frame(Opcode.OPTIONS).encode())
+                send_times[key] = time.time()
+                write = make_query_frame(f"INSERT INTO ks.t (k, v) VALUES ({key}, 0x01)")
+                connection.socket.sendall(write.encode())
+            time.sleep(4)
+            assert select_rows(session, "SELECT k FROM t") == [(0,)], "the writes did not wait"
+            read_time = time.time()
+            for _ in range(READ_COUNT + 101 * WRITE_COUNT):
+                assert connection.read_frame().opcode != Opcode.ERROR
+        for key, send_time in send_times.items():
+            [(timestamp,)] = select_rows(session, f"SELECT writetime(v) FROM t WHERE k = {key}")
+            assert send_time <= timestamp / 1e6 < read_time

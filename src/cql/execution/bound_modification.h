@@ -18,6 +18,7 @@ class BoundModification {
   // Must be called first.
   Result<> bind_values(Timestamp timestamp);
 
+  bool has_ttl() const { return times_.liveness.ttl_seconds != 0; }
   // Empty if the statement selects no row.
   std::span<const Bytes> get_partition_keys() const { return keys_; }
   // Returns the ranges of the stored rows that encode_partition() needs, as in Slice.

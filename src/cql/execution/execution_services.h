@@ -4,6 +4,7 @@
 #include "cql/execution/cell_collector.h"
 #include "cql/execution/long_job_runner.h"
 #include "cql/execution/pause_detector.h"
+#include "cql/execution/write_time_estimator.h"
 #include "cql/query_options.h"
 #include "model/schema.h"
 
@@ -17,16 +18,12 @@ struct ExecutionServices {
   const Schema system_schema;
   WriteClock write_clock;
   PauseDetector pause_detector;
+  WriteTimeEstimator write_times{write_clock, pause_detector, options.write_timeout};
   LongJobRunner long_jobs;
   BatchLog batch_log{cluster, coordinator, options};
   Counter& dead_rows = register_counter(
       "widecore_cql_dead_rows_total",
       "Deleted or expired rows, and deleted ranges, that queries read and did not return.");
-
-  // Returns the time of a write request in microseconds. Call it once, at the start of the request.
-  int64_t read_write_time(std::optional<Timestamp> client_timestamp, ClientClock& client) {
-    return pause_detector.get_request_time(write_clock.read_time(), client_timestamp, client);
-  }
 };
 
 inline WallSeconds get_statement_time(const EvaluationContext& context) {

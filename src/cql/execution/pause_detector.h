@@ -1,61 +1,53 @@
 #pragma once
 
-#include <algorithm>
-#include <optional>
+#include <functional>
 
-#include "cql/session.h"
-#include "model/cell.h"
 #include "runtime/timer.h"
-#include "runtime/unix_time.h"
 
 namespace widecore::cql {
 
-// Dates the requests that waited in a socket while the core was paused, such as the first copy of
-// a hedged write. With the present time, such a copy would restart its TTL and pass purge fences.
-// Times are Unix microseconds. Ownership: one core.
+// Notices that the core has not run for a while, as after SIGSTOP or a freeze of the machine.
+// Ownership: one core.
 class PauseDetector {
  public:
+  // Requests that were sent during a pause can reach the host this long after it, because TCP
+  // retransmits them or the receive window was full.
+  static constexpr Duration kDrainTime = 2s;
+
   PauseDetector() { timer_.arm_after(kTickInterval); }
 
-  // Returns `client_timestamp` if it lies in a pause that has just ended, and otherwise `now`.
-  // Client timestamps are trusted no further, because they need not come from an accurate clock.
-  int64_t get_request_time(int64_t now, std::optional<Timestamp> client_timestamp,
-                           ClientClock& client) {
-    record_activity(now);
-    if (!client_timestamp) return now;
-    if (now < pause_end_time_ || now - pause_end_time_ > kDrainMicroseconds) [[likely]] {
-      client.is_lagging = *client_timestamp < now - kMinPauseMicroseconds;
-      return now;
-    }
-    const bool is_from_pause =
-        *client_timestamp >= std::max(pause_start_time_, client.connect_time) &&
-        *client_timestamp < pause_end_time_;
-    return is_from_pause && !client.is_lagging ? *client_timestamp : now;
+  // `handler` is called at the end of each pause, with the last time at which the core ran.
+  void set_pause_handler(std::function<void(MonotonicTime)> handler) {
+    handler_ = std::move(handler);
   }
+
+  // Call before relying on the absence of a pause: the timer may not have run yet.
+  void record_activity() {
+    const MonotonicTime now = get_cached_time();
+    const MonotonicTime previous_time = std::exchange(activity_time_, now);
+    if (now - previous_time <= 2 * kTickInterval) [[likely]]
+      return;
+    // A request may wait through several pauses.
+    if (previous_time > end_time_ + kDrainTime) start_time_ = previous_time;
+    end_time_ = now;
+    if (handler_) handler_(previous_time);
+  }
+
+  // Whether a request that reached the host at `time` may have been sent during the last pause.
+  bool is_affected_by_pause(MonotonicTime time) const {
+    return time >= start_time_ && time <= end_time_ + kDrainTime;
+  }
+  MonotonicTime get_pause_start_time() const { return start_time_; }
 
  private:
-  static constexpr Duration kTickInterval = 500ms;
-  // The resolution of TTLs.
-  static constexpr int64_t kMinPauseMicroseconds = to_microseconds(1s);
-  // The time in which a resumed core reads the requests that have waited.
-  static constexpr int64_t kDrainMicroseconds = to_microseconds(2s);
+  static constexpr Duration kTickInterval = 250ms;
 
-  void record_activity(int64_t now) {
-    if (now - activity_time_ > kMinPauseMicroseconds) [[unlikely]] {
-      // A request may wait through several pauses, and may be sent a little before the first.
-      if (activity_time_ - pause_end_time_ > kDrainMicroseconds || now < pause_end_time_) {
-        pause_start_time_ = activity_time_ - kMinPauseMicroseconds;
-      }
-      pause_end_time_ = now;
-    }
-    activity_time_ = now;
-  }
-
-  int64_t activity_time_ = get_wall_microseconds();
-  int64_t pause_start_time_ = 0;
-  int64_t pause_end_time_ = 0;
+  MonotonicTime activity_time_ = get_cached_time();
+  MonotonicTime start_time_;
+  MonotonicTime end_time_ = MonotonicTime::min();
+  std::function<void(MonotonicTime)> handler_;
   Timer timer_{[this] {
-    record_activity(get_wall_microseconds());
+    record_activity();
     timer_.arm_after(kTickInterval);
   }};
 };

@@ -14,16 +14,16 @@ namespace {
 // Evaluates the statements of one request into mutations, and then applies them.
 class WriteSet {
  public:
-  WriteSet(ExecutionServices& services, ClientClock& client, ConsistencyLevel consistency,
-           std::optional<Timestamp> default_timestamp, Response& response)
+  WriteSet(ExecutionServices& services, ClientClock& client, ArrivalInterval arrival,
+           ConsistencyLevel consistency, std::optional<Timestamp> default_timestamp,
+           Response& response)
       : services_(services),
-        context_{arena_, services.read_write_time(default_timestamp, client)},
+        time_(services.write_times.estimate_time(arrival, default_timestamp, client)),
+        context_{arena_, time_.latest},
         consistency_(consistency),
         start_time_(get_cached_time()),
         mutations_(services, arena_, response.trace, response.error_context.operation),
-        default_timestamp_(default_timestamp
-                               ? *default_timestamp
-                               : services.write_clock.issue_timestamp(context_.now_microseconds)) {}
+        default_timestamp_(default_timestamp) {}
 
   // Sets the values for the statements that are added next.
   Result<> bind_values(std::span<const BindMarker> markers, std::span<const Value> values,
@@ -48,30 +48,35 @@ class WriteSet {
   Task<Result<>> apply_mutations() { return mutations_.apply_mutations(get_request_options()); }
 
  private:
-  // Sets the timeout, and returns the timestamp.
-  Result<Timestamp> apply_using_clause(const UsingPlan& using_plan);
+  // Sets the timeout, and returns the timestamp if the client has chosen one.
+  Result<std::optional<Timestamp>> apply_using_clause(const UsingPlan& using_plan);
+  // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
+  Result<> check_time_precision() const;
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
-    ASSIGN_OR_RETURN(const Timestamp timestamp, apply_using_clause(plan.using_plan));
-    return modification.bind_values(timestamp);
+    ASSIGN_OR_RETURN(const std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
+    RETURN_IF_ERROR(modification.bind_values(timestamp.value_or(time_.assigned_timestamp)));
+    if (timestamp && !modification.has_ttl()) return {};
+    return check_time_precision();
   }
   Task<Result<ByteBuffer>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command);
 
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
             .deadline = start_time_ + timeout_.value_or(services_.options.write_timeout),
-            .creation_time = get_statement_time(context_),
+            .creation_time = static_cast<WallSeconds>(time_.earliest / 1'000'000),
             .schema_epoch = schema_epoch_};
   }
 
   ExecutionServices& services_;
   ValueArena arena_;
+  const WriteTime time_;
   EvaluationContext context_;
   BoundValues bound_values_;
   ConsistencyLevel consistency_;
   const MonotonicTime start_time_;
   std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
   MutationSet mutations_;
-  Timestamp default_timestamp_;
+  std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
   uint64_t schema_epoch_ = UINT64_MAX;
 };
 
@@ -79,7 +84,7 @@ PartitionKey make_partition_key(const ModificationPlan& plan, Bytes key) {
   return {plan.table->table_id, compute_token(key), key};
 }
 
-Result<Timestamp> WriteSet::apply_using_clause(const UsingPlan& using_plan) {
+Result<std::optional<Timestamp>> WriteSet::apply_using_clause(const UsingPlan& using_plan) {
   if (using_plan.timeout) {
     Duration timeout = Duration::max();
     RETURN_IF_ERROR(evaluate_timeout(using_plan.timeout, context_, timeout));
@@ -87,7 +92,8 @@ Result<Timestamp> WriteSet::apply_using_clause(const UsingPlan& using_plan) {
   }
   ASSIGN_OR_RETURN(const std::optional<Timestamp> explicit_timestamp,
                    evaluate_integer_option(using_plan.timestamp, context_, "USING TIMESTAMP"));
-  const Timestamp timestamp = explicit_timestamp.value_or(default_timestamp_);
+  if (!explicit_timestamp && !default_timestamp_) return std::nullopt;
+  const Timestamp timestamp = explicit_timestamp ? *explicit_timestamp : *default_timestamp_;
   if (timestamp == kMissingTimestamp) {
     return make_invalid_error("timestamp {} is out of bounds", timestamp);
   }
@@ -98,6 +104,18 @@ Result<Timestamp> WriteSet::apply_using_clause(const UsingPlan& using_plan) {
         timestamp, max_lead / 1'000'000);
   }
   return timestamp;
+}
+
+Result<> WriteSet::check_time_precision() const {
+  const Duration imprecision = (time_.latest - time_.earliest) * 1us;
+  if (imprecision <= WriteTimeEstimator::kTolerance ||
+      imprecision <= timeout_.value_or(services_.options.write_timeout)) [[likely]] {
+    return {};
+  }
+  return make_error(ErrorCode::overloaded,
+                    "the write may have waited {} ms at this paused node, longer than its timeout, "
+                    "so its timestamp or expiry time is unknown; it was not applied",
+                    imprecision / 1ms);
 }
 
 Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
@@ -161,12 +179,13 @@ void store_void_result(Response& response) {
 }  // namespace
 
 Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client,
-                                    StatementPointer statement,
+                                    ArrivalInterval arrival, StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response) {
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
   const ReplicaMap& replica_map = *statement->replica_maps[0];
-  WriteSet writes(services, client, parameters.consistency, parameters.default_timestamp, response);
+  WriteSet writes(services, client, arrival, parameters.consistency, parameters.default_timestamp,
+                  response);
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
@@ -180,11 +199,12 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
 }
 
 Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client,
-                                       StatementPointer statement,
+                                       ArrivalInterval arrival, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
   const auto& plan = std::get<BatchPlan>(statement->plan->body);
-  WriteSet writes(services, client, parameters.consistency, parameters.default_timestamp, response);
+  WriteSet writes(services, client, arrival, parameters.consistency, parameters.default_timestamp,
+                  response);
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
@@ -198,9 +218,11 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock&
 }
 
 Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
+                                     ArrivalInterval arrival,
                                      std::span<const StatementPointer> statements,
                                      const protocol::BatchRequest& request, Response& response) {
-  WriteSet writes(services, client, request.consistency, request.default_timestamp, response);
+  WriteSet writes(services, client, arrival, request.consistency, request.default_timestamp,
+                  response);
   for (size_t index = 0; index < statements.size(); ++index) {
     const PreparedStatement& statement = *statements[index];
     const auto* plan = std::get_if<ModificationPlan>(&statement.plan->body);

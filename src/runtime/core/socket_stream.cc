@@ -84,6 +84,7 @@ void SocketStream::measure_input_density() {
 
 void SocketStream::deliver_input(Bytes bytes) {
   if (!can_receive()) return;
+  delivered_offset_ += bytes.size();
   if (intervals_.receive != Duration::zero()) measure_input_density();
   if (awaited_bytes_ == 0 || get_input_size() >= awaited_bytes_ + kMaxStagedInputBytes) {
     spare_buffers.provide_storage(staged_input_);

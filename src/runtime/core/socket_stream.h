@@ -31,6 +31,14 @@ class SocketStream : public ListNode {
 
   virtual void set_batching_intervals(BatchingIntervals intervals) { intervals_ = intervals; }
 
+  // See Socket. `input_offset` counts delivered bytes, and is at least get_consumed_offset().
+  virtual ArrivedInput get_arrived_input() const = 0;
+  virtual uint64_t get_transport_offset(uint64_t input_offset) const { return input_offset; }
+  uint64_t get_delivered_offset() const { return delivered_offset_; }
+  uint64_t get_consumed_offset() const {
+    return delivered_offset_ - get_input_size() - staged_input_.size();
+  }
+
   // While batches_receives(), a transport calls defer_receiving() after each receive that emptied
   // the kernel's buffer, and starts none while is_receiving_deferred(). It is false while input is
   // too sparse for two messages to share a receive.
@@ -76,6 +84,7 @@ class SocketStream : public ListNode {
   // The reader's view must not move, so input goes to `staged_input_` unless the reader waits.
   ByteBuffer input_;
   ByteBuffer staged_input_;
+  uint64_t delivered_offset_ = 0;
   size_t consumed_bytes_ = 0;
   size_t awaited_bytes_ = 0;  // Not 0 from the reader's suspension to its resumption.
   Waiter reader_;

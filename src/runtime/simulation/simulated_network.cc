@@ -199,6 +199,7 @@ void SimulatedNetwork::receive_segment(const EndpointPointer& endpoint,
       endpoint->is_established = true;
       return;
     case SegmentType::data:
+      endpoint->last_input_time = events_.get_time();
       endpoint->input += segment.bytes;
       return;
     case SegmentType::end_of_stream:

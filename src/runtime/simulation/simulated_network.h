@@ -33,6 +33,7 @@ struct SimulatedEndpoint {
   bool is_delivery_scheduled = false;
   size_t unread_bytes = 0;  // In flight or in `input`; bounded by the window.
   std::string input;
+  MonotonicTime last_input_time;
 
   bool is_established = false;
   bool has_input_ended = false;
@@ -91,6 +92,9 @@ class SimulatedNetwork {
   size_t send_bytes(SimulatedEndpoint& endpoint, Bytes bytes);
   // Removes `size` bytes from `endpoint.input` and opens the window.
   void consume_input(SimulatedEndpoint& endpoint, size_t size);
+  Duration get_input_age(const SimulatedEndpoint& endpoint) const {
+    return events_.get_time() - endpoint.last_input_time;
+  }
   void close_endpoint(SimulatedEndpoint& endpoint);
   void close_port(SimulatedHost& host, uint16_t port_number);
   uint16_t allocate_port(SimulatedHost& host);

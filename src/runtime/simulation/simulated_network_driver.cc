@@ -46,6 +46,11 @@ class SimulatedStream final : public SocketStream {
     if (endpoint_->has_input_ended && endpoint_->input.empty()) handle_end_of_input();
   }
 
+  ArrivedInput get_arrived_input() const override {
+    return {get_delivered_offset() + endpoint_->input.size(),
+            endpoint_->network->get_input_age(*endpoint_)};
+  }
+
   void close_transport() override { close_if_open(*endpoint_); }
   void release_stream() override { delete this; }
 

@@ -1,9 +1,10 @@
 #include "runtime/uring/uring_network_driver.h"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
@@ -14,6 +15,8 @@ namespace widecore {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 10ms;
+// TCP measures the age of its input in scheduler ticks, which a virtual machine may deliver late.
+constexpr Duration kMaxKernelTickError = 100ms;
 
 struct NativeAddress {
   NativeAddress() = default;
@@ -143,6 +146,15 @@ class UringStream final : public SocketStream {
     if ((is_input_full() || batches_receives()) && !std::exchange(is_receive_cancelled_, true)) {
       driver_.get_ring().cancel_request(receive_);
     }
+  }
+
+  // FIONREAD would omit the bytes of completions that have not been handled yet.
+  ArrivedInput get_arrived_input() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return {std::max<uint64_t>(info.tcpi_bytes_received, get_delivered_offset()),
+            std::max<Duration>(info.tcpi_last_data_recv * 1ms - kMaxKernelTickError, {})};
   }
 
   // Ends the pending requests. The descriptor stays open until then, so that its number is not

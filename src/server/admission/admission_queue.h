@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/block_pool.h"
+#include "cql/session.h"
 #include "model/token.h"
 #include "protocol/frame.h"
 #include "runtime/metrics.h"
@@ -46,6 +47,7 @@ class AdmissionQueue {
     protocol::FrameHeader header;
     ByteBuffer body;
     Semaphore::Permit frame_permit;  // Of a large body.
+    cql::ArrivalInterval socket_arrival;
     // Set by enqueue_request().
     Client* client = nullptr;
     MonotonicTime arrival_time;

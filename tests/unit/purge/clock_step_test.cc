@@ -56,6 +56,16 @@ TEST_F(ClockStepTest, CorrectedForwardStepDoesNotBeatLaterWrites) {
   EXPECT_THAT(select_values("a"), ElementsAre("later"));
 }
 
+TEST_F(ClockStepTest, CorrectionIsFollowedWhenMostOfTheStepHasElapsed) {
+  set_clock_error(0, 3s);
+  write_to_all("INSERT INTO t (k, c, v) VALUES ('other', 0, 'x')");
+  set_clock_error(0, 0s);
+  simulation.run_for(2500ms);
+  update_row(0, "earlier");
+  update_row(1, "later");
+  EXPECT_THAT(select_values("a"), ElementsAre("later"));
+}
+
 TEST_F(ClockStepTest, CorrectedForwardStepDoesNotReorderAppends) {
   write_to_all("CREATE TABLE lists (k int PRIMARY KEY, xs list<int>)");
   set_clock_error(0, 1h);

@@ -64,10 +64,10 @@ class PurgeFixture : public testing::Test {
   }
 
   Simulation simulation{1};
-  const simulation::Settings settings{.core_counts = {2, 1, 3},
-                                      .storage_memory_percent = 10,
-                                      .max_disk_latency = 400us,
-                                      .request_timeout = 1s};
+  simulation::Settings settings{.core_counts = {2, 1, 3},
+                                .storage_memory_percent = 10,
+                                .max_disk_latency = 400us,
+                                .request_timeout = 1s};
   simulation::TestCluster cluster{simulation, settings};
   Duration clock_offset{};
 };

@@ -1,0 +1,73 @@
+#include "cql/execution/write_time_estimator.h"
+
+#include <algorithm>
+
+namespace widecore::cql {
+namespace {
+
+constexpr int64_t kToleranceMicroseconds = to_microseconds(WriteTimeEstimator::kTolerance);
+// A write whose time is less certain does not measure the clock of its client.
+constexpr int64_t kMaxMeasurementErrorMicroseconds = kToleranceMicroseconds / 2;
+
+// Corrects `time` for a write that may have been sent at any time from `min_send_time` on. A client
+// timestamp need not come from an accurate clock, so only that of a synchronized client is trusted.
+WriteTime apply_client_timestamp(WriteTime time, int64_t min_send_time, Timestamp timestamp,
+                                 const ClientClock& client) {
+  // A request may be sent a little before a pause, and arrive in it.
+  const bool is_plausible =
+      timestamp >= std::max(min_send_time - kToleranceMicroseconds, client.connect_time) &&
+      timestamp <= time.latest + kToleranceMicroseconds;
+  if (!is_plausible || client.state == ClientClock::State::skewed) return time;
+  if (client.state == ClientClock::State::unknown) {
+    // An older timestamp is either that of a delayed write, or from a slow clock.
+    const bool is_current = timestamp >= time.latest - kToleranceMicroseconds;
+    return {std::min(is_current ? time.latest : time.earliest, timestamp), time.latest};
+  }
+  const int64_t send_time = std::min(timestamp + client.lag_microseconds, time.latest);
+  return {send_time, send_time};
+}
+
+}  // namespace
+
+WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
+                                            std::optional<Timestamp> client_timestamp,
+                                            ClientClock& client) {
+  pauses_.record_activity();
+  // In this order, a preemption between the two readings cannot date a write before its arrival.
+  const MonotonicTime monotonic_now = get_monotonic_time();
+  const int64_t now = clock_.read_time();
+  const auto convert_time = [&](MonotonicTime time) {
+    return now - to_microseconds(monotonic_now - std::min(time, monotonic_now));
+  };
+  WriteTime time{convert_time(arrival.earliest), convert_time(arrival.latest)};
+  if (!client_timestamp) {
+    time.assigned_timestamp = assign_timestamp(now, time.latest, client);
+    return time;
+  }
+  MonotonicTime stall_start_time = arrival.stall_start_time;
+  if (pauses_.is_affected_by_pause(std::min(arrival.latest, monotonic_now))) [[unlikely]]
+    stall_start_time = std::min(stall_start_time, pauses_.get_pause_start_time());
+  const int64_t min_send_time = std::min(time.earliest, convert_time(stall_start_time));
+  if (time.latest - min_send_time > kMaxMeasurementErrorMicroseconds) [[unlikely]]
+    return apply_client_timestamp(time, min_send_time, *client_timestamp, client);
+  const bool is_synchronized = *client_timestamp >= time.latest - kToleranceMicroseconds &&
+                               *client_timestamp <= time.latest + kToleranceMicroseconds;
+  if (is_synchronized) client.lag_microseconds = time.latest - *client_timestamp;
+  client.state = is_synchronized ? ClientClock::State::synchronized : ClientClock::State::skewed;
+  return time;
+}
+
+Timestamp WriteTimeEstimator::assign_timestamp(int64_t now, int64_t arrival_time,
+                                               ClientClock& client) {
+  Timestamp& last_timestamp = client.last_assigned_timestamp;
+  // Like the core's timestamps, those of a connection follow a backward step of the wall clock.
+  if (last_timestamp > now && !clock_.has_reached(last_timestamp)) [[unlikely]]
+    last_timestamp = 0;
+  last_timestamp = std::max(last_timestamp + 1, arrival_time);
+  // A delayed write must not follow the timestamps that the core has issued since its arrival.
+  if (now - arrival_time <= to_microseconds(max_assignment_delay_)) [[likely]]
+    last_timestamp = clock_.issue_timestamp(last_timestamp);
+  return last_timestamp;
+}
+
+}  // namespace widecore::cql

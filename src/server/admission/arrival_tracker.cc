@@ -1,0 +1,62 @@
+#include "server/admission/arrival_tracker.h"
+
+#include <algorithm>
+
+#include "cql/execution/pause_detector.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr Duration kSampleInterval = 100ms;
+constexpr Duration kMinStallDuration = 500ms;
+
+}  // namespace
+
+cql::ArrivalInterval ArrivalTracker::find_arrival(size_t size) {
+  start_sampling();
+  const auto segment = std::ranges::lower_bound(segments_, socket_.get_transport_offset(size), {},
+                                                &Segment::end_offset);
+  const MonotonicTime now = get_monotonic_time();
+  cql::ArrivalInterval arrival =
+      segment == segments_.end() ? cql::ArrivalInterval{sample_time_, now} : segment->arrival;
+  const bool follows_stall = arrival.earliest <= stall_expiry_time_;
+  if (follows_stall) arrival.stall_start_time = stall_start_time_;
+  if (now - arrival.latest > kMinStallDuration) {
+    if (!follows_stall) stall_start_time_ = arrival.earliest;
+    stall_expiry_time_ = now + cql::PauseDetector::kDrainTime;
+  }
+  return arrival;
+}
+
+void ArrivalTracker::record_pause(MonotonicTime start_time) {
+  if (!timer_.is_armed()) sample_time_ = start_time;
+  take_sample();
+}
+
+void ArrivalTracker::start_sampling() {
+  if (timer_.is_armed()) return;
+  sample_time_ = get_cached_time();
+  take_sample();
+}
+
+void ArrivalTracker::take_sample() {
+  // The core may be preempted around the system call, so each bound has its own clock reading.
+  const MonotonicTime previous_time = std::exchange(sample_time_, get_monotonic_time());
+  const auto [arrived_offset, min_age] = socket_.get_arrived_input();
+  // The TLS record with the last consumed byte may contain further requests.
+  const uint64_t consumed_offset = socket_.get_transport_offset(0);
+  if (arrived_offset <= consumed_offset && socket_.get_unconsumed_bytes() == 0 &&
+      !is_reader_waiting_) {
+    segments_ = {};
+    return timer_.cancel();
+  }
+  std::erase_if(segments_,
+                [&](const Segment& segment) { return segment.end_offset < consumed_offset; });
+  if (segments_.empty() || arrived_offset > segments_.back().end_offset) {
+    const MonotonicTime latest = get_monotonic_time() - min_age;
+    segments_.push_back({arrived_offset, {std::min(previous_time, latest), latest}});
+  }
+  timer_.arm_after(kSampleInterval);
+}
+
+}  // namespace widecore::server
