@@ -18,6 +18,7 @@ Read in their sources, and checked by `tests/drivers/test_schema_changes.py`.
 | scylla-driver 3.29 | The same bytes; later binds use the new marker types | Fails | Not in v4 |
 | Rust 1 | The same bytes | Fails | An option; metadata in the response wins |
 | gocql 1.15 | Encoded again | Adopts it | An option; metadata in the response is ignored |
+| Node.js 4.10 | Encoded again, for the new types | Keeps the old id, and retries without end | Never |
 
 So the id must change with an incompatible change, and with no other. That includes an upgrade.
 
@@ -50,3 +51,7 @@ prefixes, a later `ADD` of another type would have changed the id of a running c
   therefore hash all metadata.
 - **Unprepared is harmless after a compatible change.** scylla-driver then refuses tuples that lack the
   new field, so a node compiles a statement with user type markers again by itself.
+- **A refused id is harmless.** The Node.js driver paired the old id with the new types. When the column got its first
+  type again, that id was valid, and a bound 7 was stored as 4619567317775286272. Ids that never return would need
+  a counter in the schema and leave the endless retries. Instead, half of this driver's id identifies the text, and a
+  connection refuses a PREPARE that would change an id for which it has answered Unprepared.

@@ -5,6 +5,7 @@
 #include "cql/execution/select_execution.h"
 #include "cql/execution/utility_execution.h"
 #include "cql/execution/write_execution.h"
+#include "cql/statement_id.h"
 #include "cql/statement_registry.h"
 #include "cql/statement_summary.h"
 #include "cql/system/system_tables.h"
@@ -29,7 +30,8 @@ void begin_response(Response& response, ConsistencyLevel consistency, Bytes stat
   response.error_context.consistency = consistency;
 }
 
-std::unexpected<Error> make_unprepared_error(Bytes id, Response& response) {
+std::unexpected<Error> make_unprepared_error(Session& session, Bytes id, Response& response) {
+  record_unprepared_id(session, id);
   response.error_context.statement_id = id;
   return make_error(ErrorCode::unprepared,
                     "prepared statement {:.32} is unknown, or its table has changed",
@@ -38,7 +40,7 @@ std::unexpected<Error> make_unprepared_error(Bytes id, Response& response) {
 
 // A client that needs exact ids may still have a stable one, from a node of an older version.
 bool is_executable(const StatementPointer& statement, const Session& session) {
-  return statement != nullptr && (session.statement_id_kind == StatementIdKind::stable ||
+  return statement != nullptr && (session.statement_id_kind != StatementIdKind::exact ||
                                   statement->id_kind == StatementIdKind::exact);
 }
 
@@ -129,7 +131,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   StatementPointer statement = statements_->find_statement(request.statement_id);
   if (!is_executable(statement, session)) [[unlikely]] {
     unknown_statement_count_.increment();
-    return make_failed_task(make_unprepared_error(request.statement_id, response).error());
+    return make_failed_task(make_unprepared_error(session, request.statement_id, response).error());
   }
   return execute_statement(std::move(statement), session, request.parameters, response, arrival);
 }
@@ -168,6 +170,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   CO_ASSIGN_OR_RETURN(const StatementPointer statement,
                       co_await statements_->compile_text(request.text, keyspace, id_kind));
   const Bytes id = statement->id;
+  CO_RETURN_IF_ERROR(validate_prepared_id(session, id));
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
   co_await run_on_all_cores([&] {
     return processors_by_core_[get_core_id()]->adopt_statement(id, id_kind, request.text, keyspace);
@@ -198,7 +201,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
       if (!is_executable(statements.emplace_back(statements_->find_statement(entry.statement)),
                          session)) {
         unknown_statement_count_.increment();
-        co_return make_unprepared_error(entry.statement, response);
+        co_return make_unprepared_error(session, entry.statement, response);
       }
     } else if (index > 0 && entry.statement == request.entries[index - 1].statement) {
       statements.push_back(statements.back());

@@ -25,6 +25,9 @@ enum class StatementIdKind : uint8_t {
   // Changes with any of the statement's metadata. This is for drivers that replace their metadata
   // and encode the values again, and have no other way to learn of a new field or column.
   exact,
+  // Changes like `stable`, but its first half depends on the text alone. This is for drivers that
+  // replace their metadata and keep the old id, so a PREPARE that would change the id is refused.
+  pinned,
 };
 
 // The bounds of the time at which a request reached this host. They differ for a request that
@@ -53,6 +56,8 @@ struct Session {
   // Absent if everything is permitted: without authentication, and for the built-in superuser.
   std::optional<RoleLogin> login;
   StatementIdKind statement_id_kind = StatementIdKind::stable;
+  // The last ids that were answered with Unprepared, if their kind is `pinned`.
+  std::vector<std::string> unprepared_ids;
   ClientClock client_clock;
 };
 

@@ -1,7 +1,9 @@
 #include "cql/statement_id.h"
 
+#include <absl/strings/ascii.h>
 #include <openssl/md5.h>
 
+#include <algorithm>
 #include <set>
 
 #include "cql/parser/lexer.h"
@@ -10,6 +12,10 @@ namespace widecore::cql {
 namespace {
 
 using ObjectKind = TypeHistory::ObjectKind;
+
+constexpr size_t kTextDigestSize = MD5_DIGEST_LENGTH / 2;
+// The Node.js driver has at most this many requests in flight on a connection.
+constexpr size_t kMaxUnpreparedIdCount = 2048;
 
 std::string compute_digest(Bytes prefix, Bytes suffix) {
   MD5_CTX context;
@@ -71,13 +77,30 @@ ByteBuffer encode_type_versions(const StatementPlan& plan, std::string_view text
 }  // namespace
 
 StatementIdKind select_statement_id_kind(std::string_view driver_name) {
-  constexpr std::string_view kGoDriver = "gocql";
-  for (size_t offset = 0; offset < driver_name.size(); ++offset) {
-    if (equals_ignoring_case(driver_name.substr(offset, kGoDriver.size()), kGoDriver)) {
-      return StatementIdKind::exact;
+  const std::string name = absl::AsciiStrToLower(std::string(driver_name));
+  if (name.contains("gocql")) return StatementIdKind::exact;
+  return name.contains("node.js") ? StatementIdKind::pinned : StatementIdKind::stable;
+}
+
+void record_unprepared_id(Session& session, Bytes id) {
+  std::vector<std::string>& ids = session.unprepared_ids;
+  if (session.statement_id_kind != StatementIdKind::pinned || id.size() != MD5_DIGEST_LENGTH ||
+      std::ranges::find(ids, id) != ids.end()) {
+    return;
+  }
+  if (ids.size() == kMaxUnpreparedIdCount) ids.erase(ids.begin());
+  ids.emplace_back(id);
+}
+
+Result<> validate_prepared_id(const Session& session, Bytes new_id) {
+  for (const std::string& id : session.unprepared_ids) {
+    if (id != new_id && id.starts_with(new_id.substr(0, kTextDigestSize))) {
+      return make_invalid_error(
+          "a column of this statement has changed its type since the statement was prepared, and "
+          "this driver cannot replace the statement's id; create a new client");
     }
   }
-  return StatementIdKind::stable;
+  return {};
 }
 
 std::string compute_statement_id(StatementIdKind kind, const StatementPlan& plan,
@@ -91,7 +114,9 @@ std::string compute_statement_id(StatementIdKind kind, const StatementPlan& plan
   } else if (schema.type_history != nullptr) {
     suffix = encode_type_versions(plan, text, *schema.type_history);
   }
-  return suffix.empty() ? id : compute_digest(id, suffix);
+  if (suffix.empty()) return id;
+  const size_t prefix_size = kind == StatementIdKind::pinned ? kTextDigestSize : 0;
+  return id.substr(0, prefix_size) + compute_digest(id, suffix).substr(prefix_size);
 }
 
 }  // namespace widecore::cql

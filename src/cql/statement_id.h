@@ -13,7 +13,12 @@ namespace widecore::cql {
 // `driver_name` is that of the STARTUP message.
 StatementIdKind select_statement_id_kind(std::string_view driver_name);
 
-// Returns an MD5 digest. `plan` was compiled from the other arguments.
+// Call before answering a request for `id` with Unprepared.
+void record_unprepared_id(Session& session, Bytes id);
+// Errors: invalid_argument: the client would use the metadata of `new_id` with an earlier id.
+Result<> validate_prepared_id(const Session& session, Bytes new_id);
+
+// Returns 16 bytes of MD5 digests. `plan` was compiled from the other arguments.
 std::string compute_statement_id(StatementIdKind kind, const StatementPlan& plan,
                                  std::string_view text, std::string_view session_keyspace,
                                  const Schema& schema);

@@ -112,6 +112,32 @@ TEST_F(StatementIdTest, ExactIdChangesWithAnyMetadata) {
   EXPECT_TRUE(keeps_id("SELECT * FROM t", {"TRUNCATE t"}));
 }
 
+TEST_F(StatementIdTest, DriverThatKeepsItsIdGetsNoMetadataOfAnotherType) {
+  session_.statement_id_kind = select_statement_id_kind("Apache Cassandra Node.js Driver");
+  const std::string id = prepare_statement(kWriteScore).statement_id;
+  const auto expect_unprepared = [&] {
+    EXPECT_EQ(get_error_code(send_request(protocol::ExecuteRequest{id})), ErrorCode::unprepared);
+  };
+  execute_statements({"ALTER TABLE t ADD added int"});
+  expect_unprepared();
+  EXPECT_EQ(prepare_statement(kWriteScore).statement_id, id);
+
+  execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"});
+  expect_unprepared();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(get_error_code(send_request(protocol::PrepareRequest{kWriteScore})),
+              ErrorCode::invalid_argument);
+  }
+  EXPECT_OK(send_request(protocol::PrepareRequest{kWritePoints}));
+
+  execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score bigint"});
+  EXPECT_EQ(prepare_statement(kWriteScore).statement_id, id);
+
+  execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"});
+  session_.unprepared_ids.clear();  // A new connection.
+  EXPECT_NE(prepare_statement(kWriteScore).statement_id, id);
+}
+
 TEST_F(StatementIdTest, UserTypeMarkerStaysPreparedAfterANewField) {
   const std::string id = prepare_statement("UPDATE t SET points = [?] WHERE k = 1").statement_id;
   execute_statements({"ALTER TYPE point ADD z int"});
