@@ -39,6 +39,36 @@ column name, and sent again with the same timestamps. Only if that is impossible
 planned from its text, because then nothing of it is visible any more. An error of that second plan is reported as `WriteFailure`.
 It first was `Invalid` or `Unprepared`, but in 2 of 300 seeds a client had read the write before the `DROP`.
 
+A write that names a dropped column cannot be converted, and ends with `WriteFailure`. If it is in the coordinator's log, its other
+columns spread. That is the state that the whole write, followed by the `DROP`, would leave, and the error allows the write to be applied.
+Avoiding it at `QUORUM` would need a round trip before the local log write, on the hot path.
+
+## Writes below a quorum
+
+The gate protects a write only if it needs the answer of a replica that has the removal. A node that had been paused acknowledged
+a write at `ONE` from its own log before the refusals arrived, and the write was discarded with the old table id or column id.
+
+| Option | Result |
+|---|---|
+| Send the write again when a refusal arrives after its acknowledgement | Resurrects a write that preceded the removal and was delivered late. |
+| Every write at `ONE` waits for a majority of the live replicas | `ONE` gets the latency of `QUORUM`. |
+| Refuse writes without a lease from the metadata quorum | Exact, but an isolated node refuses `ONE`. |
+| After healing, convert the logged writes that are dated after the removal | A skewed clock resurrects truncated rows, and another column type has no conversion. It also needs the removal's time in the replicated state. Not built. |
+| **A lease from a majority of the range, skipped if none answers** | Covers every node that reaches its peers. Chosen for all removals. |
+| **The removal waits for all replicas** | Exact. Chosen for `TRUNCATE`, as in 0.1.0. |
+
+If a majority accepts the definition after time *t*, the barrier had not passed at *t*. The barrier then waits for longer than a lease, so
+a write that starts within the lease precedes the removal's success. That wait is what keeps the lease short: 25 ms. The query precedes
+the log write, so a refused write at `ONE` stores nothing.
+
+**Wrong guess:** that `TRUNCATE` needed all replicas only for lack of a gate. With a quorum it succeeded beside an isolated node, whose later
+writes at `ONE` were then lost.
+
+What remains is a `DROP` beside an isolated node. That node gets the same messages whether its write precedes the `DROP` or follows the
+`CREATE`, and so do the others. The first history must discard the write and the second must keep it. So without trusting clocks, either
+`ONE` or `DROP` has to be unavailable during the isolation, or the write is ordered before the `DROP`. A schema that can change while a machine is
+dead was judged the more important, and the table's snapshot keeps the write.
+
 ## Waiting for queue space
 
 | Option | Result |

@@ -38,7 +38,7 @@ acknowledged writes to the old table after the statement had succeeded. The opti
 
 | Option | Outcome |
 |---|---|
-| Wait for all replicas, as `TRUNCATE` did | One dead node of three blocks the statement. |
+| Wait for all replicas, as `TRUNCATE` [does](metadata-fence.md#writes-below-a-quorum) | One dead node of three blocks the statement. |
 | Wait for a replica in every quorum, only in the statement that removes | A retried `DROP IF EXISTS` or the next `CREATE` succeeds while the first wait has timed out. |
 | The same in every schema statement | No state, but `CREATE TABLE` in a keyspace with one replica fails whenever a node is down. |
 | Record removals in the replicated state | Changes a format that old nodes must read, and they would not record them. |

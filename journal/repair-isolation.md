@@ -20,7 +20,10 @@ Stored rows do not say which write they came from, so the only unit that is alwa
 | One mutation for each partition, up to a size | Chosen |
 
 The limit is 256 KiB, because that mutation is merged, hashed and applied without yielding. Larger
-partitions keep the old behavior, and the guarantees say so.
+partitions keep the old behavior, and the guarantees say so. It cannot affect a `QUORUM` read after a batch
+was acknowledged at `QUORUM`, since one of its replicas has stored the batch as one mutation. For other batches,
+a monotonic read of a slice would have to copy a partition of any size before it answers, because the rest of
+a batch may be anywhere in it.
 
 Reading the whole partition on every mismatch would slow down the hottest keys, whose mismatches are
 nearly all writes in flight. So the replicas are first asked again after their next sync, which a repair

@@ -72,7 +72,7 @@ class ClusterService {
   // change, or an earlier one of the same table or keyspace, has removed: see RemovalBarrier.
   // Errors: those of apply_schema_change(), unchanged.
   //         invalid_configuration: see apply_schema_change() in cluster/topology_change.h.
-  //         unavailable: nothing was applied, because there is no metadata quorum.
+  //         unavailable: nothing was applied: no metadata quorum, or TRUNCATE lacks a replica.
   //         timeout: the change may or may not be applied, or too few replicas confirmed a removal.
   Task<Result<>> change_schema(SchemaChange change);
 

@@ -107,6 +107,12 @@ bool FailureDetector::has_schema(NodeId id, uint64_t change_count) const {
   return get_change_count(id) >= change_count;
 }
 
+bool FailureDetector::uses_schema(NodeId id, uint64_t change_count) const {
+  return has_schema(id, change_count) ||
+         (id < members_.size() &&
+          members_[id].entry.schema_version == replica_.get_state().schema->version);
+}
+
 uint64_t FailureDetector::get_min_change_count() const {
   uint64_t change_count = get_change_count(local_node_id_);
   for (const NodeInfo& node : replica_.get_topology().nodes) {
@@ -118,8 +124,7 @@ uint64_t FailureDetector::get_min_change_count() const {
 Task<> FailureDetector::wait_for_schema_agreement(uint64_t change_count, MonotonicTime deadline) {
   const auto is_awaited = [&](NodeId id) {
     return replica_.get_topology().nodes[id].is_participant() && is_node_up(id) &&
-           !members_[id].entry.is_suspected && !has_schema(id, change_count) &&
-           members_[id].entry.schema_version != replica_.get_state().schema->version;
+           !members_[id].entry.is_suspected && !uses_schema(id, change_count);
   };
   for (size_t id = 0; id < replica_.get_topology().nodes.size(); ++id) {
     while (is_awaited(id)) {

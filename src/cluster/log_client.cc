@@ -48,6 +48,10 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   if (defines_type_kind(change, TypeKind::vector)) {
     CO_RETURN_IF_ERROR(co_await check_vector_support());
   }
+  const auto* truncation = std::get_if<TruncateTable>(&change);
+  if (truncation != nullptr) {
+    CO_RETURN_IF_ERROR(co_await removal_barrier_.check_replicas_are_up(truncation->target));
+  }
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
   CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
                       co_await decide_or_extend<AlterKeyspace>(change, deadline));
@@ -62,6 +66,10 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
     co_return make_unknown_outcome_error("no node has confirmed that it has saved the schema");
   }
   CO_RETURN_IF_ERROR(co_await removal_barrier_.wait_for_removals(change, deadline));
+  if (truncation != nullptr && outcome.get_result()) {
+    CO_RETURN_IF_ERROR(
+        co_await removal_barrier_.wait_for_all_replicas(truncation->target, deadline));
+  }
   co_await publisher_.flush_statuses();
   co_return outcome.get_result();
 }

@@ -9,16 +9,6 @@ void add_placement(Removal& removal, const ReplicationSettings& settings) {
   if (std::ranges::count(removal.placements, settings) == 0) removal.placements.push_back(settings);
 }
 
-void add_keyspace_placements(Removal& removal, const Topology& topology,
-                             const KeyspaceSchema& keyspace) {
-  add_placement(removal, keyspace.replication);
-  if (!topology.is_moving_data()) return;
-  const NameMap<ReplicationSettings>& old_replication = topology.transition->old_replication;
-  if (const auto entry = old_replication.find(keyspace.name); entry != old_replication.end()) {
-    add_placement(removal, entry->second);
-  }
-}
-
 // A logged batch is first stored in the batch log of the most replicated keyspace that it writes.
 Removal describe_removal(const MetadataVersion& version, const KeyspaceSchema& keyspace,
                          uint64_t change_count) {
@@ -77,6 +67,16 @@ std::optional<QualifiedName> find_target(const SchemaChange& change) {
 }
 
 }  // namespace
+
+void add_keyspace_placements(Removal& removal, const Topology& topology,
+                             const KeyspaceSchema& keyspace) {
+  add_placement(removal, keyspace.replication);
+  if (!topology.is_moving_data()) return;
+  const NameMap<ReplicationSettings>& old_replication = topology.transition->old_replication;
+  if (const auto entry = old_replication.find(keyspace.name); entry != old_replication.end()) {
+    add_placement(removal, entry->second);
+  }
+}
 
 void PendingRemovals::record_removals(const MetadataVersion& old_version,
                                       const Schema& new_schema) {

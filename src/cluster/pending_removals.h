@@ -16,6 +16,10 @@ struct Removal {
   bool operator==(const Removal&) const = default;
 };
 
+// Adds the placements in which requests for `keyspace` count replicas.
+void add_keyspace_placements(Removal& removal, const Topology& topology,
+                             const KeyspaceSchema& keyspace);
+
 // The removals that some node may not have applied. Each node derives them from the states that it
 // passes through, so they are no part of the replicated state.
 struct PendingRemovals {

@@ -2,10 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include "cluster/schema_lease.h"
+
 namespace widecore::cluster {
 namespace {
 
 constexpr Duration kPollPeriod = 50ms;
+// The margin covers clocks that run at different rates.
+constexpr Duration kLeaseExpiryDelay = kSchemaLeaseDuration * 6 / 5;
 constexpr Duration kQueryTimeout = 500ms;
 
 }  // namespace
@@ -49,13 +53,70 @@ Task<Result<>> RemovalBarrier::wait_for_removal(const Removal& removal, Monotoni
       co_await yield_if_needed();
       quorum = find_unfenced_quorum(*placements[index], removal.change_count);
     }
-    if (quorum.empty()) break;
+    if (quorum.empty()) {
+      // A node that lacks the removal can no longer renew its lease.
+      co_await sleep_for(kLeaseExpiryDelay);
+      break;
+    }
     if (get_monotonic_time() >= deadline) {
       co_return std::unexpected(describe_timeout(quorum, removal.change_count));
     }
     co_await sleep_for(kPollPeriod);
   }
   co_return Result<>();
+}
+
+Task<Result<>> RemovalBarrier::check_replicas_are_up(const QualifiedName& table) {
+  const std::string replicas =
+      co_await format_replicas(table, [&](NodeId id) { return !failure_detector_.is_node_up(id); });
+  if (replicas.empty()) co_return Result<>();
+  co_return make_error(ErrorCode::unavailable,
+                       "TRUNCATE needs all replicas of {}.{}, but these are down: {}; start or "
+                       "remove them, or drop and create the table",
+                       table.keyspace, table.name, replicas);
+}
+
+Task<Result<>> RemovalBarrier::wait_for_all_replicas(const QualifiedName& table,
+                                                     MonotonicTime deadline) {
+  const uint64_t change_count = replica_.get_state().schema->change_count;
+  while (true) {
+    const std::string replicas = co_await format_replicas(
+        table, [&](NodeId id) { return !failure_detector_.uses_schema(id, change_count); });
+    if (replicas.empty()) co_return Result<>();
+    if (get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::timeout,
+                           "a TRUNCATE is committed, but these replicas have not confirmed it: {}; "
+                           "they truncate the table when they return",
+                           replicas);
+    }
+    co_await sleep_for(kPollPeriod);
+  }
+}
+
+Task<std::string> RemovalBarrier::format_replicas(const QualifiedName& table,
+                                                  std::function<bool(NodeId)> is_selected) {
+  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+  const Schema& schema = *replica_.get_state().schema;
+  std::set<NodeId> candidates;
+  for (const NodeInfo& node : topology->nodes) {
+    if (node.is_participant() && is_selected(node.id)) candidates.insert(node.id);
+  }
+  if (candidates.empty() || !schema.find_table(table.keyspace, table.name)) co_return "";
+  Removal removal;
+  add_keyspace_placements(removal, *topology, *schema.find_keyspace(table.keyspace));
+  const auto ring = std::make_shared<const TokenRing>(topology->list_ring_nodes());
+  std::vector<std::string> addresses;
+  for (const ReplicationSettings& settings : removal.placements) {
+    co_await yield_if_needed();
+    const auto placement = topology->place_replicas(ring, {.replication = settings});
+    for (size_t index = 0; index < ring->get_tokens().size(); ++index) {
+      for (const NodeId id : placement->get_range_replicas(index)) {
+        if (candidates.erase(id) == 0) continue;
+        addresses.push_back(format_socket_address(topology->nodes[id].address));
+      }
+    }
+  }
+  co_return fmt::format("{}", fmt::join(addresses, ", "));
 }
 
 Task<> RemovalBarrier::query_fence_support(uint64_t change_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "cluster/failure_detector.h"
@@ -8,6 +9,7 @@ namespace widecore::cluster {
 
 // Waits until no quorum can serve a coordinator that lacks a removal: every quorum of every range
 // must include a replica that has the removal on all cores and on disk, and so refuses the request.
+// A TRUNCATE waits for all replicas, because each of them acknowledges writes at ONE by itself.
 // Ownership: core 0.
 class RemovalBarrier {
  public:
@@ -21,7 +23,15 @@ class RemovalBarrier {
   // Errors: timeout, with the nodes that are awaited.
   Task<Result<>> wait_for_removals(const SchemaChange& change, MonotonicTime deadline);
 
+  // Call before a TRUNCATE. Errors: unavailable: a replica of `table` is down.
+  Task<Result<>> check_replicas_are_up(const QualifiedName& table);
+  // Call after it. Errors: timeout, with the replicas that do not use the local schema.
+  Task<Result<>> wait_for_all_replicas(const QualifiedName& table, MonotonicTime deadline);
+
  private:
+  // Returns the addresses of the replicas of `table` for which `is_selected` holds, as one string.
+  Task<std::string> format_replicas(const QualifiedName& table,
+                                    std::function<bool(NodeId)> is_selected);
   Task<Result<>> wait_for_removal(const Removal& removal, MonotonicTime deadline);
   // Asks the nodes that have `change_count` whether their version refuses outdated requests.
   Task<> query_fence_support(uint64_t change_count);

@@ -8,6 +8,7 @@
 #include "replication/replica/local_replica.h"
 #include "replication/routing/replica_directory.h"
 #include "replication/write/log_lag_detector.h"
+#include "replication/write/schema_leases.h"
 #include "replication/write/write_throttle.h"
 
 namespace widecore::replication {
@@ -69,6 +70,7 @@ struct CoordinatorContext {
   ReplicationMetrics metrics;
   ReplicaDirectory directory{rpc, cluster};
   RequestGate gate{cluster, directory};
+  SchemaLeases schema_leases{rpc, directory, gate};
   DeliveryTracker deliveries{rpc, store};
   LocalReplica local_replica{rpc, store, directory, gate, deliveries, metrics};
   Semaphore write_memory{options.max_unfinished_write_bytes};

@@ -1,21 +1,25 @@
-"""DROP and TRUNCATE succeed exactly when no quorum can serve the removed data."""
+"""DROP succeeds exactly when no quorum can serve the removed data. TRUNCATE needs all replicas."""
 
 from collections.abc import Callable
 
 import pytest
+from cassandra import ConsistencyLevel
+from cassandra.query import SimpleStatement
 
 from faults.injection import block_links, list_links_between
 from faults.scenario import Scenario
-from harness.cluster import ClusterOptions, LocalCluster
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, wait_until
 from harness.load import create_records_table, write_records
 
 
-def test_removals_succeed_with_one_dead_node_of_three(scenario: Scenario) -> None:
+def test_only_truncate_is_refused_with_one_dead_node_of_three(scenario: Scenario) -> None:
     session = create_records_table(scenario.cluster.open_session(scenario.nodes[0]))
     write_records(session, range(10))
     scenario.nodes[2].kill_process()
-    session.execute("TRUNCATE records")
-    assert list(session.execute("SELECT * FROM records")) == []
+    scenario.wait_until_marked_down(scenario.nodes[0], [scenario.nodes[2]])
+    with pytest.raises(Exception, match="TRUNCATE needs all replicas"):
+        session.execute("TRUNCATE records")
+    assert len(list(session.execute("SELECT * FROM records"))) == 10
     for statement in ("ALTER TABLE records DROP value", "DROP TABLE records", "DROP KEYSPACE ks"):
         session.execute(statement)
 
@@ -34,3 +38,26 @@ def test_drop_times_out_while_a_quorum_lacks_it(
         session.execute("DROP TABLE records")
     cluster.open_session(cluster.nodes[0]).execute("DROP TABLE IF EXISTS ks.records")
     assert "applied schema change 3" in stale_node.read_log()
+
+
+@pytest.mark.usefixtures("private_namespaces")
+def test_write_of_an_isolated_node_to_a_dropped_table_is_in_its_snapshot(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(3, 1, "64M"))
+    healthy_node, _, stale_node = cluster.nodes
+    session = cluster.open_session(healthy_node)
+    create_keyspace(session, "ks")
+    create_table = "CREATE TABLE ks.t (key int PRIMARY KEY)"
+    session.execute(create_table)
+    stale_session = cluster.open_session(stale_node)
+    session.cluster.max_schema_agreement_wait = 0
+    with block_links(list_links_between([stale_node], cluster.nodes)):
+        session.execute("DROP TABLE ks.t")
+        session.execute(create_table)
+        insert = "INSERT INTO ks.t (key) VALUES (1)"
+        stale_session.execute(SimpleStatement(insert, consistency_level=ConsistencyLevel.ONE))
+    wait_until(lambda: "applied schema change 4" in stale_node.read_log(), "the table is created")
+    [name] = stale_node.wait_for_snapshots(1)
+    stale_node.run_admin_command("restore", f"--name={name}")
+    assert [row.key for row in session.execute("SELECT key FROM ks.t")] == [1]

@@ -159,19 +159,22 @@ TEST_F(RegressionTest, WriteThatAStaleNodeAppliedToADroppedTableIsNotReportedAsI
       << reply.message.error().message;
 }
 
-TEST_F(RegressionTest, NodeThatLostATruncationInARollbackFormsNoQuorumWithAStaleNode) {
+TEST_F(RegressionTest, NodeThatLostADropInARollbackFormsNoQuorumWithAStaleNode) {
   const auto run_query = [&](size_t node, std::string_view text) {
     return simulation.run_task(client, [&] { return execute_query(node, text); }).message;
   };
+  constexpr std::string_view kCreateTable = "CREATE TABLE simulation.changing (id int PRIMARY KEY)";
+  ASSERT_OK(run_query(1, kCreateTable));
   SimulatedMachine& rolled_back = cluster.get_machine(2);
   cluster.get_machine(0).pause_process();
   cluster.isolate_node(0);
   simulation.run_for(10s);
   const SimulatedDisk::Snapshot old_disk = rolled_back.get_disk().take_snapshot();
-  ASSERT_OK(run_query(1, "TRUNCATE simulation.cold_keys"));
+  ASSERT_OK(run_query(1, "DROP TABLE simulation.changing"));
+  ASSERT_OK(run_query(1, kCreateTable));
   rolled_back.cut_power();
   rolled_back.get_disk().restore_snapshot(old_disk);
-  // Node 1, which alone has the truncation, answers later than the write takes.
+  // Node 1, which alone has the new table, answers later than the write takes.
   for (const size_t node : {0, 2}) {
     simulation.set_link_delay(cluster.get_machine(1), cluster.get_machine(node), 40ms);
   }
@@ -179,12 +182,12 @@ TEST_F(RegressionTest, NodeThatLostATruncationInARollbackFormsNoQuorumWithAStale
   cluster.start_node(2);
   simulation.run_for(20ms);
   cluster.get_machine(0).resume_process();
-  ASSERT_OK(run_query(0, "INSERT INTO simulation.cold_keys (id) VALUES (1)"));
+  ASSERT_OK(run_query(0, "INSERT INTO simulation.changing (id) VALUES (1)"));
   ASSERT_TRUE(simulation.run_until([&] { return cluster.has_recovered(2); }, 1min));
   const size_t row_count = simulation.run_task(client, [&]() -> Task<size_t> {
     client::Session* session =
         (co_await client::Session::connect({.hosts = cluster.list_hosts()})).value().release();
-    co_return (co_await session->execute_query("SELECT id FROM simulation.cold_keys", {},
+    co_return (co_await session->execute_query("SELECT id FROM simulation.changing", {},
                                                {.consistency = ConsistencyLevel::all}))
         .value()
         .get_row_count();

@@ -58,6 +58,10 @@ Task<Result<>> execute_write(CoordinatorContext& context, const ReplicaMap& repl
   CO_RETURN_IF_ERROR(
       context.plan_request(replica_map, mutation.key, options, Operation::write, plan));
   const cluster::Epoch planned_epoch = context.cluster.get_metadata()->get_epoch();
+  if (SchemaLeases::is_lease_required(options.consistency)) {
+    CO_RETURN_IF_ERROR(co_await context.schema_leases.acquire_lease(
+        replica_map, mutation.key, plan.versions, options.deadline));
+  }
   Semaphore::Permit permit = co_await WriteRound::acquire_memory(
       context, mutation.key.bytes.size() + mutation.partition.size(), options.deadline);
   if (!permit || get_cached_time() >= options.deadline) [[unlikely]]

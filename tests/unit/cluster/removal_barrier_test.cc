@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/schema_lease.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -27,6 +28,9 @@ class RemovalBarrierTest : public testing::Test {
     CreateTable table = make_table(kTable.keyspace, kTable.name);
     table.columns.push_back({"score", CqlType{TypeKind::bigint}});
     return table;
+  }
+  static SchemaChange make_column_drop() {
+    return AlterTable{.target = kTable, .dropped_columns = {"score"}, .is_conditional = true};
   }
   TestNode& get_node(size_t index) { return cluster_->nodes[index]; }
   Result<> change_schema(const SchemaChange& change) {
@@ -60,14 +64,13 @@ class RemovalBarrierTest : public testing::Test {
 class RemovalKindTest : public RemovalBarrierTest, public testing::WithParamInterface<int> {
  protected:
   static SchemaChange get_removal() {
-    const SchemaChange removals[] = {
-        DropTable{kTable}, DropKeyspace{kTable.keyspace}, TruncateTable{kTable},
-        AlterTable{.target = kTable, .dropped_columns = {"score"}, .is_conditional = true}};
+    const SchemaChange removals[] = {DropTable{kTable}, DropKeyspace{kTable.keyspace},
+                                     make_column_drop()};
     return removals[GetParam()];
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Statements, RemovalKindTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Statements, RemovalKindTest, testing::Range(0, 3));
 
 TEST_P(RemovalKindTest, OneAbsentNodeOfThreeCausesNoDelay) {
   start_cluster(3);
@@ -91,6 +94,39 @@ TEST_P(RemovalKindTest, StaleQuorumFailsTheStatementAndItsRetriesUntilItReturns)
   EXPECT_NE(get_error_code(change_schema(get_removal())), ErrorCode::timeout);
 }
 
+TEST_F(RemovalBarrierTest, TruncationNeedsAllReplicas) {
+  start_cluster(3);
+  const auto get_table_id = [&] {
+    return get_node(0).get_metadata().get_schema().find_table("features", "users")->table_id;
+  };
+  const TableId original_id = get_table_id();
+  cluster_->simulation.isolate_machine(*get_node(2).machine);
+  expect_timeout(TruncateTable{kTable}, get_node(2));
+  EXPECT_EQ(get_error_code(change_schema(TruncateTable{kTable})), ErrorCode::unavailable);
+  EXPECT_EQ(get_table_id(), original_id + 1);
+  cluster_->simulation.heal_network();
+  cluster_->simulation.run_for(10s);
+  EXPECT_OK(change_schema(TruncateTable{kTable}));
+}
+
+TEST_F(RemovalBarrierTest, TruncationNeedsNoOtherNode) {
+  start_cluster(6, {"features", {ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}}}},
+                3);
+  isolate_nodes({&get_node(5)});
+  EXPECT_OK(change_schema(TruncateTable{kTable}));
+}
+
+TEST_F(RemovalBarrierTest, RemovalOutlastsTheLeaseOfAnAbsentNode) {
+  start_cluster(3);
+  isolate_nodes({&get_node(2)});
+  const auto& simulation = cluster_->simulation;
+  ASSERT_OK(change_schema(make_column_drop()));
+  // The repetition has nothing else to wait for.
+  const Duration start_time = simulation.get_elapsed_time();
+  EXPECT_OK(change_schema(make_column_drop()));
+  EXPECT_GT(simulation.get_elapsed_time() - start_time, kSchemaLeaseDuration);
+}
+
 TEST_F(RemovalBarrierTest, OtherChangesDoNotWaitForAStaleQuorum) {
   start_cluster(5);
   const std::vector<TestNode*> quorum = find_quorum();
@@ -107,9 +143,9 @@ TEST_F(RemovalBarrierTest, ReplicaThatCannotSaveTheRemovalDoesNotCount) {
   const std::vector<TestNode*> quorum = find_quorum();
   isolate_nodes({quorum[0]});
   quorum[1]->machine->get_disk().get_options().write_error_probability = 1;
-  expect_timeout(TruncateTable{kTable}, *quorum[1]);
+  expect_timeout(make_column_drop(), *quorum[1]);
   quorum[1]->machine->get_disk().get_options().write_error_probability = 0;
-  EXPECT_OK(change_schema(TruncateTable{kTable}));
+  EXPECT_OK(change_schema(make_column_drop()));
 }
 
 TEST_F(RemovalBarrierTest, LocalQuorumOfEachDatacenterCounts) {
@@ -119,9 +155,9 @@ TEST_F(RemovalBarrierTest, LocalQuorumOfEachDatacenterCounts) {
        {ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}, {"datacenter2", 3}}}},
       3);
   isolate_nodes({&get_node(5)});
-  EXPECT_OK(change_schema(TruncateTable{kTable}));
+  EXPECT_OK(change_schema(make_column_drop()));
   isolate_nodes({&get_node(4)});
-  expect_timeout(TruncateTable{kTable}, get_node(4));
+  expect_timeout(DropTable{kTable}, get_node(4));
 }
 
 TEST_F(RemovalBarrierTest, KeyspaceOfABatchLogCounts) {
@@ -130,9 +166,9 @@ TEST_F(RemovalBarrierTest, KeyspaceOfABatchLogCounts) {
   isolate_nodes({&get_node(4), &get_node(5)});
   ASSERT_OK(change_schema(
       CreateKeyspace{"other", {ReplicationStrategy::network_topology, 0, {{"datacenter2", 3}}}}));
-  EXPECT_OK(change_schema(TruncateTable{kTable}));
+  EXPECT_OK(change_schema(make_column_drop()));
   ASSERT_OK(change_schema(make_table("other", std::string(kBatchLogTableName))));
-  expect_timeout(TruncateTable{kTable}, get_node(4));
+  expect_timeout(DropTable{kTable}, get_node(4));
 }
 
 TEST_F(RemovalBarrierTest, OldReplicationFactorCountsWhileRangesMove) {

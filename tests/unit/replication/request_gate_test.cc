@@ -80,7 +80,14 @@ class RequestGateTest : public testing::Test {
 };
 
 TEST_F(RequestGateTest, RefusesRequestsForATruncatedTable) {
-  change_schema_during_pause(TruncateTable{kTable});
+  // The node is not marked down yet, so the truncation is committed, and then times out.
+  cluster.get_machine(2).pause_process();
+  const Result<> truncation = cluster.simulation.run_task(cluster.get_machine(0), [&] {
+    return cluster.get_node(0).cluster_services[0]->change_schema(TruncateTable{kTable});
+  });
+  EXPECT_EQ(truncation.error().code, ErrorCode::timeout);
+  cluster.get_machine(2).resume_process();
+  EXPECT_EQ(get_epoch(2), planned_epoch);
   EXPECT_EQ(run_requests(), all_stale);
   EXPECT_EQ(get_epoch(2), get_epoch(0));
 }
