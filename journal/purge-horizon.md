@@ -100,12 +100,31 @@ Planted violations: the simulation catches a round without delivery (seed 4 of `
 local clock (seed 6). The first was missed until a divergence could outlast both margins. In a few hundred seeds it missed the removal of a whole
 expired cell and a skip by the local clock. The tests in `tests/unit/purge` catch those two, and a skip over another run's rows.
 
-## An unexplained plateau of disk use
+## A plateau of disk use on a slow disk
 
 `test_disk_use_levels_off_under_steady_ttl_load` failed once on `2cb554c`, while other processes saturated the disk. Disk
-use stayed at 15 MB for 20 s, grew by 1 MB/s, and then stayed at 27 to 32 MB; the limit is 30.7 MB. The test is unchanged,
-and passed on `94c04d9`, which has no fix for this. Seven manual runs did not reproduce the plateau.
+use stayed at 15 MB for 20 s, grew by 1 MB/s, and then stayed at 27 to 32 MB; the limit is 30.7 MB. Seven manual runs did not
+reproduce it. The same load on simulated nodes does, once disk requests take up to 11 ms.
 
-Wrong guess: a single stall of the purge rounds. With one node paused for 16 s, disk use rose to 47 MB, but returned to
-13 MB within 7 s. Not tested: that a step which freed little postponed its garbage by `kResidualRetryDelay`, or that the
-disk scheduler kept compaction at a higher backlog.
+Tier merges had strict priority over purging. With a slow disk one was always due, and none included the base run. In 60 s they
+wrote 67 MB and purging steps wrote nothing, although the garbage urgency was at its maximum. Runs then piled up, and the horizon aged too.
+
+| Wrong guess | Evidence |
+|---|---|
+| A single stall of the purge rounds | With one node paused for 16 s, disk use rose to 47 MB, but returned to 13 MB within 7 s |
+| `kResidualRetryDelay` | A step postponed at most 28 KB of its 650 KB, and the plateau ends within 10 s of the slow period |
+
+These are the megabytes of SSTable files after 64 s of latencies up to 13 ms, in one simulated run each. A fast disk gives 10.
+
+| Policy | MB | Remark |
+|---|---:|---|
+| Tier merges first | 54 | |
+| Purge first while its urgency is the higher | 49 | Tier merges soon reach urgency 1, and a pass that they interrupt removes no run |
+| Purge first if it writes less per removed run | 64 | Estimates of garbage are up to 5 s old |
+| Always purge first | 27 | A mass deletion in a large table would make flushes wait |
+| Purge first, below 32 runs | 54 | |
+| Purge first, below 40 runs, if the pass writes at most as much as 48 flushes | 43 | |
+| The same with 96 flushes (chosen) | 27 | A larger table keeps the earlier order |
+
+Letting a step cross small read spans also helped at 10 ms (20 MB against 22) and not at 15 ms, so it was left out. From about
+15 ms, compaction cannot keep up in any order, so a disk that slow would still fail the test.

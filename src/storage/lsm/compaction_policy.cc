@@ -49,6 +49,8 @@ constexpr size_t kMaxStepFileCount = 64;
 constexpr double kSubstantialGarbageRatio = 0.1;
 // Reached at twice that ratio. At 1, a mass deletion would make compaction ignore read latency.
 constexpr double kMaxGarbageUrgency = 0.8;
+// Compaction that keeps up writes at least this many bytes for each flushed byte.
+constexpr double kMinCompactionToFlushRatio = 2;
 // The unused parts of a base run's files may have this fraction of its size, or the size of this
 // many files, since each cursor leaves a file that is partly used.
 constexpr double kMaxUnusedFraction = 0.03;
@@ -251,6 +253,17 @@ double get_garbage_urgency(const TableMap& tables) {
   }
   const double excess = garbage_bytes / total_bytes / kSubstantialGarbageRatio - 1;
   return kMaxGarbageUrgency * std::clamp(excess, 0.0, 1.0);
+}
+
+bool should_purge_before_tier_merges(const TableMap& tables, const CompactionBacklog& backlog,
+                                     const LsmOptions& options) {
+  const std::optional<TableId> table_id = select_garbage_table(tables);
+  if (!table_id || backlog.max_run_count + kMinTierRunCount > options.max_run_count) return false;
+  const TableVersion& version = *tables.at(*table_id);
+  const double max_flushed_bytes =
+      options.max_run_count * kFlushToBudgetRatio * options.resident_budget_bytes;
+  return version.get_size() - sum_garbage(version) <=
+         kMinCompactionToFlushRatio * max_flushed_bytes;
 }
 
 std::optional<TokenSpan> select_sparse_span(const TableVersion& version,

@@ -65,6 +65,10 @@ Task<std::optional<TokenSpan>> select_rolling_span(const RollingMerge& merge, To
 std::optional<TableId> select_garbage_table(const TableMap& tables);
 // From 0 to below 1. It rises with the share of purgeable data in all tables.
 double get_garbage_urgency(const TableMap& tables);
+// On a slow disk a tier merge is always due, and none reaches the garbage of the base run. A pass
+// over the garbage table merges all runs too, so it goes first unless flushes might wait for it.
+bool should_purge_before_tier_merges(const TableMap& tables, const CompactionBacklog& backlog,
+                                     const LsmOptions& options);
 // If much of the base run's files is no longer used, returns a used span of the worst file.
 std::optional<TokenSpan> select_sparse_span(const TableVersion& version, uint64_t target_file_size);
 

@@ -231,6 +231,10 @@ Task<Result<bool>> Compactor::run_next_step() {
   }
   if (!jobs_.empty()) {
     if (std::exchange(is_loading_, false)) report_backlog();
+    if (requested_job_count_ == 0 &&
+        should_purge_before_tier_merges(versions_.get_tables(), backlog_, options_)) {
+      CO_RETURN_IF_DONE(co_await purge_garbage());
+    }
     CO_RETURN_IF_ERROR(co_await advance_job(std::prev(jobs_.end())));
     co_return true;
   }
