@@ -222,11 +222,12 @@ With the fixes, seeds 1 to 6,000 of the default mixture pass just before `e017d9
 Wrong guess for the last one: that the limit of 14,000 remembered copies was the cause. The seed did reach 21,000, but with a
 hundredfold limit it still exceeded its time. A backlog with copies of over 14,000 writes still clears the table and can send a copy twice.
 
-Two biased seeds at `94c04d9` are not fixed:
+Two biased seeds failed at `94c04d9`:
 
 - Seed 3252. A node that was cut off held hedged deletions in its admission queue for 2.5 s, five times their timeout, and dated them
   by their execution. With a purge margin of 1 s, they outlived a newer partition tombstone. Only tombstones differed, but an insert
-  would have become visible. The default margin is 300 s. Dating a statement by its arrival should close this; it was not tried.
+  would have become visible. The default margin is 300 s. Writes are now [dated by their arrival](clock-steps.md#dating-every-write-by-its-arrival).
+  That also made a relaxation unnecessary: seeds that purge quickly no longer drop the requests that wait at a paused node.
 - Seed 1402. A node that had been isolated during a topology change found its disk older than the purge horizon. Another node was replaced
   during that rebuild, and two spans waited for `accept-data-loss`. Whether the first rebuild was necessary was not examined.
 

@@ -10,7 +10,6 @@ namespace widecore::simulation {
 namespace {
 
 constexpr double kFaultProbability = 0.6;
-constexpr Duration kMaxRequestDelayWithPurging = 1s;
 // A partition is hot after a window of this length in which it was sampled.
 constexpr Duration kHotKeyWindow = 250ms;
 
@@ -202,27 +201,9 @@ void FaultInjector::block_links(const std::vector<Link>& links) {
   });
 }
 
-// A write that waits in a socket for longer than the purge margin may outlive a newer deletion; see
-// docs/purging.md. Such requests are dropped.
 void FaultInjector::pause_node(SimulatedMachine& machine) {
   machine.pause_process();
-  if (!settings_.has_fast_purging) {
-    return schedule_recovery([&machine] { machine.resume_process(); });
-  }
-  SimulatedMachine& client = cluster_.get_client_machine();
-  simulation_.block_link(client, machine);
-  // Pauses may overlap, and the first recovery ends all of them.
-  pause_times_.try_emplace(machine.get_name(), simulation_.get_elapsed_time());
-  schedule_recovery([&, this] {
-    const auto pause = pause_times_.extract(machine.get_name());
-    if (pause && simulation_.get_elapsed_time() - pause.mapped() > kMaxRequestDelayWithPurging) {
-      simulation_.reset_connections(client, machine);
-      // The client may have closed a connection whose requests are still in flight.
-      simulation_.reset_connections(machine, client);
-    }
-    simulation_.unblock_link(client, machine);
-    machine.resume_process();
-  });
+  schedule_recovery([&machine] { machine.resume_process(); });
 }
 
 void FaultInjector::rotate_partitions() {

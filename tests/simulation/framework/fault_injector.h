@@ -68,7 +68,6 @@ class FaultInjector {
   std::map<FaultKind, int> counts_by_kind_;
   std::multimap<int, std::function<void()>> recoveries_;  // By round.
   std::set<size_t> nodes_with_disk_errors_;
-  std::map<std::string, Duration> pause_times_;  // By machine name.
   TopologyOperator topology_operator_{cluster_, settings_};
   DiskLossInjector disk_losses_{*this, cluster_, workload_, settings_};
   TableChanger table_changer_;

@@ -12,10 +12,7 @@ namespace {
 // A write that reaches its coordinator after a newer deletion was purged is legitimately visible;
 // gc_grace_seconds exists for that case.
 bool can_delay_requests_past_purge(const Settings& settings) {
-  const bool has_non_replicas = std::ssize(settings.core_counts) > settings.replication_factor;
-  return std::ranges::any_of(settings.fault_kinds, [&](FaultKind kind) {
-    return kind == FaultKind::client_partition || (kind == FaultKind::pause && has_non_replicas);
-  });
+  return settings.has_fault(FaultKind::client_partition);
 }
 
 // The share of seeds that have `kind`. It is lower for the kinds that make a seed slow.

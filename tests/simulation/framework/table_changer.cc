@@ -68,8 +68,6 @@ void TableChanger::keep_nodes_stale(const std::vector<size_t>& nodes) {
   using enum FaultKind;
   FaultKind kind = draw_element(random_, {partition, partition, isolation, pause, kill});
   if (settings_.has_fault(disk_exhaustion) && random_.draw_bool(0.3)) kind = disk_exhaustion;
-  // A paused coordinator could forward a write after the purge of a newer deletion.
-  if (kind == pause && settings_.has_fast_purging && !settings_.has_fault(pause)) kind = isolation;
   log_info("nodes {} miss a schema change: {}", fmt::join(nodes, ", "), get_fault_name(kind));
   if (kind == partition) return faults_.separate_nodes(nodes);
   for (const size_t node : nodes) faults_.inject_fault(kind, node);
