@@ -6,6 +6,9 @@
 namespace widecore::cluster {
 namespace {
 
+// The first version whose nodes can read all that an upgraded cluster writes.
+constexpr uint16_t kUpgradedProtocolVersion = 2;
+
 // Runs `function` on core 0 in the class of the cluster module's own tasks.
 template <typename Function>
 auto run_on_controller_core(Function function) {
@@ -108,6 +111,9 @@ void ClusterService::admit_peers() {
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   metadata_changed_.notify_all();
+  if (metadata_->get_schema().type_history != nullptr) {
+    rpc_.set_min_protocol_version(kUpgradedProtocolVersion);
+  }
   if (admits_peers_ && previous->get_topology().epoch != metadata_->get_topology().epoch) {
     admit_peers();
   }

@@ -129,6 +129,10 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
   if (!request.supports_vectors && has_vector_type(*state.schema)) {
     return refuse_node("the schema has a vector type, which its version does not support");
   }
+  // Its connection may be from before the last upgrade.
+  if (!request.supports_vectors && state.schema->type_history != nullptr) {
+    return refuse_node("it runs version 0.1.0, and all nodes of the cluster have been upgraded");
+  }
   if (std::ranges::count(state.topology->nodes, node.incarnation, &NodeInfo::incarnation) != 0) {
     return refuse_node("it has been removed; start it with an empty data directory");
   }

@@ -209,7 +209,8 @@ void Connection::complete_call(const Frame& frame) {
 void Connection::handle_acceptance(Bytes payload) {
   const Result<Acceptance> acceptance = deserialize<Acceptance>(payload);
   if (!acceptance) return close_for_protocol_error("a malformed handshake");
-  if (acceptance->version < kMinProtocolVersion || acceptance->version > kProtocolVersion) {
+  if (acceptance->version < context_.min_protocol_version ||
+      acceptance->version > kProtocolVersion) {
     return close_for_protocol_error(fmt::format("protocol version {}", acceptance->version));
   }
   remote_instance_id_ = acceptance->instance_id;

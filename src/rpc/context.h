@@ -7,6 +7,7 @@
 #include <string>
 
 #include "rpc/endpoint.h"
+#include "rpc/wire_format.h"
 #include "runtime/clock.h"
 #include "runtime/metrics.h"
 
@@ -59,6 +60,7 @@ struct Context {
   const uint64_t instance_id = get_random()();
   std::set<SocketAddress> banned_addresses;
   bool bans_all_addresses = false;
+  uint16_t min_protocol_version = kMinProtocolVersion;
   uint64_t last_connection_id = 0;
   int foreground_peer_count = 0;  // Those that have a connection.
   Duration read_send_interval{};

@@ -160,6 +160,12 @@ Result<> RpcService::validate_preamble(const Preamble& preamble) const {
                       preamble.min_version, preamble.max_version, kMinProtocolVersion,
                       kProtocolVersion);
   }
+  if (preamble.max_version < context_.min_protocol_version) {
+    return make_error(ErrorCode::unsupported_version,
+                      "all nodes of the cluster have been upgraded, and it now needs internode "
+                      "protocol version {} instead of {}; upgrade widecore on this node",
+                      context_.min_protocol_version, preamble.max_version);
+  }
   if (preamble.security_mode != get_security_mode(context_.options)) {
     return make_error(ErrorCode::invalid_configuration,
                       "the nodes differ in their use of cluster_secret_file or internode_tls");

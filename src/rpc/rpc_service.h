@@ -78,6 +78,8 @@ class RpcService {
   void set_banned_addresses(std::set<SocketAddress> addresses);
   // Bans every address until set_banned_addresses(). Call it before any peer is used.
   void ban_all_addresses() { context_.bans_all_addresses = true; }
+  // New connections with a peer that supports only earlier versions are refused.
+  void set_min_protocol_version(uint16_t version) { context_.min_protocol_version = version; }
 
   void set_connection_listener(ConnectionListener listener) {
     context_.connection_listener = std::move(listener);

@@ -241,17 +241,11 @@ TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
   EXPECT_NE(node.get_metadata().get_schema().find_keyspace("features"), nullptr);
 }
 
-TEST(FormationTest, RefusesAnOldVersionOnceTheSchemaHasAVector) {
-  TestCluster cluster(1, 1);
-  ASSERT_TRUE(cluster.start_all_nodes());
-  TestNode& member = cluster.nodes[0];
-  ASSERT_OK(cluster.change_schema(member, make_keyspace("features", 1)));
-  CreateTable table = make_table("features", "users");
-  table.columns.push_back({"embedding", make_vector_type({TypeKind::float32}, 3)});
-  ASSERT_OK(cluster.change_schema(member, table));
-
+// Sends node 0 the JoinRequest of version 0.1.0.
+Result<MetadataState> request_join_as_old_version(TestCluster& cluster) {
   const TestNode& old_node = cluster.add_node(1);
   old_node.machine->start_process([]() -> Task<> { co_return; });
+  TestNode& member = cluster.nodes[0];
   const auto send_join_request = [&]() -> Task<Result<MetadataState>> {
     auto* rpc = new rpc::RpcService({.cluster_name = "test", .address = old_node.get_address()});
     Transport transport(*rpc);
@@ -262,8 +256,44 @@ TEST(FormationTest, RefusesAnOldVersionOnceTheSchemaHasAVector) {
     request.node.incarnation = 1;
     co_return co_await transport.call(member.get_address(), request, 10s);
   };
-  const Result<MetadataState> state =
-      cluster.simulation.run_task(*old_node.machine, send_join_request);
+  return cluster.simulation.run_task(*old_node.machine, send_join_request);
+}
+
+TEST(FormationTest, UpgradedClusterAdmitsNoOldVersion) {
+  TestCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  const Result<MetadataState> state = request_join_as_old_version(cluster);
+  ASSERT_EQ(get_error_code(state), ErrorCode::invalid_configuration);
+  EXPECT_THAT(state.error().message, testing::HasSubstr("it runs version 0.1.0"));
+}
+
+TEST(FormationTest, UpgradedClusterRejectsConnectionsOfAnOldVersion) {
+  TestCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  const TestNode& old_node = cluster.add_node(1);
+  old_node.machine->start_process([]() -> Task<> { co_return; });
+  const std::string reply =
+      cluster.simulation.run_task(*old_node.machine, [&]() -> Task<std::string> {
+        Socket socket((co_await connect_to(cluster.nodes[0].get_address())).value());
+        rpc::append_preamble(socket.get_output(), {.max_version = 1,
+                                                   .cluster_name_hash = compute_hash("test"),
+                                                   .source = {old_node.get_address()}});
+        co_await socket.wait_for_input(1, get_monotonic_time() + 1s);
+        co_return std::string(socket.get_input());
+      });
+  EXPECT_THAT(reply, testing::HasSubstr("upgrade widecore on this node"));
+}
+
+TEST(FormationTest, RefusesAnOldVersionOnceTheSchemaHasAVector) {
+  TestCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& member = cluster.nodes[0];
+  ASSERT_OK(cluster.change_schema(member, make_keyspace("features", 1)));
+  CreateTable table = make_table("features", "users");
+  table.columns.push_back({"embedding", make_vector_type({TypeKind::float32}, 3)});
+  ASSERT_OK(cluster.change_schema(member, table));
+
+  const Result<MetadataState> state = request_join_as_old_version(cluster);
   ASSERT_EQ(get_error_code(state), ErrorCode::invalid_configuration);
   EXPECT_THAT(state.error().message, testing::HasSubstr("vector type"));
 }
