@@ -56,6 +56,24 @@ and discarded after that and a day. With `gc_grace_seconds = 0`, two of five nod
 - The leader first fetches the newest metadata, or a leader that was paused could miss a new batch log.
 - The fallback for rounds of earlier releases asks the replicas for their fence. It used to infer the
   fence from any replica failure, so a disk that was full for a day could discard a mutation.
-- One gap remains: the replicas of a batch log that was created after the last round have not been
-  fenced together. A batch from a coordinator whose clock is behind by more than `purge_margin_s` may
-  then be stored although some of its ranges refuse it. It takes the same fallback.
+
+## The first batches from a slow clock
+
+The replicas of a batch log that was created after the last round have not been fenced together, so they may store a batch
+that some of its ranges refuse. With two of five clocks 30 days behind, the fallback dropped 12 of 100 mutations of each batch.
+
+| Option | Outcome |
+|---|---|
+| Fetch the fences of all target replicas before storing | A paused replica delays the batch, and one that is down may have the highest fence. Not built. |
+| Fence all nodes in every round | One dead node would stop purging in clusters without batches. Not built. |
+| Mark the records of an upgraded cluster, and always apply those | Relies on a claim in the record instead of on what was purged. Not built. |
+| Apply the mutation if the range's horizon is from before the batch log (chosen) | Every purged tombstone then precedes the batch, which is an ordinary write with an old timestamp. |
+
+The horizon's table id limit tells that, provided that it is taken when the batches are settled: a round whose settling
+fails keeps the earlier limit. A new log is read whole, since its rows may be older than the last settled time.
+
+By itself this resurrected 69 rows through a first batch that had waited at a paused node, and so was really old. The
+coordinator therefore refuses a batch that is older than the margin by its own clock.
+
+A round of 0.1.0 has no such remedy. Once it has purged tombstones that are newer than the batch, nothing tells whether
+a mutation would resurrect a row, and all replicas of a range may run that version.

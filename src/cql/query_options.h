@@ -17,6 +17,8 @@ struct QueryOptions {
   Duration scan_timeout = 10s;
   // A write whose timestamp is further ahead of the coordinator's clock is refused.
   Duration max_timestamp_lead = 72h;
+  // See PurgeOptions::margin.
+  Duration purge_margin = 5min;
   // A page ends at this size.
   size_t page_bytes = 1_MiB;
   size_t max_unpaged_result_bytes = 32_MiB;

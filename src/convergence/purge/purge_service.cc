@@ -106,7 +106,9 @@ Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last
   CO_ASSIGN_OR_RETURN(round.probes, co_await probe_replicas(round));
   round.min_write_time = choose_fence_time(round.probes);
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, {}));
-  round.min_replay_time = co_await settle_batches(round.min_write_time);
+  const PurgeHorizon settled = co_await settle_batches(round.min_write_time);
+  round.min_replay_time = settled.time;
+  round.settled_table_id_limit = settled.table_id_limit;
   co_return round;
 }
 
@@ -124,20 +126,23 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
   // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
-  state.horizon = {subtract_saturating(round.min_replay_time, options_.margin),
-                   round.metadata->get_schema().next_table_id};
+  state.horizon = {
+      subtract_saturating(round.min_replay_time, options_.margin),
+      std::min(round.metadata->get_schema().next_table_id, round.settled_table_id_limit)};
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
   completed_rounds_.increment();
   co_return Result<>();
 }
 
-Task<WallSeconds> PurgeService::settle_batches(WallSeconds time) {
+Task<PurgeHorizon> PurgeService::settle_batches(WallSeconds time) {
   const uint64_t attempt_count = settle_attempt_count_;
   const Semaphore::Permit lock = co_await settle_mutex_.acquire();
+  const TableId table_id_limit = get_metadata()->get_schema().next_table_id;
   // Concurrent rounds share one attempt.
-  if (settle_batches_ && settled_time_ < time && attempt_count == settle_attempt_count_) {
+  if (settle_batches_ && settled_ < PurgeHorizon{time, table_id_limit} &&
+      attempt_count == settle_attempt_count_) {
     if (const Result<WallSeconds> settled_time = co_await settle_batches_(time)) {
-      settled_time_ = std::max(settled_time_, *settled_time);
+      settled_ = std::max(settled_, {*settled_time, table_id_limit});
     } else {
       failed_settle_count_.increment();
       log_info("the purge horizon is held back, because a logged batch may be unfinished: {}",
@@ -145,7 +150,7 @@ Task<WallSeconds> PurgeService::settle_batches(WallSeconds time) {
     }
     ++settle_attempt_count_;
   }
-  co_return std::min(time, settled_time_);
+  co_return PurgeHorizon{std::min(time, settled_.time), settled_.table_id_limit};
 }
 
 Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, WallSeconds time,

@@ -37,6 +37,8 @@ struct PurgeRound {
   WallSeconds min_write_time = 0;
   // At most min_write_time. Every logged batch from before it was complete when the round began.
   WallSeconds min_replay_time = 0;
+  // No batch log from this table id on existed when the batches were settled.
+  TableId settled_table_id_limit = 0;
   // The answer of each replica of any keyspace. If its process restarts, the round fails.
   std::map<NodeId, PurgeProbeResponse> probes;
 };
@@ -107,8 +109,9 @@ class PurgeService {
   // Sets the request's process_id for each node.
   Task<Result<>> raise_nodes(const Probes& probes, PurgeRaiseRequest request);
   Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
-  // Returns the latest time, up to `time`, before which all logged batches are known to be settled.
-  Task<WallSeconds> settle_batches(WallSeconds time);
+  // Returns the latest time, up to `time`, before which all logged batches are known to be settled,
+  // and the limit of the table ids that existed then.
+  Task<PurgeHorizon> settle_batches(WallSeconds time);
   Task<Result<PurgeState>> fetch_state(NodeId node);
   Task<Result<>> merge_state(PurgeState addition);
   Task<> recover_state();
@@ -125,7 +128,7 @@ class PurgeService {
   SettleFunction settle_batches_;
   Semaphore settle_mutex_{1};
   uint64_t settle_attempt_count_ = 0;
-  WallSeconds settled_time_ = 0;
+  PurgeHorizon settled_;
   Counter& failed_settle_count_ = register_counter(
       "widecore_purge_batch_delays_total",
       "Times that the purge horizon was held back because a logged batch might be unfinished.");

@@ -101,7 +101,10 @@ struct BatchLog::StoredBatch {
 
 BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
                    const QueryOptions& options)
-    : cluster_(cluster), coordinator_(coordinator), write_timeout_(options.write_timeout) {}
+    : cluster_(cluster),
+      coordinator_(coordinator),
+      write_timeout_(options.write_timeout),
+      purge_margin_(options.purge_margin) {}
 
 void BatchLog::start_replay(convergence::PurgeService& purge) {
   purge_ = &purge;
@@ -174,8 +177,10 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     CO_ASSIGN_OR_RETURN(tables.emplace_back(), co_await ensure_table(std::string(keyspace)));
     CO_RETURN_IF_ERROR(co_await confirm_schema(*tables.back(), options));
   }
-  // A purge round that began before the table existed has not fenced its replicas.
-  if (get_monotonic_time() >= options.deadline) {
+  // A purge round that began before the table existed has not fenced its replicas, and may have
+  // purged tombstones that are newer than a batch which has waited for longer than the margin.
+  if (get_monotonic_time() >= options.deadline ||
+      (int64_t{get_wall_seconds()} - options.creation_time) * 1s > purge_margin_) {
     co_return make_error(ErrorCode::timeout, "the batch timed out before it was stored");
   }
   ByteBuffer position;
@@ -208,7 +213,8 @@ Task<Result<>> BatchLog::delete_record(Record record) {
   co_return Result<>();
 }
 
-Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSeconds creation_time) {
+Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
+                                         TableId log_table_id) {
   const auto metadata = cluster_.get_metadata();
   const auto table = metadata->get_schema().find_table(stored.keyspace, stored.table);
   if (table == nullptr || table->table_id != stored.table_id) {
@@ -224,13 +230,20 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
   const Result<> status = co_await coordinator_.write(*replica_map, mutation, options);
   if (status || status.error().code != ErrorCode::replica_failure) co_return status;
 
-  // A node of an earlier release may have led a round past the batch. Within gc_grace_seconds that
-  // round has purged no later tombstone, so the mutation may pass its fence, but no further one.
+  // A node of an earlier release may have led a round past the batch, or the batch is from a slow
+  // clock and an earlier round did not fence its log. If no later tombstone has been purged, the
+  // mutation may pass the present fence, but no further one.
   CO_ASSIGN_OR_RETURN(const convergence::RangePurgeState state, co_await run_on_core(0, [&] {
                         return purge_->fetch_range_state(mutation.key.token);
                       }));
   if (state.min_replay_time <= creation_time) co_return status;
-  if (int64_t{state.min_replay_time} - creation_time <= table->options.gc_grace_seconds) {
+  // In an upgraded cluster, no further round passes the batch.
+  const bool has_only_earlier_purges =
+      convergence::are_all_nodes_upgraded(metadata->get_schema()) &&
+      (log_table_id >= state.horizon.table_id_limit ||
+       (int64_t{creation_time} - state.horizon.time) * 1s >= purge_margin_);
+  if (has_only_earlier_purges ||
+      int64_t{state.min_replay_time} - creation_time <= table->options.gc_grace_seconds) {
     options.deadline = get_monotonic_time() + write_timeout_;
     options.creation_time = state.min_replay_time;
     // The mutation's own tombstones already count as repaired.
@@ -246,7 +259,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
 Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch) {
   CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(encoded_batch));
   for (const StoredMutation& mutation : batch.mutations) {
-    CO_RETURN_IF_ERROR(co_await replay_mutation(mutation, batch.creation_time));
+    CO_RETURN_IF_ERROR(co_await replay_mutation(mutation, batch.creation_time, row.table_id));
   }
   replayed_batch_count_.increment();
   co_return co_await delete_record(Record(1, row));
@@ -351,10 +364,13 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   }
   CO_ASSIGN_OR_RETURN(time, co_await purge_->fence_writes(std::move(nodes), time, topology_epoch));
 
-  // Later rows are replayed too, because their coordinator's clock may be ahead.
-  ByteBuffer ranges;
-  append_time_range(ranges, to_microseconds(settled_time_ * 1s));
+  std::map<TableId, WallSeconds> settled_times;
   for (const auto& table : tables) {
+    // Later rows are replayed too, because their coordinator's clock may be ahead. A new log is
+    // read whole, because it was not fenced against a slow clock.
+    ByteBuffer ranges;
+    append_time_range(ranges, to_microseconds(settled_times_[table->table_id] * 1s));
+    settled_times[table->table_id] = time;
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     for (int bucket = 0; bucket < kBucketCount; ++bucket) {
       RowKey row{table->keyspace, table->table_id, make_bucket_key(bucket)};
@@ -367,7 +383,7 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   if (cluster_.get_metadata()->get_topology().epoch != topology_epoch) {
     co_return make_error(ErrorCode::conflict, "the topology changed while batch logs were read");
   }
-  settled_time_ = time;
+  settled_times_ = std::move(settled_times);
   co_return time;
 }
 

@@ -88,13 +88,16 @@ class BatchLog {
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
                                ConsistencyLevel read_consistency);
   Task<Result<>> replay_batch(RowKey row, Bytes encoded_batch);
-  Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time);
+  Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
+                                 TableId log_table_id);
 
   cluster::ClusterService& cluster_;
   replication::Coordinator& coordinator_;
   const Duration write_timeout_;
+  const Duration purge_margin_;
   convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
-  WallSeconds settled_time_ = 0;                // The last result of settle_batches().
+  // By batch log table: the last result of settle_batches().
+  std::map<TableId, WallSeconds> settled_times_;
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
   Counter& replayed_batch_count_ =

@@ -20,8 +20,19 @@ constexpr std::chrono::seconds kMargin = 2s;
 // Five nodes with three replicas. Batch b writes row b of each partition.
 class BatchPurgeTest : public testing::Test {
  protected:
-  void SetUp() override {
+  BatchPurgeTest() {
     for (auto& machine : machines_) machine = &simulation_.add_machine();
+  }
+
+  void SetUp() override {
+    start_nodes();
+    create_keyspace("k");
+    ASSERT_OK(execute_query(format_batch(0)));
+    // A later compaction then has two runs to merge, and purges all that it can.
+    ASSERT_TRUE(repair_and_compact());
+  }
+
+  void start_nodes() {
     for (int index = 0; index < kNodeCount; ++index) {
       machines_[index]->start_process([this, index]() -> Task<> {
         server::Configuration configuration{.seeds = {"machine1", "machine2", "machine3"},
@@ -34,10 +45,6 @@ class BatchPurgeTest : public testing::Test {
       });
     }
     simulation_.run_for(60s);
-    create_keyspace("k");
-    ASSERT_OK(execute_query(format_batch(0)));
-    // A later compaction then has two runs to merge, and purges all that it can.
-    ASSERT_TRUE(repair_and_compact());
   }
 
   void create_keyspace(std::string_view name) {
@@ -131,6 +138,22 @@ class BatchPurgeTest : public testing::Test {
       nodes_[0]->get_services().purge->set_settle_function(
           [](WallSeconds time) -> Task<Result<WallSeconds>> { co_return time; });
     });
+  }
+  // Deletes and purges partitions while node 4 is paused. `timestamp` is from before that.
+  void purge_during_pause(Timestamp& timestamp, std::vector<int>& deleted_keys) {
+    // Without a batch log, the ranges of the other nodes are purged.
+    ASSERT_OK(execute_query("DROP KEYSPACE k"));
+    create_keyspace("k");
+    for (int key = 0; key < kPartitionCount; ++key) {
+      ASSERT_OK(execute_query(fmt::format("INSERT INTO k.t (p, b) VALUES ({}, 1)", key)));
+    }
+    ASSERT_TRUE(repair_and_compact());
+    machines_[4]->pause_process();
+    timestamp = simulation_.run_task(*machines_[0], get_wall_microseconds);
+    simulation_.run_for(20s);
+    deleted_keys = delete_even_partitions();
+    EXPECT_FALSE(repair_and_compact(4));
+    machines_[4]->resume_process();
   }
   double get_metric(std::string_view name, int node = 0) {
     return simulation_.run_task(*machines_[node], [&] { return get_metric_value(name); });
@@ -259,19 +282,9 @@ TEST_F(BatchPurgeTest, BatchThatAnEarlierReleasePurgedPastResurrectsNothing) {
 }
 
 TEST_F(BatchPurgeTest, WriteThatWaitedAtAPausedNodePastThePurgeResurrectsNothing) {
-  // Without a batch log, the ranges of the other nodes are purged.
-  ASSERT_OK(execute_query("DROP KEYSPACE k"));
-  create_keyspace("k");
-  for (int key = 0; key < kPartitionCount; ++key) {
-    ASSERT_OK(execute_query(fmt::format("INSERT INTO k.t (p, b) VALUES ({}, 1)", key)));
-  }
-  ASSERT_TRUE(repair_and_compact());
-  machines_[4]->pause_process();
-  const Timestamp timestamp = simulation_.run_task(*machines_[0], get_wall_microseconds);
-  simulation_.run_for(20s);
-  const std::vector<int> deleted_keys = delete_even_partitions();
-  EXPECT_FALSE(repair_and_compact(4));
-  machines_[4]->resume_process();
+  Timestamp timestamp = 0;
+  std::vector<int> deleted_keys;
+  ASSERT_NO_FATAL_FAILURE(purge_during_pause(timestamp, deleted_keys));
   for (const int key : deleted_keys) {
     machines_[4]->spawn_task([=, this]() -> Task<> {
       Session session;
@@ -285,6 +298,51 @@ TEST_F(BatchPurgeTest, WriteThatWaitedAtAPausedNodePastThePurgeResurrectsNothing
   }
   simulation_.run_for(30s);
   EXPECT_EQ(count_rows("b = 0"), 0);
+}
+
+TEST_F(BatchPurgeTest, FirstBatchThatWaitedAtAPausedNodePastThePurgeResurrectsNothing) {
+  Timestamp timestamp = 0;
+  std::vector<int> deleted_keys;
+  ASSERT_NO_FATAL_FAILURE(purge_during_pause(timestamp, deleted_keys));
+  for (int count = 0; count < kBatchCount; ++count) {
+    machines_[4]->spawn_task([=, this]() -> Task<> {
+      Session session;
+      Response response;
+      const std::string text = format_batch(0);
+      const protocol::QueryRequest request{
+          text, {.consistency = ConsistencyLevel::quorum, .default_timestamp = timestamp}};
+      std::ignore = co_await nodes_[4]->get_services().query_processor->execute_request(
+          session, request, response);
+    });
+  }
+  simulation_.run_for(30s);
+  EXPECT_EQ(count_rows("b = 0"), 0);
+}
+
+// The clocks of nodes 0 and 1 have always been slow, so no round has fenced their writes on them.
+// They are a quorum of some buckets of a new batch log.
+class SlowClockBatchTest : public BatchPurgeTest {
+ protected:
+  void SetUp() override {
+    for (const int index : {0, 1}) machines_[index]->set_clock_skew(-30 * 24h);
+    start_nodes();
+    create_keyspace("k");
+    ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 864000"));
+    simulation_.run_for(10s);
+  }
+};
+
+TEST_F(SlowClockBatchTest, FirstBatchesAreAppliedWholeOrNotAtAll) {
+  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    std::ignore = execute_query(format_batch(batch_id));
+  }
+  simulation_.run_for(30s);
+  std::set<int> counts;
+  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    counts.insert(count_rows(fmt::format("b = {}", batch_id)));
+  }
+  counts.erase(0);
+  EXPECT_EQ(counts, std::set{kPartitionCount});
 }
 
 }  // namespace
