@@ -6,6 +6,68 @@ The fault tests and the simulation were written beside the server, and share its
 below was made by a model that wrote none of them, with its own client, recorder and checker, and by
 reading the changed code. The newest comes first, and its tools are in `tests/audit`.
 
+## The seventh check
+
+It had two rounds. The first aimed new workloads at the promises that the sixth check had left out, on `8929cd8`. The second followed
+the last fixes, on `60c2c90`. The promises are those of `docs/guarantees.md`, and these of `docs/cql.md`, `docs/drivers.md` and
+`docs/operations.md`:
+
+- A page has a row, or is the last.
+- No sequence of schema changes gives a running client a wrong value.
+- A write is dated by its arrival, or is refused and applied nowhere.
+- An upgraded cluster refuses 0.1.0, and a partly upgraded one admits it.
+
+The workloads outside `tests/audit` were temporary scripts, and are not in the repository.
+
+### First round
+
+| Workload | Result at `8929cd8` | Violations at `83755f4` |
+|---|---|---:|
+| 76,095 logged batches over three tables in two keyspaces, on five nodes with fast purging, during crashes, pauses, partitions and an emptied disk | No violation | 2,699 |
+| 11 query shapes over tombstones and filtered rows, with short timeouts, through six drivers | No violation | 156 |
+| 396 random schema changes under prepared statements. The Rust driver wrote only `bigint` | Finding 1 | |
+| Five machines with clock skew and steps, power loss, partitions, an emptied disk and a destroyed machine: 3,606,469 operations | No violation | |
+| Steps of a real clock, from -2 h to +1 year | Finding 2 | |
+
+1. **The Node.js driver stored a wrong value** after a column's type had changed and changed back, and retried without end in between.
+   Fixed in `2692a9b`; see [statement-ids.md](statement-ids.md).
+2. **Timestamps led a corrected clock for up to 1.1 s.** Fixed in `a95947b`; see [clock-steps.md](clock-steps.md).
+
+### Second round
+
+The audit ran on 18 clusters, which `docs/guarantees.md` lists: 5,545,074 operations and no violation. It used the `dev` build,
+with a load average of up to 200 on 32 CPUs. These workloads aimed at the new fixes:
+
+| Workload | At `60c2c90` | At `8929cd8` |
+|---|---|---|
+| Writes with a TTL and no, a current or a slow client timestamp, during pauses of 5 ms to 5 s. Timestamps and expiry are compared with the send time | No violation in 14,059; 335 were refused and not applied | 45 restarted TTLs in 24,624, with an earlier version of the workload |
+| Writes at `ONE` through a node that missed a `DROP`, a re-added column or a `TRUNCATE` | 1 of 2,626 discarded, and 13 of 1,901 at `2247987`: finding 3 | 45 of 2,159 discarded, also after a successful `TRUNCATE` |
+| Random schema changes under prepared statements, with Node.js and the five other drivers | No wrong value in 55, nor in 96 at `2692a9b` | Finding 1 |
+| The logged batches of the first round, with crashes and pauses | No violation in 38,756 | No violation |
+| 0.1.0 returns to a partly upgraded cluster, and to an upgraded one with its old or an empty disk | Admitted; refused; refused | Not run |
+| A node with the only copies of 600 writes at `ONE` misses a decommission, after purge rounds | None lost, and no row resurrected | The same, so this does not test `302d5b9` |
+
+The last workload probably misses that defect because catch-up replays those writes from the log. `ResumptionTest` covers it.
+
+3. **A write at `ONE` can still be discarded just after a partition has healed**, if its coordinator missed a `DROP`. The latest was sent
+   0.8 s after the healing. None followed a pause or a restart. Presumably the node had not reconnected, and so proceeded without a schema lease. That is
+   the documented cost of keeping an isolated node writable, and the document now names this case.
+4. **By reading, not reproduced or fixed:** a Node.js client that prepared a statement on `8929cd8`, after one of its columns had changed its type,
+   has an id without the prefix of the text. After the upgrade it may retry without end, until it is restarted.
+
+Not checked in this round: separate machines, clock steps, the first logged batches from a slow clock, and that syncs are issued.
+
+### Changed tests
+
+Every change to an existing test from `8929cd8` to `60c2c90` was read, and all were accepted.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `2247987` | Tests that truncated beside an absent replica drop the table or a column instead, or expect the refusal | As strict: `TRUNCATE` now needs all replicas, and has its own tests. The audit's `schemas` still sends requests through a node that missed a committed `TRUNCATE` |
+| `f37b2d8` | Seeds that purge quickly no longer drop the requests that wait at a paused node | Stricter: it undoes a relaxation that the second check had accepted |
+| `302d5b9` | The model test of purge states compares each token, instead of one result for all | Stricter |
+| `a95947b`, `18d84fa`, `60c2c90` | Shared set-up was extracted, and one planted bug was adapted to a new return type | No assertion changed |
+
 ## The sixth check
 
 Purging by delivery cursors, SSTable version 2, compaction by read role, replica groups, sync pacing, the disk scheduler and the new
