@@ -43,6 +43,16 @@ simulated-cluster test in `tracked_read_test.cc`. The whole-cluster simulation c
 only with the biased schedules that `simulation.md` describes. The first directed test of
 rule 2 passed with the bug, because catch-up delivered the write first; it now postpones the replay.
 
+## One rule for three forms
+
+A tracked read has three forms on the wire: a batched check, a single check that becomes a classic read in the same exchange,
+and a remote data replica. Each had its own copy of the rules, as had each handler, and the copies differed: only the batch
+asked again after the answer whether the checkers had the last write. All now call `TrackedReadRule`, with that stricter test.
+
+Dropping the single check, so that cache misses join batches too, was considered and not built. A read whose bit is clear would
+then always read a second replica's disk, and while a replica catches up that is a large share of the reads. The planted bugs stay in
+the callers, because one planted in the rule is caught as soon as any one form is exercised.
+
 ## Rows from repair
 
 They break the invariant that all stored data is pending or delivered. Marking the pair for repair would

@@ -8,24 +8,41 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 # The client library is packaged without the server's modules.
 LAST_ALLOWED_MODULE = {"client": "protocol"}
-# Each subdirectory of these modules includes only those before it.
-SUBDIRECTORY_ORDERS = {
+# Each subdirectory or file of these modules includes only those before it.
+COMPONENT_ORDERS = {
     "replication": [
+        "replication_options",
+        "replication_metrics",
+        "request_trace",
+        "write_limits",
         "messages",
         "routing",
         "delivery",
         "replica",
         "hot_keys",
+        "request",
         "write",
         "read",
         "catch_up",
+        "forwarding_handler",
+        "preferred_spans",
+        "coordinator",
     ],
 }
 
 
-def get_subdirectory_index(path_parts: tuple[str, ...]) -> int | None:
-    order = SUBDIRECTORY_ORDERS.get(path_parts[0])
-    return order.index(path_parts[1]) if order and len(path_parts) > 2 else None
+def find_order_violation(source: Path, header: Path) -> str | None:
+    """Checks an include within one module. Both paths are relative to src."""
+    order = COMPONENT_ORDERS.get(source.parts[0])
+    if order is None or header.parts[0] != source.parts[0]:
+        return None
+    component, included_component = (Path(path.parts[1]).stem for path in (source, header))
+    for name in (component, included_component):
+        if name not in order:
+            return f"{name} is not in COMPONENT_ORDERS"
+    if order.index(included_component) > order.index(component):
+        return f"{header} is in a later component than {component}"
+    return None
 
 
 def find_violations() -> Iterator[str]:
@@ -42,10 +59,8 @@ def find_violations() -> Iterator[str]:
         for header in re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE):
             if header.split("/")[0] not in allowed_modules:
                 yield f"{name}: module {module} must not include {header}"
-            own_index = get_subdirectory_index(name.parts[1:])
-            header_index = get_subdirectory_index(Path(header).parts)
-            if own_index is not None and header_index is not None and header_index > own_index:
-                yield f"{name}: {header} is in a later subdirectory"
+            if violation := find_order_violation(name.relative_to("src"), Path(header)):
+                yield f"{name}: {violation}"
 
 
 if __name__ == "__main__":

@@ -2,176 +2,176 @@
 
 #include "base/logging.h"
 #include "replication/catch_up/catch_up_service.h"
-#include "replication/forwarding.h"
-#include "replication/read/partition_reads.h"
+#include "replication/forwarding_handler.h"
 #include "replication/read/range_scan.h"
-#include "replication/write/partition_writes.h"
+#include "replication/read/read_relay.h"
+#include "replication/replica/read_handler.h"
 
 namespace widecore::replication {
-namespace {
 
-// Each read of a replica that is behind would wait for a read repair.
-Task<Result<ReadResult>> read_from_other_replicas(CoordinatorContext& context,
-                                                  const ReplicaMap& replica_map,
-                                                  const ReadCommand& command,
-                                                  RequestOptions options) {
-  Result<ReadResult> result = co_await forward_read(context, replica_map, command, options);
-  if (result || result.error().code == ErrorCode::rate_limited ||
-      result.error().code == ErrorCode::overloaded) {
-    co_return result;
-  }
-  co_return co_await coordinate_read(context, replica_map, command, options);
-}
-
-// Passes a read to the core that owns its token, and from there to another node if necessary.
-Task<Result<ReadResult>> relay_read(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                    const ReadCommand& command, RequestOptions options) {
-  const Token token = command.key.token;
-  const CoreId core = context.directory.get_local_owning_core(token);
-  const bool is_replica = context.directory.is_local_node_replica(replica_map, token);
-  return run_on_core(core, [=, &owner = *context.contexts_by_core[core], &replica_map, &command] {
-    if (!is_replica) return forward_read(owner, replica_map, command, options);
-    return owner.may_be_stale() &&
-                   should_forward_read(owner, replica_map, command.key, options.consistency)
-               ? read_from_other_replicas(owner, replica_map, command, options)
-               : coordinate_read(owner, replica_map, command, options);
-  });
-}
-
-}  // namespace
-
+// The parts of one core, each of which depends only on those before it.
 struct Coordinator::Components {
-  // Returns the task of `coordinate(context)` on the core that owns `token`.
-  template <typename Function>
-  auto run_on_owning_core(Token token, Function coordinate) {
-    const CoreId core = context.directory.get_local_owning_core(token);
-    if (core == core_id) [[likely]]
-      return coordinate(context);
-    return run_on_core(core, [target = context.contexts_by_core[core], coordinate] {
-      return coordinate(*target);
-    });
-  }
-
-  // Returns whether this node is a replica.
+  // Counts where a request arrived, and returns whether this node is a replica.
   bool count_route(const ReplicaMap& replica_map, Token token) {
-    if (!context.directory.is_local_node_replica(replica_map, token)) {
-      context.metrics.non_replica_requests.increment();
+    if (!directory.is_local_node_replica(replica_map, token)) {
+      metrics.non_replica_requests.increment();
       return false;
     }
-    const bool is_owner = context.directory.get_local_owning_core(token) == core_id;
-    (is_owner ? context.metrics.owning_core_requests : context.metrics.other_core_requests)
+    (is_owning_core(token) ? metrics.owning_core_requests : metrics.other_core_requests)
         .increment();
     return true;
   }
+  bool is_owning_core(Token token) const {
+    return directory.get_local_owning_core(token) == core_id;
+  }
 
-  CoordinatorContext context;
-  CatchUpService catch_up{context};
+  Task<Result<>> write_on_owning_core(const ReplicaMap& replica_map, const Mutation& mutation,
+                                      const RequestOptions& request, bool is_replica) {
+    return is_replica ? writes.coordinate_write(replica_map, mutation, request)
+                      : forwarder.forward_write(replica_map, mutation, request);
+  }
+
+  const ReplicationOptions options;
+  rpc::RpcService& rpc;
+  cluster::ClusterService& cluster;
+  storage::Store& store;
   const CoreId core_id = get_core_id();
+  std::vector<Components*> components_by_core;
+  ReplicationMetrics metrics;
+
+  ReplicaDirectory directory{rpc, cluster};
+  ReplicaSelector selector{options};
+  RequestGate gate{cluster, directory};
+  DeliveryTracker deliveries{rpc, store};
+  LocalReplica local_replica{rpc, store, directory, gate, deliveries, metrics};
+  TrackedReadRule tracked_read_rule{local_replica, deliveries};
+  ReadHandler read_handler{rpc, local_replica, gate, tracked_read_rule, metrics};
+  HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
+
+  RequestPlanner planner{directory, gate, metrics};
+  ReadRoundFactory read_rounds{rpc, selector, deliveries, gate, metrics};
+  Forwarder forwarder{planner, read_rounds};
+
+  SchemaLeases schema_leases{rpc, directory, gate};
+  WriteRoundFactory write_rounds{options, rpc, deliveries, gate, local_replica, metrics};
+  WriteCoordinator writes{cluster, store,     directory,     deliveries,   local_replica, hot_keys,
+                          planner, forwarder, schema_leases, write_rounds, metrics};
+
+  ReadPlanner read_planner{options, planner, directory, deliveries};
+  ReadCoalescer coalescer{hot_keys};
+  ReadBatcher batcher{local_replica, tracked_read_rule, hot_keys, read_rounds, metrics};
+  ReadRepairer repairer{cluster,     store,        directory, local_replica,
+                        read_rounds, write_rounds, metrics};
+  SingleReader single_reader{local_replica, tracked_read_rule, hot_keys,
+                             read_rounds,   repairer,          metrics};
+  ReadCoordinator reads{cluster, read_planner, coalescer, batcher, single_reader, forwarder};
+  ReadRelay relay{directory, deliveries, local_replica, forwarder, reads};
+  ScanCoordinator scans{local_replica, planner, read_rounds, relay};
+
+  const CatchUpDependencies catch_up_dependencies{options, rpc,       cluster,    store,
+                                                  metrics, directory, deliveries, local_replica};
+  CatchUpService catch_up{catch_up_dependencies};
+  ForwardingHandler forwarding_handler{rpc,           cluster,   directory, gate,
+                                       local_replica, forwarder, writes,    reads};
 };
 
 Coordinator::Coordinator(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                          storage::Store& store, ReplicationOptions options)
-    : components_(new Components{.context = {rpc, cluster, store, options}}) {
-  register_forwarding_handler(components_->context);
-}
+    : components_(new Components{options, rpc, cluster, store}) {}
 
 Coordinator::~Coordinator() = default;
 
 void Coordinator::connect_cores(std::vector<Coordinator*> coordinators_by_core) {
   std::vector<LocalReplica*> replicas_by_core;
+  std::vector<ReadRelay*> relays_by_core;
   for (Coordinator* coordinator : coordinators_by_core) {
-    components_->context.contexts_by_core.push_back(&coordinator->components_->context);
-    replicas_by_core.push_back(&coordinator->components_->context.local_replica);
+    components_->components_by_core.push_back(coordinator->components_.get());
+    replicas_by_core.push_back(&coordinator->components_->local_replica);
+    relays_by_core.push_back(&coordinator->components_->relay);
   }
-  components_->context.local_replica.connect_cores(std::move(replicas_by_core));
+  components_->local_replica.connect_cores(std::move(replicas_by_core));
+  components_->relay.connect_cores(std::move(relays_by_core));
 }
 
 Result<> Coordinator::validate_write(const Mutation& mutation) const {
-  return replication::validate_write(components_->context, mutation);
+  return components_->writes.validate_write(mutation);
 }
 
 Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutation,
                                   RequestOptions options) {
   const bool is_replica = components_->count_route(replica_map, mutation.key.token);
+  const CoreId core = components_->directory.get_local_owning_core(mutation.key.token);
   // Admission on this core needs to know its heavy keys, also if another one coordinates them.
-  if (CoordinatorContext& context = components_->context;
-      !is_replica ||
-      context.directory.get_local_owning_core(mutation.key.token) != components_->core_id) {
-    context.hot_keys.classify_request(mutation.key, /*is_write=*/true);
+  if (!is_replica || core != components_->core_id) {
+    components_->hot_keys.classify_request(mutation.key, /*is_write=*/true);
   }
-  return components_->run_on_owning_core(
-      mutation.key.token, [=, &replica_map](CoordinatorContext& owner) {
-        return is_replica ? coordinate_write(owner, replica_map, mutation, options)
-                          : forward_write(owner, replica_map, mutation, options);
-      });
+  if (core == components_->core_id) [[likely]] {
+    return components_->write_on_owning_core(replica_map, mutation, options, is_replica);
+  }
+  return run_on_core(core, [=, owner = components_->components_by_core[core], &replica_map] {
+    return owner->write_on_owning_core(replica_map, mutation, options, is_replica);
+  });
 }
 
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
-  const bool is_replica = components_->count_route(replica_map, command.key.token);
-  CoordinatorContext& context = components_->context;
-  if (is_replica && !context.may_be_stale() &&
-      context.directory.get_local_owning_core(command.key.token) == components_->core_id)
+  if (components_->count_route(replica_map, command.key.token) &&
+      !components_->local_replica.may_be_stale() && components_->is_owning_core(command.key.token))
       [[likely]] {
-    return coordinate_read(context, replica_map, command, options);
+    return components_->reads.coordinate_read(replica_map, command, options);
   }
   // The readers of a hot key on this core share one message to its owner.
-  return admit_read(relay_read, context, replica_map, command, options);
+  return components_->coalescer.admit_read(components_->relay, replica_map, command, options);
 }
 
 Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,
                                            const ScanCommand& command, RequestOptions options) {
-  const auto read_partition = [&](const ReadCommand& read_command) {
-    return relay_read(components_->context, replica_map, read_command, options);
-  };
-  co_return co_await coordinate_scan(components_->context, replica_map, command, options,
-                                     read_partition);
+  return components_->scans.coordinate_scan(replica_map, command, options);
 }
 
 std::vector<PartitionRate> Coordinator::list_top_partitions() const {
-  return components_->context.hot_keys.list_top_partitions();
+  return components_->hot_keys.list_top_partitions();
 }
 
 bool Coordinator::is_hot_key(const PartitionKey& key) const {
-  return components_->context.hot_keys.is_hot(key);
+  return components_->hot_keys.is_hot(key);
 }
 
-bool Coordinator::is_behind() const { return components_->context.is_behind(); }
+bool Coordinator::is_behind() const { return components_->local_replica.is_behind(); }
 
-HotKeyMonitor& Coordinator::get_hot_key_monitor() { return components_->context.hot_keys; }
+HotKeyMonitor& Coordinator::get_hot_key_monitor() { return components_->hot_keys; }
 
 void Coordinator::set_recovery_hooks(const RecoveryHooks& hooks) {
-  components_->context.local_replica.set_recovery_hooks(hooks);
+  components_->local_replica.set_recovery_hooks(hooks);
 }
 
 const RecoveryHooks& Coordinator::get_recovery_hooks() const {
-  return components_->context.local_replica.get_recovery_hooks();
+  return components_->local_replica.get_recovery_hooks();
 }
 
 const PurgeHooks& Coordinator::get_purge_hooks() const {
-  return components_->context.local_replica.get_purge_hooks();
+  return components_->local_replica.get_purge_hooks();
 }
 
 void Coordinator::set_purge_hooks(const PurgeHooks& hooks) {
-  components_->context.local_replica.set_purge_hooks(hooks);
+  components_->local_replica.set_purge_hooks(hooks);
 }
 
 Task<Result<>> Coordinator::store_repaired_mutation(Mutation mutation, MutationStamp stamp) {
-  return coordinate_repaired_mutation(components_->context, mutation, stamp);
+  return components_->writes.store_repaired_mutation(mutation, stamp);
 }
 
 Task<> Coordinator::wait_for_accepted_writes() {
-  return components_->context.local_replica.wait_until_synced();
+  return components_->local_replica.wait_until_synced();
 }
 
 Task<> Coordinator::fence_replica(NodeId node) {
   log_debug("fencing the acknowledgements of node {}", node);
-  CoordinatorContext& context = components_->context;
-  ++context.fence_count;
+  components_->write_rounds.record_fence();
   // A delayed watermark of the node's previous process would claim writes that it has lost.
-  if (const auto& metadata = context.cluster.get_metadata();
+  if (const auto& metadata = components_->cluster.get_metadata();
       metadata != nullptr && node < metadata->get_nodes().size()) {
-    context.rpc.close_connections(metadata->get_node(node).address, rpc::Lane::foreground);
+    components_->rpc.close_connections(metadata->get_node(node).address, rpc::Lane::foreground);
   }
   co_await wait_for_accepted_writes();
 }
@@ -179,7 +179,7 @@ Task<> Coordinator::fence_replica(NodeId node) {
 CatchUpService& Coordinator::get_catch_up() { return components_->catch_up; }
 
 void Coordinator::request_repair(NodeId peer) {
-  components_->context.deliveries.mark_for_repair(peer, RepairCause::copied_range);
+  components_->deliveries.mark_for_repair(peer, RepairCause::copied_range);
 }
 
 void Coordinator::set_repair_function(RepairFunction repair_with_peer) {

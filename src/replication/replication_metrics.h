@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/result.h"
 #include "runtime/metrics.h"
 
 namespace widecore::replication {
@@ -24,6 +25,15 @@ struct ReplicationMetrics {
     return register_counter("widecore_replica_requests_total",
                             "Requests received from the coordinators of other nodes.",
                             {{"operation", operation}});
+  }
+
+  // Counts a request that ends with `error`.
+  std::unexpected<Error> report_failure(Error error) {
+    if (error.code == ErrorCode::unavailable) unavailable_requests.increment();
+    if (error.code == ErrorCode::timeout) timed_out_requests.increment();
+    if (error.code == ErrorCode::overloaded) overloaded_requests.increment();
+    if (error.code == ErrorCode::replica_failure) failed_requests.increment();
+    return std::unexpected(std::move(error));
   }
 
   Counter& owning_core_requests = register_route("owning_core");

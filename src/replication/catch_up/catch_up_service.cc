@@ -20,7 +20,7 @@ constexpr Duration kRepairRetryDelay = 5s;
 
 }  // namespace
 
-CatchUpService::CatchUpService(CoordinatorContext& context)
+CatchUpService::CatchUpService(const CatchUpDependencies& context)
     : context_(context),
       deliveries_(context.deliveries),
       path_(get_cursor_path(context.store.get_directory())),
@@ -42,7 +42,7 @@ CatchUpService::CatchUpService(CoordinatorContext& context)
       [this] { return static_cast<double>(deliveries_.get_repair_marks().size()); });
   register_metric_function("widecore_catch_up_is_behind",
                            "1 while this core leaves its reads to other replicas.",
-                           [this] { return context_.is_behind() ? 1.0 : 0.0; });
+                           [this] { return context_.local_replica.is_behind() ? 1.0 : 0.0; });
   spawn(SchedulingClass::catch_up, run_service());
 }
 
@@ -283,7 +283,7 @@ void CatchUpService::start_peer_tasks() {
     context_.directory.set_node_lag(peer, {is_behind, is_far_behind});
     if (is_up) start_replay(peer);
   }
-  if (is_isolated) context_.mark_isolated();
+  if (is_isolated) context_.local_replica.mark_isolated();
   previous_tick_sequence_ = deliveries_.get_default_cursor();
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
     // A repair would copy the backlog as whole partitions, to all replicas.

@@ -3,10 +3,9 @@
 #include <deque>
 #include <set>
 
+#include "replication/catch_up/catch_up_dependencies.h"
 #include "replication/catch_up/cursor_file.h"
 #include "replication/catch_up/settled_ranges.h"
-#include "replication/coordinator.h"
-#include "replication/coordinator_context.h"
 
 namespace widecore::replication {
 
@@ -22,9 +21,10 @@ struct CursorSnapshot {
 // was dropped. One instance per core; its tasks start at construction.
 class CatchUpService {
  public:
-  explicit CatchUpService(CoordinatorContext& context);
+  explicit CatchUpService(const CatchUpDependencies& context);
 
-  void set_repair_function(Coordinator::RepairFunction repair_with_peer) {
+  using RepairFunction = std::function<Task<Result<>>(NodeId peer)>;
+  void set_repair_function(RepairFunction repair_with_peer) {
     repair_with_peer_ = std::move(repair_with_peer);
   }
 
@@ -75,12 +75,12 @@ class CatchUpService {
   Task<> enforce_quota();
   CursorState capture_state();
 
-  CoordinatorContext& context_;
+  const CatchUpDependencies& context_;
   DeliveryTracker& deliveries_;
   const std::string path_;
   // The records below it are from earlier processes.
   const LogSequence start_sequence_;
-  Coordinator::RepairFunction repair_with_peer_;
+  RepairFunction repair_with_peer_;
   bool requires_confirmations_ = false;
   std::map<NodeId, LogSequence> confirmed_cursors_;
   // The cursors up to which records were dropped for the quota without having been confirmed.

@@ -61,7 +61,7 @@ bool is_transient(ErrorCode code) {
          code == ErrorCode::not_ready;
 }
 
-Task<Result<uint32_t>> store_replayed_writes(CoordinatorContext& context, Bytes writes) {
+Task<Result<uint32_t>> store_replayed_writes(const CatchUpDependencies& context, Bytes writes) {
   LocalReplica& replica = context.local_replica;
   co_await context.store.wait_for_spare_capacity();
   uint32_t refused_count = 0;
@@ -86,13 +86,13 @@ Task<Result<uint32_t>> store_replayed_writes(CoordinatorContext& context, Bytes 
 // with reads.
 class ReplayReceiver {
  public:
-  ReplayReceiver(CoordinatorContext& context, CatchUpService& catch_up)
+  ReplayReceiver(const CatchUpDependencies& context, CatchUpService& catch_up)
       : context_(context), catch_up_(catch_up) {}
 
   Task<Result<uint32_t>> handle_request(ReplayRequest request) {
     const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kReplayBacklog);
     if (request.has_large_backlog) {
-      context_.mark_behind();
+      context_.local_replica.mark_behind();
       last_large_batch_time_ = get_cached_time();
       if (!is_awaiting_compaction_) spawn(extend_forwarding_until_compacted());
       // A restarted replica serves no reads until it has these writes.
@@ -134,13 +134,13 @@ class ReplayReceiver {
     while (context_.store.get_tree().has_compaction_backlog() &&
            get_cached_time() - last_large_batch_time_ <=
                kMaxCompactionWaitFactor * (last_large_batch_time_ - start_time)) {
-      context_.mark_behind();
+      context_.local_replica.mark_behind();
       co_await sleep_for(kCompactionPollInterval);
     }
     is_awaiting_compaction_ = false;
   }
 
-  CoordinatorContext& context_;
+  const CatchUpDependencies& context_;
   CatchUpService& catch_up_;
   RateLimiter rate_limiter_{kBatchTimeout / 2};
   MonotonicTime last_large_batch_time_;
@@ -209,7 +209,7 @@ struct Batch {
 
 class BacklogSender {
  public:
-  BacklogSender(CoordinatorContext& context, NodeId peer)
+  BacklogSender(const CatchUpDependencies& context, NodeId peer)
       : context_(context), peer_(peer), reader_(context.store) {}
 
   Task<Result<>> send_backlog() {
@@ -446,7 +446,7 @@ class BacklogSender {
     context_.deliveries.mark_for_repair(peer_);
   }
 
-  CoordinatorContext& context_;
+  const CatchUpDependencies& context_;
   PendingWrites& pending_ = context_.deliveries.get_pending_writes();
   const NodeId peer_;
   RecordReader reader_;
@@ -457,7 +457,7 @@ class BacklogSender {
 
 }  // namespace
 
-void register_replay_handler(CoordinatorContext& context, CatchUpService& catch_up) {
+void register_replay_handler(const CatchUpDependencies& context, CatchUpService& catch_up) {
   context.rpc.register_call_handler<ReplayRequest>(
       [receiver = std::make_shared<ReplayReceiver>(context, catch_up)](
           const rpc::Endpoint& /*source*/, ReplayRequest request) {
@@ -465,7 +465,7 @@ void register_replay_handler(CoordinatorContext& context, CatchUpService& catch_
       });
 }
 
-Task<Result<>> replay_backlog(CoordinatorContext& context, NodeId peer) {
+Task<Result<>> replay_backlog(const CatchUpDependencies& context, NodeId peer) {
   const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kReplayBacklog);
   BacklogSender sender(context, peer);
   co_return co_await sender.send_backlog();

@@ -1,6 +1,5 @@
 #include "replication/read/range_scan.h"
 
-#include "replication/read/read_round.h"
 #include "replication/read/reconciliation.h"
 #include "replication/replica/scan_merge.h"
 
@@ -8,7 +7,6 @@ namespace widecore::replication {
 namespace {
 
 constexpr size_t kMaxConcurrentPartitionReads = 32;
-constexpr Duration kScanHedgeDelay = 200ms;
 
 // Returns the last token, at most `last_token`, up to which the replicas are those of
 // `first_token`.
@@ -22,16 +20,37 @@ Token find_span_end(const ReplicaMap& replica_map, Token first_token, Token last
   return std::min(end, last_token);
 }
 
-// Produces one page of a scan.
-class RangeScan {
+class SpanRequest final : public ReadRound::Request {
  public:
-  RangeScan(CoordinatorContext& context, const ReplicaMap& replica_map, const ScanCommand& command,
-            RequestOptions options, PartitionReadFunction read_partition)
-      : context_(context),
+  SpanRequest(LocalReplica& local_replica, const ScanRequest& request)
+      : local_replica_(local_replica), request_(request) {}
+
+  void append_request(ByteBuffer& output, const PlannedReplica& /*receiver*/) override {
+    serialize_into(output, request_);
+  }
+  void call_local_replica(ReadRound::LocalCall call) override {
+    call.start_task(local_replica_.scan_partitions(request_), local_result_);
+  }
+  ScanResult take_local_result() { return std::move(local_result_); }
+
+ private:
+  LocalReplica& local_replica_;
+  const ScanRequest request_;
+  ScanResult local_result_;
+};
+
+}  // namespace
+
+// Produces one page of a scan.
+class ScanCoordinator::RangeScan {
+ public:
+  RangeScan(ScanCoordinator& coordinator, const ReplicaMap& replica_map, const ScanCommand& command,
+            RequestOptions options)
+      : coordinator_(coordinator),
         replica_map_(replica_map),
         command_(command),
         options_(options),
-        read_partition_(read_partition),
+
         early_stop_time_(get_monotonic_time() + (options.deadline - get_monotonic_time()) / 3),
         page_(command) {}
 
@@ -64,18 +83,21 @@ class RangeScan {
 
   Task<Result<std::vector<ScanResult>>> read_span(const ScanCommand& span_command) {
     ReplicaPlan plan;
-    CO_RETURN_IF_ERROR(context_.plan_request(replica_map_,
-                                             {command_.table_id, span_command.first_token},
-                                             options_, Operation::scan, plan));
-    const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
-      serialize_into(output, ScanRequest{span_command, plan.versions});
-    };
-    ReadRound round(context_, plan, {kScanVerb, nullptr, kScanHedgeDelay}, append_request,
-                    options_.deadline);
+    CO_RETURN_IF_ERROR(coordinator_.planner_.plan_request(
+        replica_map_, {command_.table_id, span_command.first_token}, options_, Operation::scan,
+        plan));
+    SpanRequest request(coordinator_.local_replica_, {span_command, plan.versions});
+    ReadRound round = coordinator_.rounds_.create_round(
+        plan, {.verb = kScanVerb, .kind = RequestKind::scan, .deadline = options_.deadline},
+        request);
     if (!co_await round) co_return round.report_failure();
     std::vector<ScanResult> answers;
     for (size_t index = 0; index < plan.replicas.size(); ++index) {
-      if (const ByteBuffer* answer = round.find_answer(index)) {
+      const ByteBuffer* answer = round.find_answer(index);
+      if (answer == nullptr) continue;
+      if (plan.replicas[index].replica->is_local()) {
+        answers.push_back(request.take_local_result());
+      } else {
         CO_ASSIGN_OR_RETURN(answers.emplace_back(), deserialize<ScanResult>(*answer));
         co_await yield_if_needed();
       }
@@ -121,8 +143,8 @@ class RangeScan {
       return true;
     }
     const auto normalize_result = [&](Bytes partition) {
-      return context_.local_replica.get_purge_hooks().normalize_result(command_.table_id,
-                                                                       first.token, partition);
+      return coordinator_.local_replica_.get_purge_hooks().normalize_result(command_.table_id,
+                                                                            first.token, partition);
     };
     const ByteBuffer expected =
         normalize_result(is_on_all_replicas ? first.result.partition : Bytes());
@@ -139,25 +161,23 @@ class RangeScan {
                         .now = command_.now,
                         .bypass_cache = true};
     command.slice.row_limit = std::min(command.slice.row_limit, page_.get_remaining_row_count());
-    CO_ASSIGN_OR_RETURN(partition.result, co_await read_partition_(command));
+    CO_ASSIGN_OR_RETURN(partition.result, co_await coordinator_.partition_reader_.execute_read(
+                                              replica_map_, command, options_));
     co_return {};
   }
 
-  CoordinatorContext& context_;
+  ScanCoordinator& coordinator_;
   const ReplicaMap& replica_map_;
   const ScanCommand& command_;
   const RequestOptions options_;
-  const PartitionReadFunction read_partition_;
   const MonotonicTime early_stop_time_;
   ScanPage page_;
 };
 
-}  // namespace
-
-Task<Result<ScanResult>> coordinate_scan(CoordinatorContext& context, const ReplicaMap& replica_map,
-                                         const ScanCommand& command, RequestOptions options,
-                                         PartitionReadFunction read_partition) {
-  RangeScan scan(context, replica_map, command, options, read_partition);
+Task<Result<ScanResult>> ScanCoordinator::coordinate_scan(const ReplicaMap& replica_map,
+                                                          const ScanCommand& command,
+                                                          RequestOptions options) {
+  RangeScan scan(*this, replica_map, command, options);
   co_return co_await run_in_class(SchedulingClass::scan, scan.run_scan());
 }
 

@@ -2,66 +2,93 @@
 
 #include <vector>
 
-#include "model/read_command.h"
-#include "replication/replication_options.h"
-#include "replication/routing/replica_directory.h"
+#include "replication/hot_keys/hot_key_monitor.h"
+#include "replication/read/read_planner.h"
+#include "replication/replica/tracked_read_rule.h"
+#include "replication/request/read_round.h"
 
 namespace widecore::replication {
 
-class ReadRound;
-struct CoordinatorContext;
-
-// Executes cached tracked reads in two steps, neither of which resumes a read's coroutine. The
-// reads of one loop iteration access the cache together, so that their CPU cache misses overlap.
-// Those with the same replicas then share one check, until a send to their checker is due. One
-// instance per core. See journal/read-batching.md.
+// Executes cached tracked reads as arrays of records, in two steps. The reads of one loop iteration
+// access the cache together, so that their CPU cache misses overlap. Those with the same replicas
+// then share one check, until a send to their checker is due. One instance per core. See
+// journal/read-batching.md.
 class ReadBatcher {
  public:
   // Unless it is `confirmed`, the read needs a round of its own.
   enum class Outcome : uint8_t { confirmed, unconfirmed, uncached };
 
-  struct [[nodiscard]] Read {
-    ReadBatcher& batcher;
-    const ReplicaPlan& plan;
-    const ReadCommand& command;
-    ReadResult& result;
-    const RequestOptions& options;
-    LogSequence last_write = 0;
-    Outcome outcome = Outcome::unconfirmed;
-    Waiter waiter{};
+  // A read in a batch. If it is confirmed, its result is PartitionRead::local_result.
+  class Entry {
+   public:
+    explicit Entry(PartitionRead& read) : read_(read) {}
 
-    bool await_ready() const { return batcher.should_skip_batch(); }
-    void await_suspend(std::coroutine_handle<> handle) {
-      waiter = Waiter(handle);
-      batcher.add_read(*this);
-    }
-    Outcome await_resume() const { return outcome; }
+   protected:
+    ~Entry() = default;
+    // Called once, and never from add_read().
+    virtual void handle_outcome(Outcome outcome) = 0;
+
+   private:
+    friend class ReadBatcher;
+
+    PartitionRead& read_;
+    TrackedReadRule::View view_;
   };
 
-  explicit ReadBatcher(CoordinatorContext& context) : context_(context) {}
+  // `co_await` returns the Outcome of a read.
+  class [[nodiscard]] Awaiter final : private Entry {
+   public:
+    Awaiter(ReadBatcher& batcher, PartitionRead& read) : Entry(read), batcher_(batcher) {}
 
-  // Awaitable. `plan` has one group, and this core first.
-  Read try_read(const ReplicaPlan& plan, const ReadCommand& command, ReadResult& result,
-                const RequestOptions& options) {
-    return {*this, plan, command, result, options};
-  }
+    bool await_ready() const { return false; }
+    void await_suspend(std::coroutine_handle<> handle) {
+      waiter_ = Waiter(handle);
+      batcher_.add_read(*this);
+    }
+    Outcome await_resume() const { return outcome_; }
+
+   private:
+    void handle_outcome(Outcome outcome) override {
+      outcome_ = outcome;
+      waiter_.wake();
+    }
+
+    ReadBatcher& batcher_;
+    Outcome outcome_ = Outcome::unconfirmed;
+    Waiter waiter_;
+  };
+
+  ReadBatcher(LocalReplica& local_replica, const TrackedReadRule& rule, HotKeyMonitor& hot_keys,
+              ReadRoundFactory& rounds, ReplicationMetrics& metrics)
+      : local_replica_(local_replica),
+        rule_(rule),
+        hot_keys_(hot_keys),
+        rounds_(rounds),
+        metrics_(metrics) {}
+
+  // Call once for each planned read.
+  bool should_batch(const PartitionRead& read);
+  // Requires should_batch(). `entry` must stay valid until it has its outcome.
+  void add_read(Entry& entry);
 
  private:
   struct CheckBatch;
 
-  bool should_skip_batch();
-  void add_read(Read& read);
-  Task<> read_cache_batch(Read& first_read);
-  bool read_from_cache(Read& read);
-  bool is_urgent(const Read& read) const;
-  void add_check(Read& read);
-  Task<> run_check_batch(Read& first_read);
+  Task<> read_cache_batch(Entry& first_entry);
+  void read_from_cache(Entry& entry);
+  bool is_urgent(const Entry& entry) const;
+  void add_check(Entry& entry);
+  Task<> run_check_batch(Entry& first_entry);
   void complete_reads(const CheckBatch& batch, const ReadRound& round);
 
   static constexpr size_t kMaxCacheBatchSize = 64;
-  using CacheBatch = absl::InlinedVector<Read*, kMaxCacheBatchSize>;
+  using CacheBatch = absl::InlinedVector<Entry*, kMaxCacheBatchSize>;
 
-  CoordinatorContext& context_;
+  LocalReplica& local_replica_;
+  const TrackedReadRule& rule_;
+  HotKeyMonitor& hot_keys_;
+  ReadRoundFactory& rounds_;
+  ReplicationMetrics& metrics_;
   CacheBatch* open_cache_batch_ = nullptr;
   std::vector<CheckBatch*> open_check_batches_;
   // The recent share of checked reads that were not confirmed, and so took a second round trip.

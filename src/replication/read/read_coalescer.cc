@@ -17,8 +17,7 @@ Result<ReadResult> copy_outcome(const Result<ReadResult>& result) {
 
 }  // namespace
 
-Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read,
-                                                       CoordinatorContext& context,
+Task<Result<ReadResult>> ReadCoalescer::read_coalesced(Reader& reader,
                                                        const ReplicaMap& replica_map,
                                                        const ReadCommand& command,
                                                        RequestOptions options) {
@@ -26,7 +25,7 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
   append_read_command(identity_, command);
   serialize_into(identity_, std::tie(options.consistency, options.has_blocking_read_repair,
                                      options.schema_epoch));
-  const std::shared_ptr<Batch> open_batch = find_batch(execute_read);
+  const std::shared_ptr<Batch> open_batch = find_batch(reader);
 
   if (open_batch != nullptr) {
     const MonotonicTime now = get_cached_time();
@@ -37,18 +36,18 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
       co_return copy_outcome(*open_batch->result);
     }
     // The error of another read may be due to its own deadline.
-    co_return co_await execute_read(context, replica_map, command, options);
+    co_return co_await reader.execute_read(replica_map, command, options);
   }
   if (open_batches_.size() >= kMaxBatchCount)
-    co_return co_await execute_read(context, replica_map, command, options);
+    co_return co_await reader.execute_read(replica_map, command, options);
 
   const auto batch = std::make_shared<Batch>();
-  batch->execute_read = execute_read;
+  batch->reader = &reader;
   batch->identity.assign(identity_);
   open_batches_.push_back(batch);
   co_await yield_now();
   std::erase(open_batches_, batch);
-  Result<ReadResult> result = co_await execute_read(context, replica_map, command, options);
+  Result<ReadResult> result = co_await reader.execute_read(replica_map, command, options);
   if (batch.use_count() > 1 && (result || result.error().code == ErrorCode::rate_limited)) {
     batch->result = copy_outcome(result);
   }
@@ -56,10 +55,9 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(ReadFunction execute_read
   co_return result;
 }
 
-std::shared_ptr<ReadCoalescer::Batch> ReadCoalescer::find_batch(ReadFunction execute_read) const {
+std::shared_ptr<ReadCoalescer::Batch> ReadCoalescer::find_batch(const Reader& reader) const {
   for (const std::shared_ptr<Batch>& batch : open_batches_) {
-    if (batch->execute_read == execute_read && batch->identity.view() == identity_.view())
-      return batch;
+    if (batch->reader == &reader && batch->identity.view() == identity_.view()) return batch;
   }
   return nullptr;
 }

@@ -6,38 +6,56 @@
 
 #include "model/placement.h"
 #include "model/read_command.h"
+#include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/replication_options.h"
 #include "runtime/metrics.h"
 #include "runtime/synchronization.h"
 
 namespace widecore::replication {
 
-struct CoordinatorContext;
-
-// Lets identical reads share one execution. A read joins only a batch that has not started, so its
-// result is as fresh as if it had run alone. One instance per core.
+// Lets identical reads of a hot key share one execution. A read joins only a batch that has not
+// started, so its result is as fresh as if it had run alone. One instance per core.
 class ReadCoalescer {
  public:
-  using ReadFunction = Task<Result<ReadResult>> (*)(CoordinatorContext&, const ReplicaMap&,
-                                                    const ReadCommand&, RequestOptions);
+  class Reader {
+   public:
+    // The contract is that of Coordinator::read().
+    virtual Task<Result<ReadResult>> execute_read(const ReplicaMap& replica_map,
+                                                  const ReadCommand& command,
+                                                  RequestOptions options) = 0;
 
-  // Returns what `execute_read` returns for the other arguments.
-  Task<Result<ReadResult>> read_coalesced(ReadFunction execute_read, CoordinatorContext& context,
-                                          const ReplicaMap& replica_map, const ReadCommand& command,
-                                          RequestOptions options);
+   protected:
+    ~Reader() = default;
+  };
+
+  explicit ReadCoalescer(HotKeyMonitor& hot_keys) : hot_keys_(hot_keys) {}
+
+  // Counts a read towards its key's rate, and returns what `reader` returns for it or for an
+  // identical read.
+  Task<Result<ReadResult>> admit_read(Reader& reader, const ReplicaMap& replica_map,
+                                      const ReadCommand& command, RequestOptions options) {
+    if (hot_keys_.classify_request(command.key, /*is_write=*/false) ==
+        HotKeyMonitor::Verdict::ordinary) [[likely]] {
+      return reader.execute_read(replica_map, command, options);
+    }
+    return read_coalesced(reader, replica_map, command, options);
+  }
 
  private:
   struct Batch {
-    ReadFunction execute_read = nullptr;
+    const Reader* reader = nullptr;
     ByteBuffer identity;
     Event is_finished;
     // Set if others have joined, and the read succeeded or was rejected.
     std::optional<Result<ReadResult>> result;
   };
 
-  // Returns the open batch of `execute_read` and `identity_`, or null.
-  std::shared_ptr<Batch> find_batch(ReadFunction execute_read) const;
+  Task<Result<ReadResult>> read_coalesced(Reader& reader, const ReplicaMap& replica_map,
+                                          const ReadCommand& command, RequestOptions options);
+  // Returns the open batch of `reader` and `identity_`, or null.
+  std::shared_ptr<Batch> find_batch(const Reader& reader) const;
 
+  HotKeyMonitor& hot_keys_;
   std::vector<std::shared_ptr<Batch>> open_batches_;  // They have not started.
   ByteBuffer identity_;                               // Reused for each read.
   Counter& coalesced_reads_ =

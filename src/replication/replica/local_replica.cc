@@ -1,7 +1,5 @@
 #include "replication/replica/local_replica.h"
 
-#include <absl/strings/escaping.h>
-
 #include "model/partition_format.h"
 #include "replication/replica/scan_merge.h"
 
@@ -15,21 +13,20 @@ uint32_t get_core_limit(uint32_t limit, uint32_t min_limit) {
   return static_cast<uint32_t>(std::min<uint64_t>(limit, share));
 }
 
-Task<Result<ByteBuffer>> refuse_request() {
+template <typename T>
+Task<Result<T>> refuse_request() {
   co_return make_error(ErrorCode::overloaded, "too many reads are waiting for the replica's disk");
 }
 
-// A page ends with the partition that exceeds its byte limit.
-Error describe_oversized_scan(Bytes response) {
-  const Result<ScanResult> page = deserialize<ScanResult>(response);
-  if (!page) return page.error();
-  const ScannedPartition& partition = page->partitions.back();
-  return make_error(ErrorCode::invalid_argument,
-                    "the partition with token {} and key 0x{} has a row above the limit of {} "
-                    "bytes; delete from that row, or exclude the token from the scan",
-                    partition.token, absl::BytesToHexString(partition.key.substr(0, 64)),
-                    rpc::kMaxPayloadSize)
-      .error();
+// Returns a copy of the two, and makes them point into it.
+ByteBuffer move_to_buffer(Bytes& key, Bytes& ranges) {
+  ByteBuffer buffer;
+  buffer.reserve(key.size() + ranges.size());
+  buffer.append(key);
+  buffer.append(ranges);
+  ranges = buffer.view().substr(key.size());
+  key = buffer.view().substr(0, key.size());
+  return buffer;
 }
 
 }  // namespace
@@ -43,15 +40,6 @@ LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaD
       deliveries_(deliveries),
       metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
-  rpc.register_raw_handler(kReadVerb, std::bind_front(&LocalReplica::handle_read, this));
-  rpc.register_raw_handler(kCheckVerb, std::bind_front(&LocalReplica::handle_checks, this));
-  rpc.register_raw_handler(kScanVerb, [this](const rpc::Responder& responder, Bytes payload) {
-    metrics_.replica_scans.increment();
-    if (const auto request = deserialize<ScanRequest>(payload)) {
-      gate_.follow_sender(responder.get_source(), request->versions);
-    }
-    spawn(kScanVerb.scheduling_class, serve_request(responder, kScanVerb, ByteBuffer(payload)));
-  });
 }
 
 Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
@@ -95,95 +83,25 @@ void LocalReplica::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& 
   write_responders_.pop_front();
 }
 
-void LocalReplica::handle_read(const rpc::Responder& responder, Bytes payload) {
-  const Result<ReadRequest> request = parse_read_request(payload);
-  if (!request) return responder.send_error(request.error());
-  const PartitionKey& key = request->command.key;
-  gate_.follow_sender(responder.get_source(), request->versions);
-  // execute_read() fetches newer metadata before it refuses.
-  if (!gate_.check_read(key.table_id, key.token, key.token, request->versions)) [[unlikely]] {
-    return spawn(kReadVerb.scheduling_class,
-                 serve_request(responder, kReadVerb, ByteBuffer(payload)));
-  }
-  if (request->mode == ReadMode::check &&
-      is_nothing_pending(request->command.key, request->coordinator)) {
-    metrics_.replica_checks.increment();
-    return responder.send_response(
-        [](ByteBuffer& output) { output.append(kNothingPendingResponse); });
-  }
-  // The coordinator then reads its own storage, and avoids this replica.
-  if (request->mode == ReadMode::tracked_data && is_behind()) {
-    return responder.send_error({ErrorCode::not_ready, "the replica is catching up"});
-  }
-  metrics_.replica_reads.increment();
-  if (request->mode != ReadMode::after_sync && try_read_cached(request->command, cached_result_)) {
-    responder.send_response(
-        [&](ByteBuffer& output) { append_read_response(output, *request, cached_result_); });
-  } else {
-    spawn(kReadVerb.scheduling_class, serve_request(responder, kReadVerb, ByteBuffer(payload)));
-  }
-}
-
-void LocalReplica::handle_checks(const rpc::Responder& responder, Bytes payload) {
-  const Result<CheckMask> mask = check_keys(responder.get_source(), payload);
-  if (!mask) return responder.send_error(mask.error());
-  responder.send_response([&](ByteBuffer& output) { serialize_into(output, *mask); });
-}
-
-Result<CheckMask> LocalReplica::check_keys(const rpc::Endpoint& sender, Bytes payload) {
-  ByteReader reader(payload);
-  const auto [coordinator, versions] = read_check_header(reader);
-  absl::InlinedVector<PartitionKey, kMaxCheckCount> keys;
-  while (!reader.is_at_end() && keys.size() < kMaxCheckCount) {
-    keys.push_back(read_checked_key(reader));
-    deliveries_.prefetch_last_write(keys.back());
-  }
-  if (reader.has_failed() || !reader.is_at_end()) {
-    return make_error(ErrorCode::protocol_error, "malformed check request");
-  }
-  gate_.follow_sender(sender, versions);
-  CheckMask mask = 0;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const PartitionKey& key = keys[index];
-    RETURN_IF_ERROR(validate_ownership(key.token));
-    // An error makes the coordinator ask another replica.
-    RETURN_IF_ERROR(check_readable(key.table_id, key.token, key.token, versions));
-    mask |= CheckMask{deliveries_.is_delivered(coordinator, deliveries_.get_last_write(key))}
-            << index;
-  }
-  metrics_.replica_checks.increment(std::popcount(mask));
-  return mask;
-}
-
-// Runs in the same task slice as the end of the read, so `result` is the partition's current state.
-void LocalReplica::append_read_response(ByteBuffer& output, const ReadRequest& request,
-                                        const ReadResult& result) {
-  const bool has_data =
-      request.mode == ReadMode::tracked_data
-          ? is_nothing_pending(request.command.key, request.coordinator)
-          : !request.expected_digest || *request.expected_digest != compute_digest(result);
-  if (has_data) serialize_into(output, result);
-}
-
-Task<> LocalReplica::serve_request(rpc::Responder responder, rpc::Verb verb, ByteBuffer request) {
-  const Result<ByteBuffer> response = co_await execute_request(verb, std::move(request));
-  if (!response) co_return responder.send_error(response.error());
-  if (verb.id == kScanVerb.id && response->size() > rpc::kMaxPayloadSize) [[unlikely]] {
-    co_return responder.send_error(describe_oversized_scan(*response));
-  }
-  responder.send_response([&](ByteBuffer& output) { output.append(*response); });
-}
-
-Task<Result<ByteBuffer>> LocalReplica::execute_request(rpc::Verb verb, ByteBuffer request) {
+Task<Result<ReadResult>> LocalReplica::read_partition(const ReadRequest& request) {
   Semaphore::Permit permit = uncached_request_slots_.try_acquire();
-  if (!permit) return refuse_request();
-  return verb.id == kReadVerb.id ? execute_read(std::move(request), std::move(permit))
-                                 : execute_scan(std::move(request), std::move(permit));
+  if (!permit) return refuse_request<ReadResult>();
+  ReadRequest copy = request;
+  ByteBuffer bytes = move_to_buffer(copy.command.key.bytes, copy.command.slice.ranges);
+  return execute_read(copy, std::move(bytes), std::move(permit));
 }
 
-Task<Result<ByteBuffer>> LocalReplica::execute_read(ByteBuffer payload,
+Task<Result<ScanResult>> LocalReplica::scan_partitions(const ScanRequest& request) {
+  Semaphore::Permit permit = uncached_request_slots_.try_acquire();
+  if (!permit) return refuse_request<ScanResult>();
+  ScanRequest copy = request;
+  ByteBuffer bytes = move_to_buffer(copy.after_key, copy.slice.ranges);
+  return execute_scan(copy, std::move(bytes), std::move(permit));
+}
+
+Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request,
+                                                    ByteBuffer /*request_bytes*/,
                                                     Semaphore::Permit /*permit*/) {
-  CO_ASSIGN_OR_RETURN(const ReadRequest request, parse_read_request(payload));
   ReadResult result;
   const PartitionKey& key = request.command.key;
   if (request.mode == ReadMode::after_sync)
@@ -196,39 +114,36 @@ Task<Result<ByteBuffer>> LocalReplica::execute_read(ByteBuffer payload,
   CO_RETURN_IF_ERROR(check_key());
   CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));
   CO_RETURN_IF_ERROR(check_key());
-  ByteBuffer response;
-  response.reserve(result.partition.size() + result.resume_position.size() + 32);
-  append_read_response(response, request, result);
-  co_return response;
+  co_return result;
 }
 
-Task<Result<ByteBuffer>> LocalReplica::execute_scan(ByteBuffer payload,
+Task<Result<ScanResult>> LocalReplica::execute_scan(ScanRequest request,
+                                                    ByteBuffer /*request_bytes*/,
                                                     Semaphore::Permit /*permit*/) {
-  CO_ASSIGN_OR_RETURN(const ScanRequest command, deserialize<ScanRequest>(payload));
-  if (command.row_limit == 0 || command.slice.row_limit == 0) {
+  if (request.row_limit == 0 || request.slice.row_limit == 0) {
     co_return make_error(ErrorCode::protocol_error, "a scan request has row_limit=0");
   }
   if (replicas_by_core_.empty()) co_return make_error(ErrorCode::not_ready, "the node is starting");
-  if (gate_.is_behind(command.versions)) co_await gate_.wait_for_sender(command.versions);
+  if (gate_.is_behind(request.versions)) co_await gate_.wait_for_sender(request.versions);
   const Semaphore::Permit scan_slot = co_await scan_slots_.acquire();
 
-  ScanRequest core_command = command;
-  core_command.row_limit = get_core_limit(command.row_limit, 16);
-  core_command.byte_limit = get_core_limit(command.byte_limit, 16_KiB);
+  ScanRequest core_request = request;
+  core_request.row_limit = get_core_limit(request.row_limit, 16);
+  core_request.byte_limit = get_core_limit(request.byte_limit, 16_KiB);
   std::vector<Result<ScanResult>> outcomes = co_await run_on_all_cores(
-      [&] { return replicas_by_core_[get_core_id()]->scan_store(core_command); });
+      [&] { return replicas_by_core_[get_core_id()]->scan_store(core_request); });
   std::vector<ScanResult> core_results;
   for (Result<ScanResult>& outcome : outcomes) {
     CO_ASSIGN_OR_RETURN(core_results.emplace_back(), std::move(outcome));
   }
 
-  ScanPage page(command);
+  ScanPage page(request);
   ScanMerger merger(std::move(core_results));
   for (ScanMerger::Versions versions; !page.is_full() && merger.read_next(versions);) {
     page.append_partition(std::move(*versions.front()));
     co_await yield_if_needed();
   }
-  co_return serialize(page.finish(merger.has_more()));
+  co_return page.finish(merger.has_more());
 }
 
 Task<Result<ScanResult>> LocalReplica::scan_store(const ScanRequest& request) {
@@ -247,13 +162,6 @@ Result<> LocalReplica::check_readable(TableId table_id, Token first, Token last,
   RETURN_IF_ERROR(gate_.check_read(table_id, first, last, versions));
   if (recovery_hooks_->can_serve_reads(table_id, first, last)) return {};
   return make_error(ErrorCode::not_ready, "the replica is recovering tokens {} to {}", first, last);
-}
-
-Result<ReadRequest> LocalReplica::parse_read_request(Bytes payload) const {
-  ByteReader reader(payload);
-  ReadRequest request = read_read_request(reader);
-  RETURN_IF_ERROR(validate_command(reader, request.command));
-  return request;
 }
 
 Result<ReplicatedWrite> LocalReplica::parse_write(ByteReader& reader) const {

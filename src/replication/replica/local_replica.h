@@ -12,10 +12,11 @@
 
 namespace widecore::replication {
 
-// This core's replica: it serves the requests of remote coordinators and of this core's own.
+// This core's replica. Its own coordinator calls it directly, and other nodes read it through a
+// ReadHandler.
 class LocalReplica final : private storage::WriteListener {
  public:
-  // Registers the handlers of replica reads, writes and scans.
+  // Registers the handler of replica writes.
   LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
                RequestGate& gate, DeliveryTracker& deliveries, ReplicationMetrics& metrics);
 
@@ -29,22 +30,33 @@ class LocalReplica final : private storage::WriteListener {
   const RecoveryHooks& get_recovery_hooks() const { return *recovery_hooks_; }
   const PurgeHooks& get_purge_hooks() const { return *purge_hooks_; }
 
+  uint64_t get_purge_epoch(const PartitionKey& key) const {
+    return purge_hooks_->get_purge_epoch(key.table_id, key.token);
+  }
+
   bool can_serve_reads(const PartitionKey& key) const {
     return recovery_hooks_->can_serve_reads(key.table_id, key.token, key.token);
+  }
+  void prefetch_read(const ReadCommand& command, storage::PrefetchStage stage) const {
+    store_.prefetch_read(command, stage);
   }
   bool try_read_cached(const ReadCommand& command, ReadResult& result) {
     return can_serve_reads(command.key) && store_.try_read_cached(command, result);
   }
-  // True if this replica may answer for the partition, and `peer` has synced all that it has of it.
-  bool is_nothing_pending(const PartitionKey& key, NodeId peer) {
-    return can_serve_reads(key) && deliveries_.is_delivered(peer, deliveries_.get_last_write(key));
-  }
+  // Errors: those of RequestGate::check_read(). not_ready: the replica is recovering these tokens.
+  Result<> check_readable(TableId table_id, Token first, Token last,
+                          const SenderVersions& versions) const;
+  // These copy the bytes that `request` points to, so the task may outlive them.
+  // Errors: those of check_readable() and of the store. overloaded: too many are in progress.
+  Task<Result<ReadResult>> read_partition(const ReadRequest& request);
+  Task<Result<ScanResult>> scan_partitions(const ScanRequest& request);
 
   // The only way into the commit log. Unless the write is this core's own, it becomes pending for
   // its peers. Errors: those of PurgeHooks::admit_mutation() and Store::submit_write().
   Result<LogSequence> submit_write(const ReplicatedWrite& write, storage::WriteListener* listener);
   // Waits for room in the commit log's queue, but not for the sync.
   Task<Result<>> submit_background_write(const ReplicatedWrite& write);
+  bool is_synced(LogSequence sequence) const { return sequence <= store_.get_durable_sequence(); }
   // Completes when all writes that were submitted before the call are synced.
   Task<> wait_until_synced() {
     return store_.wait_until_durable(deliveries_.get_last_submitted_sequence());
@@ -55,13 +67,15 @@ class LocalReplica final : private storage::WriteListener {
   Result<ReplicatedWrite> parse_write(ByteReader& reader) const;
   Result<> validate_mutation(const ByteReader& reader, const Mutation& mutation) const;
   Result<> validate_command(const ByteReader& reader, const ReadCommand& command) const;
-
-  // Executes the payload of a read or scan request, and returns that of the response.
-  Task<Result<ByteBuffer>> execute_request(rpc::Verb verb, ByteBuffer request);
+  Result<> validate_ownership(Token token) const;
 
   // While this core lacks many writes, or has not compacted them, other replicas serve its reads.
   bool is_behind() const { return get_cached_time() < behind_until_; }
   void mark_behind() { behind_until_ = get_cached_time() + 2s; }
+  // From the loss of all peers until their first replayed writes have had time to arrive.
+  bool is_rejoining() const { return get_cached_time() < rejoining_until_; }
+  void mark_isolated() { rejoining_until_ = get_cached_time() + 2s; }
+  bool may_be_stale() const { return is_behind() || is_rejoining(); }
 
  private:
   static constexpr size_t kMaxUncachedRequestCount = 4096;
@@ -69,19 +83,12 @@ class LocalReplica final : private storage::WriteListener {
 
   void handle_write(const rpc::Responder& responder, Bytes payload);
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
-  void handle_read(const rpc::Responder& responder, Bytes payload);
-  void handle_checks(const rpc::Responder& responder, Bytes payload);
-  Result<CheckMask> check_keys(const rpc::Endpoint& sender, Bytes payload);
-  Task<> serve_request(rpc::Responder responder, rpc::Verb verb, ByteBuffer request);
-  Task<Result<ByteBuffer>> execute_read(ByteBuffer payload, Semaphore::Permit permit);
-  Task<Result<ByteBuffer>> execute_scan(ByteBuffer payload, Semaphore::Permit permit);
-  Result<ReadRequest> parse_read_request(Bytes payload) const;
-  void append_read_response(ByteBuffer& output, const ReadRequest& request,
-                            const ReadResult& result);
-  Result<> check_readable(TableId table_id, Token first, Token last,
-                          const SenderVersions& versions) const;
+  // `request` points into `request_bytes`.
+  Task<Result<ReadResult>> execute_read(ReadRequest request, ByteBuffer request_bytes,
+                                        Semaphore::Permit permit);
+  Task<Result<ScanResult>> execute_scan(ScanRequest request, ByteBuffer request_bytes,
+                                        Semaphore::Permit permit);
   Task<Result<ScanResult>> scan_store(const ScanRequest& request);
-  Result<> validate_ownership(Token token) const;
 
   storage::Store& store_;
   ReplicaDirectory& directory_;
@@ -98,7 +105,7 @@ class LocalReplica final : private storage::WriteListener {
   // The callers of the writes that await their sync, in log order. The store's queue bounds it.
   std::deque<rpc::Responder> write_responders_;
   MonotonicTime behind_until_;
-  ReadResult cached_result_;  // Reused, so that a cache hit allocates nothing.
+  MonotonicTime rejoining_until_;
   Semaphore uncached_request_slots_{kMaxUncachedRequestCount};
   Semaphore scan_slots_{kMaxConcurrentScanCount};
 };

@@ -39,8 +39,12 @@ class RequestGate {
   }
   // Completes when is_behind() is false, or the fetch has taken too long.
   Task<bool> wait_for_sender(SenderVersions versions);
-  // Call with a replica that has answered stale_metadata.
-  void fetch_metadata(const rpc::Endpoint& source);
+  // Call with each error of a replica. It fetches the metadata of one that refused this core's.
+  void follow_refusal(const Replica& replica, const Error& error) {
+    if (error.code == ErrorCode::stale_metadata && !replica.is_local()) {
+      fetch_metadata(*replica.get_remote_endpoint());
+    }
+  }
 
  private:
   // The sender has then chosen the table and this replica from the same metadata.
@@ -55,6 +59,7 @@ class RequestGate {
   cluster::Epoch get_min_schema_epoch(const TableSchema& table) const;
   void record_changes(const cluster::ClusterMetadata& previous,
                       const cluster::ClusterMetadata& current);
+  void fetch_metadata(const rpc::Endpoint& source);
   Task<> run_fetch(SocketAddress source);
 
   cluster::ClusterService& cluster_;

@@ -91,7 +91,7 @@ Task<> SchemaLeases::query_replica(std::shared_ptr<Renewal> renewal, PlannedRepl
   if (answer) {
     quorum.record_answer(target.group);
   } else {
-    if (answer.error().code == ErrorCode::stale_metadata) gate_.fetch_metadata(endpoint);
+    gate_.follow_refusal(*target.replica, answer.error());
     quorum.record_failure(target.group, answer.error());
   }
   if (quorum.is_reached() || quorum.is_unreachable()) renewal->has_outcome.set();

@@ -20,34 +20,33 @@ constexpr Duration kMaxPollInterval = 16ms;
 
 }  // namespace
 
-Semaphore::Awaiter WriteRound::acquire_memory(CoordinatorContext& context, size_t mutation_bytes,
-                                              MonotonicTime deadline) {
-  return context.write_memory.acquire(
-      std::min(mutation_bytes + kWriteOverheadBytes + sizeof(WriteRound),
-               context.options.max_unfinished_write_bytes),
-      deadline);
+Semaphore::Awaiter WriteRoundFactory::acquire_memory(size_t mutation_bytes,
+                                                     MonotonicTime deadline) {
+  return write_memory_.acquire(std::min(mutation_bytes + kWriteOverheadBytes + sizeof(WriteRound),
+                                        options_.max_unfinished_write_bytes),
+                               deadline);
 }
 
-Error WriteRound::describe_memory_timeout(const CoordinatorContext& context) {
+Error WriteRoundFactory::describe_memory_timeout() const {
   return {ErrorCode::overloaded,
           fmt::format("other writes occupied max_unfinished_write_bytes={} until the deadline",
-                      context.options.max_unfinished_write_bytes)};
+                      options_.max_unfinished_write_bytes)};
 }
 
-WriteRound::Handle WriteRound::start_round(CoordinatorContext& context, const ReplicaPlan& plan,
-                                           const Mutation& mutation, const MutationStamp& stamp,
-                                           MonotonicTime deadline) {
+WriteRound::Handle WriteRoundFactory::start_round(const ReplicaPlan& plan, const Mutation& mutation,
+                                                  const MutationStamp& stamp,
+                                                  MonotonicTime deadline) {
   WIDECORE_ASSERT(plan.replicas.front().replica->is_local());
   const size_t charged_bytes =
       mutation.key.bytes.size() + mutation.partition.size() + kWriteOverheadBytes;
-  Handle round(new WriteRound(context, plan, charged_bytes, deadline));
+  WriteRound::Handle round(new WriteRound(*this, plan, charged_bytes, deadline));
   round->send_to_replicas(mutation, stamp);
   return round;
 }
 
-WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, size_t charged_bytes,
+WriteRound::WriteRound(WriteRoundFactory& factory, const ReplicaPlan& plan, size_t charged_bytes,
                        MonotonicTime deadline)
-    : context_(context),
+    : factory_(factory),
       charged_bytes_(charged_bytes),
       deadline_(deadline),
       versions_(plan.versions),
@@ -58,8 +57,8 @@ WriteRound::WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, siz
     attempts_[index].round = this;
     attempts_[index].target = plan.replicas[index];
   }
-  context_.metrics.unfinished_write_bytes.add_value(charged_bytes_ + sizeof(WriteRound));
-  context_.write_throttle.record_write(charged_bytes_);
+  factory_.metrics_.unfinished_write_bytes.add_value(charged_bytes_ + sizeof(WriteRound));
+  factory_.write_throttle_.record_write(charged_bytes_);
   timer_.arm_at(deadline);
 }
 
@@ -71,8 +70,8 @@ void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp&
   for (const Attempt& attempt : remote_attempts) {
     write_.metadata.peers.push_back(attempt.target.node);
   }
-  if (const auto sequence = context_.local_replica.submit_write(write_, this)) {
-    write_.stream_id = context_.deliveries.get_own_stream_id();
+  if (const auto sequence = factory_.local_replica_.submit_write(write_, this)) {
+    write_.stream_id = factory_.deliveries_.get_own_stream_id();
     write_.stream_sequence = *sequence;
     may_be_applied_ = true;
     mark_attempt_started(attempts_[0]);
@@ -83,7 +82,7 @@ void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp&
   write_.metadata.is_own = false;
   for (Attempt& attempt : remote_attempts) {
     if (write_.stream_id != kNoStream) {
-      attempt.ticket = context_.deliveries.get_pending_writes().add_own_write(
+      attempt.ticket = factory_.deliveries_.get_pending_writes().add_own_write(
           attempt.target.node, write_.stream_sequence);
     }
     mark_attempt_started(attempt);
@@ -105,8 +104,8 @@ void WriteRound::send_to_peer(Attempt& attempt) {
   if (status == rpc::SendStatus::queued) [[likely]] {
     may_be_applied_ = true;
     if (attempt.ticket) {
-      context_.deliveries.add_report_recipient(replica, write_.stream_id, write_.metadata.peers,
-                                               write_.stream_sequence);
+      factory_.deliveries_.add_report_recipient(replica, write_.stream_id, write_.metadata.peers,
+                                                write_.stream_sequence);
     }
   } else if (const Error error = replica.peer->describe_send_failure(status);
              !schedule_resend(attempt, error)) {
@@ -134,19 +133,19 @@ void WriteRound::mark_attempt_started(Attempt& attempt) {
 }
 
 bool WriteRound::has_lagging_replica() const {
-  size_t baseline_bytes = context_.options.max_unfinished_write_bytes;
+  size_t baseline_bytes = factory_.options_.max_unfinished_write_bytes;
   for (const Attempt& attempt : attempts_) {
     if (!attempt.is_acknowledged) continue;
     baseline_bytes = std::min(baseline_bytes, attempt.target.replica->unacknowledged_write_bytes);
   }
   return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
     return !attempt.is_acknowledged && attempt.target.is_in_local_datacenter &&
-           context_.write_throttle.should_wait_for(*attempt.target.replica, baseline_bytes);
+           factory_.write_throttle_.should_wait_for(*attempt.target.replica, baseline_bytes);
   });
 }
 
 Task<> WriteRound::wait_for_lagging_replicas(MonotonicTime deadline) const {
-  context_.metrics.throttled_writes.increment();
+  factory_.metrics_.throttled_writes.increment();
   const MonotonicTime start_time = get_monotonic_time();
   const MonotonicTime end_time =
       start_time + std::min(WriteThrottle::kMaxDelay, (deadline - start_time) / 2);
@@ -165,7 +164,7 @@ void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
   if (error != nullptr && schedule_resend(attempt, *error)) return;
   mark_attempt_ended(attempt, error == nullptr);
   if (error != nullptr) {
-    context_.follow_refusal(*attempt.target.replica, *error);
+    factory_.gate_.follow_refusal(*attempt.target.replica, *error);
     record_failure(attempt, *error);
   } else {
     attempt.is_acknowledged = true;
@@ -195,10 +194,10 @@ void WriteRound::abandon_unreachable_replicas() {
 
 void WriteRound::mark_attempt_ended(Attempt& attempt, bool is_acknowledged) {
   if (attempt.ticket) {
-    context_.deliveries.get_pending_writes().complete_own_write(attempt.target.node,
-                                                                *attempt.ticket, is_acknowledged);
+    factory_.deliveries_.get_pending_writes().complete_own_write(attempt.target.node,
+                                                                 *attempt.ticket, is_acknowledged);
   }
-  context_.deliveries.schedule_reports();
+  factory_.deliveries_.schedule_reports();
   if (!has_outcome_.is_set()) awaited_replica_ = attempt.target.replica;
   attempt.is_in_flight = false;
   --in_flight_count_;
@@ -206,7 +205,7 @@ void WriteRound::mark_attempt_ended(Attempt& attempt, bool is_acknowledged) {
 }
 
 void WriteRound::record_failure(const Attempt& attempt, const Error& error) {
-  context_.metrics.unacknowledged_writes.increment();
+  factory_.metrics_.unacknowledged_writes.increment();
   if (error.code == ErrorCode::overloaded) attempt.target.replica->is_log_queue_full = true;
   quorum_.record_failure(attempt.target.group, error);
   if (quorum_.is_unreachable()) has_outcome_.set();
@@ -223,7 +222,7 @@ void WriteRound::cancel_attempt(Attempt& attempt) {
   attempt.cancel_call();
   attempt.awaits_resend = false;
   mark_attempt_ended(attempt, /*is_acknowledged=*/false);
-  context_.metrics.unacknowledged_writes.increment();
+  factory_.metrics_.unacknowledged_writes.increment();
 }
 
 void WriteRound::handle_timer() {
@@ -258,13 +257,13 @@ bool WriteRound::is_waiting_only_for_down_replicas() const {
 
 void WriteRound::release_round() {
   is_released_ = true;
-  context_.metrics.unfinished_write_bytes.add_value(
+  factory_.metrics_.unfinished_write_bytes.add_value(
       -static_cast<int64_t>(charged_bytes_ + sizeof(WriteRound)));
-  context_.metrics.background_writes.add_value(1);
+  factory_.metrics_.background_writes.add_value(1);
   for (Attempt& attempt : attempts_) {
     if (attempt.awaits_resend) cancel_attempt(attempt);
   }
-  if (context_.metrics.background_writes.get_value() > kMaxBackgroundWriteCount ||
+  if (factory_.metrics_.background_writes.get_value() > kMaxBackgroundWriteCount ||
       is_waiting_only_for_down_replicas()) {
     cancel_remote_attempts();
   }
@@ -273,7 +272,7 @@ void WriteRound::release_round() {
 
 void WriteRound::free_if_finished() {
   if (!is_released_ || in_flight_count_ != 0) return;
-  context_.metrics.background_writes.add_value(-1);
+  factory_.metrics_.background_writes.add_value(-1);
   delete this;
 }
 

@@ -4,10 +4,13 @@
 
 #include <memory>
 
-#include "replication/coordinator_context.h"
+#include "replication/replica/local_replica.h"
 #include "replication/request_trace.h"
+#include "replication/write/write_throttle.h"
 
 namespace widecore::replication {
+
+class WriteRoundFactory;
 
 // Collects the replicas' acknowledgements of one write. When its owner releases it, the round keeps
 // waiting for the remaining replicas in the background and then frees itself.
@@ -17,20 +20,6 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
     void operator()(WriteRound* round) const { round->release_round(); }
   };
   using Handle = std::unique_ptr<WriteRound, Releaser>;
-
-  // Awaitable. Returns the permit that the owner holds for rounds of `mutation_bytes` in total, or
-  // an empty one at `deadline`. See ReplicationOptions::max_unfinished_write_bytes.
-  static Semaphore::Awaiter acquire_memory(CoordinatorContext& context, size_t mutation_bytes,
-                                           MonotonicTime deadline);
-  // The error for an empty permit.
-  static Error describe_memory_timeout(const CoordinatorContext& context);
-
-  // Copies `mutation` to all replicas of `plan`, whose first must be this core. Replicas that are
-  // considered down are tried too, so that a returning node misses nothing. One whose queue is full
-  // gets the write again until the round is released, so the mutation must outlive the handle.
-  static Handle start_round(CoordinatorContext& context, const ReplicaPlan& plan,
-                            const Mutation& mutation, const MutationStamp& stamp,
-                            MonotonicTime deadline);
 
   // Completes once the consistency level is reached, no write is in flight, too many have failed or
   // the round's deadline has expired.
@@ -56,6 +45,8 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   Task<> wait_for_lagging_replicas(MonotonicTime deadline) const;
 
  private:
+  friend class WriteRoundFactory;
+
   // The write to one replica.
   struct Attempt final : rpc::Call {
     void handle_response(Bytes /*payload*/) override { round->complete_attempt(*this, nullptr); }
@@ -70,7 +61,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
     std::optional<PendingWrites::Ticket> ticket;
   };
 
-  WriteRound(CoordinatorContext& context, const ReplicaPlan& plan, size_t charged_bytes,
+  WriteRound(WriteRoundFactory& factory, const ReplicaPlan& plan, size_t charged_bytes,
              MonotonicTime deadline);
   ~WriteRound() = default;
 
@@ -92,7 +83,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   void release_round();
   void free_if_finished();
 
-  CoordinatorContext& context_;
+  WriteRoundFactory& factory_;
   const size_t charged_bytes_;
   const MonotonicTime deadline_;
   const SenderVersions versions_;
@@ -107,6 +98,51 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   Duration resend_delay_{};
   bool may_be_applied_ = false;
   bool is_released_ = false;
+};
+
+// Starts the WriteRounds of one core, and bounds their memory.
+class WriteRoundFactory {
+ public:
+  WriteRoundFactory(const ReplicationOptions& options, rpc::RpcService& rpc,
+                    DeliveryTracker& deliveries, RequestGate& gate, LocalReplica& local_replica,
+                    ReplicationMetrics& metrics)
+      : options_(options),
+        deliveries_(deliveries),
+        gate_(gate),
+        local_replica_(local_replica),
+        metrics_(metrics),
+        write_memory_(options.max_unfinished_write_bytes),
+        write_throttle_(rpc) {}
+
+  // Awaitable. Returns the permit that the owner holds for rounds of `mutation_bytes` in total, or
+  // an empty one at `deadline`. See ReplicationOptions::max_unfinished_write_bytes.
+  Semaphore::Awaiter acquire_memory(size_t mutation_bytes, MonotonicTime deadline);
+  // The error for an empty permit.
+  Error describe_memory_timeout() const;
+
+  // Copies `mutation` to all replicas of `plan`, whose first must be this core. Replicas that are
+  // considered down are tried too, so that a returning node misses nothing. One whose queue is full
+  // gets the write again until the round is released, so the mutation must outlive the handle.
+  WriteRound::Handle start_round(const ReplicaPlan& plan, const Mutation& mutation,
+                                 const MutationStamp& stamp, MonotonicTime deadline);
+
+  bool is_bulk_load_active() const { return write_throttle_.is_bulk_load_active(); }
+
+  // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
+  uint64_t get_fence_count() const { return fence_count_; }
+  void record_fence() { ++fence_count_; }
+
+ private:
+  friend class WriteRound;
+
+  const ReplicationOptions& options_;
+  DeliveryTracker& deliveries_;
+  RequestGate& gate_;
+  LocalReplica& local_replica_;
+  ReplicationMetrics& metrics_;
+  Semaphore write_memory_;
+  WriteThrottle write_throttle_;
+  uint64_t fence_count_ = 0;
 };
 
 }  // namespace widecore::replication

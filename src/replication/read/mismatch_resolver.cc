@@ -1,16 +1,13 @@
-#include "replication/read/read_repair.h"
+#include "replication/read/mismatch_resolver.h"
 
 #include "model/merge.h"
 #include "model/result_builder.h"
 #include "replication/messages/repair_mutation.h"
 #include "replication/read/reconciliation.h"
-#include "replication/write/write_round.h"
 
 namespace widecore::replication {
 namespace {
 
-// For the reads that precede a repair, whose latency says nothing about ordinary reads.
-constexpr RoundSettings kRepairReadSettings{.verb = kReadVerb, .fixed_hedge_delay = 2ms};
 constexpr Duration kSpareReplicaTimeout = 100ms;
 // Fits the smallest commit log segment.
 constexpr size_t kRepairPartBytes = 16_KiB;
@@ -36,29 +33,34 @@ bool is_short_read(const ReadCommand& command, const ReadResult& result) {
 
 }  // namespace
 
-Task<Result<ReadResult>> MismatchResolver::resolve_answers(const ReadRound& first_round,
-                                                           const ReadResult& local_result) {
-  context_.metrics.read_mismatches.increment();
-  CO_ASSIGN_OR_RETURN(ReplicaResults results, decode_answers(first_round, local_result));
+Task<Result<ReadResult>> ReadRepairer::resolve_mismatch(const PartitionRead& read, ReadStart start,
+                                                        const PartitionRound& first_round) {
+  metrics_.read_mismatches.increment();
+  MismatchResolver resolver(*this, read.plan, read.command, read.options, start);
+  co_return co_await resolver.resolve_answers(first_round);
+}
+
+Task<Result<ReadResult>> MismatchResolver::resolve_answers(const PartitionRound& first_round) {
+  ReplicaResults results = copy_results(first_round);
   while (true) {
     CO_ASSIGN_OR_RETURN(Attempt attempt, co_await complete_short_read(std::move(results)));
     if (!options_.has_blocking_read_repair) {
       ReadResult reconciled = copy_result(attempt.reconciled);
-      if (Semaphore::Permit permit = context_.background_read_repair_slots.try_acquire()) {
+      if (Semaphore::Permit permit = repairer_.background_repair_slots_.try_acquire()) {
         ByteBuffer encoded_command;
         append_read_command(encoded_command, command_);
-        spawn(repair_in_background(context_, plan_, std::move(encoded_command), options_, start_,
+        spawn(repair_in_background(repairer_, plan_, std::move(encoded_command), options_, start_,
                                    std::move(attempt), std::move(permit)));
       }
       co_return reconciled;
     }
     CO_RETURN_IF_ERROR(co_await repair_result(attempt.reconciled, attempt.results, attempt.slice));
     // A replica that was counted may have lost its copy since.
-    if (std::exchange(start_.fence_count, context_.fence_count) == context_.fence_count) {
+    const uint64_t fence_count = repairer_.write_rounds_.get_fence_count();
+    if (std::exchange(start_.fence_count, fence_count) == fence_count) {
       co_return std::move(attempt.reconciled);
     }
-    CO_ASSIGN_OR_RETURN(results,
-                        co_await read_replicas({command_}, {kReadVerb, &context_.hedge_policy}));
+    CO_ASSIGN_OR_RETURN(results, co_await read_replicas({command_}, RequestKind::read));
   }
 }
 
@@ -80,48 +82,39 @@ Task<Result<MismatchResolver::Attempt>> MismatchResolver::complete_short_read(
       longest = std::move(attempt);
     }
     if (!is_widened) co_return std::move(*longest);
-    context_.metrics.short_read_retries.increment();
-    CO_ASSIGN_OR_RETURN(results,
-                        co_await read_replicas(request, {kReadVerb, &context_.hedge_policy}));
+    repairer_.metrics_.short_read_retries.increment();
+    CO_ASSIGN_OR_RETURN(results, co_await read_replicas(request, RequestKind::read));
   }
 }
 
-Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::read_replicas(
-    ReadRequest request, RoundSettings settings) {
-  request.versions = plan_.versions;
-  const auto append_request = [&](ByteBuffer& output, NodeId /*receiver*/) {
-    append_read_request(output, request);
-  };
-  ReadRound round(context_, plan_, settings, append_request, options_.deadline);
-  co_await round;
-  round.record_wait(options_.trace);
-  if (!round.is_complete()) co_return round.report_failure();
-  co_return decode_answers(round, {});
+Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::read_replicas(ReadRequest request,
+                                                                               RequestKind kind) {
+  ReadResult local_result;
+  PartitionRound round(
+      repairer_.read_rounds_, repairer_.local_replica_, plan_,
+      {.verb = kReadVerb, .kind = kind, .deadline = options_.deadline, .trace = options_.trace},
+      request, local_result);
+  if (!co_await round.run_round()) co_return round.get_round().report_failure();
+  CO_RETURN_IF_ERROR(round.decode_answers());
+  co_return copy_results(round);
 }
 
-Result<MismatchResolver::ReplicaResults> MismatchResolver::decode_answers(
-    const ReadRound& round, const ReadResult& local_result) const {
+MismatchResolver::ReplicaResults MismatchResolver::copy_results(const PartitionRound& round) const {
   ReplicaResults results(plan_.replicas.size());
   for (size_t index = 0; index < results.size(); ++index) {
-    const ByteBuffer* answer = round.find_answer(index);
-    if (answer == nullptr) continue;
-    if (answer->empty()) {
-      results[index] = copy_result(local_result);
-    } else {
-      ASSIGN_OR_RETURN(results[index], deserialize<ReadResult>(*answer));
-    }
+    if (const ReadResult* result = round.find_result(index)) results[index] = copy_result(*result);
   }
   return results;
 }
 
-Task<> MismatchResolver::repair_in_background(CoordinatorContext& context, ReplicaPlan plan,
+Task<> MismatchResolver::repair_in_background(ReadRepairer& repairer, ReplicaPlan plan,
                                               ByteBuffer encoded_command, RequestOptions options,
                                               ReadStart start, Attempt attempt,
                                               Semaphore::Permit /*permit*/) {
   ByteReader reader(encoded_command);
   const ReadCommand command = read_read_command(reader);
   options.trace = nullptr;
-  MismatchResolver resolver(context, plan, command, options, start);
+  MismatchResolver resolver(repairer, plan, command, options, start);
   attempt.slice.ranges = command.slice.ranges;
   std::ignore = co_await resolver.repair_result(attempt.reconciled, attempt.results, attempt.slice);
 }
@@ -140,10 +133,10 @@ Task<Result<>> MismatchResolver::repair_result(ReadResult& reconciled,
                         co_await check_result_is_stored(slice, required, results, differences));
     if (is_stored) co_return {};
   }
-  if (context_.read_repair_budget.is_exhausted(get_cached_time())) {
+  if (repairer_.budget_.is_exhausted(get_cached_time())) {
     if (co_await check_other_replicas(slice, required, results, differences)) co_return {};
   }
-  context_.read_repair_budget.record_start(get_cached_time());
+  repairer_.budget_.record_start(get_cached_time());
   if (is_partial) {
     CO_ASSIGN_OR_RETURN(const bool is_repaired, co_await repair_whole_partition(reconciled));
     if (is_repaired) co_return {};
@@ -157,7 +150,7 @@ Task<Result<bool>> MismatchResolver::check_result_is_stored(Slice slice, Bytes r
   ReadRequest request{.command = command_, .mode = ReadMode::after_sync};
   request.command.slice = slice;
   CO_ASSIGN_OR_RETURN(const ReplicaResults later_results,
-                      co_await read_replicas(request, kRepairReadSettings));
+                      co_await read_replicas(request, RequestKind::repair_read));
   for (size_t index = 0; index < results.size(); ++index) {
     if (!later_results[index] || (results[index] && differences[index].empty())) continue;
     if (!compute_repair(results[index] ? differences[index] : required, *later_results[index])
@@ -190,7 +183,7 @@ Task<bool> MismatchResolver::check_other_replicas(Slice slice, Bytes required,
   const MonotonicTime now = get_cached_time();
   RequestOptions options = options_;
   options.deadline = now + std::min(kSpareReplicaTimeout, (options_.deadline - now) / 4);
-  MismatchResolver resolver(context_, others, command_, options, start_);
+  MismatchResolver resolver(repairer_, others, command_, options, start_);
   const Result<bool> is_stored =
       co_await resolver.check_result_is_stored(slice, required, results, differences);
   co_return is_stored.value_or(false);
@@ -198,11 +191,11 @@ Task<bool> MismatchResolver::check_other_replicas(Slice slice, Bytes required,
 
 Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconciled) {
   const ReadCommand command{.key = command_.key,
-                            .byte_limit = get_atomic_repair_limit(context_.store),
+                            .byte_limit = get_atomic_repair_limit(repairer_.store_),
                             .now = command_.now,
                             .bypass_cache = command_.bypass_cache};
   CO_ASSIGN_OR_RETURN(const ReplicaResults results,
-                      co_await read_replicas({command}, kRepairReadSettings));
+                      co_await read_replicas({command}, RequestKind::repair_read));
   const std::vector<const ReadResult*> versions = list_versions(results);
   if (!has_whole_partition(command.slice, versions)) co_return false;
   std::vector<Bytes> partitions(versions.size());
@@ -219,8 +212,8 @@ Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconcil
 
 ByteBuffer MismatchResolver::get_required_data(Bytes partition) const {
   const PartitionKey& key = command_.key;
-  return context_.local_replica.get_purge_hooks().normalize_result(key.table_id, key.token,
-                                                                   partition);
+  return repairer_.local_replica_.get_purge_hooks().normalize_result(key.table_id, key.token,
+                                                                     partition);
 }
 
 Task<MismatchResolver::Differences> MismatchResolver::compute_differences(
@@ -247,15 +240,16 @@ Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaRe
     }
   }
   if (missing_parts.empty()) co_return {};
-  context_.metrics.read_repairs.increment();
+  repairer_.metrics_.read_repairs.increment();
 
-  for (const NodeId node : context_.directory.list_gaining_replicas(command_.key)) {
+  for (const NodeId node : repairer_.directory_.list_gaining_replicas(command_.key)) {
     if (std::ranges::count(plan_.replicas, node, &PlannedReplica::node) != 0) continue;
-    const CoreId core = context_.cluster.get_metadata()->get_owning_core(node, command_.key.token);
-    repair_plan.replicas.push_back({.replica = &context_.directory.get_remote_replica(node, core),
+    const CoreId core =
+        repairer_.cluster_.get_metadata()->get_owning_core(node, command_.key.token);
+    repair_plan.replicas.push_back({.replica = &repairer_.directory_.get_remote_replica(node, core),
                                     .node = node,
                                     .group = Quorum::kNoGroup,
-                                    .is_live = context_.cluster.is_node_up(node)});
+                                    .is_live = repairer_.cluster_.is_node_up(node)});
   }
   // Every replica gets the repair, and one that was not read may lack more than the others.
   ByteBuffer difference;
@@ -264,9 +258,9 @@ Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaRe
     merge_partitions(missing_parts, difference);
     required = difference;
   }
-  context_.read_repair_budget.record_bytes(required.size(), get_cached_time());
+  repairer_.budget_.record_bytes(required.size(), get_cached_time());
   Result<> written;
-  if (required.size() <= get_atomic_repair_limit(context_.store)) {
+  if (required.size() <= get_atomic_repair_limit(repairer_.store_)) {
     written = co_await write_repair(repair_plan, {&required, 1});
     // A replica with smaller log segments may have refused it.
     if (!written && required.size() > kRepairPartBytes &&
@@ -276,7 +270,7 @@ Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaRe
   } else {
     written = co_await write_repair_in_parts(repair_plan, required);
   }
-  if (!written) co_return context_.report_failure(std::move(written.error()));
+  if (!written) co_return repairer_.metrics_.report_failure(std::move(written.error()));
   co_return {};
 }
 
@@ -291,13 +285,13 @@ Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan,
   size_t total_bytes = 0;
   for (const Bytes part : parts) total_bytes += part.size();
   const Semaphore::Permit permit =
-      co_await WriteRound::acquire_memory(context_, total_bytes, options_.deadline);
-  if (!permit) co_return std::unexpected(WriteRound::describe_memory_timeout(context_));
+      co_await repairer_.write_rounds_.acquire_memory(total_bytes, options_.deadline);
+  if (!permit) co_return std::unexpected(repairer_.write_rounds_.describe_memory_timeout());
   std::vector<WriteRound::Handle> rounds;
   rounds.reserve(parts.size());
   for (const Bytes part : parts) {
     rounds.push_back(
-        WriteRound::start_round(context_, plan, {command_.key, part}, stamp, options_.deadline));
+        repairer_.write_rounds_.start_round(plan, {command_.key, part}, stamp, options_.deadline));
   }
   for (const WriteRound::Handle& round : rounds) {
     const MonotonicTime start_time = get_cached_time();

@@ -1,34 +1,65 @@
 #pragma once
 
 #include <absl/container/fixed_array.h>
-#include <absl/functional/function_ref.h>
 
-#include "replication/coordinator_context.h"
+#include "replication/delivery/delivery_tracker.h"
+#include "replication/replica/request_gate.h"
+#include "replication/replication_metrics.h"
 #include "replication/request_trace.h"
+#include "replication/routing/replica_selector.h"
 
 namespace widecore::replication {
 
+class ReadRoundFactory;
+
 struct RoundSettings {
   rpc::Verb verb;
-  // If null, the round hedges after `fixed_hedge_delay`, and its latencies are not recorded.
-  HedgePolicy* hedge_policy = nullptr;
-  Duration fixed_hedge_delay{};
+  RequestKind kind = RequestKind::read;
+  MonotonicTime deadline = kNoDeadline;
   // If set, the plan's first replica must be among those that answer. If it takes longer than
   // this, and is silent or has a slow disk, the round fails as the hedge budget allows.
   std::optional<Duration> data_replica_timeout;
   // If set, the requests do not wait to share a send with others.
   bool is_expedited = false;
+  // If not null, it receives the duration of a long round.
+  RequestTrace* trace = nullptr;
 };
 
 // Collects the answers of enough replicas to one idempotent request. It asks the fastest ones,
 // replaces a failed one at once, and hedges a slow one. `co_await round` runs it, and tells whether
-// it succeeded. The constructor's arguments must outlive the round.
+// it succeeded. See ReadRoundFactory.
 class ReadRound {
- public:
-  using RequestSerializer = absl::FunctionRef<void(ByteBuffer& output, NodeId receiver)>;
+  struct Attempt;
 
-  ReadRound(CoordinatorContext& context, const ReplicaPlan& plan, RoundSettings settings,
-            RequestSerializer append_request, MonotonicTime deadline);
+ public:
+  // The request to this core's own replica, which is a function call and not a message.
+  class LocalCall {
+   public:
+    // The answer is empty, and `result` receives that of `task`. The task may outlive the round,
+    // and then does not change `result`.
+    template <typename T>
+    void start_task(Task<Result<T>> task, T& result) const {
+      // The task must start inline, in a foreground class, to link itself to the attempt.
+      spawn(SchedulingClass::read, run_local_attempt(attempt_, std::move(task), result));
+    }
+
+   private:
+    friend class ReadRound;
+    explicit LocalCall(Attempt& attempt) : attempt_(&attempt) {}
+
+    Attempt* attempt_;
+  };
+
+  // What a round asks of each replica.
+  class Request {
+   public:
+    virtual void append_request(ByteBuffer& output, const PlannedReplica& receiver) = 0;
+    // Needed only if the round may ask this core.
+    virtual void call_local_replica(LocalCall call);
+
+   protected:
+    ~Request() = default;
+  };
 
   // Counts an empty answer of a replica, by its index in the plan, without asking it.
   void add_known_answer(size_t replica_index);
@@ -50,7 +81,10 @@ class ReadRound {
 
   bool await_ready();
   void await_suspend(std::coroutine_handle<> handle) { waiter_ = Waiter(handle); }
-  bool await_resume() const { return is_complete(); }
+  bool await_resume() const {
+    record_wait(settings_.trace);
+    return is_complete();
+  }
 
   // Adds the duration of the finished round to `trace`, which may be null.
   void record_wait(RequestTrace* trace) const {
@@ -61,11 +95,11 @@ class ReadRound {
   }
 
   // Counts and returns the error for the client. Requires a round that failed.
-  std::unexpected<Error> report_failure() const {
-    return context_.report_failure(quorum_.describe_failure(/*is_write=*/false));
-  }
+  std::unexpected<Error> report_failure() const;
 
  private:
+  friend class ReadRoundFactory;
+
   enum class State : uint8_t { unused, in_flight, answered, failed };
 
   // The request to one replica.
@@ -86,10 +120,22 @@ class ReadRound {
     Attempt** local_task_link = nullptr;
   };
 
-  static Task<> run_local_attempt(Attempt* attempt, Task<Result<ByteBuffer>> request);
-  static Duration estimate_cost(const PlannedReplica& target, MonotonicTime now);
+  ReadRound(ReadRoundFactory& factory, const ReplicaPlan& plan, const RoundSettings& settings,
+            Request& request);
 
-  bool is_adaptive() const { return settings_.hedge_policy != nullptr; }
+  template <typename T>
+  static Task<> run_local_attempt(Attempt* attempt, Task<Result<T>> task, T& result) {
+    attempt->local_task_link = &attempt;
+    const SchedulingClass verb_class = attempt->round->settings_.verb.scheduling_class;
+    if (is_background(verb_class)) task = run_in_class(verb_class, std::move(task));
+    Result<T> outcome = co_await task;
+    if (attempt == nullptr) co_return;
+    attempt->local_task_link = nullptr;
+    if (!outcome) co_return attempt->round->handle_failure(*attempt, outcome.error());
+    result = std::move(*outcome);
+    attempt->round->handle_answer(*attempt, {});
+  }
+
   Attempt* find_best_spare(Quorum::GroupIndex group, MonotonicTime now);
   void start_required_attempts(MonotonicTime now);
   void start_attempt(Attempt& attempt, MonotonicTime now);
@@ -102,15 +148,14 @@ class ReadRound {
   void handle_data_replica_timeout(MonotonicTime now);
   // Otherwise arms the timer for another try.
   bool try_spend_hedge(MonotonicTime now);
-  bool is_waiting_for_silent_replica(MonotonicTime now) const;
+  RoundProgress get_progress(MonotonicTime now) const;
   // Requires a reached quorum.
   void finish_after_local_answer(MonotonicTime now);
   void finish_round(MonotonicTime now);
 
-  CoordinatorContext& context_;
+  ReadRoundFactory& factory_;
   const RoundSettings settings_;
-  const RequestSerializer append_request_;
-  const MonotonicTime deadline_;
+  Request& request_;
   Quorum quorum_;
   absl::FixedArray<Attempt, 3> attempts_;
   Timer timer_;
@@ -123,6 +168,43 @@ class ReadRound {
   bool has_data_replica_timed_out_ = false;
   bool has_unverified_answer_ = false;
   bool is_finished_ = false;
+};
+
+// Creates the ReadRounds of one core.
+class ReadRoundFactory {
+ public:
+  ReadRoundFactory(rpc::RpcService& rpc, ReplicaSelector& selector, DeliveryTracker& deliveries,
+                   RequestGate& gate, ReplicationMetrics& metrics)
+      : rpc_(rpc), selector_(selector), deliveries_(deliveries), gate_(gate), metrics_(metrics) {}
+
+  // `plan` and `request` must outlive the round.
+  ReadRound create_round(const ReplicaPlan& plan, const RoundSettings& settings,
+                         ReadRound::Request& request) {
+    return {*this, plan, settings, request};
+  }
+
+ private:
+  friend class ReadRound;
+
+  rpc::RpcService& rpc_;
+  ReplicaSelector& selector_;
+  DeliveryTracker& deliveries_;
+  RequestGate& gate_;
+  ReplicationMetrics& metrics_;
+};
+
+// A request that is never sent to this core: `serialize(output, receiver)` appends its payload.
+template <typename Function>
+class RemoteRequest final : public ReadRound::Request {
+ public:
+  explicit RemoteRequest(Function serialize) : serialize_(std::move(serialize)) {}
+
+  void append_request(ByteBuffer& output, const PlannedReplica& receiver) override {
+    serialize_(output, receiver);
+  }
+
+ private:
+  Function serialize_;
 };
 
 }  // namespace widecore::replication

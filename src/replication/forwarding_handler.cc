@@ -1,0 +1,124 @@
+#include "replication/forwarding_handler.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kMaxForwardedTimeout = 1h;
+
+template <typename T>
+Result<ByteBuffer> encode_outcome(const ForwardedRequest& request, const Result<T>& result) {
+  if (!result && result.error().code == ErrorCode::stale_metadata) {
+    return std::unexpected(
+        Error{request.schema_epoch ? ErrorCode::stale_metadata : ErrorCode::not_ready,
+              result.error().message});
+  }
+  ByteBuffer response;
+  serialize_into(response, result                                    ? ForwardedOutcome::success
+                           : is_outcome_unknown(result.error().code) ? ForwardedOutcome::failure
+                                                                     : ForwardedOutcome::refusal);
+  if (!result) {
+    rpc::append_error(response, result.error());
+  } else if constexpr (!std::is_void_v<T>) {
+    serialize_into(response, *result);
+  }
+  return response;
+}
+
+}  // namespace
+
+ForwardingHandler::ForwardingHandler(rpc::RpcService& rpc, cluster::ClusterService& cluster,
+                                     ReplicaDirectory& directory, RequestGate& gate,
+                                     const LocalReplica& local_replica, Forwarder& forwarder,
+                                     WriteCoordinator& writes, ReadCoordinator& reads)
+    : cluster_(cluster),
+      directory_(directory),
+      gate_(gate),
+      local_replica_(local_replica),
+      forwarder_(forwarder),
+      writes_(writes),
+      reads_(reads) {
+  rpc.register_raw_handler(
+      kForwardVerb, [this, &rpc](const rpc::Responder& responder, Bytes payload) {
+        if (Semaphore::Permit permit = rpc.admit_call(responder, payload.size())) {
+          spawn(kForwardVerb.scheduling_class,
+                serve_request(responder, ByteBuffer(payload), std::move(permit)));
+        }
+      });
+}
+
+// Returns a map that has the local node as a replica, or else is newer than the sender's, so that
+// forwarding the request again ends.
+Task<Result<std::shared_ptr<const ReplicaMap>>> ForwardingHandler::find_replica_map(
+    const PartitionKey& key, const ForwardedRequest& request) {
+  const uint64_t sender_version = request.placement_version;
+  if (cluster_.get_metadata() == nullptr) {
+    co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
+  }
+  if (key.table_id >= cluster_.get_metadata()->get_schema().next_table_id) {
+    CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
+  }
+  if (request.schema_epoch) {
+    CO_RETURN_IF_ERROR(gate_.check_table(key.table_id, {sender_version, *request.schema_epoch}));
+  }
+  std::shared_ptr<const ReplicaMap> map = directory_.find_replica_map(key.table_id);
+  const auto is_usable = [&] {
+    if (map == nullptr) return false;
+    // A node that cannot serve the key may have started from an old disk, with a placement that is
+    // whole transitions behind.
+    if (map->get_version() < sender_version && !local_replica_.can_serve_reads(key)) return false;
+    return directory_.is_local_node_replica(*map, key.token) || map->get_version() > sender_version;
+  };
+  if (!is_usable() && map != nullptr && map->get_version() < sender_version) {
+    CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
+    map = directory_.find_replica_map(key.table_id);
+  }
+  if (!is_usable()) {
+    co_return make_error(ErrorCode::not_ready, "the node is no replica of token {} of table id {}",
+                         key.token, key.table_id);
+  }
+  co_return map;
+}
+
+Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
+  CO_ASSIGN_OR_RETURN(const auto request, deserialize<ForwardedRequest>(payload));
+  if (request.consistency > ConsistencyLevel::local_one) {
+    co_return make_error(ErrorCode::protocol_error, "unknown consistency level");
+  }
+  const RequestOptions options{
+      request.consistency,
+      get_monotonic_time() + std::clamp(request.timeout, Duration::zero(), kMaxForwardedTimeout),
+      request.has_blocking_read_repair,
+      request.creation_time,
+      nullptr,
+      request.schema_epoch.value_or(0),
+      request.is_replay};
+  ByteReader reader(request.operation);
+  if (request.is_write) {
+    const Mutation mutation = read_mutation(reader);
+    CO_RETURN_IF_ERROR(local_replica_.validate_mutation(reader, mutation));
+    CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(mutation.key, request));
+    if (!directory_.is_local_node_replica(*map, mutation.key.token)) {
+      CO_RETURN_IF_ERROR(co_await forwarder_.forward_write(*map, mutation, options));
+      co_return encode_outcome(request, Result<>());
+    }
+    co_return encode_outcome(request, co_await writes_.coordinate_write(*map, mutation, options));
+  }
+  const ReadCommand command = read_read_command(reader);
+  CO_RETURN_IF_ERROR(local_replica_.validate_command(reader, command));
+  CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(command.key, request));
+  if (!directory_.is_local_node_replica(*map, command.key.token)) {
+    const Result<ReadResult> result = co_await forwarder_.forward_read(*map, command, options);
+    if (!result) co_return std::unexpected(result.error());
+    co_return encode_outcome(request, result);
+  }
+  co_return encode_outcome(request, co_await reads_.coordinate_read(*map, command, options));
+}
+
+Task<> ForwardingHandler::serve_request(rpc::Responder responder, ByteBuffer payload,
+                                        Semaphore::Permit /*permit*/) {
+  const Result<ByteBuffer> response = co_await execute_request(payload);
+  if (!response) co_return responder.send_error(response.error());
+  responder.send_response([&](ByteBuffer& output) { output.append(*response); });
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "base/serialization.h"
+#include "model/cell.h"
+#include "model/consistency_level.h"
+#include "runtime/clock.h"
+
+namespace widecore::replication {
+
+// The payload of kForwardVerb.
+struct ForwardedRequest {
+  ConsistencyLevel consistency = ConsistencyLevel::quorum;
+  Duration timeout{};
+  bool has_blocking_read_repair = true;
+  bool is_write = false;
+  WallSeconds creation_time = 0;
+  uint64_t placement_version = 0;  // Of the sender's ReplicaMap.
+  Bytes operation;                 // An encoded Mutation or ReadCommand.
+  // Protocol version 1 has neither these members nor the error stale_metadata.
+  std::optional<uint64_t> schema_epoch;
+  bool is_replay = false;
+  WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, is_write, creation_time,
+                  placement_version, operation, schema_epoch, is_replay)
+};
+
+// The first byte of a response. A read result or an error follows. These errors are final, whereas
+// an RPC error makes the sender try another replica.
+// Only after `refusal` is a write known not to be applied, whatever the error code.
+enum class ForwardedOutcome : char { success, failure, refusal };
+
+}  // namespace widecore::replication

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/read/read_repair.h"
+
+namespace widecore::replication {
+
+// The work of a ReadRepairer for one read. The constructor's arguments must outlive it.
+class MismatchResolver {
+ public:
+  using ReadStart = ReadRepairer::ReadStart;
+
+  MismatchResolver(ReadRepairer& repairer, const ReplicaPlan& plan, const ReadCommand& command,
+                   RequestOptions options, ReadStart start)
+      : repairer_(repairer), plan_(plan), command_(command), options_(options), start_(start) {}
+
+  Task<Result<ReadResult>> resolve_answers(const PartitionRound& first_round);
+
+ private:
+  // By index in the plan. Replicas that were not read have none.
+  using ReplicaResults = std::vector<std::optional<ReadResult>>;
+  // What each of those results lacks, as an encoded partition, or no bytes.
+  using Differences = std::vector<ByteBuffer>;
+  // The results of one round, which read `slice`, and their merge under the command's own limits.
+  struct Attempt {
+    Slice slice;
+    ReplicaResults results;
+    ReadResult reconciled;
+  };
+
+  // Reconciles `results`, and reads again with wider limits until the result reaches a limit of the
+  // command, or a replica's result reaches the byte limit.
+  Task<Result<Attempt>> complete_short_read(ReplicaResults results);
+  ReplicaResults copy_results(const PartitionRound& round) const;
+  Task<Result<ReplicaResults>> read_replicas(ReadRequest request, RequestKind kind);
+  // It owns its arguments, because it outlives the read.
+  static Task<> repair_in_background(ReadRepairer& repairer, ReplicaPlan plan,
+                                     ByteBuffer encoded_command, RequestOptions options,
+                                     ReadStart start, Attempt attempt, Semaphore::Permit permit);
+  // `results` answer `slice`. It may replace `reconciled` with a newer result.
+  Task<Result<>> repair_result(ReadResult& reconciled, const ReplicaResults& results, Slice slice);
+  // Reads `slice` again, after a sync. Returns whether the level's number of replicas have
+  // `required`.
+  Task<Result<bool>> check_result_is_stored(Slice slice, Bytes required,
+                                            const ReplicaResults& results,
+                                            const Differences& differences);
+  // The same without the replica that lacks the most. Returns false if too few others answer.
+  Task<bool> check_other_replicas(Slice slice, Bytes required, const ReplicaResults& results,
+                                  const Differences& differences);
+  // Returns false if the partition is too large.
+  Task<Result<bool>> repair_whole_partition(ReadResult& reconciled);
+  // Without what may be purged.
+  ByteBuffer get_required_data(Bytes partition) const;
+  static Task<Differences> compute_differences(Bytes required, const ReplicaResults& results);
+  Task<Result<>> repair_replicas(Bytes required, const ReplicaResults& results,
+                                 const Differences& differences);
+  Task<Result<>> write_repair_in_parts(const ReplicaPlan& plan, Bytes partition);
+  Task<Result<>> write_repair(const ReplicaPlan& plan, std::span<const Bytes> parts);
+
+  ReadRepairer& repairer_;
+  const ReplicaPlan& plan_;
+  const ReadCommand& command_;
+  const RequestOptions options_;
+  ReadStart start_;
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,71 @@
+#include "replication/read/read_planner.h"
+
+#include "replication/routing/replica_selector.h"
+
+namespace widecore::replication {
+
+bool is_in_both_placements(const ReplicaMap& replica_map, Token token, NodeId node) {
+  return std::ranges::count(replica_map.get_replicas(token), node) != 0 &&
+         std::ranges::count(replica_map.get_next_placement()->get_replicas(token), node) != 0;
+}
+
+Result<> ReadPlanner::plan_read(PartitionRead& read, Operation operation) {
+  RETURN_IF_ERROR(planner_.plan_request(read.replica_map, read.command.key, read.options, operation,
+                                        read.plan));
+  read.plan.is_tracked = can_track_read(read);
+  if (read.plan.is_tracked && !deliveries_.get_repair_marks().empty()) [[unlikely]] {
+    prefer_repaired_checkers(read.plan);
+  }
+  return {};
+}
+
+bool ReadPlanner::can_track_read(const PartitionRead& read) const {
+  const Token token = read.command.key.token;
+  // A checker that has finished the handover has nothing pending for a replica that is leaving.
+  if (is_being_handed_over(read.replica_map, token)) [[unlikely]] {
+    for (const PlannedReplica& target : read.plan.replicas) {
+      if (target.group == Quorum::kNoGroup && !target.replica->is_local()) continue;
+      if (!is_in_both_placements(read.replica_map, token, target.node)) return false;
+    }
+  }
+  // ALL and BYPASS CACHE compare the stored rows, so that they can serve to verify them.
+  return options_.uses_tracked_reads && !read.command.bypass_cache &&
+         read.options.consistency != ConsistencyLevel::all &&
+         read.plan.quorum.get_group_count() == 1 && read.plan.quorum.get_missing_count(0) > 1;
+}
+
+// A pair of replicas that awaits a repair, as after a topology change, reads the storage of both.
+void ReadPlanner::prefer_repaired_checkers(ReplicaPlan& plan) const {
+  for (PlannedReplica& target : plan.replicas) {
+    if (!target.is_preferred || !deliveries_.needs_repair(target.node)) continue;
+    for (PlannedReplica& spare : plan.replicas) {
+      if (spare.is_preferred || !spare.is_live || spare.group != target.group ||
+          deliveries_.needs_repair(spare.node)) {
+        continue;
+      }
+      std::swap(target.is_preferred, spare.is_preferred);
+      break;
+    }
+  }
+}
+
+bool ReadPlanner::do_staying_replicas_suffice(const ReplicaMap& replica_map, Token token,
+                                              ConsistencyLevel consistency) {
+  ReplicaPlan plan;
+  if (!directory_.plan_request(replica_map, token, consistency, Operation::staying_read, plan)) {
+    return false;
+  }
+  const auto is_usable = [](const PlannedReplica& target) {
+    return target.group == Quorum::kNoGroup ||
+           ReplicaSelector::is_responsive(*target.replica, get_cached_time());
+  };
+  const auto is_leaving = [&](NodeId node) {
+    return !is_in_both_placements(replica_map, token, node);
+  };
+  // If this node leaves, no other may, or the two could forward a read to each other.
+  return std::ranges::all_of(plan.replicas, is_usable) &&
+         (!is_leaving(plan.replicas[0].node) ||
+          std::ranges::count_if(replica_map.get_replicas(token), is_leaving) == 1);
+}
+
+}  // namespace widecore::replication

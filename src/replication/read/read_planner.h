@@ -1,0 +1,58 @@
+#pragma once
+
+#include "model/read_command.h"
+#include "replication/delivery/delivery_tracker.h"
+#include "replication/request/request_planner.h"
+
+namespace widecore::replication {
+
+// The replicas of a single-partition read, this core first, and the protocol that it tries first.
+struct ReadPlan : ReplicaPlan {
+  // If set, the plan has one group, and one replica's storage suffices unless a write is pending.
+  bool is_tracked = false;
+};
+
+// A single-partition read on the owning core of a replica.
+struct PartitionRead {
+  const ReplicaMap& replica_map;
+  const ReadCommand& command;
+  RequestOptions options;
+  ReadPlan plan;
+  ReadResult local_result;
+};
+
+// Whether the range of `token` needs a quorum in two placements.
+inline bool is_being_handed_over(const ReplicaMap& replica_map, Token token) {
+  return replica_map.are_reads_joint() &&
+         replica_map.is_range_moving(replica_map.get_ring().find_range_index(token));
+}
+
+// Requires is_being_handed_over().
+bool is_in_both_placements(const ReplicaMap& replica_map, Token token, NodeId node);
+
+// One instance per core.
+class ReadPlanner {
+ public:
+  ReadPlanner(const ReplicationOptions& options, RequestPlanner& planner,
+              ReplicaDirectory& directory, DeliveryTracker& deliveries)
+      : options_(options), planner_(planner), directory_(directory), deliveries_(deliveries) {}
+
+  // Fills the empty `read.plan`. Errors: those of RequestPlanner::plan_request().
+  Result<> plan_read(PartitionRead& read, Operation operation);
+
+  // During a handover, tells whether the responsive replicas that are in both placements satisfy
+  // `consistency` in both, so that Operation::staying_read can succeed.
+  bool do_staying_replicas_suffice(const ReplicaMap& replica_map, Token token,
+                                   ConsistencyLevel consistency);
+
+ private:
+  bool can_track_read(const PartitionRead& read) const;
+  void prefer_repaired_checkers(ReplicaPlan& plan) const;
+
+  const ReplicationOptions& options_;
+  RequestPlanner& planner_;
+  ReplicaDirectory& directory_;
+  DeliveryTracker& deliveries_;
+};
+
+}  // namespace widecore::replication

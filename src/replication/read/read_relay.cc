@@ -1,0 +1,64 @@
+#include "replication/read/read_relay.h"
+
+namespace widecore::replication {
+
+Task<Result<ReadResult>> ReadRelay::execute_read(const ReplicaMap& replica_map,
+                                                 const ReadCommand& command,
+                                                 RequestOptions options) {
+  const Token token = command.key.token;
+  const CoreId core = directory_.get_local_owning_core(token);
+  const bool is_replica = directory_.is_local_node_replica(replica_map, token);
+  return run_on_core(core, [=, &owner = *relays_by_core_[core], &replica_map, &command] {
+    if (!is_replica) return owner.forwarder_.forward_read(replica_map, command, options);
+    return owner.local_replica_.may_be_stale() &&
+                   owner.should_forward_read(replica_map, command.key, options.consistency)
+               ? owner.read_from_other_replicas(replica_map, command, options)
+               : owner.reads_.coordinate_read(replica_map, command, options);
+  });
+}
+
+bool ReadRelay::should_forward_read(const ReplicaMap& replica_map, const PartitionKey& key,
+                                    ConsistencyLevel consistency) {
+  const Token token = key.token;
+  ReplicaPlan plan;
+  if (!directory_.plan_request(replica_map, token, consistency, Operation::read, plan))
+    return false;
+  if (plan.quorum.get_group_count() != 1) return false;
+  // This node may be the only one that still has a write which an unverified replica acknowledged.
+  const auto is_unverified = [&](const PlannedReplica& target) {
+    return target.group != Quorum::kNoGroup &&
+           (!deliveries_.get_peer_verification().require_verification(target.node) ||
+            deliveries_.has_dropped_writes(target.node));
+  };
+  if (local_replica_.can_serve_reads(key) && std::ranges::any_of(plan.replicas, is_unverified)) {
+    return false;
+  }
+  const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, token);
+  int connected_count = 0;
+  bool has_current_replica = false;
+  for (const PlannedReplica& target : targets.replicas) {
+    if (!target.is_live || !target.replica->peer->is_connected()) continue;
+    ++connected_count;
+    has_current_replica |= ReplicaSelector::can_relieve_coordinator(target);
+  }
+  const int required_count = plan.quorum.get_missing_count(0);
+  // The peers lack the last writes that an isolated node accepted, so they seem far behind. A read
+  // that needs no peer must not wait for one, because the isolation may still last.
+  if (local_replica_.is_rejoining() && required_count > 1)
+    return connected_count >= required_count - 1;
+  return local_replica_.is_behind() && has_current_replica && connected_count >= required_count;
+}
+
+// Each read of a replica that is behind would wait for a read repair.
+Task<Result<ReadResult>> ReadRelay::read_from_other_replicas(const ReplicaMap& replica_map,
+                                                             const ReadCommand& command,
+                                                             RequestOptions options) {
+  Result<ReadResult> result = co_await forwarder_.forward_read(replica_map, command, options);
+  if (result || result.error().code == ErrorCode::rate_limited ||
+      result.error().code == ErrorCode::overloaded) {
+    co_return result;
+  }
+  co_return co_await reads_.coordinate_read(replica_map, command, options);
+}
+
+}  // namespace widecore::replication

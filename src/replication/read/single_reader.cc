@@ -1,0 +1,151 @@
+#include "replication/read/single_reader.h"
+
+#include "replication/read/reconciliation.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kThirdReplicaTimeout = 2ms;
+
+// Returns a plan that requires the answer of `target` alone.
+ReplicaPlan make_single_replica_plan(const ReplicaPlan& plan, const PlannedReplica& target) {
+  ReplicaPlan single{.replicas = {target}, .versions = plan.versions};
+  single.quorum.add_group(1);
+  single.quorum.add_member(0, /*is_live=*/true);
+  return single;
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead& read, bool may_be_cached) {
+  const ReadCommand& command = read.command;
+  const PartitionKey& key = command.key;
+  const ReadPlan& plan = read.plan;
+  const ReadRepairer::ReadStart start = repairer_.start_read(key);
+  bool is_cached = may_be_cached && local_replica_.try_read_cached(command, read.local_result);
+  // Without its own copy, this core needs the storage of two other replicas instead of one.
+  if (!is_cached && !local_replica_.can_serve_reads(key)) [[unlikely]]
+    local_replica_.mark_behind();
+
+  // A remote data replica needs one check for each other answer, and only this core's is at hand.
+  if (plan.is_tracked && !is_cached && plan.quorum.get_missing_count(0) == 2) {
+    if (const size_t index =
+            ReplicaSelector::choose_data_replica(read.replica_map, plan, key.token)) {
+      std::optional<ReadResult> result =
+          co_await read_from_data_replica(read, plan.replicas[index]);
+      if (result) {
+        metrics_.remote_tracked_reads.increment();
+        co_return std::move(*result);
+      }
+    }
+  }
+
+  // A replica that cannot confirm a check answers as in a classic read. If that leaves the read
+  // undecided, a classic round follows.
+  for (bool is_tracked = plan.is_tracked;;
+       is_tracked = false, is_cached = local_replica_.try_read_cached(command, read.local_result)) {
+    const TrackedReadRule::View view = rule_.open_view(key);
+    is_tracked &= rule_.is_synced(view);
+    RoundSettings settings{.verb = kReadVerb,
+                           .deadline = read.options.deadline,
+                           .is_expedited = hot_keys_.is_heavy(key.table_id, key.token),
+                           .trace = read.options.trace};
+    if (is_tracked && !is_cached) {
+      settings.data_replica_timeout = ReplicaSelector::get_data_replica_timeout();
+    }
+    PartitionRound round(rounds_, local_replica_, plan, settings,
+                         {.command = command, .coordinator = plan.replicas[0].node},
+                         read.local_result);
+    if (is_tracked) round.request_checks(rule_, view);
+    // After a cache miss the peers get no digest, so that all disks are read concurrently.
+    if (is_cached) round.add_cached_answer();
+    if (!co_await round.run_round()) {
+      if (settings.data_replica_timeout) continue;
+      co_return round.get_round().report_failure();
+    }
+    CO_RETURN_IF_ERROR(round.decode_answers());
+    ReadResult* result = round.find_common_result();
+
+    if (!round.get_checkers().empty()) {
+      if (result == nullptr || !rule_.is_confirmed(key, view, round.get_checkers(),
+                                                   !round.get_round().has_unverified_answer())) {
+        continue;
+      }
+      metrics_.local_tracked_reads.increment();
+      co_return std::move(*result);
+    }
+    metrics_.classic_reads.increment();
+    // Every replica caches a hot partition, and many reads overlap each of its writes.
+    if (result == nullptr && plan.is_tracked && hot_keys_.is_hot(key)) [[unlikely]] {
+      result = co_await read_third_replica(read, round);
+    }
+    if (result != nullptr) [[likely]]
+      co_return std::move(*result);
+    co_return co_await repairer_.resolve_mismatch(read, start, round);
+  }
+}
+
+// A tracked read in which this core is the checker.
+Task<std::optional<ReadResult>> SingleReader::read_from_data_replica(PartitionRead& read,
+                                                                     PlannedReplica data_replica) {
+  if (!rule_.is_nothing_pending(read.command.key, data_replica.node)) co_return std::nullopt;
+  const ReplicaPlan plan = make_single_replica_plan(read.plan, data_replica);
+  PartitionRound round(rounds_, local_replica_, plan,
+                       {.verb = kReadVerb,
+                        .deadline = read.options.deadline,
+                        .data_replica_timeout = ReplicaSelector::get_data_replica_timeout(),
+                        .trace = read.options.trace},
+                       {.command = read.command,
+                        .mode = ReadMode::tracked_data,
+                        .coordinator = read.plan.replicas[0].node},
+                       read.local_result);
+  if (!co_await round.run_round() || round.get_round().has_unverified_answer() ||
+      !round.decode_answers() || round.find_result(0) == nullptr) {
+    co_return std::nullopt;
+  }
+  co_return std::move(*round.find_result(0));
+}
+
+// Two equal answers are the result of a quorum. Unlike a read repair, this does not wait for the
+// sync of a write in flight.
+Task<ReadResult*> SingleReader::read_third_replica(PartitionRead& read,
+                                                   const PartitionRound& round) {
+  const ReplicaPlan& plan = read.plan;
+  if (plan.replicas.size() != 3 || plan.quorum.get_missing_count(0) != 2 ||
+      round.get_round().has_unverified_answer()) {
+    co_return nullptr;
+  }
+  const PlannedReplica* third = nullptr;
+  for (size_t index = 0; index < plan.replicas.size(); ++index) {
+    const PlannedReplica& target = plan.replicas[index];
+    if (target.group != 0) co_return nullptr;
+    if (round.find_result(index) == nullptr && target.is_live &&
+        ReplicaSelector::is_current(target)) {
+      third = &target;
+    }
+  }
+  if (third == nullptr) co_return nullptr;
+
+  const ReplicaPlan third_plan = make_single_replica_plan(plan, *third);
+  // If the third replica is this core, no result of `round` is `read.local_result`.
+  PartitionRound third_round(
+      rounds_, local_replica_, third_plan,
+      {.verb = kReadVerb,
+       .kind = RequestKind::repair_read,
+       .deadline = std::min(read.options.deadline, get_cached_time() + kThirdReplicaTimeout),
+       .is_expedited = true},
+      round.get_request(), read.local_result);
+  if (!co_await third_round.run_round() || third_round.get_round().has_unverified_answer() ||
+      !third_round.decode_answers()) {
+    co_return nullptr;
+  }
+  for (size_t index = 0; index < plan.replicas.size(); ++index) {
+    ReadResult* result = round.find_result(index);
+    if (result != nullptr && are_results_equal(*result, *third_round.find_result(0))) {
+      co_return result;
+    }
+  }
+  co_return nullptr;
+}
+
+}  // namespace widecore::replication

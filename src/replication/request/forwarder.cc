@@ -1,0 +1,123 @@
+#include "replication/request/forwarder.h"
+
+#include "model/replica_order.h"
+#include "replication/messages/forwarded_request.h"
+#include "replication/messages/messages.h"
+
+namespace widecore::replication {
+namespace {
+
+constexpr Duration kOverloadRetryDelay = 20ms;
+// The fences of a topology change may close the connections to all replicas at once.
+constexpr int kMaxWriteRoundCount = 4;
+
+// A node of protocol version 1 ignores is_replay, so a purge fence may refuse what it coordinates.
+void prefer_upgraded_replicas(ReplicaPlan& plan) {
+  const auto is_upgraded = [](const PlannedReplica& target) {
+    return target.is_live && target.group != Quorum::kNoGroup && !target.replica->is_local() &&
+           target.replica->peer->get_protocol_version() > 1;
+  };
+  if (std::ranges::none_of(plan.replicas, is_upgraded)) return;
+  for (PlannedReplica& target : plan.replicas) {
+    if (!is_upgraded(target)) target.group = Quorum::kNoGroup;
+  }
+}
+
+}  // namespace
+
+ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPlan& plan,
+                                 Token token) {
+  ReplicaPlan targets;
+  targets.quorum.add_group(1);
+  // A node that is only gaining the range, as this one may be, does not coordinate yet.
+  const ReplicaOrder order = get_replica_order(replica_map, token);
+  for (size_t rank = 0; rank < order.replicas.size(); ++rank) {
+    const NodeId node = order.get_replica(rank);
+    const auto planned = std::ranges::find(plan.replicas, node, &PlannedReplica::node);
+    if (planned == plan.replicas.end()) continue;
+    PlannedReplica target = *planned;
+    if (target.group == Quorum::kNoGroup || target.replica->is_local()) continue;
+    target.group = 0;
+    target.is_preferred = targets.quorum.add_member(0, target.is_live);
+    targets.replicas.push_back(target);
+  }
+  return targets;
+}
+
+Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_map,
+                                                    const PartitionKey& key, Operation operation,
+                                                    Bytes encoded_operation,
+                                                    RequestOptions options) {
+  ReplicaPlan plan;
+  CO_RETURN_IF_ERROR(planner_.plan_request(replica_map, key, options, operation, plan));
+  if (options.is_replay) prefer_upgraded_replicas(plan);
+  const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, key.token);
+  const bool is_write = operation == Operation::write;
+
+  size_t send_count = 0;
+  RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& /*receiver*/) {
+    ++send_count;
+    // The replica gives up first, so that its replica counts reach the client.
+    const Duration timeout = (options.deadline - get_monotonic_time()) / 16 * 15;
+    serialize_into(output,
+                   ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair,
+                                    is_write, options.creation_time, replica_map.get_version(),
+                                    encoded_operation, options.schema_epoch, options.is_replay});
+  });
+  const RoundSettings settings{
+      .verb = kForwardVerb,
+      .kind = is_write ? RequestKind::forwarded_write : RequestKind::forwarded_read,
+      .deadline = options.deadline,
+      .trace = options.trace};
+  Error error;
+  for (int round_count = 1;;) {
+    ReadRound round = rounds_.create_round(targets, settings, request);
+    if (co_await round) {
+      const Bytes response = round.get_first_answer();
+      if (response.starts_with(static_cast<char>(ForwardedOutcome::success))) {
+        co_return ByteBuffer(response.substr(1));
+      }
+      error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
+      if (response.starts_with(static_cast<char>(ForwardedOutcome::refusal))) --send_count;
+      break;
+    }
+    error = round.report_failure().error();
+    // `unavailable` means that every replica was absent, as opposed to slow or overloaded.
+    if (is_write && error.code == ErrorCode::unavailable && round_count++ < kMaxWriteRoundCount) {
+      continue;
+    }
+    if (is_write && error.code == ErrorCode::overloaded &&
+        get_monotonic_time() + kOverloadRetryDelay < options.deadline) {
+      co_await sleep_for(kOverloadRetryDelay);
+      continue;
+    }
+    error.message = "no replica coordinated the request: " + error.message;
+    error.replicas.required = plan.quorum.get_missing_count(0);
+    break;
+  }
+  // A request whose answer is unknown may have applied the write.
+  if (is_write && send_count != 0) mark_outcome_unknown(error);
+  co_return std::unexpected(std::move(error));
+}
+
+Task<Result<>> Forwarder::forward_write(const ReplicaMap& replica_map, Mutation mutation,
+                                        RequestOptions options) {
+  ByteBuffer encoded;
+  append_mutation(encoded, mutation);
+  CO_RETURN_IF_ERROR(
+      co_await forward_request(replica_map, mutation.key, Operation::write, encoded, options));
+  co_return {};
+}
+
+Task<Result<ReadResult>> Forwarder::forward_read(const ReplicaMap& replica_map,
+                                                 const ReadCommand& command,
+                                                 RequestOptions options) {
+  ByteBuffer encoded;
+  append_read_command(encoded, command);
+  CO_ASSIGN_OR_RETURN(
+      const ByteBuffer result,
+      co_await forward_request(replica_map, command.key, Operation::read, encoded, options));
+  co_return deserialize<ReadResult>(result);
+}
+
+}  // namespace widecore::replication

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "replication/replica/request_gate.h"
+#include "replication/replication_metrics.h"
+
+namespace widecore::replication {
+
+// Chooses the replicas of a client's request, or refuses it before anything is sent.
+class RequestPlanner {
+ public:
+  RequestPlanner(ReplicaDirectory& directory, RequestGate& gate, ReplicationMetrics& metrics)
+      : directory_(directory), gate_(gate), metrics_(metrics) {}
+
+  // Like ReplicaDirectory::plan_request(), with the errors of RequestGate::check_table(), and with
+  // `timeout` if the deadline has passed.
+  Result<> plan_request(const ReplicaMap& replica_map, const PartitionKey& key,
+                        const RequestOptions& request, Operation operation, ReplicaPlan& plan) {
+    plan.versions = {replica_map.get_version(), request.schema_epoch};
+    RETURN_IF_ERROR(gate_.check_table(key.table_id, plan.versions));
+    Result<> status =
+        directory_.plan_request(replica_map, key.token, request.consistency, operation, plan);
+    if (!status) return metrics_.report_failure(std::move(status.error()));
+    if (get_cached_time() < request.deadline) return {};
+    return metrics_.report_failure(plan.quorum.describe_failure(operation == Operation::write));
+  }
+
+ private:
+  ReplicaDirectory& directory_;
+  RequestGate& gate_;
+  ReplicationMetrics& metrics_;
+};
+
+}  // namespace widecore::replication

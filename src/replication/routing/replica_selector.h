@@ -1,0 +1,91 @@
+#pragma once
+
+#include "replication/routing/replica_directory.h"
+
+namespace widecore::replication {
+
+// The requests that go to only as many replicas as they need, and are hedged.
+enum class RequestKind : uint8_t {
+  read,
+  forwarded_read,
+  // The latencies of these say nothing about ordinary reads, so they are not recorded.
+  forwarded_write,
+  repair_read,
+  scan,
+};
+
+// The state of an incomplete round whose hedge delay has expired.
+struct RoundProgress {
+  RequestKind kind = RequestKind::read;
+  MonotonicTime start_time;
+  MonotonicTime deadline;
+  // ReplicaSelector::is_silent() holds for a replica with a request in flight.
+  bool awaits_silent_replica = false;
+};
+
+// Decides which replicas of a plan are asked and when, from the responses that this core has
+// received. Its decisions affect only latency and load, never a result. One instance per core.
+class ReplicaSelector {
+ public:
+  explicit ReplicaSelector(const ReplicationOptions& options)
+      : read_hedges_(options), forwarding_hedges_(options) {}
+
+  // Ordering of replicas.
+
+  // A round asks the replicas in ascending order of this value.
+  static Duration estimate_cost(const PlannedReplica& target, MonotonicTime now);
+  // For a tracked read that missed the local cache. Returns the index in `plan` of the remote
+  // replica that should read its storage, or 0 for this core.
+  static size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
+                                    Token token);
+  // Whether `target` probably has the recent writes, so that an optional read of it is useful.
+  static bool is_current(const PlannedReplica& target) { return !target.is_behind; }
+  // Whether `target` coordinates reads better than a local replica that is catching up.
+  static bool can_relieve_coordinator(const PlannedReplica& target) {
+    return !target.is_far_behind;
+  }
+  // Whether a read that has no spare replica should depend on `replica`.
+  static bool is_responsive(const Replica& replica, MonotonicTime now);
+  // Whether `replica` has answered nothing for much longer than its usual latency.
+  static bool is_silent(const Replica& replica, MonotonicTime now);
+
+  // Hedging.
+
+  // The time after which an incomplete round considers sending its request to `spare`.
+  Duration get_hedge_delay(RequestKind kind, const PlannedReplica& spare) const;
+  // If false, the round considers `spare` again after another hedge delay.
+  static bool should_hedge(const RoundProgress& round, const PlannedReplica& spare,
+                           MonotonicTime now);
+  // If false, the round tries again after get_budget_retry_interval().
+  bool try_spend_hedge(const RoundProgress& round);
+  // `previous_interval` is zero for the first retry of a round.
+  static Duration get_budget_retry_interval(Duration previous_interval);
+  // The time after which a tracked read considers giving up its data replica.
+  static Duration get_data_replica_timeout();
+  // Call at and after `timeout`. If false, the round asks again when `elapsed` has doubled.
+  static bool should_abandon_data_replica(const Replica& replica, Duration elapsed,
+                                          Duration timeout, MonotonicTime now);
+
+  // Recording. Each request is followed by one answer, failure or cancellation.
+
+  void record_round(RequestKind kind);
+  static void record_request(RequestKind kind, Replica& replica, MonotonicTime now);
+  void record_answer(RequestKind kind, Replica& replica, Duration latency);
+  static void record_failure(RequestKind kind, Replica& replica);
+  // The round ended `elapsed` after the request, without its answer.
+  void record_cancellation(RequestKind kind, Replica& replica, Duration elapsed);
+  // These are called in addition for the data replica of a tracked read that missed the cache.
+  static void record_storage_answer(Replica& replica, bool has_timed_out, MonotonicTime now);
+  static void record_storage_timeout(Replica& replica, MonotonicTime now);
+
+ private:
+  static bool is_adaptive(RequestKind kind) { return kind <= RequestKind::forwarded_read; }
+  auto& get_hedge_policy(this auto& self, RequestKind kind) {
+    return kind == RequestKind::read ? self.read_hedges_ : self.forwarding_hedges_;
+  }
+
+  HedgePolicy read_hedges_;
+  HedgePolicy forwarding_hedges_;
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "replication/hot_keys/hot_key_monitor.h"
+#include "replication/request/forwarder.h"
+#include "replication/write/log_lag_detector.h"
+#include "replication/write/schema_leases.h"
+#include "replication/write/write_round.h"
+
+namespace widecore::replication {
+
+// Coordinates single-partition writes on the owning core of a replica. The contracts are those of
+// Coordinator. One instance per core.
+class WriteCoordinator {
+ public:
+  WriteCoordinator(cluster::ClusterService& cluster, storage::Store& store,
+                   ReplicaDirectory& directory, DeliveryTracker& deliveries,
+                   LocalReplica& local_replica, HotKeyMonitor& hot_keys, RequestPlanner& planner,
+                   Forwarder& forwarder, SchemaLeases& schema_leases, WriteRoundFactory& rounds,
+                   ReplicationMetrics& metrics)
+      : cluster_(cluster),
+        store_(store),
+        directory_(directory),
+        deliveries_(deliveries),
+        local_replica_(local_replica),
+        hot_keys_(hot_keys),
+        planner_(planner),
+        forwarder_(forwarder),
+        schema_leases_(schema_leases),
+        rounds_(rounds),
+        metrics_(metrics) {}
+
+  Result<> validate_write(const Mutation& mutation) const;
+  Task<Result<>> coordinate_write(const ReplicaMap& replica_map, Mutation mutation,
+                                  RequestOptions options);
+  Task<Result<>> store_repaired_mutation(Mutation mutation, MutationStamp stamp);
+
+ private:
+  Task<> wait_for_local_log(bool is_required, MonotonicTime deadline);
+  Task<Result<>> repeat_write(Mutation mutation, RequestOptions options);
+  Task<Result<>> execute_write(const ReplicaMap& replica_map, Mutation mutation,
+                               RequestOptions options);
+
+  cluster::ClusterService& cluster_;
+  storage::Store& store_;
+  ReplicaDirectory& directory_;
+  DeliveryTracker& deliveries_;
+  LocalReplica& local_replica_;
+  HotKeyMonitor& hot_keys_;
+  RequestPlanner& planner_;
+  Forwarder& forwarder_;
+  SchemaLeases& schema_leases_;
+  WriteRoundFactory& rounds_;
+  ReplicationMetrics& metrics_;
+  LogLagDetector log_lag_;
+};
+
+}  // namespace widecore::replication
