@@ -17,8 +17,6 @@ constexpr double kMaxAllowance = 2;
 // A saturated device serves the classes by their numbers of requests, so a full backlog also gets
 // this much for each foreground read in flight.
 constexpr double kAllowancePerForegroundRead = 0.25;
-// A deeper queue only delays the log and background I/O, and exhausts the block layer's tags.
-constexpr size_t kMaxForegroundReads = 32;
 // A class saves its unused allowance for at most this long.
 constexpr double kMaxBurstSeconds = 0.01;
 // A foreground read is late if it takes this much longer than the fastest recent one. A write,
@@ -36,7 +34,7 @@ Duration to_duration(double seconds) { return Duration(static_cast<int64_t>(seco
 }  // namespace
 
 DiskScheduler::DiskScheduler(const BacklogTable& backlogs)
-    : backlogs_(backlogs), foreground_reads_(kMaxForegroundReads) {
+    : backlogs_(backlogs), foreground_reads_(kMaxAddedLatency) {
   for (size_t index = 0; index < classes_.size(); ++index) {
     classes_[index].timer.set_callback(
         [this, index] { admit_requests(static_cast<SchedulingClass>(index)); });
@@ -63,7 +61,7 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
       add_cost_in_flight(scheduling_class, -cost);
     } else {
       Semaphore::Permit permit;
-      if (is_read) permit = co_await foreground_reads_.acquire();
+      if (is_read) permit = co_await foreground_reads_.acquire_slot();
       foreground_read_count_ += is_read;
       const MonotonicTime start_time = get_cached_time();
       count = co_await file.execute_request(unit);
@@ -167,6 +165,7 @@ void DiskScheduler::admit_requests(SchedulingClass scheduling_class) {
 void DiskScheduler::record_foreground_latency(bool is_read, Duration latency) {
   Duration& base_latency = base_latencies_[is_read];
   base_latency = std::min(base_latency, latency);
+  if (is_read) foreground_reads_.record_latency(latency);
   ++report_.foreground_request_count;
   report_.late_request_count += latency > base_latency + (is_read ? 1 : 2) * kMaxAddedLatency;
   report_.last_foreground_time = get_cached_time();
@@ -179,6 +178,7 @@ void DiskScheduler::send_report_if_due() {
 
 Task<> DiskScheduler::exchange_report() {
   if (std::exchange(next_report_time_, kNoDeadline) == MonotonicTime()) register_metrics();
+  foreground_reads_.adjust_depth();
   late_request_count_ += report_.late_request_count;
   for (ClassState& state : classes_) {
     report_.waiting_class_count += std::exchange(state.has_waited, false);
@@ -199,6 +199,9 @@ void DiskScheduler::register_metrics() {
   register_metric_function("widecore_disk_late_requests_total",
                            "Foreground disk requests that missed the latency target.",
                            [this] { return static_cast<double>(late_request_count_); });
+  register_metric_function("widecore_disk_read_depth",
+                           "The foreground reads that the core may have in flight.",
+                           [this] { return foreground_reads_.get_depth(); });
   for (size_t index = 0; index < kSchedulingClassCount; ++index) {
     const auto scheduling_class = static_cast<SchedulingClass>(index);
     if (!is_background(scheduling_class)) continue;

@@ -7,6 +7,7 @@
 #include "runtime/metrics.h"
 #include "runtime/scheduling/backlog_table.h"
 #include "runtime/scheduling/device_budget.h"
+#include "runtime/scheduling/read_queue.h"
 
 namespace widecore {
 
@@ -65,7 +66,7 @@ class DiskScheduler {
   std::array<ClassState, kSchedulingClassCount> classes_;
   // The mean latency of background transfers.
   double unit_latency_seconds_ = 0;
-  Semaphore foreground_reads_;
+  ReadQueue foreground_reads_;
   size_t foreground_read_count_ = 0;  // In flight.
   // The least recent latency of foreground writes and reads.
   std::array<Duration, 2> base_latencies_{1s, 1s};

@@ -154,6 +154,35 @@ TEST_F(DiskSchedulerTest, WorkWithoutBacklogProgressesOnAnOverloadedDevice) {
   EXPECT_GT(measure_after(500ms, 500ms).background_bytes_per_second, 2 * 9 * 128_KiB);
 }
 
+TEST_F(DiskSchedulerTest, ExcessReadsWaitOutsideTheDevice) {
+  constexpr int kNodeCount = 12;
+  for (int index = 0; index < kNodeCount; ++index) {
+    start_reads(add_node(1), 0, 1.05 * kOperationsPerSecond / kNodeCount);
+  }
+  measure_after(2s, 500ms);
+  const double capacity = 1 / (1 / kOperationsPerSecond + 4_KiB / kBytesPerSecond);
+  EXPECT_GT(read_count, 0.95 * capacity * 0.5);
+  // With 32 reads of each node in the device, this takes 4.6 ms.
+  simulation.run_task(add_node(1), []() -> Task<> {
+    const File file = (co_await open_file("/data", OpenMode::read_only)).value();
+    const MonotonicTime start_time = get_monotonic_time();
+    EXPECT_OK(co_await file.read_at(0, 4_KiB));
+    EXPECT_LT(get_monotonic_time() - start_time, 2ms);
+  });
+}
+
+TEST_F(DiskSchedulerTest, ReadDepthRecoversOnADeviceWhoseLatencyHasGrown) {
+  SimulatedMachine& machine = add_node(1);
+  start_reads(machine, 0, 4000);
+  simulation.run_for(200ms);
+  DiskOptions& options = machine.get_disk().get_options();
+  options.min_latency = 3ms;
+  options.max_latency = 6ms;
+  measure_after(4s);
+  // A depth of 4 would serve 900 reads.
+  EXPECT_GT(read_count, 3800);
+}
+
 TEST_F(DiskSchedulerTest, BacklogSettlesWhereTheWorkKeepsUp) {
   throttle_device(0.25);
   constexpr double kArrivalBytesPerSecond = 150_MiB;

@@ -1,0 +1,46 @@
+#include "runtime/scheduling/read_queue.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace widecore {
+namespace {
+
+// The latency of a slow device, or as a saturated core sees it, varies by this factor without a
+// queue.
+constexpr int kLatencySpread = 4;
+// The base latency grows by this part in a period, until a faster read lowers it.
+constexpr int kBaseGrowthDivisor = 32;
+
+}  // namespace
+
+Semaphore::Awaiter ReadQueue::acquire_slot() {
+  const auto unit_count = static_cast<size_t>(kUnitCount / depth_);
+  has_waited_ |= units_.get_available_units() < unit_count;
+  return units_.acquire(unit_count);
+}
+
+void ReadQueue::record_latency(Duration latency) {
+  base_latency_ = std::min(base_latency_, latency);
+  latency_sum_ += latency;
+  ++read_count_;
+}
+
+void ReadQueue::adjust_depth() {
+  if (read_count_ == 0) return;
+  const Duration mean_latency = std::exchange(latency_sum_, {}) / std::exchange(read_count_, 0);
+  const Duration target_latency =
+      std::max(base_latency_ + max_added_latency_, base_latency_ * kLatencySpread);
+  // The additive term gives a stable depth to cores whose targets differ.
+  depth_ += 1;
+  if (mean_latency > target_latency) {
+    depth_ *= std::sqrt(to_seconds(target_latency) / to_seconds(mean_latency));
+  }
+  depth_ = std::clamp(depth_, kMinDepth, kMaxDepth);
+  // At the least depth, this core's reads are not the cause of the latency.
+  if (depth_ == kMinDepth) base_latency_ = mean_latency;
+  // A standing queue is in every sample, and must not become the base.
+  if (!std::exchange(has_waited_, false)) base_latency_ += base_latency_ / kBaseGrowthDivisor + 1us;
+}
+
+}  // namespace widecore

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "runtime/synchronization.h"
+
+namespace widecore {
+
+// Limits one core's foreground reads in flight to what the device serves without a long queue. The
+// excess waits here, where it delays no log sync and occupies no tag of the block layer.
+// See journal/disk-scheduler.md.
+class ReadQueue {
+ public:
+  // `max_added_latency` is the least queueing delay in the device that lowers the depth.
+  explicit ReadQueue(Duration max_added_latency) : max_added_latency_(max_added_latency) {}
+
+  // Hold the permit until the read has completed.
+  Semaphore::Awaiter acquire_slot();
+  // `latency` starts when the permit was granted.
+  void record_latency(Duration latency);
+  // Call once in a report period.
+  void adjust_depth();
+
+  double get_depth() const { return depth_; }
+
+ private:
+  static constexpr double kMinDepth = 4;
+  static constexpr double kMaxDepth = 32;
+  // A read takes this many units divided by the depth.
+  static constexpr size_t kUnitCount = 1024;
+
+  const Duration max_added_latency_;
+  Semaphore units_{kUnitCount};
+  double depth_ = kMaxDepth;
+  // The latency of a read that finds no queue in the device.
+  Duration base_latency_ = 1s;
+
+  // Since the last adjustment.
+  Duration latency_sum_{};
+  uint32_t read_count_ = 0;
+  bool has_waited_ = false;
+};
+
+}  // namespace widecore
