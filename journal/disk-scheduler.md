@@ -91,3 +91,20 @@ A kernel worker costs a wake-up, so it is used only where sysfs shows an ext4 jo
 Repairs and snapshots first reported no backlog. On a disk that other processes kept slow, the budget stayed at its floor, and a node
 that rebuilt after a rollback compared 0.9 MB/s per core while it was out of service. The initiator now sends a backlog with each repair
 request, and only automatic repairs and comparisons after a copy have none.
+
+## The depth of foreground reads
+
+Twelve nodes on one device collapsed at 24,000 operations/s per core, in version 0.1.0 too, and did not recover. Each core had its 32 reads in
+flight, 384 in all for 256 tags, and a log sync took 10 ms. `fio` shows that this device loses throughput in a deep queue:
+
+| Reads of 8 KiB in flight | 12 | 24 | 48 | 384 |
+|---|---|---|---|---|
+| Reads/s | 71,000 | 100,000 | 129,000 | 93,000 |
+| p99, ms | 0.3 | 0.4 | 0.6 | 9.4 |
+
+No fixed depth suits both a shared device and a slow remote one, so it now follows the mean latency. In the simulator, with twelve
+overloading nodes, another request waits under 2 ms instead of about 4.6 (calculated), and the device stays saturated.
+
+- **Additive increase and multiplicative decrease** ratcheted back to 3.8 ms. The core with the lowest target was starved, took the
+  queue for the device's own latency, and then starved the next. Adding one in every period gives each core a stable depth.
+- **A base latency that only drifts upward** left a device that had become 60 times slower at 886 of 4,000 reads/s. It is now reset at the least depth.
