@@ -240,3 +240,12 @@ Two planted bugs had stopped failing with their fault kinds, in 100 s on eight c
 
 `lower_replication_factor_copies_nothing` fails at seed 201 with `suspension`. All 51 bugs were compiled with the commands of the dev build and
 linked by a temporary script, and the unchanged program passes each first failing seed.
+
+## The sweep of `60c2c90`
+
+Seeds 1 to 100,000 pass. So do 20,400 biased seeds: seeds 1,201 to 3,400 of the two combinations above, and 50 seeds each of 320 random
+draws of 3 to 5 kinds, of which at least two were among the losses, topology changes, pauses, isolation, divergence and table changes.
+
+`run_planted_bugs.py` caught 50 bugs with their listed fault kinds, the latest at seed 833. It had not caught `no_short_read_protection`
+after 6 minutes on eight cores with the default mixture, which caught it at `94c04d9`; why is not known. With only `rotating_partition`,
+5 of 262 seeds catch it, so the list now names that kind.
