@@ -10,6 +10,27 @@ ROOT = Path(__file__).resolve().parent.parent
 LAST_ALLOWED_MODULE = {"client": "protocol"}
 # Each subdirectory or file of these modules includes only those before it.
 COMPONENT_ORDERS = {
+    "storage": [
+        "cache_counts",
+        "data_item",
+        "live_tables",
+        "log_record",
+        "salvaging_read",
+        "store_paths",
+        "sync_pacer",
+        "log",
+        "sstable",
+        "memory",
+        "lsm",
+        "store_options",
+        "flusher",
+        "read_path",
+        "cache_warmer",
+        "store",
+        "retired_store",
+        "table_archive",
+        "table_statistics",
+    ],
     "replication": [
         "replication_options",
         "replication_metrics",

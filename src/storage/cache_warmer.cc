@@ -5,7 +5,6 @@
 #include "runtime/file.h"
 #include "runtime/synchronization.h"
 #include "runtime/unix_time.h"
-#include "storage/store.h"
 
 namespace widecore::storage {
 namespace {
@@ -28,7 +27,7 @@ Task<> CacheWarmer::run_loop(Duration save_interval) {
   is_loaded_.set();
   for (uint64_t saved_read_count = 0;;) {
     co_await sleep_for(save_interval);
-    const uint64_t read_count = store_.get_statistics().cache_hit_count;
+    const uint64_t read_count = read_path_.get_hit_count();
     if (std::exchange(saved_read_count, read_count) == read_count) continue;
     co_await save_keys(std::min(memory_bytes_ / kPeriodicFileMemoryDivisor, kMaxPeriodicFileBytes));
   }
@@ -57,15 +56,13 @@ Task<> CacheWarmer::load_saved_keys() {
 }
 
 Task<> CacheWarmer::load_partitions(ByteReader& keys) {
-  ReadResult result;
   while (!keys.is_at_end()) {
     const ReadCommand command{.key = read_partition_key(keys),
                               .slice = {.group_component_count = keys.read_byte()},
                               .byte_limit = kLoadByteLimit,
                               .now = get_wall_seconds()};
-    if (keys.has_failed() || !store_.owns_token(command.key.token)) continue;
-    // A client's read of the partition would report the same error.
-    static_cast<void>(co_await store_.read_partition(command, result));
+    if (keys.has_failed()) continue;
+    co_await load_partition_(command);
     co_await yield_if_needed();
   }
 }

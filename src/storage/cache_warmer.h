@@ -1,20 +1,29 @@
 #pragma once
 
+#include <functional>
+
 #include "runtime/clock.h"
 #include "runtime/synchronization.h"
 #include "storage/memory/row_cache.h"
+#include "storage/read_path.h"
 
 namespace widecore::storage {
-
-class Store;
 
 // Reloads the row cache after a restart, from a periodically saved list of its most used keys. The
 // file holds no data, so an old or damaged one costs only cache hits.
 // Ownership: one core, until the process ends.
 class CacheWarmer {
  public:
-  CacheWarmer(Store& store, RowCache& cache, std::string path, size_t memory_bytes)
-      : store_(store), cache_(cache), path_(std::move(path)), memory_bytes_(memory_bytes) {}
+  // Reads a partition into the cache, if this core owns it.
+  using PartitionLoader = std::function<Task<>(const ReadCommand&)>;
+
+  CacheWarmer(PartitionLoader load_partition, const ReadPath& read_path, RowCache& cache,
+              std::string path, size_t memory_bytes)
+      : load_partition_(std::move(load_partition)),
+        read_path_(read_path),
+        cache_(cache),
+        path_(std::move(path)),
+        memory_bytes_(memory_bytes) {}
 
   // Loads the saved keys, and then saves the most used ones every `save_interval`. Never returns.
   Task<> run_loop(Duration save_interval);
@@ -27,7 +36,8 @@ class CacheWarmer {
   Task<> load_saved_keys();
   Task<> load_partitions(ByteReader& keys);
 
-  Store& store_;
+  const PartitionLoader load_partition_;
+  const ReadPath& read_path_;
   RowCache& cache_;
   const std::string path_;
   const size_t memory_bytes_;  // Of the store.

@@ -4,10 +4,10 @@
 
 #include <array>
 
+#include "storage/cache_counts.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/memory/memtable_set.h"
 #include "storage/memory/row_cache.h"
-#include "storage/store.h"
 
 namespace widecore::storage {
 

@@ -134,6 +134,12 @@ struct Store::Components {
     read_path.record_removal();
     return run_in_class(SchedulingClass::flush, cache.remove_span(span));
   }
+  Task<> load_partition(const ReadCommand& command) {
+    ReadResult result;
+    // A client's read of the partition would report the same error.
+    if (owns_token(command.key.token))
+      std::ignore = co_await own_store.read_partition(command, result);
+  }
   void register_metrics();
 
   const StoreOptions options;
@@ -151,7 +157,8 @@ struct Store::Components {
   ReadPath read_path;
   Flusher flusher;
   Store own_store{*this};  // Unlike the one that open() returns, it is never destroyed.
-  CacheWarmer cache_warmer{own_store, cache, options.directory + "/hot_keys", options.memory_bytes};
+  CacheWarmer cache_warmer{std::bind_front(&Components::load_partition, this), read_path, cache,
+                           options.directory + "/hot_keys", options.memory_bytes};
   Event needs_maintenance;
   DiskSpace disk_space;
   std::optional<Error> disk_space_error;

@@ -8,6 +8,7 @@
 #include "model/read_command.h"
 #include "runtime/clock.h"
 #include "runtime/task.h"
+#include "storage/cache_counts.h"
 #include "storage/log_record.h"
 #include "storage/lsm/lsm_options.h"
 #include "storage/memory/allocation.h"
@@ -40,11 +41,6 @@ struct StoreStatistics {
                   cache_miss_count, shared_miss_count, flush_count, log_bytes, sstable_bytes,
                   sstable_count, memtable_bytes, cache_bytes, cached_partition_count,
                   lost_span_count, is_disk_full)
-};
-
-struct CacheCounts {
-  uint64_t hit_count = 0;
-  uint64_t miss_count = 0;
 };
 
 // The data of one core: commit log, memtables, row cache and SSTables, for all tables.
