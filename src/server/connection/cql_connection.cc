@@ -1,0 +1,159 @@
+#include "server/connection/cql_connection.h"
+
+#include "cql/execution/pause_detector.h"
+
+namespace widecore::server {
+namespace {
+
+using protocol::FrameHeader;
+using protocol::kFrameHeaderSize;
+using protocol::Opcode;
+
+// A larger body is refused during the handshake.
+constexpr size_t kMaxHandshakeBodySize = 64_KiB;
+// A larger body needs the memory of the FrameReceiver.
+constexpr size_t kMaxSmallBodySize = 16_KiB;
+// A client that is this far behind is disconnected instead of receiving another event.
+constexpr size_t kMaxUnsentBytesForEvent = 16_MiB;
+
+}  // namespace
+
+CqlConnection::CqlConnection(RequestServices& services, Socket socket)
+    : services_(services),
+      socket_(std::move(socket)),
+      handshake_(socket_, services.cluster, services.options.authenticator),
+      writer_(socket_, handshake_.get_startup_options(), services.metrics,
+              services.options.batching_interval),
+      executor_(services, socket_, handshake_, writer_) {}
+
+Task<> CqlConnection::serve_frames() {
+  co_await read_frames();
+  co_await executor_.wait_until_idle();
+  writer_.send_rejections();
+  co_await socket_.drain_output(0, get_client_deadline());
+}
+
+Task<> CqlConnection::read_frames() {
+  const MonotonicTime handshake_deadline = get_client_deadline();
+  while (true) {
+    is_inside_frame_ = false;
+    const bool is_ready = handshake_.is_complete();
+    if (!co_await socket_.wait_for_input(kFrameHeaderSize,
+                                         is_ready ? kNoDeadline : handshake_deadline)) {
+      co_return;
+    }
+    services_.pause_detector.record_activity();
+    const cql::ArrivalInterval arrival = arrivals_.get_arrival(kFrameHeaderSize);
+    if (!executor_.can_accept_request()) [[unlikely]] {
+      const ArrivalTracker::ReaderWait wait(arrivals_);
+      co_await executor_.wait_for_capacity();
+    }
+    if (executor_.is_client_disconnected()) co_return;
+    const FrameHeader header = protocol::decode_frame_header(socket_.get_input());
+    if (const Result<> validity = check_frame_boundary(
+            header, is_ready ? FrameReceiver::kMaxProtocolBodySize : kMaxHandshakeBodySize);
+        !validity) [[unlikely]] {
+      co_return writer_.send_error(header.stream, validity.error());
+    }
+    socket_.consume_input(kFrameHeaderSize);
+    is_inside_frame_ = true;
+    auto request = std::make_unique<QueuedRequest>();
+    request->header = header;
+    request->socket_arrival = arrival;
+    if (header.body_size <= kMaxSmallBodySize || !is_ready) [[likely]] {
+      if (!co_await socket_.wait_for_input(header.body_size, get_client_deadline())) co_return;
+      request->body.assign(socket_.get_input().substr(0, header.body_size));
+      socket_.consume_input(header.body_size);
+    } else {
+      const ArrivalTracker::ReaderWait wait(arrivals_);
+      Result<Semaphore::Permit> permit = co_await services_.frame_receiver.receive_body(
+          socket_, header.body_size, kClientTimeout, request->body);
+      if (!permit) {
+        if (permit.error().code == ErrorCode::connection_failed) co_return;
+        writer_.send_error(header.stream, permit.error());
+        continue;
+      }
+      request->frame_permit = std::move(*permit);
+    }
+    if (const Result<> result = handle_frame(std::move(request)); !result) [[unlikely]] {
+      writer_.send_error(header.stream, result.error());
+    }
+    if (handshake_.has_pending_login()) [[unlikely]] {
+      if (const Result<> login = co_await handshake_.complete_login(header.stream); !login) {
+        co_return writer_.send_error(header.stream, login.error(),
+                                     {.operation = protocol::OperationKind::login});
+      }
+    }
+    co_await yield_if_needed();
+  }
+}
+
+Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
+  const FrameHeader& header = request->header;
+  RETURN_IF_ERROR(check_frame_header(header, handshake_.get_startup_options().uses_lz4));
+  const bool is_ready = handshake_.is_complete();
+  const bool is_statement =
+      is_ready && (header.opcode == Opcode::execute || header.opcode == Opcode::query ||
+                   header.opcode == Opcode::batch || header.opcode == Opcode::prepare);
+  if (const size_t size = get_uncompressed_size(*request); is_statement && size > kMaxSmallBodySize)
+      [[unlikely]] {
+    // Decompression waits for the request's permit.
+    RETURN_IF_ERROR(services_.frame_receiver.check_body_size(size));
+  } else {
+    RETURN_IF_ERROR(decompress_request(
+        *request, is_ready ? services_.options.max_frame_size : kMaxHandshakeBodySize));
+    ASSIGN_OR_RETURN(const Bytes message, get_message(*request));
+    if (!is_statement) [[unlikely]]
+      return handle_control_message(header, message);
+  }
+  executor_.submit_request(std::move(request));
+  return {};
+}
+
+Result<> CqlConnection::handle_control_message(const FrameHeader& header, Bytes message) {
+  if (header.opcode == Opcode::options) {
+    protocol::append_supported_frame(socket_.get_output(), header.stream,
+                                     {services_.options.sharding, protocol::kRateLimitErrorCode});
+    return {};
+  }
+  if (!handshake_.is_complete()) return handshake_.handle_message(header, message);
+  if (header.opcode == Opcode::register_events) return handle_register(header.stream, message);
+  return make_error(ErrorCode::protocol_error, "unexpected opcode {:#04x} after STARTUP",
+                    std::to_underlying(header.opcode));
+}
+
+Result<> CqlConnection::handle_register(int16_t stream, Bytes message) {
+  ASSIGN_OR_RETURN(const protocol::EventSubscriptions added, protocol::decode_register(message));
+  subscriptions_.topology_changes |= added.topology_changes;
+  subscriptions_.status_changes |= added.status_changes;
+  subscriptions_.schema_changes |= added.schema_changes;
+  protocol::begin_response_frame(socket_.get_output(), stream, Opcode::ready);
+  return {};
+}
+
+void CqlConnection::send_event(const protocol::ServerEvent& event) {
+  const auto* node_change = std::get_if<protocol::NodeChange>(&event);
+  const bool is_subscribed = node_change == nullptr            ? subscriptions_.schema_changes
+                             : node_change->is_status_change() ? subscriptions_.status_changes
+                                                               : subscriptions_.topology_changes;
+  if (!is_subscribed) return;
+  if (socket_.get_unsent_bytes() > kMaxUnsentBytesForEvent) return socket_.close();
+  protocol::append_event_frame(socket_.get_output(), event);
+}
+
+cql::ClientInfo CqlConnection::describe_client() const {
+  cql::ClientInfo client = handshake_.describe_client();
+  client.request_count = executor_.get_request_count();
+  return client;
+}
+
+void CqlConnection::close_if_idle(Duration min_idle_time) {
+  if (executor_.is_idle() && socket_.get_unsent_bytes() == 0 &&
+      socket_.get_unconsumed_bytes() == 0 && !is_inside_frame_ &&
+      !writer_.has_unsent_rejections() &&
+      get_cached_time() - executor_.get_last_response_time() >= min_idle_time) {
+    socket_.close();
+  }
+}
+
+}  // namespace widecore::server

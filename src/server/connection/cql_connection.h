@@ -1,0 +1,45 @@
+#pragma once
+
+#include "protocol/event.h"
+#include "server/admission/arrival_tracker.h"
+#include "server/connection/request_executor.h"
+
+namespace widecore::server {
+
+// One client connection: it reads frames, and passes each to the handshake or to the executor.
+// Ownership: the core of its RequestServices.
+class CqlConnection {
+ public:
+  CqlConnection(RequestServices& services, Socket socket);
+
+  // Completes when the connection has ended and none of its requests is in flight.
+  Task<> serve_frames();
+  // Does nothing unless the client registered for the type of `event`.
+  void send_event(const protocol::ServerEvent& event);
+  // Closes the connection unless a request is unread, or a response is outstanding, unsent or more
+  // recent than `min_idle_time`.
+  void close_if_idle(Duration min_idle_time = {});
+  bool does_client_retry_refusals() const { return executor_.does_client_retry_refusals(); }
+  cql::ClientInfo describe_client() const;
+  ArrivalTracker& get_arrival_tracker() { return arrivals_; }
+
+  size_t index_in_server = 0;
+
+ private:
+  Task<> read_frames();
+  // Each of these either produces a response, now or later, or returns the error to respond with.
+  Result<> handle_frame(std::unique_ptr<QueuedRequest> request);
+  Result<> handle_control_message(const protocol::FrameHeader& header, Bytes message);
+  Result<> handle_register(int16_t stream, Bytes message);
+
+  RequestServices& services_;
+  Socket socket_;
+  ArrivalTracker arrivals_{socket_};
+  Handshake handshake_;
+  ResponseWriter writer_;
+  RequestExecutor executor_;
+  protocol::EventSubscriptions subscriptions_;
+  bool is_inside_frame_ = false;
+};
+
+}  // namespace widecore::server

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "runtime/metrics.h"
+
+namespace widecore::server {
+
+// The metrics of one core's CQL requests.
+struct CqlMetrics {
+  static Histogram& register_latency_histogram(std::string operation) {
+    return register_histogram("widecore_cql_request_latency_seconds",
+                              "Time from the admission of a CQL request to its response.",
+                              {{"operation", std::move(operation)}});
+  }
+
+  Histogram& read_latency = register_latency_histogram("read");
+  Histogram& write_latency = register_latency_histogram("write");
+  Histogram& other_latency = register_latency_histogram("other");
+  Counter& shed_requests = register_counter("widecore_cql_shed_requests_total",
+                                            "Requests rejected because of their queueing delay.");
+  Counter& request_errors = register_counter("widecore_cql_errors_total", "CQL error responses.");
+  Counter& protocol_errors =
+      register_counter("widecore_cql_protocol_errors_total", "Malformed or unexpected CQL frames.");
+};
+
+}  // namespace widecore::server

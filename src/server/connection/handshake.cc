@@ -1,0 +1,66 @@
+#include "server/connection/handshake.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "cluster/cluster_service.h"
+#include "cql/statement_id.h"
+#include "runtime/unix_time.h"
+#include "server/authenticator.h"
+
+namespace widecore::server {
+
+using protocol::Opcode;
+
+Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes message) {
+  const bool needs_startup = phase_ == Phase::awaiting_startup;
+  if (header.opcode != (needs_startup ? Opcode::startup : Opcode::auth_response)) {
+    return make_error(ErrorCode::protocol_error, "expected {} or OPTIONS, got opcode {:#04x}",
+                      needs_startup ? "STARTUP" : "AUTH_RESPONSE",
+                      std::to_underlying(header.opcode));
+  }
+  if (!needs_startup) {
+    ASSIGN_OR_RETURN(credentials_, protocol::decode_auth_response(message));
+    return {};
+  }
+  ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
+  session_.client_clock.connect_time = get_wall_microseconds();
+  session_.statement_id_kind = cql::select_statement_id_kind(startup_options_.driver_name);
+  if (authenticator_ != nullptr) {
+    phase_ = Phase::awaiting_credentials;
+    protocol::append_authenticate_frame(socket_.get_output(), header.stream);
+  } else {
+    phase_ = Phase::complete;
+    protocol::begin_response_frame(socket_.get_output(), header.stream, Opcode::ready);
+  }
+  return {};
+}
+
+Task<Result<>> Handshake::complete_login(int16_t stream) {
+  const protocol::Credentials credentials = *std::exchange(credentials_, std::nullopt);
+  const std::string& name = credentials.username;
+  CO_ASSIGN_OR_RETURN(const Role role, co_await authenticator_->authenticate_role(
+                                           cluster_.get_metadata()->share_schema(), name,
+                                           credentials.password, socket_.get_remote_address().ip));
+  if (name != kBuiltInRoleName) session_.login = cql::RoleLogin{name, role.id};
+  phase_ = Phase::complete;
+  protocol::append_auth_success_frame(socket_.get_output(), stream);
+  co_return Result<>();
+}
+
+cql::ClientInfo Handshake::describe_client() const {
+  const bool has_logged_in = is_complete() && authenticator_ != nullptr;
+  // The name is the client's own bytes, which need not be valid text.
+  std::string driver_name = startup_options_.driver_name.substr(0, 128);
+  std::ranges::replace_if(driver_name, std::not_fn(absl::ascii_isprint), '?');
+  return {.address = socket_.get_remote_address(),
+          .core = get_core_id(),
+          .username = session_.login ? session_.login->name
+                                     : std::string(has_logged_in ? kBuiltInRoleName : ""),
+          .driver_name = std::move(driver_name),
+          .keyspace = session_.keyspace,
+          .is_ready = is_complete()};
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,69 @@
+#include "server/connection/output_limiter.h"
+
+namespace widecore::server {
+namespace {
+
+// From this size on, the unsent output of a connection counts against the server's limit.
+constexpr size_t kMinAccountedOutputBytes = 128_KiB;
+// Replaces kClientTimeout for a client that reads nothing while others wait for memory.
+constexpr Duration kOutputStallTimeout = 1s;
+
+}  // namespace
+
+Task<> OutputLimiter::wait_for_backlog() {
+  if (!co_await socket_.drain_output(kMaxUnsentBytes / 2, get_client_deadline())) {
+    disconnect_client();
+  }
+}
+
+void OutputLimiter::suspend_client_if_needed(size_t response_size) {
+  const bool needs_memory =
+      memory_.is_full() && (is_waiting_for_output_ || response_size >= kMinAccountedOutputBytes);
+  if (is_client_disconnected_ || (!is_backlogged() && !needs_memory)) [[likely]]
+    return;
+  admission_.suspend_client(client_);
+  if (!is_waiting_for_output_) {
+    pending_tasks_.spawn(is_backlogged() ? wait_for_output() : wait_for_output_memory());
+  }
+}
+
+void OutputLimiter::account_unsent_output() {
+  const size_t unsent_bytes = is_client_disconnected_ ? 0 : socket_.get_unsent_bytes();
+  const size_t bytes = unsent_bytes < kMinAccountedOutputBytes ? 0 : unsent_bytes;
+  if (bytes == accounted_bytes_) [[likely]]
+    return;
+  memory_.unsent_bytes += bytes - std::exchange(accounted_bytes_, bytes);
+  if (!memory_.is_full()) memory_.became_available.notify_all();
+  if (bytes != 0 && !is_waiting_for_output_) pending_tasks_.spawn(wait_for_output());
+}
+
+Task<> OutputLimiter::wait_for_output() {
+  is_waiting_for_output_ = true;
+  MonotonicTime deadline = get_client_deadline();
+  while (!is_client_disconnected_ && socket_.get_unsent_bytes() >= kMinAccountedOutputBytes) {
+    const MonotonicTime stall_deadline = get_cached_time() + kOutputStallTimeout;
+    if (co_await socket_.drain_output(socket_.get_unsent_bytes() - 1, stall_deadline)) {
+      deadline = get_client_deadline();
+    } else if (get_cached_time() < stall_deadline || get_cached_time() >= deadline ||
+               memory_.is_full() || memory_.frame_receiver.has_waiters()) {
+      disconnect_client();
+    }
+    account_unsent_output();
+    if (socket_.get_unsent_bytes() <= kMaxUnsentBytes / 2) admission_.resume_client(client_);
+  }
+  is_waiting_for_output_ = false;
+  account_unsent_output();
+  admission_.resume_client(client_);
+}
+
+Task<> OutputLimiter::wait_for_output_memory() {
+  co_await memory_.became_available.wait();
+  admission_.resume_client(client_);
+}
+
+void OutputLimiter::disconnect_client() {
+  is_client_disconnected_ = true;
+  socket_.close();
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,236 @@
+#include "server/connection/request_executor.h"
+
+#include <absl/strings/ascii.h>
+
+#include "cluster/cluster_service.h"
+#include "cql/query_processor.h"
+#include "protocol/request.h"
+#include "replication/hot_keys/hot_key_monitor.h"
+#include "replication/routing/quorum.h"
+#include "server/monitoring/table_metrics.h"
+
+namespace widecore::server {
+namespace {
+
+using protocol::Opcode;
+using protocol::OperationKind;
+
+// The estimated memory of a request in the coordinator, apart from its body and its response.
+constexpr size_t kRequestOverheadBytes = 8_KiB;
+// A result exists as disk blocks or a replica's message, as rows, as a response and as output.
+constexpr size_t kResponseCopyCount = 4;
+// Each refusal for stale metadata starts a fetch, so a request is repeated if that takes too long.
+constexpr Duration kReplanInterval = 100ms;
+constexpr Duration kReplanTimeout = 2s;
+
+bool is_read(const cql::Response& response) {
+  return response.error_context.operation == OperationKind::read;
+}
+
+}  // namespace
+
+RequestExecutor::RequestExecutor(RequestServices& services, Socket& socket, Handshake& handshake,
+                                 ResponseWriter& writer)
+    : services_(services),
+      socket_(socket),
+      handshake_(handshake),
+      writer_(writer),
+      output_limiter_(socket, services.output_memory, services.admission, *this, pending_tasks_) {}
+
+Task<> RequestExecutor::wait_for_capacity() {
+  while (!services_.admission.has_space_for(*this)) co_await wait_for_dequeue();
+  if (output_limiter_.is_backlogged()) co_await output_limiter_.wait_for_backlog();
+}
+
+void RequestExecutor::submit_request(std::unique_ptr<QueuedRequest> request) {
+  pending_tasks_.add_pending();
+  services_.admission.enqueue_request(*this, std::move(request));
+}
+
+// gocql and the Node.js driver return IsBootstrapping to the application.
+bool RequestExecutor::does_client_retry_refusals() const {
+  const std::string name = absl::AsciiStrToLower(handshake_.get_startup_options().driver_name);
+  return !name.contains("gocql") && !name.contains("node");
+}
+
+const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
+  if (!services_.hot_keys.has_heavy_key() || queued.header.opcode != Opcode::execute ||
+      is_compressed(queued)) [[likely]] {
+    return nullptr;
+  }
+  const Result<Bytes> message = get_message(queued);
+  protocol::ExecuteRequest request;
+  if (!message || !protocol::decode_request(*message, request)) return nullptr;
+  ByteBuffer buffer;
+  const std::optional<cql::PartitionAccess> access =
+      services_.processor.find_partition(request, buffer);
+  if (!access || !services_.hot_keys.is_heavy(access->key.table_id, access->key.token)) {
+    return nullptr;
+  }
+  HeavyKey& key = services_.heavy_key;
+  key.table_id = access->key.table_id;
+  key.token = access->key.token;
+  key.bytes = access->key.bytes;
+  key.is_write = access->is_write;
+  return &key;
+}
+
+size_t RequestExecutor::prepare_request(const QueuedRequest& request) {
+  const size_t response_size = services_.response_sizes.estimate_size(
+      ResponseSizeEstimator::find_entry(request.header.opcode, request.body));
+  output_limiter_.suspend_client_if_needed(response_size);
+  return get_uncompressed_size(request) + kRequestOverheadBytes +
+         kResponseCopyCount * response_size;
+}
+
+void RequestExecutor::execute_request(std::unique_ptr<QueuedRequest> request,
+                                      AdmissionQueue::Permit permit) {
+  std::unique_ptr<RequestState> state = services_.acquire_request_state();
+  state->request = std::move(request);
+  state->permit = permit;
+  if (const Result<> result = start_request(state); !result) [[unlikely]] {
+    writer_.send_error(state->request->header.stream, result.error());
+    services_.release_request_state(std::move(state));
+    pending_tasks_.mark_done();
+  }
+}
+
+void RequestExecutor::reject_request(const QueuedRequest& request, const HeavyKey* heavy_key) {
+  Bytes rejection = services_.rejection_frames.get_overloaded_frame();
+  if (heavy_key == nullptr) {
+    services_.metrics.shed_requests.increment();
+    writer_.record_overload();
+  } else {
+    services_.hot_keys.record_rejection({heavy_key->table_id, heavy_key->token, heavy_key->bytes},
+                                        heavy_key->is_write);
+    rejection = services_.rejection_frames.get_rate_limit_frame(
+        heavy_key->is_write ? OperationKind::write : OperationKind::read,
+        handshake_.get_startup_options().accepts_rate_limit_error);
+  }
+  writer_.add_rejection(request.header.stream, rejection);
+  pending_tasks_.mark_done();
+}
+
+Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
+  if (is_client_disconnected()) [[unlikely]]
+    return std::unexpected(socket_.get_error());
+  if (services_.refusal_scope != RefusalScope::none &&
+      (services_.refusal_scope == RefusalScope::all_clients || does_client_retry_refusals()))
+      [[unlikely]] {
+    return make_error(ErrorCode::not_ready, "the node is draining; send requests to another node");
+  }
+  QueuedRequest& request = *state->request;
+  state->size_entry = ResponseSizeEstimator::find_entry(request.header.opcode, request.body);
+  RETURN_IF_ERROR(decompress_request(request, services_.options.max_frame_size));
+  // The admission permit covers the body from here on.
+  request.frame_permit.release();
+  ASSIGN_OR_RETURN(const Bytes message, get_message(request));
+  services_.requests_in_flight.add_pending();
+  state->start_time = get_monotonic_time();
+  switch (request.header.opcode) {
+    case Opcode::execute:
+      serve_request<protocol::ExecuteRequest>(message, std::move(state));
+      break;
+    case Opcode::query:
+      serve_request<protocol::QueryRequest>(message, std::move(state));
+      break;
+    case Opcode::prepare:
+      serve_request<protocol::PrepareRequest>(message, std::move(state));
+      break;
+    default:
+      serve_request<protocol::BatchRequest>(message, std::move(state));
+  }
+  return {};
+}
+
+template <typename Request>
+DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<RequestState> state) {
+  cql::Response& response = state->response;
+  Request request;
+  Result<> result = protocol::decode_request(message, request);
+  const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
+  if (result) {
+    const cql::ArrivalInterval arrival = state->request->socket_arrival;
+    Task<Result<>> execution =
+        services_.processor.execute_request(handshake_.get_session(), request, response, arrival);
+    const size_t read_count = is_read(response) ? 1 : 0;
+    unfinished_read_count_ += read_count;
+    result = co_await execution;
+    unfinished_read_count_ -= read_count;
+    if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
+      result = co_await replan_request(request, arrival, epoch, response);
+  }
+  finish_request(std::move(state), result);
+}
+
+template <typename Request>
+Task<Result<>> RequestExecutor::replan_request(const Request& request, cql::ArrivalInterval arrival,
+                                               uint64_t refused_epoch, cql::Response& response) {
+  const MonotonicTime deadline = get_cached_time() + kReplanTimeout;
+  const OperationKind operation = response.error_context.operation;
+  while (true) {
+    co_await services_.cluster.wait_for_epoch(refused_epoch + 1,
+                                              get_cached_time() + kReplanInterval);
+    refused_epoch = services_.cluster.get_metadata()->get_epoch();
+    Result<> result = co_await services_.processor.execute_request(handshake_.get_session(),
+                                                                   request, response, arrival);
+    if (result || result.error().code != ErrorCode::stale_metadata ||
+        get_cached_time() >= deadline) {
+      // Clients may have read the refused write from its table before that was dropped.
+      if (!result && operation != OperationKind::read &&
+          !replication::is_outcome_unknown(result.error().code)) {
+        replication::mark_outcome_unknown(result.error());
+        response.error_context.operation = operation;
+      }
+      co_return result;
+    }
+  }
+}
+
+void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const Result<>& result) {
+  cql::Response& response = state->response;
+  const QueuedRequest& request = *state->request;
+  if (result) [[likely]] {
+    services_.response_sizes.record_size(state->size_entry, response.body.size());
+    if (request.header.flags & protocol::kTracingFlag) [[unlikely]] {
+      response.warnings.push_back(services_.slow_requests.format_trace(
+          {state->start_time - request.arrival_time, get_monotonic_time() - state->start_time,
+           response, result, socket_.get_remote_address()}));
+    }
+    writer_.send_result(request.header.stream, response);
+    output_limiter_.account_unsent_output();
+  } else {
+    writer_.send_error(request.header.stream, result.error(), response.error_context);
+  }
+  if (is_read(response)) {
+    writer_.expedite_read_response(state->start_time, unfinished_read_count_ != 0);
+  }
+  record_latency(*state, result);
+  last_response_time_ = get_cached_time();
+  services_.release_request_state(std::move(state));
+  services_.requests_in_flight.mark_done();
+  pending_tasks_.mark_done();
+}
+
+void RequestExecutor::record_latency(const RequestState& state, const Result<>& result) {
+  const OperationKind operation = state.response.error_context.operation;
+  const CqlMetrics& metrics = services_.metrics;
+  Histogram& histogram = operation == OperationKind::read           ? metrics.read_latency
+                         : operation <= OperationKind::logged_batch ? metrics.write_latency
+                                                                    : metrics.other_latency;
+  const Duration latency = get_monotonic_time() - state.start_time;
+  histogram.record_value(to_microseconds(latency));
+  ++request_count_;
+  if (const TableId table_id = state.response.trace.table_id;
+      table_id != 0 && operation <= OperationKind::logged_batch) {
+    services_.options.table_metrics->record_request(table_id, operation != OperationKind::read,
+                                                    latency, !result);
+  }
+  const Duration queue_time = state.start_time - state.request->arrival_time;
+  if (services_.slow_requests.is_slow(queue_time + latency)) [[unlikely]] {
+    services_.slow_requests.record_request(
+        {queue_time, latency, state.response, result, socket_.get_remote_address()});
+  }
+}
+
+}  // namespace widecore::server

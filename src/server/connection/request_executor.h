@@ -1,0 +1,69 @@
+#pragma once
+
+#include "server/connection/handshake.h"
+#include "server/connection/output_limiter.h"
+#include "server/connection/request_frame.h"
+#include "server/connection/request_services.h"
+#include "server/connection/response_writer.h"
+
+namespace widecore::server {
+
+// Takes the QUERY, PREPARE, EXECUTE and BATCH requests of one connection from their admission to
+// their responses.
+class RequestExecutor final : private AdmissionQueue::Client {
+ public:
+  RequestExecutor(RequestServices& services, Socket& socket, Handshake& handshake,
+                  ResponseWriter& writer);
+
+  // Whether submit_request() may be called. Errors and rejections are output too, so a backlog of
+  // output also stops the reading of requests.
+  bool can_accept_request() const {
+    return services_.admission.has_space_for(*this) && !output_limiter_.is_backlogged();
+  }
+  // Waits until a request may be submitted, or is_client_disconnected().
+  Task<> wait_for_capacity();
+  bool is_client_disconnected() const { return output_limiter_.is_client_disconnected(); }
+
+  // Produces a response later.
+  void submit_request(std::unique_ptr<QueuedRequest> request);
+  // Await it before destruction.
+  [[nodiscard]] ConditionVariable::Awaiter wait_until_idle() { return pending_tasks_.wait(); }
+  bool is_idle() const { return pending_tasks_.get_pending_count() == 0; }
+
+  // Whether the client sends a request to another node after IsBootstrapping.
+  bool does_client_retry_refusals() const;
+  uint64_t get_request_count() const { return request_count_; }
+  MonotonicTime get_last_response_time() const { return last_response_time_; }
+
+ private:
+  const HeavyKey* find_heavy_key(const QueuedRequest& queued) override;
+  size_t prepare_request(const QueuedRequest& request) override;
+  void execute_request(std::unique_ptr<QueuedRequest> request,
+                       AdmissionQueue::Permit permit) override;
+  void reject_request(const QueuedRequest& request, const HeavyKey* heavy_key) override;
+
+  // Takes `state` unless it fails.
+  Result<> start_request(std::unique_ptr<RequestState>& state);
+  // `message` points into the body of `state->request`.
+  template <typename Request>
+  DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
+  // Executes a request again that was refused with stale_metadata, and so has no visible effect.
+  template <typename Request>
+  Task<Result<>> replan_request(const Request& request, cql::ArrivalInterval arrival,
+                                uint64_t refused_epoch, cql::Response& response);
+  // Sends the response, and ends the request.
+  void finish_request(std::unique_ptr<RequestState> state, const Result<>& result);
+  void record_latency(const RequestState& state, const Result<>& result);
+
+  RequestServices& services_;
+  Socket& socket_;
+  Handshake& handshake_;
+  ResponseWriter& writer_;
+  WaitGroup pending_tasks_;  // The queued and executing requests, and the tasks of the limiter.
+  OutputLimiter output_limiter_;
+  size_t unfinished_read_count_ = 0;  // Of prepared statements.
+  uint64_t request_count_ = 0;
+  MonotonicTime last_response_time_;
+};
+
+}  // namespace widecore::server

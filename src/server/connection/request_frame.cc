@@ -1,0 +1,54 @@
+#include "server/connection/request_frame.h"
+
+namespace widecore::server {
+
+Result<> check_frame_boundary(const protocol::FrameHeader& header, size_t max_body_size) {
+  if (header.version != protocol::kRequestVersion) [[unlikely]] {
+    // Drivers match this exact text in order to retry with a lower version.
+    return make_error(ErrorCode::protocol_error, "Invalid or unsupported protocol version: {}",
+                      header.version);
+  }
+  if (header.body_size > max_body_size) [[unlikely]] {
+    return make_error(ErrorCode::protocol_error,
+                      "frame body of {} bytes exceeds the limit of {} bytes", header.body_size,
+                      max_body_size);
+  }
+  return {};
+}
+
+Result<> check_frame_header(const protocol::FrameHeader& header, bool uses_compression) {
+  if (header.stream < 0) [[unlikely]] {
+    return make_error(ErrorCode::protocol_error, "request has negative stream id {}",
+                      header.stream);
+  }
+  if ((header.flags & protocol::kCompressedFlag) && !uses_compression) [[unlikely]] {
+    return make_error(ErrorCode::protocol_error,
+                      "frame is compressed, but STARTUP selected no compression");
+  }
+  return {};
+}
+
+size_t get_uncompressed_size(const QueuedRequest& request) {
+  return is_compressed(request) ? protocol::get_decompressed_size(request.body)
+                                : request.body.size();
+}
+
+Result<> decompress_request(QueuedRequest& request, size_t max_body_size) {
+  if (!is_compressed(request)) [[likely]]
+    return {};
+  ByteBuffer body;
+  RETURN_IF_ERROR(protocol::decompress_body(request.body, max_body_size, body));
+  request.body = std::move(body);
+  request.header.flags &= ~protocol::kCompressedFlag;
+  return {};
+}
+
+Result<Bytes> get_message(const QueuedRequest& request) {
+  if (!(request.header.flags & protocol::kCustomPayloadFlag)) [[likely]]
+    return request.body.view();
+  ASSIGN_OR_RETURN(const protocol::FrameBody parts,
+                   protocol::split_frame_body(request.header, request.body));
+  return parts.message;
+}
+
+}  // namespace widecore::server

@@ -1,0 +1,50 @@
+#include "server/connection/request_services.h"
+
+#include "cql/query_options.h"
+#include "cql/query_processor.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr size_t kMaxFreeRequestStates = 256;
+constexpr size_t kMaxRecycledBufferBytes = 16_KiB;
+
+}  // namespace
+
+RequestServices::RequestServices(cql::QueryProcessor& query_processor,
+                                 const cluster::ClusterService& cluster_service,
+                                 replication::HotKeyMonitor& hot_key_monitor,
+                                 CqlServerOptions server_options)
+    : processor(query_processor),
+      pause_detector(query_processor.get_pause_detector()),
+      cluster(cluster_service),
+      hot_keys(hot_key_monitor),
+      options(server_options),
+      admission({.max_executing_bytes = options.request_memory_bytes,
+                 .max_queued_bytes = options.request_memory_bytes / 2,
+                 .max_queue_delay = options.max_queue_delay}),
+      response_sizes(cql::QueryOptions().page_bytes) {}
+
+std::unique_ptr<RequestState> RequestServices::acquire_request_state() {
+  if (free_request_states_.empty()) return std::make_unique<RequestState>();
+  std::unique_ptr<RequestState> state = std::move(free_request_states_.back());
+  free_request_states_.pop_back();
+  return state;
+}
+
+void RequestServices::release_request_state(std::unique_ptr<RequestState> state) {
+  admission.release_permit(state->permit);
+  state->request.reset();
+  if (free_request_states_.size() == kMaxFreeRequestStates ||
+      state->response.body.capacity() > kMaxRecycledBufferBytes) {
+    return;
+  }
+  state->response.body.clear();
+  state->response.warnings.clear();
+  state->response.is_partition_hot = false;
+  state->response.is_replica_behind = false;
+  state->response.error_context.operation = protocol::OperationKind::other;
+  free_request_states_.push_back(std::move(state));
+}
+
+}  // namespace widecore::server

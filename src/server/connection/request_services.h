@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cql/session.h"
+#include "protocol/handshake.h"
+#include "server/admission/admission_queue.h"
+#include "server/admission/frame_receiver.h"
+#include "server/admission/rejection_frames.h"
+#include "server/admission/response_size_estimator.h"
+#include "server/connection/cql_metrics.h"
+#include "server/connection/output_limiter.h"
+#include "server/slow_request_log.h"
+
+namespace widecore::security {
+class TlsContext;
+}
+namespace widecore::cluster {
+class ClusterService;
+}
+namespace widecore::replication {
+class HotKeyMonitor;
+}
+namespace widecore::cql {
+class PauseDetector;
+class QueryProcessor;
+}  // namespace widecore::cql
+
+namespace widecore::server {
+
+class Authenticator;
+class TableMetrics;
+
+struct CqlServerOptions {
+  protocol::ShardingInfo sharding;
+  // Bounds the requests in flight. Unsent responses get as much, and queued requests half of it.
+  size_t request_memory_bytes = 32_MiB;
+  // The largest frame body, before and after decompression.
+  size_t max_frame_size = 16_MiB;
+  Duration batching_interval = 600us;  // See BatchingIntervals.
+  // See AdmissionQueue::Options.
+  Duration max_queue_delay = 50ms;
+  Authenticator* authenticator = nullptr;  // Null: clients need not log in.
+  security::TlsContext* tls = nullptr;     // Null: plaintext.
+  Duration slow_request_threshold{};
+  TableMetrics* table_metrics = nullptr;
+};
+
+// The buffers of one request. They are recycled, so a request normally allocates nothing.
+struct RequestState {
+  std::unique_ptr<AdmissionQueue::Request> request;
+  AdmissionQueue::Permit permit;
+  size_t size_entry = 0;  // In RequestServices::response_sizes.
+  MonotonicTime start_time;
+  cql::Response response;
+};
+
+// Which requests a stopping node answers with IsBootstrapping.
+enum class RefusalScope : uint8_t { none, retrying_clients, all_clients };
+
+// What the connections of one core share.
+// Ownership: the constructing core, until the process ends.
+class RequestServices {
+ public:
+  RequestServices(cql::QueryProcessor& query_processor,
+                  const cluster::ClusterService& cluster_service,
+                  replication::HotKeyMonitor& hot_key_monitor, CqlServerOptions server_options);
+
+  std::unique_ptr<RequestState> acquire_request_state();
+  // Releases the permit of `state` too.
+  void release_request_state(std::unique_ptr<RequestState> state);
+
+  cql::QueryProcessor& processor;
+  cql::PauseDetector& pause_detector;
+  const cluster::ClusterService& cluster;
+  replication::HotKeyMonitor& hot_keys;
+  const CqlServerOptions options;
+  AdmissionQueue admission;
+  FrameReceiver frame_receiver{options.max_frame_size};
+  OutputMemory output_memory{options.request_memory_bytes, frame_receiver};
+  ResponseSizeEstimator response_sizes;
+  HeavyKey heavy_key;  // Of the request that is being enqueued.
+  WaitGroup requests_in_flight;
+  RefusalScope refusal_scope = RefusalScope::none;
+  const RejectionFrames rejection_frames;
+  const CqlMetrics metrics;
+  SlowRequestLog slow_requests{cluster, processor, options.slow_request_threshold};
+
+ private:
+  std::vector<std::unique_ptr<RequestState>> free_request_states_;
+};
+
+}  // namespace widecore::server

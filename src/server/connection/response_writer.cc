@@ -1,0 +1,99 @@
+#include "server/connection/response_writer.h"
+
+#include <algorithm>
+
+#include "protocol/error.h"
+#include "protocol/frame.h"
+
+namespace widecore::server {
+namespace {
+
+// A send or a receive costs more than the requests that a core rejects, so a rejection waits this
+// long for others, and a connection with requests that are overloaded batches more.
+constexpr Duration kRejectionSendInterval = 20ms;
+constexpr int kOverloadedBatchingFactor = 4;
+constexpr size_t kMaxRejectionBatchBytes = 16_KiB;
+// Smaller responses gain little from compression, and larger ones would exceed a time slice.
+constexpr size_t kMinCompressedSize = 1_KiB;
+constexpr size_t kMaxCompressedSize = 64_KiB;
+
+}  // namespace
+
+ResponseWriter::ResponseWriter(Socket& socket, const protocol::StartupOptions& startup_options,
+                               const CqlMetrics& metrics, Duration batching_interval)
+    : socket_(socket),
+      startup_options_(startup_options),
+      metrics_(metrics),
+      normal_batching_interval_(batching_interval),
+      rejection_timer_([this] {
+        if (rejections_.empty()) return set_batching_interval(normal_batching_interval_);
+        send_rejections();
+        rejection_timer_.arm_after(kRejectionSendInterval);
+      }) {
+  set_batching_interval(batching_interval);
+}
+
+void ResponseWriter::set_batching_interval(Duration interval) {
+  // Reads end the send interval, so it only makes other responses wait for the next batch of reads.
+  batching_interval_ = interval;
+  socket_.set_batching_intervals({.send = 2 * interval, .receive = interval});
+}
+
+void ResponseWriter::send_result(int16_t stream, const cql::Response& response) {
+  const size_t size = response.body.size();
+  const bool has_warnings = !response.warnings.empty();
+  const bool has_hint = (response.is_partition_hot || response.is_replica_behind) &&
+                        startup_options_.accepts_hot_key_hint;
+  const bool is_compressed = startup_options_.uses_lz4 && !has_warnings && !has_hint &&
+                             size >= kMinCompressedSize && size <= kMaxCompressedSize;
+  ByteBuffer& output = socket_.get_output();
+  const size_t offset = protocol::begin_response_frame(
+      output, stream, protocol::Opcode::result,
+      (has_warnings ? protocol::kWarningFlag : 0) | (has_hint ? protocol::kCustomPayloadFlag : 0) |
+          (is_compressed ? protocol::kCompressedFlag : 0));
+  if (has_warnings) protocol::append_string_list(output, response.warnings);
+  if (has_hint) {
+    protocol::append_custom_payload(
+        output,
+        response.is_partition_hot ? protocol::kHotKeyPayloadKey : protocol::kBehindPayloadKey, "");
+  }
+  if (is_compressed) {
+    protocol::compress_body(response.body, output);
+  } else {
+    output.append(response.body);
+  }
+  protocol::finish_frame(output, offset);
+}
+
+void ResponseWriter::send_error(int16_t stream, const Error& error,
+                                protocol::ErrorContext context) {
+  metrics_.request_errors.increment();
+  if (error.code == ErrorCode::protocol_error) metrics_.protocol_errors.increment();
+  context.accepts_rate_limit_error = startup_options_.accepts_rate_limit_error;
+  protocol::append_error_frame(socket_.get_output(), stream, error, context);
+}
+
+void ResponseWriter::expedite_read_response(MonotonicTime start_time, bool has_unfinished_reads) {
+  if (!has_unfinished_reads) return socket_.expedite_output();
+  const Duration interval = scale_batching_interval(batching_interval_);
+  socket_.expedite_output(std::max(start_time + interval, get_cached_time() + interval / 8));
+}
+
+void ResponseWriter::add_rejection(int16_t stream, Bytes rejection) {
+  metrics_.request_errors.increment();
+  protocol::append_frame_copy(rejections_, stream, rejection);
+  if (rejections_.size() >= kMaxRejectionBatchBytes) send_rejections();
+  if (!rejection_timer_.is_armed()) rejection_timer_.arm_after(kRejectionSendInterval);
+}
+
+void ResponseWriter::send_rejections() {
+  if (!rejections_.empty()) socket_.get_output().append(std::exchange(rejections_, {}));
+}
+
+void ResponseWriter::record_overload() {
+  if (batching_interval_ == normal_batching_interval_) {
+    set_batching_interval(kOverloadedBatchingFactor * normal_batching_interval_);
+  }
+}
+
+}  // namespace widecore::server
