@@ -74,11 +74,12 @@ class BlockList::Block {
 };
 
 BlockList::Slot BlockList::create_block(BlockView contents, bool is_used) {
-  const size_t size = get_allocation_size(Block::get_required_size(contents));
+  const auto [address, size] =
+      SlabAllocator::allocate_bytes(source_, Block::get_required_size(contents));
   block_bytes_ += size;
   max_block_size_ = std::max(max_block_size_, size);
   return {get_boundary_prefix(contents.range.end),
-          std::unique_ptr<Block, BlockDeleter>(new (::operator new(size)) Block(contents)),
+          std::unique_ptr<Block, BlockDeleter>(new (address) Block(contents)),
           static_cast<uint32_t>(size), is_used};
 }
 
@@ -224,6 +225,17 @@ void BlockList::remove_unused_blocks() {
     return true;
   });
   if (slots_.size() < slots_.capacity() / 4) slots_.shrink_to_fit();
+}
+
+size_t BlockList::relocate_blocks() {
+  size_t moved_bytes = 0;
+  for (Slot& slot : slots_) {
+    if (!source_.allocator->must_relocate(slot.block.get())) continue;
+    moved_bytes += slot.allocation_size;
+    block_bytes_ -= slot.allocation_size;
+    slot = create_block({slot.block->get_entries(), slot.block->get_range()}, slot.is_used);
+  }
+  return moved_bytes;
 }
 
 size_t BlockList::get_memory_bytes() const {

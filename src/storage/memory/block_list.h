@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/result_builder.h"
+#include "storage/memory/slab_allocator.h"
 
 namespace widecore::storage {
 
@@ -31,6 +32,8 @@ class BlockList {
  public:
   static constexpr size_t kTargetBlockSize = 1_KiB;
 
+  explicit BlockList(AllocationSource source = {}) : source_(source) {}
+
   // If `point` lies in a gap, adds the part of `block` in that gap, split as needed. The range of
   // `block` must include `point`.
   void fill_gap(BlockView block, ReadPoint point = {});
@@ -49,6 +52,8 @@ class BlockList {
 
   // Removes the blocks that were neither inserted nor read since the previous call.
   void remove_unused_blocks();
+  // Moves the blocks that the source's allocator evacuates, and returns their size.
+  size_t relocate_blocks();
   size_t get_block_count() const { return slots_.size(); }
   size_t get_memory_bytes() const;
   // The most that a block has ever allocated. Only a large row makes a large block.
@@ -57,7 +62,7 @@ class BlockList {
  private:
   class Block;
   struct BlockDeleter {
-    void operator()(Block* block) const { ::operator delete(block); }
+    void operator()(Block* block) const { SlabAllocator::free_bytes(block); }
   };
   // Has what a search and a prefetch need, so that neither touches a block.
   struct Slot {
@@ -77,6 +82,7 @@ class BlockList {
   size_t find_index(ReadPoint point) const;
   bool is_block_at(size_t index, ReadPoint point) const;
 
+  AllocationSource source_;
   std::vector<Slot> slots_;
   size_t block_bytes_ = 0;
   size_t max_block_size_ = 0;

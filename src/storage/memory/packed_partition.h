@@ -25,48 +25,51 @@ class PackedPartition {
 
   // Moves from `blocks`, which is null for a small partition.
   template <typename T>
-  static T* create(const PartitionKey& key, Bytes contents, BlockList* blocks) {
+  static T* create(const PartitionKey& key, Bytes contents, BlockList* blocks,
+                   AllocationSource source) {
+    static_assert(alignof(T) <= SlabAllocator::kAlignment);
     const size_t key_offset = sizeof(T) + (blocks != nullptr ? sizeof(BlockList) : 0);
-    const size_t size = get_allocation_size(key_offset + key.bytes.size() + contents.size());
-    T* partition = new (::operator new(size)) T();
+    const auto [address, size] =
+        SlabAllocator::allocate_bytes(source, key_offset + key.bytes.size() + contents.size());
+    T* partition = new (address) T();
     partition->initialize(key_offset, size, key, contents, blocks);
     return partition;
   }
   // Stores a whole encoded partition of any size.
   template <typename T>
-  static T* create(const PartitionKey& key, Bytes partition) {
-    if (partition.size() <= kMaxInlineSize) return create<T>(key, partition, nullptr);
+  static T* create(const PartitionKey& key, Bytes partition, AllocationSource source = {}) {
+    if (partition.size() <= kMaxInlineSize) return create<T>(key, partition, nullptr, source);
     const Bytes entries = parse_partition(partition).entries;
-    BlockList blocks;
+    BlockList blocks(source);
     blocks.fill_gap({entries});
-    return create<T>(key, partition.substr(0, partition.size() - entries.size()), &blocks);
+    return create<T>(key, partition.substr(0, partition.size() - entries.size()), &blocks, source);
   }
   // Returns null if it is too large for an arena. Such a partition is never destroyed.
   static PackedPartition* create_in_arena(const PartitionKey& key, Bytes partition, Arena& arena);
   template <typename T>
   static void destroy(T* partition) {
     partition->~T();
-    ::operator delete(partition);
+    SlabAllocator::free_bytes(partition);
   }
 
   // If the next two need another allocation, they return the replacement, and the caller destroys
   // `partition`. Otherwise they return null.
   template <typename T>
-  static T* replace_contents(T& partition, Bytes contents) {
+  static T* replace_contents(T& partition, Bytes contents, AllocationSource source) {
     if (partition.try_set_contents(contents)) return nullptr;
-    return create<T>(partition.get_key(), contents, partition.get_blocks());
+    return create<T>(partition.get_key(), contents, partition.get_blocks(), source);
   }
   // Merges the encoded partition `change`. It alters the contents of a large partition only if
   // `change` has a header, and they are then the header alone. A small partition is split once it
   // exceeds `max_unsplit_size`.
   template <typename T>
   static T* merge_change(T& partition, Bytes change, ByteBuffer& scratch,
-                         size_t max_unsplit_size = kMaxInlineSize) {
+                         AllocationSource source = {}, size_t max_unsplit_size = kMaxInlineSize) {
     if (!partition.merge_contents(change, scratch, max_unsplit_size)) return nullptr;
     if (partition.has_blocks_ || scratch.size() <= max_unsplit_size) {
-      return replace_contents(partition, scratch);
+      return replace_contents(partition, scratch, source);
     }
-    return create<T>(partition.get_key(), scratch);
+    return create<T>(partition.get_key(), scratch, source);
   }
 
   // Tells whether merge_change() may rewrite a row, or static cells, far larger than `change`.

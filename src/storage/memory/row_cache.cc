@@ -9,7 +9,8 @@ namespace widecore::storage {
 namespace {
 
 constexpr size_t kCapacityPerBucket = 512;
-// These two bound the time of one insertion or write.
+// These three bound the time of one insertion or write.
+constexpr size_t kMaxRelocatedBytes = 256_KiB;
 constexpr size_t kMaxEvictionCount = 64;
 constexpr size_t kMaxBlockCount = 2048;
 // Blocks and group heads make hits faster, but take half as much memory again. Up to this size only
@@ -33,6 +34,7 @@ void limit_block_count(const PackedPartition& partition) {
 
 RowCache::RowCache(size_t max_capacity_bytes, uint64_t hash_seed)
     : hash_seed_(hash_seed),
+      allocator_(max_capacity_bytes),
       buckets_(max_capacity_bytes / kCapacityPerBucket + 1),
       policy_(max_capacity_bytes) {
   set_capacity(max_capacity_bytes);
@@ -113,7 +115,8 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
     decompress_entry(entry);
   }
   if (entry->is_unsplit() && policy_.is_hot(*entry)) [[unlikely]] {
-    replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents()));
+    replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents(),
+                                                        get_source(key.hash)));
     update_size(*entry);
   }
   const bool is_large = entry->get_blocks() != nullptr;
@@ -155,7 +158,8 @@ void RowCache::store_heads(Entry*& entry, bool are_valid) {
     heads_.partition.clear();
     append_header(heads_.partition, entry->get_header());
   }
-  replace_entry(entry, PackedPartition::replace_contents(*entry, heads_.partition));
+  replace_entry(
+      entry, PackedPartition::replace_contents(*entry, heads_.partition, get_source(entry->hash)));
 }
 
 bool RowCache::admit_absent_partition(uint64_t hash) {
@@ -177,8 +181,8 @@ void RowCache::insert_partition(const HashedKey& key, Bytes partition) {
   if (parse_partition(partition).is_empty() && !admit_absent_partition(key.hash)) return;
   add_entry(link,
             partition.size() <= kMaxUnsplitSize
-                ? PackedPartition::create<Entry>(key.key, partition, nullptr)
-                : PackedPartition::create<Entry>(key.key, partition),
+                ? PackedPartition::create<Entry>(key.key, partition, nullptr, get_source(key.hash))
+                : PackedPartition::create<Entry>(key.key, partition, get_source(key.hash)),
             key.hash);
 }
 
@@ -189,9 +193,10 @@ void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block,
     scratch_.append(block.entries);
     insert_partition(key, scratch_);
   } else if (entry == nullptr) {
-    BlockList blocks;
+    BlockList blocks(get_source(key.hash));
     if (!block.range.is_empty()) blocks.fill_gap(block, {block.range.start});
-    add_entry(entry, PackedPartition::create<Entry>(key.key, header, &blocks), key.hash);
+    add_entry(entry, PackedPartition::create<Entry>(key.key, header, &blocks, get_source(key.hash)),
+              key.hash);
   } else if (!block.range.is_empty() && entry->get_blocks() != nullptr) {
     entry->get_blocks()->fill_gap(block, point);
     entry->heads.handle_gap_filled();
@@ -216,13 +221,13 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
   }
   Entry*& entry = find_link(key);
   if (entry == nullptr) {
-    BlockList blocks;
-    auto* added = PackedPartition::create<Entry>(key.key, contents, &blocks);
+    BlockList blocks(get_source(key.hash));
+    auto* added = PackedPartition::create<Entry>(key.key, contents, &blocks, get_source(key.hash));
     added->heads = heads;
     add_entry(entry, added, key.hash);
   } else if (entry->get_blocks() != nullptr) {
     entry->heads = heads;
-    replace_entry(entry, PackedPartition::replace_contents(*entry, contents));
+    replace_entry(entry, PackedPartition::replace_contents(*entry, contents, get_source(key.hash)));
     update_size(*entry);
     enforce_capacity();
   }
@@ -239,7 +244,8 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
   if (entry->heads.is_valid() && !entry->heads.try_splice_row(*entry, change, scratch_)) {
     store_heads(entry, entry->heads.merge_change(entry->get_contents(), change, scratch_, heads_));
   }
-  replace_entry(entry, PackedPartition::merge_change(*entry, change, scratch_, kMaxUnsplitSize));
+  replace_entry(entry, PackedPartition::merge_change(*entry, change, scratch_, get_source(key.hash),
+                                                     kMaxUnsplitSize));
   policy_.record_write(change.size());
   limit_block_count(*entry);
   update_size(*entry);
@@ -288,8 +294,8 @@ void RowCache::compress_entry(Entry*& entry) {
       LZ4_compress_default(contents.data(), scratch_.data(), contents.size(), scratch_.size());
   entry->is_incompressible = size == 0;
   if (entry->is_incompressible) return;
-  auto* compressed =
-      PackedPartition::create<Entry>(entry->get_key(), scratch_.view().substr(0, size), nullptr);
+  auto* compressed = PackedPartition::create<Entry>(
+      entry->get_key(), scratch_.view().substr(0, size), nullptr, get_source(entry->hash));
   compressed->saved_bytes = contents.size() - size;
   replace_entry(entry, compressed);
   update_size(*entry);
@@ -309,7 +315,7 @@ Bytes RowCache::decompress_contents(const Entry& entry) {
 void RowCache::decompress_entry(Entry*& entry) {
   if (!entry->is_compressed()) return;
   replace_entry(entry, PackedPartition::create<Entry>(entry->get_key(), decompress_contents(*entry),
-                                                      nullptr));
+                                                      nullptr, get_source(entry->hash)));
   update_size(*entry);
 }
 
@@ -340,6 +346,33 @@ Task<> RowCache::remove_span(TokenSpan span) {
 void RowCache::enforce_capacity() {
   for (size_t count = 0; count < kMaxEvictionCount && is_over_capacity(); ++count)
     evict_partition();
+  if (needs_compaction()) [[unlikely]]
+    compact_memory();
+}
+
+void RowCache::compact_memory() {
+  for (size_t cost = 0; cost < kMaxRelocatedBytes && needs_compaction();) {
+    Entry** link = &buckets_[allocator_.select_owner_to_relocate()];
+    WIDECORE_ASSERT(*link != nullptr, "the bucket of an allocation has no entry");
+    for (; *link != nullptr; link = &(*link)->next_in_bucket) cost += relocate_entry(*link);
+  }
+}
+
+size_t RowCache::relocate_entry(Entry*& entry) {
+  // What the cache misses of an entry, and the examination of a block, would suffice to copy.
+  constexpr size_t kEntryCost = 2_KiB;
+  constexpr size_t kBlockCost = 16;
+  size_t cost = kEntryCost + kBlockCost * entry->get_block_count();
+  if (BlockList* blocks = entry->get_blocks()) cost += blocks->relocate_blocks();
+  if (allocator_.must_relocate(entry)) {
+    cost += entry->get_contents().size();
+    auto* copy = PackedPartition::create<Entry>(entry->get_key(), entry->get_contents(),
+                                                entry->get_blocks(), get_source(entry->hash));
+    copy->saved_bytes = entry->saved_bytes;
+    replace_entry(entry, copy);
+  }
+  update_size(*entry);
+  return cost;
 }
 
 size_t RowCache::trim_entry(CachePolicy::Node& node) {

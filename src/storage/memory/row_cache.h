@@ -95,6 +95,13 @@ class RowCache {
   // Evicts one partition, with a bounded amount of work. The cache must not be empty.
   void evict_partition();
 
+  // Insertions and writes compact by themselves, so this is needed only after other removals.
+  bool needs_compaction() const { return allocator_.needs_compaction(); }
+  // Moves entries in order to return free memory to the heap, with a bounded amount of work.
+  void compact_memory();
+  // The memory that is held in addition to get_memory_bytes(). Compaction keeps it small.
+  size_t get_unused_bytes() const { return allocator_.get_unused_bytes(); }
+
   size_t get_memory_bytes() const { return get_table_bytes() + policy_.get_memory_bytes(); }
   size_t get_partition_count() const { return policy_.get_node_count(); }
 
@@ -113,6 +120,9 @@ class RowCache {
     return (static_cast<__uint128_t>(hash) * bound) >> 64;
   }
   size_t get_bucket(uint64_t hash) const { return scale_hash(hash, buckets_.size()); }
+  AllocationSource get_source(uint64_t hash) {
+    return {&allocator_, static_cast<uint32_t>(get_bucket(hash))};
+  }
   size_t get_table_bytes() const { return buckets_.size() * sizeof(void*); }
   // Returns the pointer that refers to the entry, or the null that ends its bucket.
   Entry*& find_link(const HashedKey& key);
@@ -135,9 +145,12 @@ class RowCache {
   // `entry` must not be known to the policy.
   void destroy_entry(Entry& entry);
   void remove_entry(Entry& entry);
+  // Moves what the allocator evacuates of `entry`. Returns the cost, as a number of copied bytes.
+  size_t relocate_entry(Entry*& entry);
   void enforce_capacity();
 
   const uint64_t hash_seed_;
+  SlabAllocator allocator_;
   std::vector<Entry*> buckets_;
   CachePolicy policy_;
   // The hashes of the absent partitions that were read last.

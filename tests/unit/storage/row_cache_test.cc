@@ -1,5 +1,7 @@
 #include "storage/memory/row_cache.h"
 
+#include <map>
+
 #include "model/merge.h"
 #include "unit/storage/store_test_support.h"
 
@@ -240,6 +242,38 @@ TEST_F(RowCacheTest, InsertionAmongWidePartitionsFreesBoundedMemory) {
   }
   EXPECT_GT(max_freed_bytes, 0);
   EXPECT_LT(max_freed_bytes, 16_MiB);  // Each partition has 32 MB.
+}
+
+// Each round leaves one in eight partitions of the former size, so no page empties by itself.
+TEST_F(RowCacheTest, CompactionBoundsUnusedMemoryAndKeepsPartitions) {
+  constexpr size_t kLargeCapacity = 16_MiB;
+  RowCache cache(kLargeCapacity, 1);
+  std::map<std::string, std::string> expected_partitions;
+  for (const int row_count : {1, 2, 3, 5, 8, 200, 1}) {
+    size_t index = 0;
+    std::erase_if(expected_partitions, [&](const auto& entry) {
+      if (index++ % 8 == 0) return false;
+      cache.remove_partition(cache.hash_key(make_key(entry.first)));
+      return true;
+    });
+    while (cache.get_memory_bytes() < kLargeCapacity * 3 / 4) {
+      const std::string key = fmt::format("{}-{}", index++, expected_partitions.size());
+      if (expected_partitions.contains(key)) continue;
+      std::string partition(1, '\0');
+      for (int row = 0; row < row_count; ++row) {
+        partition += parse_partition(encode_row(0, index % 1000 + row_count - row, 300)).entries;
+      }
+      cache.insert_partition(cache.hash_key(make_key(key)), partition);
+      expected_partitions.emplace(key, std::move(partition));
+    }
+    EXPECT_LT(cache.get_unused_bytes(), kLargeCapacity / 12) << row_count;
+    ASSERT_EQ(cache.get_partition_count(), expected_partitions.size());
+    for (const auto& [key, partition] : expected_partitions) {
+      ReadResult result;
+      ASSERT_TRUE(cache.read_partition(cache.hash_key(make_key(key)), {}, result));
+      ASSERT_EQ(result.partition.view(), partition);
+    }
+  }
 }
 
 TEST_F(RowCacheTest, AccountingReturnsToEmptySize) {
