@@ -102,6 +102,9 @@ TEST_F(PurgeRoundTest, FailureAtAnyStepNeverPurgesUnrepairedTombstone) {
   size_t failure_count = 0;
   size_t success_count = 0;
   for (Duration delay = 50us; delay < 5s; delay = delay * 3 / 2) {
+    // A round that relies on delivery cursors is valid only for writes that catch-up knows of.
+    // None runs within half of the margin after a start.
+    for (const size_t node : {0, 1}) restart_node(node);
     const std::string key = fmt::format("key{}", delay.count());
     insert_row(key);
     delete_row("template");
@@ -118,6 +121,9 @@ TEST_F(PurgeRoundTest, FailureAtAnyStepNeverPurgesUnrepairedTombstone) {
     const bool has_horizon = get_range_state(1, key).horizon.time > deletion_time;
     EXPECT_EQ(is_purged(1, key), has_horizon) << key;
     start_nodes();
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      ASSERT_EQ(cluster.read_metric(node, "widecore_purge_delivery_rounds_total"), 0) << key;
+    }
     if (has_horizon) EXPECT_GT(get_range_state(2, key).min_replay_time, deletion_time) << key;
     EXPECT_THAT(select_values(key), IsEmpty()) << key;
   }
