@@ -76,6 +76,9 @@ struct ReplicationMetrics {
                                                "Writes delayed because a replica was lagging.");
   Counter& replayed_writes = register_counter("widecore_catch_up_replayed_writes_total",
                                               "Writes delivered to a replica from the commit log.");
+  Counter& duplicate_writes =
+      register_counter("widecore_catch_up_duplicate_writes_total",
+                       "Replayed writes that this core had stored before, and skipped.");
   Counter& dropped_log_records =
       register_counter("widecore_catch_up_dropped_records_total",
                        "Pending commit log records that were left to a repair.");

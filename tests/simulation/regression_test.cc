@@ -195,42 +195,5 @@ TEST_F(RegressionTest, NodeThatLostADropInARollbackFormsNoQuorumWithAStaleNode) 
   EXPECT_EQ(row_count, 1U);
 }
 
-TEST(ReplayRegressionTest, RestartsOfFiveReplicasDoNotMultiplyTheCopiesOfAWrite) {
-  constexpr size_t kNodeCount = 5;
-  Simulation simulation(1);
-  const Settings settings{.core_counts = {1, 1, 1, 1, 1},
-                          .replication_factor = kNodeCount,
-                          .storage_memory_percent = 2,
-                          .max_disk_latency = 100us,
-                          .request_timeout = 500ms,
-                          .max_value_bytes = 16};
-  History history{{}};
-  TestCluster cluster(simulation, settings);
-  SimulatedMachine& client = cluster.get_client_machine();
-  Workload& workload = *new Workload(settings, history);
-  cluster.start_all_nodes();
-  simulation.run_for(3s);
-  ASSERT_OK(simulation.run_task(client, [&] { return workload.set_up(cluster.list_hosts()); }));
-  simulation.run_for(5s);
-  ASSERT_TRUE(simulation.run_task(
-      client, [&] { return workload.access_all_partitions(ConsistencyLevel::all); }));
-
-  // Each restart precedes the next checkpoint of the cursors, so it replays all copies again.
-  double replayed_count = 0;
-  for (int restart = 0; restart < 8; ++restart) {
-    for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).cut_power();
-    cluster.start_all_nodes();
-    simulation.run_for(800ms);
-    replayed_count = 0;
-    for (size_t node = 0; node < kNodeCount; ++node) {
-      replayed_count += cluster.read_metric(node, "widecore_catch_up_replayed_writes_total");
-    }
-  }
-  // A node sends a write to a peer as the original, without peers, and once for each other peer.
-  const size_t pair_count = kNodeCount * (kNodeCount - 1);
-  EXPECT_GT(replayed_count, 0);
-  EXPECT_LE(replayed_count, history.get_write_count() * pair_count * kNodeCount);
-}
-
 }  // namespace
 }  // namespace widecore::simulation

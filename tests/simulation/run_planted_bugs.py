@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants each bug of planted_bugs.toml in a copy of the source and checks that a seed fails."""
+"""Plants each bug of planted_bugs.toml in a copy of the source and checks that it is caught."""
 
 import argparse
 import os
@@ -13,15 +13,17 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 COPIED_PATHS = ("CMakeLists.txt", "CMakePresets.json", "cmake", "examples", "src", "tests")
+SIMULATION_TARGET = "widecore_simulation"
 # A planted bug may leave a variable unused.
 WARNING_SUPPRESSION = '#pragma clang diagnostic ignored "-Weverything"\n'
 
 
 @dataclass
 class Bug:
-    """The changed source of each file, and the options that select the simulation's faults."""
+    """The changed source of each file, and the program and options that must then fail."""
 
     sources: dict[str, str] = field(default_factory=dict)
+    target: str = SIMULATION_TARGET
     options: list[str] = field(default_factory=list)
 
 
@@ -46,6 +48,9 @@ def load_bugs(names: list[str]) -> dict[str, Bug]:
         bug.sources[file] = substitute_text(source, edit)
         if "faults" in edit:
             bug.options = [f"--only={edit['faults']}"]
+        if "test" in edit:
+            bug.target, test_filter = edit["test"].split(":", 1)
+            bug.options = [f"--gtest_filter={test_filter}"]
     return bugs
 
 
@@ -64,20 +69,20 @@ def copy_source(directory: Path) -> None:
     )
 
 
-def build_program(directory: Path, name: str, sources: dict[str, str], job_count: int) -> Path:
-    """Builds the simulation with `sources` in place of the files that they name."""
-    original_sources = {file: (directory / file).read_text() for file in sources}
-    for file, source in sources.items():
+def build_program(directory: Path, name: str, bug: Bug, job_count: int) -> Path:
+    """Builds bug.target with bug.sources in place of the files that they name."""
+    original_sources = {file: (directory / file).read_text() for file in bug.sources}
+    for file, source in bug.sources.items():
         (directory / file).write_text(source)
     subprocess.run(
-        ["ninja", "--quiet", "-C", "build/dev", f"-j{job_count}", "widecore_simulation"],
+        ["ninja", "--quiet", "-C", "build/dev", f"-j{job_count}", bug.target],
         cwd=directory,
         check=True,
     )
     for file, source in original_sources.items():
         (directory / file).write_text(source)
     program = directory / "programs" / name
-    shutil.copy(directory / "build/dev/bin/widecore_simulation", program)
+    shutil.copy(directory / "build/dev/bin" / bug.target, program)
     return program
 
 
@@ -90,6 +95,13 @@ def find_failure(program: Path, bug: Bug, seeds: str, job_count: int) -> str | N
         check=False,
     )
     return None if simulation.returncode == 0 else simulation.stdout.splitlines()[0]
+
+
+def find_failed_test(program: Path, bug: Bug) -> str | None:
+    """Returns the line that reports the first failed test, if there is one."""
+    output = subprocess.run([program, *bug.options], capture_output=True, text=True, check=False)
+    lines = output.stdout.splitlines()
+    return next((line for line in lines if line.startswith("[  FAILED  ]")), None)
 
 
 def main() -> int:
@@ -112,14 +124,25 @@ def main() -> int:
         return 0
 
     copy_source(arguments.directory)
-    unchanged_program = build_program(arguments.directory, "unchanged", {}, arguments.jobs)
+    unchanged_programs = {
+        target: build_program(
+            arguments.directory, f"unchanged_{target}", Bug(target=target), arguments.jobs
+        )
+        for target in sorted({bug.target for bug in bugs.values()})
+    }
     missed_count = 0
     for name, bug in bugs.items():
-        program = build_program(arguments.directory, name, bug.sources, arguments.jobs)
+        program = build_program(arguments.directory, name, bug, arguments.jobs)
         if arguments.build_only:
             continue
-        failure = find_failure(program, bug, f"1-{arguments.seed_count}", arguments.jobs)
-        if failure and find_failure(unchanged_program, bug, failure.split()[1], 1):
+        unchanged_program = unchanged_programs[bug.target]
+        if bug.target == SIMULATION_TARGET:
+            failure = find_failure(program, bug, f"1-{arguments.seed_count}", arguments.jobs)
+            is_unrelated = failure and find_failure(unchanged_program, bug, failure.split()[1], 1)
+        else:
+            failure = find_failed_test(program, bug)
+            is_unrelated = failure and find_failed_test(unchanged_program, bug)
+        if is_unrelated:
             sys.exit(f"the unchanged source fails too: {failure}")
         missed_count += failure is None
         print(f"{name}: {'MISSED' if failure is None else failure[:160]}", flush=True)

@@ -6,6 +6,7 @@
 #include "convergence/recovery/concurrent_copies.h"
 #include "convergence/recovery/redundancy_check.h"
 #include "convergence/repair/repair_service.h"
+#include "replication/catch_up/catch_up_service.h"
 
 namespace widecore::convergence {
 namespace {
@@ -92,6 +93,13 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
     return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
   });
   CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs, accepts_data_loss));
+  // A write that reaches the sources after the copy is replayed, and must be stored again.
+  if (!jobs.empty()) {
+    CO_RETURN_IF_ERROR(
+        find_first_error(co_await context_.run_on_cores([](const RecoveryCore& core) {
+          return core.coordinator->get_catch_up().invalidate_stored_writes();
+        })));
+  }
   // A discard may also have dropped writes that were acknowledged since the first fence.
   CO_RETURN_IF_ERROR(co_await fence_sources(sources));
 

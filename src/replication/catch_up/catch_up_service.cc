@@ -1,9 +1,13 @@
 #include "replication/catch_up/catch_up_service.h"
 
+#include <ranges>
+
 #include "base/logging.h"
 #include "replication/catch_up/log_replay.h"
+#include "replication/catch_up/replay_receiver.h"
 #include "replication/write_limits.h"
 #include "runtime/file.h"
+#include "runtime/scheduling/backlog.h"
 #include "storage/log/log_cursor.h"
 
 namespace widecore::replication {
@@ -17,6 +21,26 @@ constexpr uint64_t kMinIsolationTickCount = 1s / kTickInterval;
 constexpr Duration kMetadataPollInterval = 10ms;
 constexpr Duration kRecoveryRetryDelay = 1s;
 constexpr Duration kRepairRetryDelay = 5s;
+// A restarted core accepts no replay until it has read up to this much of its pending log.
+constexpr uint64_t kMaxLoadedLogBytes = 64_MiB;
+
+// Calls `visit_write` for each intact record from `first` to before `end`, and returns the number
+// of missing ones. Errors: io_error.
+Task<Result<uint64_t>> visit_log_records(
+    const storage::Store& store, LogSequence first, LogSequence end,
+    absl::FunctionRef<void(LogSequence, const ReplicatedWrite&)> visit_write) {
+  const auto cursor = store.open_log_cursor(first);
+  while (cursor->get_next_sequence() < end) {
+    CO_ASSIGN_OR_RETURN(const auto batch, co_await cursor->read_next_batch());
+    if (!batch) break;
+    storage::LogRecordCursor records(*batch);
+    for (storage::LogRecord record; records.read_next(record);) {
+      if (record.sequence >= first) visit_write(record.sequence, decode_log_record(record));
+      co_await yield_if_needed();
+    }
+  }
+  co_return cursor->get_missing_record_count();
+}
 
 }  // namespace
 
@@ -157,11 +181,14 @@ Task<> CatchUpService::run_service() {
     const Result<> recovered = co_await recover_pending_writes(start_sequence_);
     if (recovered) break;
     log_warning("cannot read the backlog of missed writes: {}", recovered.error().message);
+    // The peers' replays must not wait for a log that cannot be read.
+    has_loaded_stored_writes_.set();
     co_await sleep_for(kRecoveryRetryDelay);
   }
   deliveries_.set_unrecovered_sequence(storage::kRetainNothing);
   is_backlog_recovered_ = true;
   for (const NodeId peer : early_restarted_peers_) rewind_cursor(peer, 0, start_sequence_ - 1);
+  if (!has_loaded_stored_writes_.is_set()) spawn(load_stored_writes());
   spawn(run_checkpoint_loop());
   while (true) {
     start_peer_tasks();
@@ -181,38 +208,33 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
   if (!loaded && loaded.error().code != ErrorCode::not_found) {
     mark_all_peers_for_repair(loaded.error().message);
   }
-  CursorState state = loaded.value_or(CursorState());
+  CursorState state = loaded.value_or(CursorState{.first_intact_sequence = end_sequence});
+  // A damaged log may have become shorter, and reuses sequences.
+  first_intact_sequence_ = std::min(state.first_intact_sequence, end_sequence);
   restore_repair_marks(state.peers_with_dropped_writes, RepairCause::dropped_writes);
   restore_repair_marks(state.peers_with_copied_ranges, RepairCause::copied_range);
 
   bool has_streamed_rows = false;
-  const auto cursor = context_.store.open_log_cursor(state.default_cursor);
-  while (cursor->get_next_sequence() < end_sequence) {
-    CO_ASSIGN_OR_RETURN(const auto batch, co_await cursor->read_next_batch());
-    if (!batch) break;
-    storage::LogRecordCursor records(*batch);
-    for (storage::LogRecord record; records.read_next(record);) {
-      if (record.sequence < state.default_cursor) continue;
-      ByteReader origin(record.origin);
-      const WriteMetadata metadata = read_write_metadata(origin);
-      has_streamed_rows |= metadata.stamp.source == MutationSource::repair &&
-                           metadata.peers.empty() && !metadata.is_own &&
-                           !metadata.stamp.is_replayed;
-      std::vector<NodeId> peers(metadata.peers.begin(), metadata.peers.end());
-      if (metadata.stamp.is_replayed) {
-        std::ranges::copy(context_.directory.list_remote_replicas(record.mutation.key),
-                          std::back_inserter(peers));
-      }
-      for (const NodeId peer : peers) state.lagging_cursors.try_emplace(peer, record.sequence);
-      co_await yield_if_needed();
+  const auto add_peers = [&](LogSequence sequence, const ReplicatedWrite& write) {
+    const WriteMetadata& metadata = write.metadata;
+    has_streamed_rows |= metadata.stamp.source == MutationSource::repair &&
+                         metadata.peers.empty() && !metadata.is_own && !metadata.stamp.is_replayed;
+    std::vector<NodeId> peers(metadata.peers.begin(), metadata.peers.end());
+    if (metadata.stamp.is_replayed) {
+      std::ranges::copy(context_.directory.list_remote_replicas(write.mutation.key),
+                        std::back_inserter(peers));
     }
-  }
+    for (const NodeId peer : peers) state.lagging_cursors.try_emplace(peer, sequence);
+  };
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t missing_count,
+      co_await visit_log_records(context_.store, state.default_cursor, end_sequence, add_peers));
   if (has_streamed_rows) {
     mark_all_peers_for_repair("the node stopped while it received a stream",
                               RepairCause::copied_range);
   }
-  if (cursor->get_missing_record_count() != 0) {
-    context_.metrics.dropped_log_records.increment(cursor->get_missing_record_count());
+  if (missing_count != 0) {
+    context_.metrics.dropped_log_records.increment(missing_count);
     mark_all_peers_for_repair("records are missing from the commit log");
   }
   for (const auto& [peer, first] : state.lagging_cursors) {
@@ -222,6 +244,32 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
                                                     end_sequence - 1);
   }
   co_return {};
+}
+
+// The peers replay about the same writes as are pending here. A write that is not loaded is stored
+// once more, so errors are ignored.
+Task<> CatchUpService::load_stored_writes() {
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kReplayBacklog);
+  const storage::Store& store = context_.store;
+  const LogSequence first_pending =
+      std::clamp(capture_state().get_min_cursor(), first_intact_sequence_, start_sequence_);
+  const auto sequences = std::views::iota(first_pending, start_sequence_);
+  const auto is_too_old = [&](LogSequence sequence) {
+    return store.get_log_bytes_from(sequence) > kMaxLoadedLogBytes;
+  };
+  const LogSequence first = *std::ranges::partition_point(sequences, is_too_old);
+  std::ignore = co_await visit_log_records(
+      store, first, start_sequence_, [this](LogSequence, const ReplicatedWrite& write) {
+        deliveries_.get_stored_writes().add_write(write, write.origin_id);
+      });
+  has_loaded_stored_writes_.set();
+}
+
+Task<Result<>> CatchUpService::invalidate_stored_writes() {
+  co_await wait_for_stored_writes();
+  deliveries_.get_stored_writes().remove_all_writes();
+  first_intact_sequence_ = deliveries_.get_last_submitted_sequence() + 1;
+  co_return co_await save_checkpoint();
 }
 
 void CatchUpService::restore_repair_marks(const std::vector<NodeId>& peers, RepairCause cause) {
@@ -377,7 +425,8 @@ Task<> CatchUpService::enforce_quota() {
 }
 
 CursorState CatchUpService::capture_state() {
-  CursorState state{.default_cursor = deliveries_.get_default_cursor()};
+  CursorState state{.default_cursor = deliveries_.get_default_cursor(),
+                    .first_intact_sequence = first_intact_sequence_};
   for (const NodeId peer : deliveries_.get_pending_writes().list_peers()) {
     LogSequence cursor = get_cursor(peer);
     if (requires_confirmations_) cursor = std::min(cursor, get_confirmed_cursor(peer));

@@ -54,6 +54,15 @@ class CatchUpService {
   // Errors: not_ready: the backlog of earlier processes is still being read. disk_full, io_error.
   Task<Result<>> save_checkpoint();
 
+  // Completes when the writes that earlier processes have logged are in the StoredWrites.
+  [[nodiscard]] ConditionVariable::Awaiter wait_for_stored_writes() {
+    return has_loaded_stored_writes_.wait();
+  }
+  // Call after data was lost or discarded, and before it is copied again. A replay then stores the
+  // writes that are in the log so far a second time, also after a restart.
+  // Errors: those of save_checkpoint().
+  Task<Result<>> invalidate_stored_writes();
+
  private:
   LogSequence& get_confirmed_cursor(NodeId peer);
   void confirm_cursor(NodeId peer, LogSequence cursor);
@@ -64,6 +73,7 @@ class CatchUpService {
   void start_replay(NodeId peer);
   Task<> run_service();
   Task<Result<>> recover_pending_writes(LogSequence end_sequence);
+  Task<> load_stored_writes();
   void restore_repair_marks(const std::vector<NodeId>& peers, RepairCause cause);
   void mark_all_peers_for_repair(std::string_view reason,
                                  RepairCause cause = RepairCause::dropped_writes);
@@ -98,6 +108,8 @@ class CatchUpService {
   bool is_backlog_recovered_ = false;
   // The peers that restarted before that.
   std::set<NodeId> early_restarted_peers_;
+  LogSequence first_intact_sequence_ = 1;  // See CursorState.
+  Event has_loaded_stored_writes_;
   Semaphore checkpoint_mutex_{1};
   std::optional<CursorState> saved_state_;
   std::set<NodeId> replaying_peers_;

@@ -14,7 +14,7 @@ namespace widecore::replication {
 // In the lists of a CursorState, it stands for every peer.
 inline constexpr NodeId kAllPeers = std::numeric_limits<NodeId>::max();
 
-// The durable part of one core's pending set. An outdated copy only causes duplicate deliveries.
+// The durable part of one core's pending set. Outdated cursors only cause duplicate deliveries.
 struct CursorState {
   // The records from this sequence on are examined again after a restart.
   LogSequence default_cursor = 1;
@@ -23,8 +23,10 @@ struct CursorState {
   // By RepairCause.
   std::vector<NodeId> peers_with_dropped_writes;
   std::vector<NodeId> peers_with_copied_ranges;
+  // The store may have lost or discarded the data of earlier records, although the log has them.
+  LogSequence first_intact_sequence = 1;
   WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_with_dropped_writes,
-                  peers_with_copied_ranges)
+                  peers_with_copied_ranges, first_intact_sequence)
 
   LogSequence get_min_cursor() const;
   bool operator==(const CursorState&) const = default;

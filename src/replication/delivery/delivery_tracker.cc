@@ -86,8 +86,7 @@ void DeliveryTracker::renew_streams() {
 
 LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) {
   if (!peer_verification_.require_verification(peer)) return 0;
-  const bool is_replay_stream = stream_id % 2 == 1;
-  if (is_replay_stream) return has_dropped_writes(peer) ? 0 : get_cursor(peer);
+  if (is_replay_stream(stream_id)) return has_dropped_writes(peer) ? 0 : get_cursor(peer);
   if (interrupted_peers_.contains(peer)) return 0;
   // A peer that loses a write copies it from this core, so the write must be synced here.
   return std::min(pending_writes_.get_own_cursor(peer), store_.get_durable_sequence() + 1);

@@ -5,6 +5,7 @@
 
 #include "replication/delivery/peer_verification.h"
 #include "replication/delivery/pending_writes.h"
+#include "replication/delivery/stored_writes.h"
 #include "replication/routing/replica_directory.h"
 #include "storage/store.h"
 
@@ -24,12 +25,15 @@ class DeliveryTracker {
   DeliveryTracker(rpc::RpcService& rpc, const storage::Store& store);
 
   PendingWrites& get_pending_writes() { return pending_writes_; }
+  StoredWrites& get_stored_writes() { return stored_writes_; }
   PeerVerification& get_peer_verification() { return peer_verification_; }
 
   // A watermark of the own stream covers the writes that this core coordinated. One of the replay
   // stream covers all of its log.
   StreamId get_own_stream_id() const { return own_stream_id_; }
   StreamId get_replay_stream_id() const { return own_stream_id_ + 1; }
+  // The id of the next record in the log, if that is an own write.
+  OriginId get_next_origin_id() const { return {own_stream_id_, last_submitted_sequence_ + 1}; }
 
   // Promises `receiver`, which was sent a write of a stream, the watermarks of `peers` until they
   // pass `sequence`.
@@ -111,6 +115,7 @@ class DeliveryTracker {
 
   const storage::Store& store_;
   PendingWrites pending_writes_;
+  StoredWrites stored_writes_;
   PeerVerification peer_verification_;
   StreamId own_stream_id_;
   LogSequence unrecovered_sequence_ = 0;

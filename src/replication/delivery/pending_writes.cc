@@ -140,8 +140,7 @@ bool PendingWrites::has_large_backlog(NodeId peer_id) const {
   const Peer* peer = find_peer(peer_id);
   // That this core was sent a write by a replay is no sign that a third replica lacks it.
   const auto is_large = [](const std::unique_ptr<Stream>& stream) {
-    const bool is_replay_stream = stream->id % 2 == 1;
-    return !is_replay_stream && stream->backlog.is_large();
+    return !is_replay_stream(stream->id) && stream->backlog.is_large();
   };
   return peer != nullptr &&
          (peer->missed_own_writes.is_large() || peer->restart_backlog.is_large() ||

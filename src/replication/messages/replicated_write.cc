@@ -39,8 +39,29 @@ void append_replicated_write(ByteBuffer& output, const ReplicatedWrite& write) {
 }
 
 ReplicatedWrite read_replicated_write(ByteReader& reader) {
-  return {read_mutation(reader), read_write_metadata(reader), reader.read_little_endian<StreamId>(),
-          reader.read_varint()};
+  ReplicatedWrite write{read_mutation(reader), read_write_metadata(reader),
+                        reader.read_little_endian<StreamId>(), reader.read_varint()};
+  if (!is_replay_stream(write.stream_id))
+    write.origin_id = {write.stream_id, write.stream_sequence};
+  return write;
+}
+
+void append_origin_id(ByteBuffer& output, const OriginId& origin_id) {
+  append_little_endian(output, origin_id.stream_id);
+  append_varint(output, origin_id.sequence);
+}
+
+OriginId read_origin_id(ByteReader& reader) {
+  if (reader.is_at_end()) return {};
+  const OriginId origin_id{reader.read_little_endian<StreamId>(), reader.read_varint()};
+  return reader.has_failed() ? OriginId() : origin_id;
+}
+
+ReplicatedWrite decode_log_record(const storage::LogRecord& record) {
+  ByteReader reader(record.origin);
+  return {.mutation = record.mutation,
+          .metadata = read_write_metadata(reader),
+          .origin_id = read_origin_id(reader)};
 }
 
 }  // namespace widecore::replication

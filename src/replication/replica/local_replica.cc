@@ -47,10 +47,14 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
   RETURN_IF_ERROR(purge_hooks_->admit_mutation(write.mutation.key, write.metadata.stamp));
   encoded_metadata_.clear();
   append_write_metadata(encoded_metadata_, write.metadata);
+  const OriginId origin_id =
+      write.metadata.is_own ? deliveries_.get_next_origin_id() : write.origin_id;
+  append_origin_id(encoded_metadata_, origin_id);
   ASSIGN_OR_RETURN(const LogSequence sequence,
                    store_.submit_write(write.mutation, encoded_metadata_, listener));
   if (write.metadata.stamp.source == MutationSource::read_repair) store_.expedite_sync();
   deliveries_.record_write(write.mutation.key, sequence);
+  deliveries_.get_stored_writes().add_write(write, origin_id);
   if (!write.metadata.is_own) deliveries_.get_pending_writes().add_received_write(write, sequence);
   return sequence;
 }

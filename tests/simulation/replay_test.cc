@@ -1,0 +1,65 @@
+#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/workload.h"
+#include "storage/store.h"
+#include "support/coroutine_test.h"
+
+namespace widecore::simulation {
+namespace {
+
+// The parameter is the number of nodes, all of which are replicas.
+class RepeatedRestartTest : public testing::TestWithParam<int> {
+ protected:
+  uint64_t count_log_records(size_t node) {
+    return cluster.get_first_core(node).store->get_durable_sequence();
+  }
+
+  const size_t node_count = GetParam();
+  Simulation simulation{1};
+  const Settings settings{.core_counts = std::vector<uint32_t>(node_count, 1),
+                          .replication_factor = GetParam(),
+                          .storage_memory_percent = 2,
+                          .max_disk_latency = 100us,
+                          .request_timeout = 500ms,
+                          .max_value_bytes = 16};
+  History history{{}};
+  TestCluster cluster{simulation, settings};
+  SimulatedMachine& client = cluster.get_client_machine();
+  Workload& workload = *new Workload(settings, history);  // Abandoned with the client process.
+};
+
+TEST_P(RepeatedRestartTest, EachReplicaStoresAWriteOnceAndSendsItAtMostTwicePerPeerAndRestart) {
+  cluster.start_all_nodes();
+  simulation.run_for(3s);
+  ASSERT_OK(simulation.run_task(client, [&] { return workload.set_up(cluster.list_hosts()); }));
+  simulation.run_for(5s);
+  const uint64_t initial_record_count = count_log_records(0);
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_TRUE(simulation.run_task(
+        client, [&] { return workload.access_all_partitions(ConsistencyLevel::all); }));
+  }
+  const uint64_t record_count = count_log_records(0);
+  const uint64_t write_count = record_count - initial_record_count;
+
+  // Each restart precedes the next checkpoint of the cursors, so it replays the writes again.
+  for (int restart = 0; restart < 8; ++restart) {
+    for (size_t node = 0; node < node_count; ++node) cluster.get_machine(node).cut_power();
+    cluster.start_all_nodes();
+    simulation.run_for(800ms);
+    double replayed_count = 0;
+    uint64_t stored_count = 0;
+    for (size_t node = 0; node < node_count; ++node) {
+      replayed_count += cluster.read_metric(node, "widecore_catch_up_replayed_writes_total");
+      stored_count += count_log_records(node);
+    }
+    EXPECT_EQ(stored_count, record_count * node_count) << "restart " << restart;
+    EXPECT_GT(replayed_count, 0);
+    // The restarts of the sender and of the receiver each make the writes pending.
+    EXPECT_LE(replayed_count, 2 * write_count * node_count * (node_count - 1))
+        << "restart " << restart << ", write_count=" << write_count;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, RepeatedRestartTest, testing::Values(3, 5, 7));
+
+}  // namespace
+}  // namespace widecore::simulation
