@@ -92,6 +92,17 @@ Repairs and snapshots first reported no backlog. On a disk that other processes 
 that rebuilt after a rollback compared 0.9 MB/s per core while it was out of service. The initiator now sends a backlog with each repair
 request, and only automatic repairs and comparisons after a copy have none.
 
+`BusyDeviceTest` repeats this in the simulator: another user occupies the device for 4 ms of every 6, which keeps the budget at its floor.
+
+| Seconds for 6 MiB | Without foreground reads | With them | With them, and no backlog reported |
+|---|---|---|---|
+| Requested repair of one table | 0.98 | 1.02 | 5.13 |
+| Snapshot | 0.49 | 0.53 | 4.38 |
+| Rebuild after a rollback | 1.95 | 2.03 | 11.01 |
+
+The first version passed without the backlog for two of the three. It took the snapshot in the `system` class, which is not paced,
+and it repaired all tables, where the syncs of the purge rounds took 5.5 of 6.5 s.
+
 ## The depth of foreground reads
 
 Twelve nodes on one device collapsed at 24,000 operations/s per core, in version 0.1.0 too, and did not recover. Each core had its 32 reads in
