@@ -50,10 +50,26 @@ Task<> Router::close() {
   topology_ = {};
 }
 
+// If all nodes have changed their addresses, only the names of the contact points lead to them.
 Task<Result<>> Router::open_control_connection() {
   std::vector<SocketAddress> candidates = topology_.addresses;
   std::ranges::shuffle(candidates, get_random());
   candidates.insert(candidates.end(), contact_points_.begin(), contact_points_.end());
+  const Result<> opened = co_await register_for_events(std::move(candidates));
+  if (opened) co_return opened;
+  std::vector<SocketAddress> new_addresses;
+  for (size_t index = 0; index < contact_points_.size(); ++index) {
+    const Result<SocketAddress> address =
+        co_await resolve_address(options_.hosts[index], options_.port);
+    if (address && *address != contact_points_[index]) {
+      new_addresses.push_back(contact_points_[index] = *address);
+    }
+  }
+  if (new_addresses.empty()) co_return opened;
+  co_return co_await register_for_events(std::move(new_addresses));
+}
+
+Task<Result<>> Router::register_for_events(std::vector<SocketAddress> candidates) {
   ByteBuffer frame;
   protocol::append_register_frame(
       frame, 0, {.topology_changes = true, .status_changes = true, .schema_changes = true});

@@ -41,6 +41,8 @@ class Router {
   // Returns 0 unless `token` is spread.
   uint32_t select_spread_destination(Token token);
   Task<Result<>> open_control_connection();
+  // Makes the first of `candidates` that answers the control connection.
+  Task<Result<>> register_for_events(std::vector<SocketAddress> candidates);
   void handle_event(const protocol::ServerEvent& event);
   Task<> maintain_connections();
 

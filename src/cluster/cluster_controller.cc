@@ -9,6 +9,18 @@ namespace {
 
 constexpr Duration kVoterWaitTimeout = 3s;
 
+// The node id is absent if an older version wrote the files, or if `identity` was damaged. If the
+// Raft state is lost too, only the address remains.
+const NodeInfo* find_stored_member(const StoredNodeState& stored, const SocketAddress& address) {
+  const Topology& topology = *stored.metadata->topology;
+  if (const std::optional<NodeId> id = stored.identity.node_id; id && *id < topology.nodes.size()) {
+    return &topology.nodes[*id];
+  }
+  const auto member =
+      std::ranges::find(topology.nodes, stored.raft.incarnation, &NodeInfo::incarnation);
+  return member != topology.nodes.end() ? &*member : topology.find_node_by_address(address);
+}
+
 }  // namespace
 
 ClusterController::Member::Member(ClusterController& controller, StoredNodeState stored,
@@ -17,19 +29,20 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
               controller.storage_, *controller.publisher_),
       failure_detector(controller.options_.failure_detector, local_node_id, controller.transport_,
                        replica, *controller.publisher_),
+      address_tracker(controller.options_, local_node_id, controller.rpc_, controller.transport_,
+                      replica, failure_detector),
       raft(std::move(stored.raft), local_node_id, controller.options_.raft_tick_period,
            controller.transport_, controller.storage_, replica, failure_detector),
       membership_manager(controller.options_.voter_replacement_delay, controller.transport_, raft,
-                         replica, failure_detector),
+                         replica, failure_detector, address_tracker),
       log_client(controller.options_, controller.transport_, raft, replica, failure_detector,
                  *controller.publisher_) {}
 
 Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by_core) {
   CO_ASSIGN_OR_RETURN(StoredNodeState stored, co_await storage_.load_state());
-  formation_.emplace(options_, stored.identity, rpc_, transport_, storage_, [this] {
-    return member_ ? member_->log_client.list_voter_addresses() : std::vector<SocketAddress>();
-  });
-  const NodeInfo local_node{.host_id = generate_uuid(get_random()),
+  formation_.emplace(options_, stored.identity, rpc_, transport_, storage_,
+                     [this] { return list_voter_addresses(); });
+  const NodeInfo local_node{.host_id = options_.host_id.value_or(generate_uuid(get_random())),
                             .incarnation = stored.raft.incarnation,
                             .address = transport_.get_local_address(),
                             .client_address = options_.client_address,
@@ -41,9 +54,16 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     if (is_new_member) co_return std::unexpected(*error);
     log_warning("{}", error->message);
   }
+  const std::optional<NodeId> saved_node_id = stored.identity.node_id;
   if (is_new_member) CO_RETURN_IF_ERROR(co_await acquire_membership(local_node, stored));
-  CO_ASSIGN_OR_RETURN(const NodeId local_node_id,
-                      find_local_node_id(*stored.metadata->topology, local_node));
+  CO_ASSIGN_OR_RETURN(const NodeId local_node_id, find_local_node_id(stored, local_node));
+  transport_.set_local_host_id(stored.metadata->topology->nodes[local_node_id].host_id);
+  if (saved_node_id != local_node_id) {
+    // A full disk must not prevent the start. The Raft state identifies the node too.
+    const Result<> saved = co_await storage_.save_identity(
+        {.cluster_id = stored.metadata->topology->cluster_id, .node_id = local_node_id});
+    if (!saved) log_warning("cannot save the node id: {}", saved.error().message);
+  }
   log_info("this is node {} of {} in cluster {}, at metadata epoch {}", local_node_id + 1,
            stored.metadata->topology->nodes.size(),
            format_uuid(stored.metadata->topology->cluster_id), stored.metadata->epoch);
@@ -59,16 +79,20 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     member_->failure_detector.announce_metadata(schema, saved_change_count);
     member_->replica.get_removals().erase_confirmed(
         member_->failure_detector.get_min_change_count());
+    member_->address_tracker.handle_publication();
   });
+  member_->address_tracker.start();
+  CO_RETURN_IF_ERROR(co_await member_->address_tracker.claim_identity());
   member_->raft.start(is_incarnation_new);
-  member_->failure_detector.start();
+  member_->failure_detector.start(
+      std::bind_front(&AddressTracker::request_exchange, &member_->address_tracker));
   member_->membership_manager.start();
   member_->log_client.start();
   register_metric_function(
       "widecore_metadata_group_complete",
       "1 if this node's Raft state is verified and the metadata log has all of its voters.",
       [this] { return is_metadata_group_complete() ? 1 : 0; });
-  co_await member_->failure_detector.announce_liveness(Liveness::up);
+  CO_RETURN_IF_ERROR(co_await announce_start());
   // A node that missed a DROP or a TRUNCATE should not serve before it has what its peers have.
   co_await member_->replica.wait_for_requested_epoch();
   while (is_metadata_outdated && !co_await member_->log_client.catch_up_with_log()) {
@@ -80,7 +104,30 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   co_return Result<>();
 }
 
-Task<Result<>> ClusterController::fetch_metadata(SocketAddress source, Epoch epoch,
+// The peers may know a later address of this node than its disk does.
+Task<Result<>> ClusterController::announce_start() {
+  AddressTracker& tracker = member_->address_tracker;
+  while (true) {
+    const uint64_t address_digest = member_->replica.get_address_claims().get_digest();
+    co_await member_->failure_detector.announce_liveness(Liveness::up);
+    co_await tracker.wait_for_exchanges();
+    CO_RETURN_IF_ERROR(co_await tracker.claim_identity());
+    if (address_digest == member_->replica.get_address_claims().get_digest()) break;
+  }
+  tracker.enforce_ownership();
+  co_return Result<>();
+}
+
+std::vector<SocketAddress> ClusterController::list_voter_addresses() const {
+  std::vector<SocketAddress> addresses;
+  if (!member_) return addresses;
+  for (const rpc::Endpoint& voter : member_->log_client.list_voters()) {
+    addresses.push_back(voter.address);
+  }
+  return addresses;
+}
+
+Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, Epoch epoch,
                                                  MonotonicTime deadline) {
   if (!member_)
     co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
@@ -102,6 +149,7 @@ ConsensusStatus ClusterController::get_consensus_status() const {
 Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
                                                      StoredNodeState& stored) {
   CO_ASSIGN_OR_RETURN(stored.metadata, co_await formation_->become_member(local_node));
+  stored.identity.node_id.reset();
   if (stored.metadata->epoch != kFirstEpoch) {
     co_return co_await storage_.save_metadata(*stored.metadata);
   }
@@ -112,20 +160,26 @@ Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
   co_return co_await storage_.save_identity({stored.metadata->topology->cluster_id});
 }
 
-Result<NodeId> ClusterController::find_local_node_id(const Topology& topology,
+Result<NodeId> ClusterController::find_local_node_id(const StoredNodeState& stored,
                                                      const NodeInfo& local_node) const {
+  const Topology& topology = *stored.metadata->topology;
   if (topology.cluster_name != options_.cluster_name) {
     return make_error(ErrorCode::invalid_configuration,
                       "{} belongs to the cluster named '{}', but cluster_name is '{}'",
                       options_.directory, topology.cluster_name, options_.cluster_name);
   }
-  const NodeInfo* member = topology.find_node_by_address(local_node.address);
-  if (member == nullptr) {
+  const NodeInfo* member = find_stored_member(stored, local_node.address);
+  if (member == nullptr || member->state == MemberState::removed) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "{} belongs to no member of its cluster: the node has been removed; to add "
+                      "it again, start it with an empty data directory",
+                      options_.directory);
+  }
+  if (options_.host_id.value_or(member->host_id) != member->host_id) {
     return make_error(
         ErrorCode::invalid_configuration,
-        "{} belongs to a cluster that has no member at {}: the node has been removed, "
-        "or its address has changed",
-        options_.directory, format_socket_address(local_node.address));
+        "{} belongs to host id {}, but the setting host_id or the TLS certificate has {}",
+        options_.directory, format_uuid(member->host_id), format_uuid(*options_.host_id));
   }
   RETURN_IF_ERROR(check_settings_unchanged(*member, local_node));
   return member->id;

@@ -18,7 +18,7 @@ class ClusterController {
   Task<Result<>> start(std::vector<ClusterService*> services_by_core);
 
   // Errors: not_ready, timeout.
-  Task<Result<>> fetch_metadata(SocketAddress source, Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> fetch_metadata(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
   Epoch get_saved_epoch() const { return member_->replica.get_saved_epoch(); }
   LogClient& get_log_client() { return member_->log_client; }
   FailureDetector& get_failure_detector() { return member_->failure_detector; }
@@ -34,13 +34,17 @@ class ClusterController {
 
     MetadataReplica replica;
     FailureDetector failure_detector;
+    AddressTracker address_tracker;
     RaftDriver raft;
     MembershipManager membership_manager;
     LogClient log_client;
   };
 
   Task<Result<>> acquire_membership(const NodeInfo& local_node, StoredNodeState& stored);
-  Result<NodeId> find_local_node_id(const Topology& topology, const NodeInfo& local_node) const;
+  Result<NodeId> find_local_node_id(const StoredNodeState& stored,
+                                    const NodeInfo& local_node) const;
+  std::vector<SocketAddress> list_voter_addresses() const;
+  Task<Result<>> announce_start();
   bool has_all_voters() const;
   Task<> wait_for_voters();
 

@@ -1,6 +1,7 @@
 #include "cluster/cluster_formation.h"
 
 #include "base/logging.h"
+#include "cluster/seed_resolution.h"
 #include "cluster/token_allocator.h"
 
 namespace widecore::cluster {
@@ -65,6 +66,9 @@ Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node)
       report_time = get_monotonic_time() + kWaitReportPeriod;
     }
     co_await sleep_for(delay);
+    // A seed may restart at another address while this node waits.
+    std::vector<SocketAddress> seeds = co_await resolve_seeds(options_, local_node.address.port);
+    if (seeds.size() == seeds_.size()) seeds_ = std::move(seeds);
   }
 }
 
@@ -90,7 +94,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
 }
 
 Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster() {
-  std::vector<SocketAddress> seeds = options_.seeds;
+  std::vector<SocketAddress> seeds = seeds_;
   std::erase(seeds, transport_.get_local_address());
   const DiscoveryRequest request{identity_.is_founding ? identity_.cluster_id : std::nullopt};
   std::vector<Task<Result<DiscoveryResponse>>> calls;
@@ -128,10 +132,14 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster() {
 
 Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
     const NodeInfo& local_node, std::vector<SocketAddress> voters) {
+  const JoinRequest request{
+      .node = local_node,
+      .replaced_address = options_.replaced_host_id ? SocketAddress() : options_.replaced_address,
+      .supports_vectors = true,
+      .has_configured_host_id = options_.host_id.has_value(),
+      .replaced_host_id = options_.replaced_host_id};
   for (const SocketAddress& voter : voters) {
-    Result<MetadataState> state = co_await transport_.call(
-        voter, JoinRequest{local_node, options_.replaced_address, /*supports_vectors=*/true},
-        kJoinTimeout);
+    Result<MetadataState> state = co_await transport_.call({voter}, request, kJoinTimeout);
     if (state) co_return std::optional(std::move(*state));
     if (is_refusal(state.error())) co_return std::unexpected(std::move(state.error()));
     wait_reason_ = "no metadata leader has admitted the node: " + state.error().message;
@@ -174,8 +182,7 @@ Task<Result<>> ClusterFormation::record_cluster_id(Uuid cluster_id, bool is_foun
 }
 
 bool ClusterFormation::is_lowest_seed() const {
-  return options_.seeds.empty() ||
-         std::ranges::min(options_.seeds) == transport_.get_local_address();
+  return seeds_.empty() || std::ranges::min(seeds_) == transport_.get_local_address();
 }
 
 }  // namespace widecore::cluster

@@ -49,6 +49,7 @@ class ClusterFormation {
   bool is_lowest_seed() const;
 
   const ClusterOptions& options_;
+  std::vector<SocketAddress> seeds_ = options_.seeds;
   NodeIdentity identity_;
   rpc::RpcService& rpc_;
   Transport& transport_;

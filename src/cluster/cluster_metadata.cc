@@ -18,10 +18,12 @@ std::shared_ptr<const ReplicaMap> find_map_by_settings(
 template <typename T>
 const NodeInfo* find_member(const std::vector<NodeInfo>& nodes, T NodeInfo::* field,
                             const T& value) {
-  const auto member = std::ranges::find_if(nodes, [&](const NodeInfo& node) {
-    return node.*field == value && node.state != MemberState::removed;
-  });
-  return member == nodes.end() ? nullptr : &*member;
+  const NodeInfo* member = nullptr;
+  for (const NodeInfo& node : nodes) {
+    if (node.*field != value || node.state == MemberState::removed) continue;
+    if (member == nullptr || node.address_version > member->address_version) member = &node;
+  }
+  return member;
 }
 
 }  // namespace
@@ -30,12 +32,21 @@ size_t Topology::count_participants() const {
   return std::ranges::count_if(nodes, &NodeInfo::is_participant);
 }
 
+const NodeInfo* Topology::find_node_by_host_id(const Uuid& host_id) const {
+  return find_member(nodes, &NodeInfo::host_id, host_id);
+}
+
 const NodeInfo* Topology::find_node_by_address(const SocketAddress& address) const {
   return find_member(nodes, &NodeInfo::address, address);
 }
 
 const NodeInfo* Topology::find_node_by_incarnation(uint64_t incarnation) const {
   return find_member(nodes, &NodeInfo::incarnation, incarnation);
+}
+
+bool Topology::owns_client_address(const NodeInfo& node) const {
+  const NodeInfo* owner = find_member(nodes, &NodeInfo::client_address, node.client_address);
+  return owner == nullptr || owner->address_version <= node.address_version;
 }
 
 std::vector<RingNode> Topology::list_ring_nodes() const {

@@ -10,7 +10,7 @@
 #include "base/uuid.h"
 #include "model/placement.h"
 #include "model/schema.h"
-#include "runtime/socket_address.h"
+#include "rpc/endpoint.h"
 #include "runtime/task.h"
 
 namespace widecore::cluster {
@@ -26,9 +26,21 @@ enum class MemberState : uint8_t {
   removed,   // The id stays reserved; the address may be used again.
 };
 
+// Where a member runs. Only a process with the member's identity makes a claim, and of two claims
+// the greater wins. Claims spread by gossip, so they need no metadata quorum.
+struct AddressClaim {
+  NodeId node = 0;
+  uint64_t version = 0;  // 0 for the addresses with which the node joined.
+  SocketAddress address;
+  SocketAddress client_address;
+  WIDECORE_FIELDS(node, version, address, client_address)
+
+  auto operator<=>(const AddressClaim&) const = default;
+};
+
 struct NodeInfo {
   NodeId id = 0;
-  // The id that drivers see. It outlives the replacement of the node's disk.
+  // Identifies the node to peers and drivers. It outlives the node's address and its disk.
   Uuid host_id;
   // The node's Raft server id. It is random, and replaced whenever the node loses Raft state.
   uint64_t incarnation = 0;
@@ -41,8 +53,19 @@ struct NodeInfo {
   // Whether the node has ever returned without its metadata, as it does with an empty disk.
   bool has_rejoined = false;
   MemberState state = MemberState::normal;
+  // The addresses are those of the greatest known AddressClaim, so they may differ between two
+  // nodes at one epoch. No command of the log may depend on them.
+  uint64_t address_version = 0;
   WIDECORE_FIELDS(id, host_id, incarnation, address, client_address, core_count, datacenter, rack,
-                  tokens, has_rejoined, state)
+                  tokens, has_rejoined, state, address_version)
+
+  rpc::Endpoint get_endpoint(CoreId core = 0) const { return {address, core, host_id}; }
+  AddressClaim get_address_claim() const { return {id, address_version, address, client_address}; }
+  void set_address_claim(const AddressClaim& claim) {
+    address_version = claim.version;
+    address = claim.address;
+    client_address = claim.client_address;
+  }
 
   // Whether the node is expected to run.
   bool is_participant() const { return state < MemberState::removing; }
@@ -109,9 +132,13 @@ struct Topology {
     return nodes[id].is_participant() && !suspensions.contains(id);
   }
 
-  // Both search linearly, and return nullptr if there is no such node or it is removed.
+  // These search linearly, and return nullptr if there is no such node or it is removed. A node
+  // that is down may still have the address that another has claimed since: the latter is returned.
+  const NodeInfo* find_node_by_host_id(const Uuid& host_id) const;
   const NodeInfo* find_node_by_address(const SocketAddress& address) const;
   const NodeInfo* find_node_by_incarnation(uint64_t incarnation) const;
+  // Whether `node` is the one that clients reach at its IP address.
+  bool owns_client_address(const NodeInfo& node) const;
   std::vector<RingNode> list_ring_nodes() const;
   // `ring` is made of list_ring_nodes().
   std::shared_ptr<const ReplicaMap> place_replicas(const std::shared_ptr<const TokenRing>& ring,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/uuid.h"
 #include "runtime/clock.h"
 #include "runtime/socket_address.h"
 
@@ -26,9 +27,15 @@ struct ClusterOptions {
   // Internode addresses. A new cluster forms once all of them run; afterwards one is enough. An
   // empty list stands for the node's own address.
   std::vector<SocketAddress> seeds;
+  // What `seeds` were resolved from, if anything. A name may resolve to another address later.
+  std::vector<std::string> seed_names;
+  // If set, the node has this host id. Without data, it is then the member with that id, or else a
+  // new one. Otherwise a node without data is the member that has its address.
+  std::optional<Uuid> host_id;
   SocketAddress client_address;
   // When the node first joins, it takes over the tokens of the dead node with this address.
   std::optional<SocketAddress> replaced_address;
+  std::optional<Uuid> replaced_host_id;  // Instead of `replaced_address`.
   // Set if a name in `seeds` or `replaced_address` could not be resolved. A member does not need
   // them; any other node fails to start with this error.
   std::optional<Error> resolution_error;

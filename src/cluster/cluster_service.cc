@@ -1,6 +1,7 @@
 #include "cluster/cluster_service.h"
 
 #include "base/assert.h"
+#include "base/checksum.h"
 #include "cluster/cluster_controller.h"
 
 namespace widecore::cluster {
@@ -16,22 +17,23 @@ auto run_on_controller_core(Function function) {
 }
 
 // These nodes may be running, and must not complete requests with the placement that they have.
-std::set<SocketAddress> list_inactive_addresses(const Topology& topology) {
-  std::set<SocketAddress> addresses;
+std::set<Uuid> list_inactive_hosts(const Topology& topology) {
+  std::set<Uuid> host_ids;
   for (const NodeInfo& node : topology.nodes) {
-    if (!topology.is_active(node.id)) addresses.insert(node.address);
+    // The host id of a removed node may be in use again, by a node with a greater id.
+    if (topology.is_active(node.id)) {
+      host_ids.erase(node.host_id);
+    } else {
+      host_ids.insert(node.host_id);
+    }
   }
-  // The address of a removed node may be in use again.
-  for (const NodeInfo& node : topology.nodes) {
-    if (topology.is_active(node.id)) addresses.erase(node.address);
-  }
-  return addresses;
+  return host_ids;
 }
 
 }  // namespace
 
 ClusterService::ClusterService(rpc::RpcService& rpc, ClusterOptions options) : rpc_(rpc) {
-  rpc_.ban_all_addresses();  // The first metadata tells which nodes are active.
+  rpc_.ban_all_hosts();  // The first metadata tells which nodes are active.
   if (get_core_id() == 0) {
     owned_controller_ = std::make_unique<ClusterController>(rpc, std::move(options));
   }
@@ -74,7 +76,7 @@ Task<Result<>> ClusterService::catch_up_with_log() {
       [this] { return controller_->get_log_client().catch_up_with_log(); });
 }
 
-Task<Result<>> ClusterService::fetch_metadata(SocketAddress source, Epoch epoch,
+Task<Result<>> ClusterService::fetch_metadata(rpc::Endpoint source, Epoch epoch,
                                               MonotonicTime deadline) {
   return run_on_controller_core([this, source, epoch, deadline] {
     return controller_->fetch_metadata(source, epoch, deadline);
@@ -103,9 +105,23 @@ bool ClusterService::is_metadata_group_complete() const {
   return owned_controller_->is_metadata_group_complete();
 }
 
+void ClusterService::install_addresses(const Topology& topology, NodeId local_node_id) {
+  rpc::MemberDirectory directory{.cluster_id_hash = compute_hash(topology.cluster_id.view())};
+  directory.members.reserve(topology.nodes.size());
+  for (const NodeInfo& node : topology.nodes) {
+    directory.members.push_back({node.host_id, node.address});
+    directory.has_changed_addresses |= node.address_version != 0;
+  }
+  const NodeInfo& local_node = topology.nodes[local_node_id];
+  if (local_node.address == rpc_.get_local_endpoint().address) {
+    directory.local_host_id = local_node.host_id;
+  }
+  rpc_.set_member_directory(std::move(directory));
+}
+
 void ClusterService::admit_peers() {
   admits_peers_ = true;
-  rpc_.set_banned_addresses(list_inactive_addresses(metadata_->get_topology()));
+  rpc_.set_banned_hosts(list_inactive_hosts(metadata_->get_topology()));
 }
 
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {

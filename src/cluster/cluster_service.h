@@ -57,7 +57,8 @@ class ClusterService {
   Uuid get_schema_version(NodeId id) const;
 
   // Listeners run on this core, inline, after the change is visible here. They are not called for
-  // the first snapshot. One call may cover several entries of the log.
+  // the first snapshot. One call may cover several entries of the log, or none if only addresses
+  // have changed.
   using MetadataListener =
       std::function<void(const ClusterMetadata& old_metadata, const ClusterMetadata& new_metadata)>;
   void add_metadata_listener(MetadataListener listener);
@@ -84,10 +85,10 @@ class ClusterService {
   // Errors: unavailable: there is no metadata quorum.
   Task<Result<>> catch_up_with_log();
 
-  // Completes when all local cores have `epoch`, which the node at `source` has. It needs neither
+  // Completes when all local cores have `epoch`, which `source`, a core 0, has. It needs neither
   // the metadata quorum nor a writable disk. Concurrent calls share fetches.
   // Errors: timeout. not_ready: the node is starting.
-  Task<Result<>> fetch_metadata(SocketAddress source, Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> fetch_metadata(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
   // A restart does not revert this epoch. On a full or slow disk it is behind get_metadata(). Core
   // 0.
   Epoch get_saved_epoch() const;
@@ -107,6 +108,7 @@ class ClusterService {
   friend class CorePublisher;
 
   void install_metadata(std::shared_ptr<const ClusterMetadata> metadata);
+  void install_addresses(const Topology& topology, NodeId local_node_id);
   void admit_peers();
   void install_status(NodeId id, const NodeStatus& status);
   void refresh_status(NodeId id);

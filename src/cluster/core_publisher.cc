@@ -34,9 +34,12 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
   const bool is_schema_new = !published ||
                              published->get_schema().change_count != state.schema->change_count ||
                              published->get_schema().type_history != state.schema->type_history;
-  const bool is_topology_new =
-      !published || published->get_topology().epoch != state.topology->epoch;
   const std::shared_ptr<const Topology> topology = state.topology;
+  const bool is_topology_new =
+      !published || published->get_topology().epoch != topology->epoch ||
+      !std::ranges::equal(published->get_nodes(), topology->nodes, {}, &NodeInfo::get_address_claim,
+                          &NodeInfo::get_address_claim);
+  if (is_topology_new) co_await publish_addresses(*topology);
   co_await run_on_all_cores([&, epoch = state.epoch]() -> Task<> {
     co_await yield_if_needed();
     ClusterService& service = *services_by_core_[get_core_id()];
@@ -54,6 +57,15 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state) {
     co_await yield_if_needed();
     previous.reset();  // Freeing a large schema takes a time slice of its own.
   });
+}
+
+// A process asks core 0 to fence its predecessor, which no other core may accept by then.
+Task<> CorePublisher::publish_addresses(const Topology& topology) {
+  co_await run_on_all_cores([&] {
+    if (get_core_id() != 0)
+      services_by_core_[get_core_id()]->install_addresses(topology, local_node_id_);
+  });
+  services_by_core_[0]->install_addresses(topology, local_node_id_);
 }
 
 Task<> CorePublisher::admit_peers() {

@@ -27,6 +27,8 @@ class CorePublisher {
   Task<> flush_statuses();
 
  private:
+  Task<> publish_addresses(const Topology& topology);
+
   std::vector<ClusterService*> services_by_core_;
   NodeId local_node_id_;
   std::map<NodeId, NodeStatus> pending_statuses_;

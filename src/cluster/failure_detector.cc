@@ -37,7 +37,8 @@ FailureDetector::FailureDetector(const FailureDetectorOptions& options, NodeId l
                      std::max<int64_t>(0, get_wall_microseconds()));
 }
 
-void FailureDetector::start() {
+void FailureDetector::start(std::function<void(const rpc::Endpoint&)> on_different_addresses) {
+  on_different_addresses_ = std::move(on_different_addresses);
   register_metric_function("widecore_nodes_down", "Nodes that this node considers down.", [this] {
     return static_cast<double>(std::ranges::count_if(
         replica_.get_topology().nodes,
@@ -52,13 +53,13 @@ void FailureDetector::start() {
             }));
       });
   transport_.register_message_handler<GossipMessage>(
-      [this](const SocketAddress& source, GossipMessage gossip) { merge_gossip(source, gossip); });
+      [this](const rpc::Endpoint& source, GossipMessage gossip) { merge_gossip(source, gossip); });
   transport_.register_call_handler<ProbeRequest>(
-      [this](SocketAddress source, ProbeRequest request) -> Task<Result<ProbeResponse>> {
+      [this](rpc::Endpoint source, ProbeRequest request) -> Task<Result<ProbeResponse>> {
         co_return answer_probe(source, request);
       });
   transport_.register_call_handler<IndirectProbeRequest>(
-      [this](SocketAddress, IndirectProbeRequest request) -> Task<Result<std::monostate>> {
+      [this](rpc::Endpoint, IndirectProbeRequest request) -> Task<Result<std::monostate>> {
         if (request.target >= replica_.get_topology().nodes.size()) {
           co_return make_error(ErrorCode::not_found, "node {} is unknown", request.target);
         }
@@ -179,12 +180,12 @@ Task<> FailureDetector::run_gossip_loop() {
   while (true) {
     co_await has_news_.wait();
     has_news_.reset();
-    GossipMessage gossip{replica_.get_epoch()};
+    GossipMessage gossip = make_gossip();
     for (const NodeId id : std::exchange(unsent_nodes_, {})) {
       gossip.entries.push_back(members_[id].entry);
     }
     for (const NodeId id : list_neighbors(true)) {
-      transport_.send_message(get_address(id), gossip);
+      transport_.send_message(get_endpoint(id), gossip);
       co_await yield_if_needed();
     }
     const auto node_count = std::ssize(replica_.get_topology().nodes);
@@ -209,7 +210,7 @@ Task<> FailureDetector::probe_neighbor(NodeId target) {
   std::vector<Task<Result<std::monostate>>> probes;
   while (!relays.empty() && probes.size() < kIndirectProbeCount) {
     std::swap(relays[get_random().draw_below(relays.size())], relays.back());
-    probes.push_back(transport_.call(get_address(relays.back()), IndirectProbeRequest{target},
+    probes.push_back(transport_.call(get_endpoint(relays.back()), IndirectProbeRequest{target},
                                      2 * options_.probe_timeout));
     relays.pop_back();
   }
@@ -222,31 +223,34 @@ Task<> FailureDetector::probe_neighbor(NodeId target) {
 
 // The request includes the local entry for `target`, so that it can refute it in its response.
 Task<Result<>> FailureDetector::exchange_entries(NodeId target) {
-  const SocketAddress address = get_address(target);
+  const rpc::Endpoint endpoint = get_endpoint(target);
   const GossipEntry target_entry = get_member(target).entry;
-  ProbeRequest request{{replica_.get_epoch(), {get_local_entry(), target_entry}}, digest_};
+  ProbeRequest request{make_gossip({get_local_entry(), target_entry}), digest_};
   CO_ASSIGN_OR_RETURN(
       const ProbeResponse response,
-      co_await transport_.call(address, std::move(request), options_.probe_timeout));
-  merge_gossip(address, response.gossip);
+      co_await transport_.call(endpoint, std::move(request), options_.probe_timeout));
+  merge_gossip(endpoint, response.gossip);
   if (!response.has_all_entries) co_return Result<>();
-  GossipMessage missing{replica_.get_epoch()};
+  GossipMessage missing = make_gossip();
   std::ranges::set_difference(list_entries(), response.gossip.entries,
                               std::back_inserter(missing.entries));
-  if (!missing.entries.empty()) transport_.send_message(address, std::move(missing));
+  if (!missing.entries.empty()) transport_.send_message(endpoint, std::move(missing));
   co_return Result<>();
 }
 
-ProbeResponse FailureDetector::answer_probe(const SocketAddress& source,
+ProbeResponse FailureDetector::answer_probe(const rpc::Endpoint& source,
                                             const ProbeRequest& request) {
   merge_gossip(source, request.gossip);
-  if (request.digest == digest_) return {{replica_.get_epoch()}, false};
-  return {{replica_.get_epoch(), list_entries()}, true};
+  if (request.digest == digest_) return {make_gossip(), false};
+  return {make_gossip(list_entries()), true};
 }
 
-void FailureDetector::merge_gossip(const SocketAddress& source, const GossipMessage& gossip) {
+void FailureDetector::merge_gossip(const rpc::Endpoint& source, const GossipMessage& gossip) {
   for (const GossipEntry& entry : gossip.entries) merge_entry(entry);
   replica_.request_epoch(source, gossip.epoch);
+  if (gossip.address_digest != replica_.get_address_claims().get_digest()) {
+    on_different_addresses_(source);
+  }
 }
 
 // Only suspicions are gossiped, and each node expires them itself. So a node that was isolated
@@ -280,7 +284,8 @@ void FailureDetector::set_status(NodeId id, const NodeStatus& status) {
   const bool has_been_down = member.down_time.has_value();
   if (was_up) member.down_time = get_monotonic_time();
   if ((was_up || has_been_down) && id < replica_.get_topology().nodes.size()) {
-    log_info("node {} is {}", format_socket_address(get_address(id)), was_up ? "down" : "up");
+    log_info("node {} is {}", format_socket_address(get_endpoint(id).address),
+             was_up ? "down" : "up");
   }
 }
 
@@ -325,8 +330,12 @@ bool FailureDetector::is_removed(NodeId id) const {
   return replica_.get_topology().nodes[id].state == MemberState::removed;
 }
 
-const SocketAddress& FailureDetector::get_address(NodeId id) const {
-  return replica_.get_topology().nodes[id].address;
+rpc::Endpoint FailureDetector::get_endpoint(NodeId id) const {
+  return replica_.get_topology().nodes[id].get_endpoint();
+}
+
+GossipMessage FailureDetector::make_gossip(std::vector<GossipEntry> entries) const {
+  return {replica_.get_epoch(), std::move(entries), replica_.get_address_claims().get_digest()};
 }
 
 }  // namespace widecore::cluster

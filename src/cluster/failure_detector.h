@@ -17,8 +17,9 @@ class FailureDetector {
   FailureDetector(const FailureDetectorOptions& options, NodeId local_node_id, Transport& transport,
                   MetadataReplica& replica, CorePublisher& publisher);
 
-  // All peers are down until they are heard of.
-  void start();
+  // All peers are down until they are heard of. `on_different_addresses` is called for each
+  // message of a peer that has other address claims.
+  void start(std::function<void(const rpc::Endpoint&)> on_different_addresses);
 
   // Exchanges entries with the neighbors, and completes when the result is on all local cores.
   Task<> announce_liveness(Liveness liveness);
@@ -59,8 +60,8 @@ class FailureDetector {
   void expire_suspicions();
   Task<> probe_neighbor(NodeId target);
   Task<Result<>> exchange_entries(NodeId target);
-  ProbeResponse answer_probe(const SocketAddress& source, const ProbeRequest& request);
-  void merge_gossip(const SocketAddress& source, const GossipMessage& gossip);
+  ProbeResponse answer_probe(const rpc::Endpoint& source, const ProbeRequest& request);
+  void merge_gossip(const rpc::Endpoint& source, const GossipMessage& gossip);
 
   const GossipEntry& get_local_entry() const { return members_[local_node_id_].entry; }
   uint64_t get_change_count(NodeId id) const;
@@ -74,13 +75,15 @@ class FailureDetector {
   // With `skips_down_nodes`, the next node that is up stands in for a neighbor that is down.
   std::vector<NodeId> list_neighbors(bool skips_down_nodes) const;
   bool is_removed(NodeId id) const;
-  const SocketAddress& get_address(NodeId id) const;
+  rpc::Endpoint get_endpoint(NodeId id) const;
+  GossipMessage make_gossip(std::vector<GossipEntry> entries = {}) const;
 
   const FailureDetectorOptions options_;
   const NodeId local_node_id_;
   Transport& transport_;
   MetadataReplica& replica_;
   CorePublisher& publisher_;
+  std::function<void(const rpc::Endpoint&)> on_different_addresses_;
   const MonotonicTime start_time_ = get_monotonic_time();
   std::vector<Member> members_;  // By NodeId. It may be shorter or longer than the topology.
   uint64_t digest_ = 0;          // The XOR of the hashes of all entries.

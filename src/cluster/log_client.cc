@@ -15,12 +15,16 @@ std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
 template <typename Request>
 void LogClient::register_relay_handler() {
   transport_.register_call_handler<RelayedRequest<Request>>(
-      [this](SocketAddress, RelayedRequest<Request> relayed) -> Task<Result<LogUpdate>> {
-        if (replica_.get_topology().find_node_by_address(relayed.target) == nullptr) {
+      [this](rpc::Endpoint, RelayedRequest<Request> relayed) -> Task<Result<LogUpdate>> {
+        const Topology& topology = replica_.get_topology();
+        const NodeInfo* target = relayed.target_host_id
+                                     ? topology.find_node_by_host_id(*relayed.target_host_id)
+                                     : topology.find_node_by_address(relayed.target);
+        if (target == nullptr) {
           co_return make_error(ErrorCode::not_found, "{} is not a member",
                                format_socket_address(relayed.target));
         }
-        co_return co_await transport_.call(relayed.target, std::move(relayed.request),
+        co_return co_await transport_.call(target->get_endpoint(), std::move(relayed.request),
                                            RaftDriver::kRequestTimeout);
       });
 }
@@ -30,13 +34,13 @@ void LogClient::start() {
   register_relay_handler<BarrierRequest>();
   register_relay_handler<ProposalRequest>();
   transport_.register_call_handler<TopologySupportRequest>(
-      [](SocketAddress, TopologySupportRequest request) -> Task<Result<std::monostate>> {
+      [](rpc::Endpoint, TopologySupportRequest request) -> Task<Result<std::monostate>> {
         if (request.change_index < std::variant_size_v<TopologyChange>) co_return std::monostate();
         co_return make_error(ErrorCode::unsupported_version, "unknown change_index={}",
                              request.change_index);
       });
   transport_.register_call_handler<TypeHistorySupportRequest>(
-      [](SocketAddress, TypeHistorySupportRequest) -> Task<Result<std::monostate>> {
+      [](rpc::Endpoint, TypeHistorySupportRequest) -> Task<Result<std::monostate>> {
         co_return std::monostate();
       });
   spawn(SchedulingClass::system, run_registration_loop());
@@ -88,48 +92,47 @@ Task<Result<>> LogClient::catch_up_with_log() {
   co_return co_await replica_.wait_until_published(replica_.get_epoch(), deadline);
 }
 
-std::vector<SocketAddress> LogClient::list_voter_addresses() const {
-  std::vector<std::pair<int, SocketAddress>> ranked_voters;
+std::vector<rpc::Endpoint> LogClient::list_voters() const {
+  std::vector<std::pair<int, rpc::Endpoint>> ranked_voters;
   for (const raft::ServerId voter : replica_.get_state().voters) {
     const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
     if (node == nullptr) continue;
-    int rank = node->address == last_leader_address_ ? 1 : 2;
+    int rank = node->get_endpoint() == last_leader_ ? 1 : 2;
     if (voter == raft_.get_server().get_leader()) rank = 0;
     if (!failure_detector_.is_node_up(node->id)) rank = 3;
-    ranked_voters.emplace_back(rank, node->address);
+    ranked_voters.emplace_back(rank, node->get_endpoint());
   }
   std::ranges::sort(ranked_voters);
-  std::vector<SocketAddress> addresses;
-  addresses.reserve(ranked_voters.size());
-  for (const auto& [rank, address] : ranked_voters) addresses.push_back(address);
-  return addresses;
+  const auto voters = std::views::values(ranked_voters);
+  return {voters.begin(), voters.end()};
 }
 
 template <typename Request>
 Task<std::optional<LogUpdate>> LogClient::call_voters(Request request, MonotonicTime deadline) {
-  std::vector<SocketAddress> targets = list_voter_addresses();
+  std::vector<rpc::Endpoint> targets = list_voters();
   const size_t voter_count = targets.size();
-  std::vector<SocketAddress> relays;
+  std::vector<rpc::Endpoint> relays;
   for (size_t index = 0; index < (relays.empty() ? voter_count : targets.size()); ++index) {
     const Duration timeout = std::min(deadline - get_monotonic_time(), RaftDriver::kRequestTimeout);
     if (timeout <= Duration::zero()) break;
-    const SocketAddress target = targets[index];
+    const rpc::Endpoint target = targets[index];
     const bool is_direct = index < voter_count;
     request.known_epoch = replica_.get_epoch();
-    Result<LogUpdate> update =
-        co_await (is_direct ? transport_.call(target, request, timeout)
-                            : transport_.call(relays[get_random().draw_below(relays.size())],
-                                              RelayedRequest<Request>{target, request}, timeout));
+    Result<LogUpdate> update = co_await (
+        is_direct ? transport_.call(target, request, timeout)
+                  : transport_.call(
+                        relays[get_random().draw_below(relays.size())],
+                        RelayedRequest<Request>{target.address, request, target.host_id}, timeout));
     if (update) {
-      last_leader_address_ = target;
+      last_leader_ = target;
       co_return std::move(*update);
     }
-    last_leader_address_.reset();
-    if (!is_direct || target == transport_.get_local_address()) continue;
+    last_leader_.reset();
+    if (!is_direct || transport_.is_local(target)) continue;
     const ErrorCode code = update.error().code;
     if (code != ErrorCode::connection_failed && code != ErrorCode::timeout) {
       relays.push_back(target);
-    } else if (const NodeInfo* node = replica_.get_topology().find_node_by_address(target);
+    } else if (const NodeInfo* node = replica_.get_topology().find_node_by_host_id(target.host_id);
                node != nullptr && failure_detector_.is_node_up(node->id)) {
       targets.push_back(target);
     }
@@ -158,13 +161,11 @@ Task<> LogClient::run_registration_loop() {
     co_await raft_.wait_for_activity();
     const std::optional<raft::ServerId> incarnation = raft_.find_unregistered_incarnation();
     if (!incarnation) continue;
-    const NodeInfo* node =
-        replica_.get_topology().find_node_by_address(transport_.get_local_address());
-    if (node == nullptr) continue;
-    static_cast<void>(
-        co_await call_leader(ProposalRequest{.command = encode_command(IncarnationCommand{
-                                                 node->id, node->incarnation, *incarnation})},
-                             get_monotonic_time() + options_.metadata_timeout));
+    const NodeInfo& node = replica_.get_topology().nodes[raft_.get_local_node_id()];
+    static_cast<void>(co_await call_leader(
+        ProposalRequest{
+            .command = encode_command(IncarnationCommand{node.id, node.incarnation, *incarnation})},
+        get_monotonic_time() + options_.metadata_timeout));
   }
 }
 
@@ -183,7 +184,7 @@ Task<> LogClient::try_start_type_history(MonotonicTime deadline) {
   for (const NodeInfo& node : topology->nodes) {
     if (!node.is_participant()) continue;
     if (!failure_detector_.is_node_up(node.id)) co_return;
-    if (!co_await transport_.call(node.address, TypeHistorySupportRequest(),
+    if (!co_await transport_.call(node.get_endpoint(), TypeHistorySupportRequest(),
                                   RaftDriver::kRequestTimeout)) {
       co_return;
     }
@@ -201,18 +202,19 @@ Task<Result<>> LogClient::check_vector_support() {
   CO_RETURN_IF_ERROR(
       co_await apply_committed_entries(get_monotonic_time() + options_.metadata_timeout));
   const bool has_history = replica_.get_state().schema->type_history != nullptr;
-  const auto check_support = [&](SocketAddress address) -> Task<Result<>> {
-    if (co_await transport_.call(address, TypeHistorySupportRequest(), RaftDriver::kRequestTimeout))
+  const auto check_support = [&](rpc::Endpoint endpoint) -> Task<Result<>> {
+    if (co_await transport_.call(endpoint, TypeHistorySupportRequest(),
+                                 RaftDriver::kRequestTimeout))
       co_return Result<>();
     co_return make_error(ErrorCode::invalid_argument,
                          "vector types need an upgrade of all nodes, but {} is unreachable or runs "
                          "an older version",
-                         format_socket_address(address));
+                         format_socket_address(endpoint.address));
   };
   std::vector<Task<Result<>>> checks;
   for (const NodeInfo& node : replica_.get_topology().nodes) {
     if (node.is_participant() && (!has_history || failure_detector_.is_node_up(node.id))) {
-      checks.push_back(check_support(node.address));
+      checks.push_back(check_support(node.get_endpoint()));
     }
   }
   co_return co_await when_all_succeed(std::move(checks));
@@ -267,18 +269,18 @@ Task<Result<ChangeOutcome>> LogClient::decide_extension(ExtendTransition extensi
                                                         MonotonicTime deadline) {
   const TopologyChange change = std::move(extension);
   CO_RETURN_IF_ERROR(replica_.get_state().evaluate_change(change, replica_.get_epoch() + 1));
-  const auto check_support = [&](SocketAddress address) -> Task<Result<>> {
+  const auto check_support = [&](rpc::Endpoint endpoint) -> Task<Result<>> {
     const TopologySupportRequest request{static_cast<uint32_t>(change.index())};
-    if (co_await transport_.call(address, request, RaftDriver::kRequestTimeout))
+    if (co_await transport_.call(endpoint, request, RaftDriver::kRequestTimeout))
       co_return Result<>();
     co_return make_error(ErrorCode::invalid_configuration,
                          "another topology change is in progress, and cannot be extended while {} "
                          "is unreachable or runs an older version",
-                         format_socket_address(address));
+                         format_socket_address(endpoint.address));
   };
   std::vector<Task<Result<>>> checks;
   for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (node.is_participant()) checks.push_back(check_support(node.address));
+    if (node.is_participant()) checks.push_back(check_support(node.get_endpoint()));
   }
   CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
   co_return co_await decide_change(change, deadline);

@@ -30,7 +30,7 @@ class LogClient {
   Task<Result<>> catch_up_with_log();
 
   // The voters, with the probable leader first and those that are down last.
-  std::vector<SocketAddress> list_voter_addresses() const;
+  std::vector<rpc::Endpoint> list_voters() const;
 
  private:
   // Tries the voters in turn until one, the leader, answers `request`, and applies its answer.
@@ -66,7 +66,7 @@ class LogClient {
   FailureDetector& failure_detector_;
   CorePublisher& publisher_;
   RemovalBarrier removal_barrier_{transport_, replica_, failure_detector_};
-  std::optional<SocketAddress> last_leader_address_;
+  std::optional<rpc::Endpoint> last_leader_;
   // With one change at a time from each node, an outcome is rarely evicted before it is read.
   Semaphore change_mutex_{1};
 };

@@ -17,9 +17,19 @@ constexpr Duration kVoterCheckPeriodPerNode = 1ms;
 constexpr Duration kTokenReplacementPeriodPerNode = 1ms;
 
 std::string describe_settings(const NodeInfo& node) {
-  return fmt::format("address={} client_address={} datacenter={} rack={}",
-                     format_socket_address(node.address),
-                     format_socket_address(node.client_address), node.datacenter, node.rack);
+  return fmt::format("datacenter={} rack={}", node.datacenter, node.rack);
+}
+
+// Returns the member that the requester was until it lost its disk.
+const NodeInfo* find_predecessor(const Topology& topology, const JoinRequest& request) {
+  return request.has_configured_host_id ? topology.find_node_by_host_id(request.node.host_id)
+                                        : topology.find_node_by_address(request.node.address);
+}
+
+const NodeInfo* find_replaced_node(const Topology& topology, const JoinRequest& request) {
+  if (request.replaced_host_id) return topology.find_node_by_host_id(*request.replaced_host_id);
+  return request.replaced_address ? topology.find_node_by_address(*request.replaced_address)
+                                  : nullptr;
 }
 
 bool has_vector_type(const Schema& schema) {
@@ -42,11 +52,12 @@ bool can_replace_tokens(const MetadataState& state, std::span<const JoinRequest>
   return topology.replica_groupings != 0 && !has_tables(*state.schema) && !topology.transition &&
          topology.suspensions.empty() &&
          std::ranges::none_of(requests, [&](const JoinRequest& request) {
-           return request.replaced_address || topology.find_node_by_address(request.node.address);
+           return request.replaced_address || find_predecessor(topology, request);
          });
 }
 
-// A node at a member's address has lost its disk, and takes that member's id and tokens.
+// A node that has lost its disk takes its predecessor's id and tokens. It claims its addresses
+// later.
 AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinRequest> requests,
                                 bool replaces_tokens) {
   AdmissionCommand command{topology.epoch};
@@ -54,17 +65,23 @@ AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinReques
   for (const NodeInfo& node : topology.nodes) {
     if (!node.is_in_next_ring()) ring_nodes[node.id].tokens.clear();
   }
-  for (auto& [node, replaced_address, supports_vectors] : requests) {
-    const NodeInfo* predecessor = topology.find_node_by_address(node.address);
+  for (JoinRequest& request : requests) {
+    NodeInfo& node = request.node;
+    const NodeInfo* predecessor = find_predecessor(topology, request);
+    if (predecessor != nullptr) node.host_id = predecessor->host_id;
+    if (std::ranges::count(command.nodes, node.host_id, &NodeInfo::host_id) != 0) continue;
     if (predecessor != nullptr) {
       node.id = predecessor->id;
-      node.host_id = predecessor->host_id;
+      node.set_address_claim(predecessor->get_address_claim());
       node.state = predecessor->state;
       node.has_rejoined = true;
     } else if (ring_nodes.size() < kMaxNodeCount) {
       node.id = ring_nodes.size();
       ring_nodes.push_back({node.datacenter, node.rack});
-      if (replaced_address) predecessor = topology.find_node_by_address(*replaced_address);
+      if (const NodeInfo* owner = topology.find_node_by_address(node.address)) {
+        node.address_version = owner->address_version + 1;
+      }
+      predecessor = find_replaced_node(topology, request);
       if (predecessor != nullptr) {
         command.replaced_nodes.push_back(predecessor->id);
         std::swap(ring_nodes[predecessor->id].tokens, ring_nodes[node.id].tokens);
@@ -112,7 +129,7 @@ Result<> check_settings_unchanged(const NodeInfo& member, const NodeInfo& node) 
 
 void MembershipManager::start() {
   transport_.register_call_handler<JoinRequest>(
-      [this](SocketAddress, JoinRequest request) { return admit_node(std::move(request)); });
+      [this](rpc::Endpoint, JoinRequest request) { return admit_node(std::move(request)); });
   spawn(SchedulingClass::system, run_voter_loop());
 }
 
@@ -136,14 +153,19 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
   if (std::ranges::count(state.topology->nodes, node.incarnation, &NodeInfo::incarnation) != 0) {
     return refuse_node("it has been removed; start it with an empty data directory");
   }
-  const NodeInfo* member = state.topology->find_node_by_address(node.address);
+  const NodeInfo* member = find_predecessor(*state.topology, request);
+  if (member != nullptr && member->address != node.address &&
+      failure_detector_.is_node_up(member->id)) {
+    return make_error(ErrorCode::conflict, "host id {} is running at {}",
+                      format_uuid(member->host_id), format_socket_address(member->address));
+  }
   if (member != nullptr && member->is_participant()) return check_settings_unchanged(*member, node);
   if (member != nullptr ||
       !can_admit_nodes(*state.topology, request.replaced_address.has_value())) {
     return make_error(ErrorCode::conflict, "another topology change is ending");
   }
   if (!request.replaced_address) return {};
-  const NodeInfo* replaced = state.topology->find_node_by_address(*request.replaced_address);
+  const NodeInfo* replaced = find_replaced_node(*state.topology, request);
   if (replaced == nullptr) return refuse_node("the node to replace is not a member");
   if (!replaced->is_in_next_ring()) return refuse_node("the node to replace is leaving the ring");
   if (failure_detector_.is_node_up(replaced->id)) return refuse_node("the node to replace is up");
@@ -164,6 +186,10 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   };
   CO_RETURN_IF_ERROR(co_await raft_.confirm_read());
   if (is_member()) co_return replica_.get_state();
+  if (const NodeInfo* predecessor = find_predecessor(replica_.get_topology(), request)) {
+    co_await fetch_address_claims(predecessor->id);
+    if (is_member()) co_return replica_.get_state();
+  }
   CO_RETURN_IF_ERROR(check_admissible(request));
   waiting_nodes_[node.address] = request;
   const Semaphore::Permit permit = co_await admission_mutex_.acquire();
@@ -171,6 +197,16 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   if (is_member()) co_return replica_.get_state();
   co_return make_error(ErrorCode::conflict, "the cluster changed during the admission of {}",
                        format_socket_address(node.address));
+}
+
+// The predecessor may have moved while this node was unreachable.
+Task<> MembershipManager::fetch_address_claims(NodeId predecessor) {
+  std::vector<rpc::Endpoint> voters;
+  for (const raft::ServerId voter : replica_.get_state().voters) {
+    const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
+    if (node != nullptr && node->id != predecessor) voters.push_back(node->get_endpoint());
+  }
+  return address_tracker_.exchange_with_peers(std::move(voters));
 }
 
 Task<Result<>> MembershipManager::admit_waiting_nodes() {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/address_tracker.h"
 #include "cluster/failure_detector.h"
 #include "cluster/raft_driver.h"
 
@@ -12,18 +13,21 @@ namespace widecore::cluster {
 class MembershipManager {
  public:
   MembershipManager(Duration voter_replacement_delay, Transport& transport, RaftDriver& raft,
-                    MetadataReplica& replica, FailureDetector& failure_detector)
+                    MetadataReplica& replica, FailureDetector& failure_detector,
+                    AddressTracker& address_tracker)
       : voter_replacement_delay_(voter_replacement_delay),
         transport_(transport),
         raft_(raft),
         replica_(replica),
-        failure_detector_(failure_detector) {}
+        failure_detector_(failure_detector),
+        address_tracker_(address_tracker) {}
 
   void start();
 
  private:
   Task<Result<MetadataState>> admit_node(JoinRequest request);
   Result<> check_admissible(const JoinRequest& request) const;
+  Task<> fetch_address_claims(NodeId predecessor);
   Task<Result<>> admit_waiting_nodes();
   Task<> run_voter_loop();
 
@@ -32,6 +36,7 @@ class MembershipManager {
   RaftDriver& raft_;
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
+  AddressTracker& address_tracker_;
   // The nodes that asked to join while an admission was running. They share the next entry.
   std::map<SocketAddress, JoinRequest> waiting_nodes_;
   Semaphore admission_mutex_{1};

@@ -97,7 +97,8 @@ struct RelayedRequest {
 
   SocketAddress target;
   Request request;
-  WIDECORE_FIELDS(target, request)
+  std::optional<Uuid> target_host_id{};  // Absent before internode protocol version 3.
+  WIDECORE_FIELDS(target, request, target_host_id)
 };
 
 // To any member. Succeeds if it can apply that alternative of TopologyChange.
@@ -133,8 +134,31 @@ struct JoinRequest {
 
   NodeInfo node;
   std::optional<SocketAddress> replaced_address;
-  bool supports_vectors = false;  // Absent in the requests of version 0.1.0.
-  WIDECORE_FIELDS(node, replaced_address, supports_vectors)
+  bool supports_vectors = false;        // Absent in the requests of version 0.1.0.
+  bool has_configured_host_id = false;  // See ClusterOptions::host_id.
+  // Overrides `replaced_address`, which must be set too, so that an older leader refuses the node.
+  std::optional<Uuid> replaced_host_id{};
+  WIDECORE_FIELDS(node, replaced_address, supports_vectors, has_configured_host_id,
+                  replaced_host_id)
+};
+
+struct AddressResponse {
+  Epoch epoch = 0;
+  std::vector<AddressClaim> claims;
+  bool is_probed_node_running = false;
+  WIDECORE_FIELDS(epoch, claims, is_probed_node_running)
+};
+
+// To any member, also anonymously. It answers when all its cores have the claims of both sides.
+struct AddressRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(21);
+  using Response = AddressResponse;
+
+  Epoch epoch = 0;
+  std::vector<AddressClaim> claims;
+  // Asks whether a process other than the sender runs as this node.
+  std::optional<NodeId> probed_node;
+  WIDECORE_FIELDS(epoch, claims, probed_node)
 };
 
 // A claim about one node. Of two entries for a node, the greater wins. Only the node itself
@@ -156,7 +180,8 @@ struct GossipMessage {
 
   Epoch epoch = 0;  // The sender can supply the log up to it.
   std::vector<GossipEntry> entries;
-  WIDECORE_FIELDS(epoch, entries)
+  uint64_t address_digest = 0;  // Of the sender's address claims.
+  WIDECORE_FIELDS(epoch, entries, address_digest)
 };
 
 struct ProbeResponse {

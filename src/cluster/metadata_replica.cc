@@ -32,14 +32,16 @@ MetadataReplica::MetadataReplica(MetadataState state, std::optional<PendingRemov
       saved_removals_(std::move(removals)),
       transport_(transport),
       storage_(storage),
-      publisher_(publisher) {}
+      publisher_(publisher) {
+  apply_address_claims();
+}
 
 void MetadataReplica::start(Listener listener) {
   listener_ = std::move(listener);
   register_metric_function("widecore_metadata_epoch", "The last applied index of the metadata log.",
                            [this] { return static_cast<double>(published_epoch_); });
   transport_.register_call_handler<FetchRequest>(
-      [this](SocketAddress, FetchRequest request) -> Task<Result<LogUpdate>> {
+      [this](rpc::Endpoint, FetchRequest request) -> Task<Result<LogUpdate>> {
         co_return make_update(request.known_epoch);
       });
   spawn(SchedulingClass::system, run_save_loop());
@@ -50,6 +52,7 @@ void MetadataReplica::install_state(MetadataState state) {
   if (state.epoch <= state_.epoch) return;
   removals_.record_removals({state_.schema, state_.topology}, *state.schema);
   state_ = std::move(state);
+  apply_address_claims();
   recent_entries_.clear();
   epoch_changed_.notify_all();
 }
@@ -64,6 +67,7 @@ void MetadataReplica::apply_entries(std::span<const raft::LogEntry> entries) {
       return;
     }
     removals_.record_removals(old_version, *state_.schema);
+    if (state_.topology != old_version.topology) apply_address_claims();
     recent_entries_.push_back(entry);
     if (recent_entries_.size() > kMaxRecentEntryCount) recent_entries_.pop_front();
     epoch_changed_.notify_all();
@@ -75,6 +79,22 @@ void MetadataReplica::apply_update(LogUpdate update) {
   apply_entries(update.entries);
 }
 
+void MetadataReplica::apply_address_claims() {
+  state_.topology = address_claims_.reconcile_topology(state_.topology);
+}
+
+Task<> MetadataReplica::merge_address_claims(std::vector<AddressClaim> claims) {
+  const std::shared_ptr<const Topology> old_topology = state_.topology;
+  for (const AddressClaim& claim : claims) address_claims_.merge_claim(claim);
+  apply_address_claims();
+  if (state_.topology != old_topology) {
+    ++address_revision_;
+    epoch_changed_.notify_all();
+  }
+  const uint64_t revision = address_revision_;
+  while (published_address_revision_ < revision) co_await epoch_changed_.wait();
+}
+
 LogUpdate MetadataReplica::make_update(Epoch known_epoch) const {
   if (known_epoch >= state_.epoch) return {};
   const auto missing_count = static_cast<ptrdiff_t>(state_.epoch - known_epoch);
@@ -82,7 +102,7 @@ LogUpdate MetadataReplica::make_update(Epoch known_epoch) const {
   return {.entries = {recent_entries_.end() - missing_count, recent_entries_.end()}};
 }
 
-Task<Result<>> MetadataReplica::fetch_epoch(SocketAddress source, Epoch epoch) {
+Task<Result<>> MetadataReplica::fetch_epoch(rpc::Endpoint source, Epoch epoch) {
   if (epoch <= state_.epoch) co_return Result<>();
   CO_ASSIGN_OR_RETURN(LogUpdate update,
                       co_await transport_.call(source, FetchRequest{state_.epoch}, kFetchTimeout));
@@ -90,7 +110,7 @@ Task<Result<>> MetadataReplica::fetch_epoch(SocketAddress source, Epoch epoch) {
   co_return Result<>();
 }
 
-Task<Result<>> MetadataReplica::fetch_and_publish(SocketAddress source, Epoch epoch,
+Task<Result<>> MetadataReplica::fetch_and_publish(rpc::Endpoint source, Epoch epoch,
                                                   MonotonicTime deadline) {
   while (state_.epoch < epoch && get_monotonic_time() < deadline) {
     if (shared_fetch_sources_.insert(source).second) spawn(run_shared_fetch(source, epoch));
@@ -99,14 +119,14 @@ Task<Result<>> MetadataReplica::fetch_and_publish(SocketAddress source, Epoch ep
   co_return co_await wait_until_published(epoch, deadline);
 }
 
-Task<> MetadataReplica::run_shared_fetch(SocketAddress source, Epoch epoch) {
+Task<> MetadataReplica::run_shared_fetch(rpc::Endpoint source, Epoch epoch) {
   static_cast<void>(co_await fetch_epoch(source, epoch));
   if (state_.epoch < epoch) co_await sleep_for(kFetchRetryDelay);
   shared_fetch_sources_.erase(source);
   epoch_changed_.notify_all();
 }
 
-void MetadataReplica::request_epoch(const SocketAddress& source, Epoch epoch) {
+void MetadataReplica::request_epoch(const rpc::Endpoint& source, Epoch epoch) {
   if (epoch <= state_.epoch || (next_fetch_ && epoch < next_fetch_->epoch)) return;
   next_fetch_ = {source, epoch};
   if (Semaphore::Permit permit = background_fetch_mutex_.try_acquire()) {
@@ -147,7 +167,9 @@ Task<Result<>> MetadataReplica::wait_for_epoch(const Epoch& current_epoch, Epoch
 
 Task<> MetadataReplica::run_save_loop() {
   while (true) {
-    while (saved_epoch_ == state_.epoch) co_await epoch_changed_.wait();
+    while (saved_epoch_ == state_.epoch && saved_address_revision_ == address_revision_) {
+      co_await epoch_changed_.wait();
+    }
     co_await save_with_retries([this] { return save_newest_state(); });
     if (saved_epoch_ <= published_epoch_) notify_listener();
     epoch_changed_.notify_all();
@@ -157,6 +179,7 @@ Task<> MetadataReplica::run_save_loop() {
 // The removals are saved first, so that they are never older than the saved state.
 Task<Result<>> MetadataReplica::save_newest_state() {
   const MetadataState state = state_;
+  const uint64_t address_revision = address_revision_;
   if (saved_removals_ != removals_) {
     PendingRemovals removals = removals_;
     saved_removals_.reset();
@@ -165,18 +188,25 @@ Task<Result<>> MetadataReplica::save_newest_state() {
   }
   CO_RETURN_IF_ERROR(co_await storage_.save_metadata(state));
   saved_epoch_ = state.epoch;
+  saved_address_revision_ = address_revision;
   saved_change_count_ = state.schema->change_count;
   co_return Result<>();
 }
 
 Task<> MetadataReplica::run_publication_loop() {
   while (true) {
-    while (published_epoch_ == state_.epoch) co_await epoch_changed_.wait();
+    while (published_epoch_ == state_.epoch && published_address_revision_ == address_revision_) {
+      co_await epoch_changed_.wait();
+    }
     const MetadataState state = state_;
-    static_cast<void>(co_await wait_for_epoch(saved_epoch_, state.epoch,
-                                              get_monotonic_time() + kMaxPublicationDelay));
+    const uint64_t address_revision = address_revision_;
+    const MonotonicTime deadline = get_monotonic_time() + kMaxPublicationDelay;
+    while (saved_epoch_ < state.epoch || saved_address_revision_ < address_revision) {
+      if (!co_await epoch_changed_.wait_until(deadline)) break;
+    }
     co_await publisher_.publish_metadata(state);
     published_epoch_ = state.epoch;
+    published_address_revision_ = address_revision;
     published_schema_ = state.schema;
     notify_listener();
     epoch_changed_.notify_all();

@@ -5,6 +5,7 @@
 #include <set>
 #include <span>
 
+#include "cluster/address_claims.h"
 #include "cluster/core_publisher.h"
 #include "cluster/messages.h"
 #include "cluster/node_storage.h"
@@ -38,15 +39,19 @@ class MetadataReplica {
   void apply_entries(std::span<const raft::LogEntry> entries);
   void apply_update(LogUpdate update);
 
+  const AddressClaims& get_address_claims() const { return address_claims_; }
+  // Applies the claims that are greater than the known ones. Completes when all cores have them.
+  Task<> merge_address_claims(std::vector<AddressClaim> claims);
+
   LogUpdate make_update(Epoch known_epoch) const;
   // Fetches from `source`, which has `epoch`, unless the local state has it too.
-  Task<Result<>> fetch_epoch(SocketAddress source, Epoch epoch);
+  Task<Result<>> fetch_epoch(rpc::Endpoint source, Epoch epoch);
   // Completes when all cores have `epoch`. Concurrent calls with one `source` share their fetches.
   // Errors: timeout.
-  Task<Result<>> fetch_and_publish(SocketAddress source, Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> fetch_and_publish(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
   // Like fetch_epoch(), in the background. Of the requests made during such a fetch, the newest
   // follows it.
-  void request_epoch(const SocketAddress& source, Epoch epoch);
+  void request_epoch(const rpc::Endpoint& source, Epoch epoch);
   // Waits, for a bounded time, until the result of a running request_epoch() is published.
   Task<> wait_for_requested_epoch();
 
@@ -58,12 +63,13 @@ class MetadataReplica {
   static constexpr size_t kMaxRecentEntryCount = 64;
 
   struct Fetch {
-    SocketAddress source;
+    rpc::Endpoint source;
     Epoch epoch = 0;
   };
 
   Task<> run_requested_fetches(Semaphore::Permit permit);
-  Task<> run_shared_fetch(SocketAddress source, Epoch epoch);
+  Task<> run_shared_fetch(rpc::Endpoint source, Epoch epoch);
+  void apply_address_claims();
   Task<> run_save_loop();
   Task<Result<>> save_newest_state();
   Task<> run_publication_loop();
@@ -85,7 +91,12 @@ class MetadataReplica {
   ConditionVariable epoch_changed_;
   Semaphore background_fetch_mutex_{1};
   std::optional<Fetch> next_fetch_;
-  std::set<SocketAddress> shared_fetch_sources_;
+  std::set<rpc::Endpoint> shared_fetch_sources_;
+  AddressClaims address_claims_;
+  // These count the changes of the topology that address claims have caused within an epoch.
+  uint64_t address_revision_ = 0;
+  uint64_t saved_address_revision_ = 0;
+  uint64_t published_address_revision_ = 0;
 };
 
 // Repeats `save` until it succeeds.

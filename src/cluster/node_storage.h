@@ -12,8 +12,9 @@ namespace widecore::cluster {
 struct NodeIdentity {
   // Recorded before the node founds or asks to join that cluster, and never changed.
   std::optional<Uuid> cluster_id;
-  bool is_founding = false;  // The node chose cluster_id and is not a member yet.
-  WIDECORE_FIELDS(cluster_id, is_founding)
+  bool is_founding = false;         // The node chose cluster_id and is not a member yet.
+  std::optional<NodeId> node_id{};  // Absent until the first start as a member.
+  WIDECORE_FIELDS(cluster_id, is_founding, node_id)
 };
 
 // The id is stored with the state that it names, so that they can only be lost together.

@@ -38,18 +38,18 @@ void RaftDriver::start(bool is_incarnation_new) {
   transport_.register_message_handler<RaftMessage>(
       std::bind_front(&RaftDriver::receive_message, this));
   transport_.register_call_handler<WitnessRequest>(
-      [this](SocketAddress, WitnessRequest request) -> Task<Result<WitnessResponse>> {
+      [this](rpc::Endpoint, WitnessRequest request) -> Task<Result<WitnessResponse>> {
         const auto known = record_.witnessed_versions.find(request.server);
         co_return WitnessResponse{known == record_.witnessed_versions.end() ? 0 : known->second,
                                   replica_.get_epoch()};
       });
   transport_.register_call_handler<BarrierRequest>(
-      [this](SocketAddress, BarrierRequest request) -> Task<Result<LogUpdate>> {
+      [this](rpc::Endpoint, BarrierRequest request) -> Task<Result<LogUpdate>> {
         CO_RETURN_IF_ERROR(co_await confirm_read());
         co_return replica_.make_update(request.known_epoch);
       });
   transport_.register_call_handler<ProposalRequest>(
-      [this](SocketAddress, ProposalRequest request) -> Task<Result<LogUpdate>> {
+      [this](rpc::Endpoint, ProposalRequest request) -> Task<Result<LogUpdate>> {
         // An entry that this version cannot decode would stop the log on every node.
         CO_RETURN_IF_ERROR(deserialize<Command>(request.command));
         CO_RETURN_IF_ERROR(co_await commit_command(std::move(request.command)));
@@ -141,7 +141,7 @@ Task<> RaftDriver::replace_incarnation(std::string_view reason) {
 Task<> RaftDriver::save_record() {
   std::erase_if(record_.witnessed_versions, [&](const auto& entry) {
     const raft::Configuration& configuration = server_->get_log().get_configuration();
-    return !configuration.has_voter(entry.first) && !source_addresses_.contains(entry.first) &&
+    return !configuration.has_voter(entry.first) && !source_endpoints_.contains(entry.first) &&
            !replica_.get_topology().find_node_by_incarnation(entry.first);
   });
   save_start_time_ = get_monotonic_time();
@@ -149,9 +149,9 @@ Task<> RaftDriver::save_record() {
   save_start_time_.reset();
 }
 
-void RaftDriver::receive_message(const SocketAddress& source, RaftMessage received) {
+void RaftDriver::receive_message(const rpc::Endpoint& source, RaftMessage received) {
   if (!is_active_ || is_disk_stalled()) return;
-  source_addresses_[received.message.source] = source;
+  source_endpoints_[received.message.source] = source;
   uint64_t& witnessed_version = record_.witnessed_versions[received.message.source];
   if (received.state_version > witnessed_version) {
     witnessed_version = received.state_version;
@@ -199,9 +199,9 @@ void RaftDriver::apply_output(raft::Output output) {
 void RaftDriver::send_message(raft::Message message) {
   if (const NodeInfo* node =
           replica_.get_topology().find_node_by_incarnation(message.destination)) {
-    transport_.send_message(node->address, RaftMessage{std::move(message), record_.version});
-  } else if (const auto source = source_addresses_.find(message.destination);
-             source != source_addresses_.end()) {
+    transport_.send_message(node->get_endpoint(), RaftMessage{std::move(message), record_.version});
+  } else if (const auto source = source_endpoints_.find(message.destination);
+             source != source_endpoints_.end()) {
     transport_.send_message(source->second, RaftMessage{std::move(message), record_.version});
   }
 }

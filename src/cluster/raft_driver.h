@@ -21,6 +21,7 @@ class RaftDriver {
   // `is_incarnation_new` tells that this process generated the record.
   void start(bool is_incarnation_new);
 
+  NodeId get_local_node_id() const { return local_node_id_; }
   // The reference is invalidated by a suspension.
   const raft::RaftServer& get_server() const { return *server_; }
   // The id that the topology must be given for the local node, if it has another.
@@ -49,7 +50,7 @@ class RaftDriver {
   Task<> run_output_loop();
   Task<> replace_incarnation(std::string_view reason);
   Task<> save_record();
-  void receive_message(const SocketAddress& source, RaftMessage received);
+  void receive_message(const rpc::Endpoint& source, RaftMessage received);
   Result<> check_active() const;
   bool is_registered() const;
   bool is_disk_stalled() const;
@@ -75,7 +76,7 @@ class RaftDriver {
   raft::ReadConfirmation last_confirmed_read_;
   ConditionVariable read_confirmed_;
   // Lets a server whose topology is behind answer a leader that it does not know yet.
-  std::map<raft::ServerId, SocketAddress> source_addresses_;
+  std::map<raft::ServerId, rpc::Endpoint> source_endpoints_;
 };
 
 }  // namespace widecore::cluster

@@ -9,11 +9,11 @@ constexpr Duration kWitnessTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxNonVoterWitnessCount = 4;
 
-std::vector<NodeId> list_other_voters(const MetadataState& state, const SocketAddress& address) {
+std::vector<NodeId> list_other_voters(const MetadataState& state, const Transport& transport) {
   std::vector<NodeId> ids;
   for (const raft::ServerId voter : state.voters) {
     const NodeInfo* node = state.topology->find_node_by_incarnation(voter);
-    if (node != nullptr && node->address != address) ids.push_back(node->id);
+    if (node != nullptr && !transport.is_local(node->get_endpoint())) ids.push_back(node->id);
   }
   return ids;
 }
@@ -28,21 +28,20 @@ Task<uint64_t> fetch_witnessed_version(raft::ServerId server, Transport& transpo
   std::set<NodeId> asked_nodes;
   // The list of voters may be as old as the Raft state, so it is brought up to each witness's.
   const auto ask_witness = [&](NodeId id) -> Task<> {
-    const SocketAddress address = replica.get_topology().nodes[id].address;
-    const auto response = co_await transport.call(address, WitnessRequest{server}, kWitnessTimeout);
+    const rpc::Endpoint witness = replica.get_topology().nodes[id].get_endpoint();
+    const auto response = co_await transport.call(witness, WitnessRequest{server}, kWitnessTimeout);
     asked_nodes.insert(id);
-    if (!response || !co_await replica.fetch_epoch(address, response->epoch)) co_return;
+    if (!response || !co_await replica.fetch_epoch(witness, response->epoch)) co_return;
     version = std::max(version, response->state_version);
     heard_nodes.insert(id);
   };
   for (bool is_first_round = true;; is_first_round = false) {
-    std::vector<NodeId> witnesses =
-        list_other_voters(replica.get_state(), transport.get_local_address());
+    std::vector<NodeId> witnesses = list_other_voters(replica.get_state(), transport);
     const bool needs_answer = !witnesses.empty() && heard_nodes.empty();
     // A disk from when the node was the only voter is exposed by the nodes that joined first.
     if (witnesses.empty()) {
       for (const NodeInfo& node : replica.get_topology().nodes) {
-        if (node.address == transport.get_local_address() || !node.is_participant()) continue;
+        if (transport.is_local(node.get_endpoint()) || !node.is_participant()) continue;
         if (witnesses.size() < kMaxNonVoterWitnessCount) witnesses.push_back(node.id);
       }
     }

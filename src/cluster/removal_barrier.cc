@@ -16,7 +16,7 @@ constexpr Duration kQueryTimeout = 500ms;
 
 void RemovalBarrier::start() {
   transport_.register_call_handler<FenceSupportRequest>(
-      [](SocketAddress, FenceSupportRequest) -> Task<Result<std::monostate>> {
+      [](rpc::Endpoint, FenceSupportRequest) -> Task<Result<std::monostate>> {
         co_return std::monostate();
       });
 }
@@ -120,8 +120,8 @@ Task<std::string> RemovalBarrier::format_replicas(const QualifiedName& table,
 }
 
 Task<> RemovalBarrier::query_fence_support(uint64_t change_count) {
-  const auto query_node = [this](NodeId id, SocketAddress address) -> Task<> {
-    if (co_await transport_.call(address, FenceSupportRequest{}, kQueryTimeout)) {
+  const auto query_node = [this](NodeId id, rpc::Endpoint endpoint) -> Task<> {
+    if (co_await transport_.call(endpoint, FenceSupportRequest{}, kQueryTimeout)) {
       nodes_with_fence_support_.insert(id);
     }
   };
@@ -130,7 +130,7 @@ Task<> RemovalBarrier::query_fence_support(uint64_t change_count) {
   for (const NodeInfo& node : topology->nodes) {
     if (node.is_participant() && failure_detector_.has_schema(node.id, change_count) &&
         failure_detector_.is_node_up(node.id) && !nodes_with_fence_support_.contains(node.id)) {
-      queries.spawn(query_node(node.id, node.address));
+      queries.spawn(query_node(node.id, node.get_endpoint()));
     }
     co_await yield_if_needed();
   }

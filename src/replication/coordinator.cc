@@ -171,7 +171,8 @@ Task<> Coordinator::fence_replica(NodeId node) {
   // A delayed watermark of the node's previous process would claim writes that it has lost.
   if (const auto& metadata = components_->cluster.get_metadata();
       metadata != nullptr && node < metadata->get_nodes().size()) {
-    components_->rpc.close_connections(metadata->get_node(node).address, rpc::Lane::foreground);
+    components_->rpc.close_connections(metadata->get_node(node).get_endpoint(),
+                                       rpc::Lane::foreground);
   }
   co_await wait_for_accepted_writes();
 }

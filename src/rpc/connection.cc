@@ -27,19 +27,28 @@ Connection::~Connection() { context_.connection_count.add_value(-1); }
 
 Task<> Connection::run_outbound() {
   const RpcOptions& options = context_.options;
-  const Endpoint& remote = peer_.get_endpoint();
-  const Preamble preamble{.cluster_name_hash = compute_hash(options.cluster_name),
-                          .source = context_.local_endpoint,
-                          .instance_id = context_.instance_id,
-                          .connection_id = id_,
-                          .target_core = remote.core,
-                          .lane = peer_.get_lane(),
-                          .security_mode = get_security_mode(options)};
+  const MemberDirectory& directory = context_.directory;
+  const Endpoint remote = peer_.get_endpoint();
+  Preamble preamble{.cluster_name_hash = compute_hash(options.cluster_name),
+                    .source = context_.local_endpoint,
+                    .instance_id = context_.instance_id,
+                    .connection_id = id_,
+                    .target_core = remote.core,
+                    .lane = peer_.get_lane(),
+                    .security_mode = get_security_mode(options)};
   // connect_to() may fail without suspending, and the caller has not queued its frame yet.
   co_await yield_now();
+  if (!remote.is_anonymous()) {
+    preamble.identities = {directory.cluster_id_hash, directory.local_host_id, remote.host_id};
+    if (!directory.has_local_identity()) {
+      close_connection({ErrorCode::connection_failed, "this process is not a member"});
+      co_return co_await fail_pending_calls();
+    }
+  }
   Result<Socket> socket = co_await connect_to(
       remote.address,
       {.source = SocketAddress{options.get_bind_address(), 0}, .timeout = options.connect_timeout});
+  if (close_reason_) co_return co_await fail_pending_calls();
   peer_.has_connect_timed_out_ =
       !socket && socket.error().code == ErrorCode::timeout && !peer_.is_connected();
   if (socket) {
@@ -49,7 +58,7 @@ Task<> Connection::run_outbound() {
     socket.error().code = ErrorCode::connection_failed;
   }
   if (!socket) {
-    close_connection(std::move(socket.error()));
+    fail_handshake(std::move(socket.error()));
   } else if (!close_reason_) {
     adopt_socket(std::move(*socket));
     // The kernel of a frozen process still accepts connections.
@@ -63,8 +72,10 @@ Task<> Connection::run_inbound(Socket socket, Preamble preamble) {
   adopt_socket(std::move(socket));
   release_held_output();
   remote_instance_id_ = preamble.instance_id;
-  const Acceptance acceptance{std::min(preamble.max_version, kProtocolVersion),
-                              context_.instance_id};
+  const Acceptance acceptance{
+      std::min(preamble.max_version, kProtocolVersion), context_.instance_id,
+      peer_.get_endpoint().is_anonymous() ? Uuid() : context_.directory.local_host_id,
+      peer_.get_endpoint().host_id};
   send_frame({FrameKind::accept}, [&](ByteBuffer& output) { serialize_into(output, acceptance); });
   peer_.protocol_version_ = acceptance.version;
   peer_.attach_inbound(*this, preamble);
@@ -86,6 +97,18 @@ void Connection::close_connection(Error reason) {
   if (is_connected_ && !is_established() && close_reason_->code == ErrorCode::connection_failed &&
       peer_.reconnect_delay_ < context_.options.max_reconnect_delay) {
     peer_.reconnect_time_ = {};
+  }
+}
+
+// To its callers, a member whose address has another process is unreachable.
+void Connection::fail_handshake(Error reason) {
+  const bool is_address_conflict = reason.code == ErrorCode::conflict;
+  if (is_address_conflict || reason.code == ErrorCode::not_ready) {
+    reason.code = ErrorCode::connection_failed;
+  }
+  close_connection(std::move(reason));
+  if (is_address_conflict && context_.address_conflict_listener) {
+    context_.address_conflict_listener(peer_.get_endpoint().address);
   }
 }
 
@@ -148,7 +171,7 @@ Task<> Connection::receive_frames() {
 void Connection::dispatch_frame(const Frame& frame) {
   if (!is_established()) [[unlikely]] {
     if (frame.kind == FrameKind::accept) return handle_acceptance(frame.payload);
-    if (frame.kind == FrameKind::reject) return close_connection(parse_error(frame.payload));
+    if (frame.kind == FrameKind::reject) return fail_handshake(parse_error(frame.payload));
     return close_for_protocol_error("a frame before the handshake");
   }
   switch (frame.kind) {
@@ -213,6 +236,8 @@ void Connection::handle_acceptance(Bytes payload) {
       acceptance->version > kProtocolVersion) {
     return close_for_protocol_error(fmt::format("protocol version {}", acceptance->version));
   }
+  const Result<> identity = context_.directory.check_acceptance(peer_.get_endpoint(), *acceptance);
+  if (!identity) return fail_handshake(identity.error());
   remote_instance_id_ = acceptance->instance_id;
   peer_.protocol_version_ = acceptance->version;
   peer_.handle_established_connection(acceptance->instance_id);

@@ -129,6 +129,7 @@ class Connection {
   void dispatch_request(const Frame& frame);
   void complete_call(const Frame& frame);
   void handle_acceptance(Bytes payload);
+  void fail_handshake(Error reason);
   void close_for_protocol_error(std::string_view description);
   Task<> fail_pending_calls();
   void send_empty_frame(FrameKind kind);

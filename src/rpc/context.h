@@ -6,8 +6,7 @@
 #include <set>
 #include <string>
 
-#include "rpc/endpoint.h"
-#include "rpc/wire_format.h"
+#include "rpc/member_directory.h"
 #include "runtime/clock.h"
 #include "runtime/metrics.h"
 
@@ -51,6 +50,10 @@ using RawHandler = std::function<void(const Responder& responder, Bytes payload)
 // changes when the process of `endpoint` restarts.
 using ConnectionListener = std::function<void(const Endpoint& endpoint, uint64_t instance_id)>;
 
+// Runs inline when the process at `address` has refused a connection, or was refused, because the
+// two sides know different addresses for a host id.
+using AddressConflictListener = std::function<void(const SocketAddress& address)>;
+
 // The state that all peers and connections of one core share.
 struct Context {
   explicit Context(RpcOptions rpc_options) : options(std::move(rpc_options)) {}
@@ -58,14 +61,16 @@ struct Context {
   const RpcOptions options;
   const Endpoint local_endpoint{options.address, get_core_id()};
   const uint64_t instance_id = get_random()();
-  std::set<SocketAddress> banned_addresses;
-  bool bans_all_addresses = false;
+  MemberDirectory directory;
+  std::set<Uuid> banned_hosts;
+  bool bans_all_hosts = false;
   uint16_t min_protocol_version = kMinProtocolVersion;
   uint64_t last_connection_id = 0;
   int foreground_peer_count = 0;  // Those that have a connection.
   Duration read_send_interval{};
   std::array<RawHandler, 256> handlers;
   ConnectionListener connection_listener;
+  AddressConflictListener address_conflict_listener;
 
   Gauge& connection_count = register_gauge("widecore_rpc_connections", "Internode connections.");
   Counter& sent_frames = register_counter("widecore_rpc_sent_frames_total", "Frames sent.");

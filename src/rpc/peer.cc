@@ -33,6 +33,34 @@ void Peer::close_established_connections() {
   }
 }
 
+void Peer::refresh_address() {
+  const MemberDirectory& directory = context_.directory;
+  if (const Result<> support = directory.check_version(endpoint_, protocol_version_); !support) {
+    close_all_connections({ErrorCode::connection_failed, support.error().message});
+  }
+  if (endpoint_.is_anonymous()) return;
+  if (const auto* member = directory.find_member(endpoint_.host_id))
+    change_address(member->address);
+  if (!directory.has_local_identity()) {
+    close_all_connections({ErrorCode::connection_failed, "another process has this host id"});
+  }
+}
+
+void Peer::change_address(const SocketAddress& address) {
+  if (address == endpoint_.address) return;
+  close_all_connections({ErrorCode::connection_failed, "the peer has changed its address"});
+  endpoint_.address = address;
+  reconnect_delay_ = {};
+  reconnect_time_ = {};
+  has_connect_timed_out_ = has_silence_timed_out_ = false;
+}
+
+void Peer::close_all_connections(const Error& reason) {
+  for (Connection* connection : {outbound_, inbound_}) {
+    if (connection != nullptr) connection->close_connection(reason);
+  }
+}
+
 Task<> Peer::run_outbound_connection() {
   Connection connection(context_, *this);
   active_ = outbound_ = &connection;
@@ -40,6 +68,7 @@ Task<> Peer::run_outbound_connection() {
 }
 
 void Peer::attach_inbound(Connection& connection, const Preamble& preamble) {
+  change_address(preamble.source.address);  // It differs only for a host that is not listed yet.
   if (inbound_ != nullptr) {
     // A process that resumes after a pause accepts abandoned connections in any order.
     if (inbound_->get_remote_instance_id() == preamble.instance_id &&
@@ -83,8 +112,8 @@ void Peer::detach_connection(const Connection& connection, const Error& reason) 
 
 void Peer::select_active_connection() {
   // Both sides prefer the connection that the smaller endpoint opened.
-  const bool prefers_outbound =
-      outbound_ != nullptr && outbound_->is_established() && context_.local_endpoint < endpoint_;
+  const bool prefers_outbound = outbound_ != nullptr && outbound_->is_established() &&
+                                context_.local_endpoint.get_fields() < endpoint_.get_fields();
   active_ = prefers_outbound || inbound_ == nullptr ? outbound_ : inbound_;
   if (lane_ != Lane::foreground) return;
   context_.foreground_peer_count += is_connected() - std::exchange(is_counted_, is_connected());

@@ -16,17 +16,20 @@ class Peer {
   Peer(Context& context, const Endpoint& endpoint, Lane lane)
       : context_(context), endpoint_(endpoint), lane_(lane) {
     refresh_ban();
+    refresh_address();
   }
 
   const Endpoint& get_endpoint() const { return endpoint_; }
   Lane get_lane() const { return lane_; }
   // That of the last handshake, or this node's own before the first.
   uint16_t get_protocol_version() const { return protocol_version_; }
-  // Call after Context::banned_addresses has changed.
+  // Call after Context::banned_hosts has changed.
   void refresh_ban() {
-    is_banned_ = lane_ != Lane::control && (context_.bans_all_addresses ||
-                                            context_.banned_addresses.contains(endpoint_.address));
+    is_banned_ = lane_ != Lane::control &&
+                 (context_.bans_all_hosts || context_.banned_hosts.contains(endpoint_.host_id));
   }
+  // Call after Context::directory has changed. Closes the connections that it no longer admits.
+  void refresh_address();
   bool is_banned() const { return is_banned_; }
   // True if the remote process has answered on a connection that is still open.
   bool is_connected() const {
@@ -106,6 +109,8 @@ class Peer {
     if (outbound_ != nullptr && outbound_->get_id() == connection_id) return outbound_;
     return inbound_ != nullptr && inbound_->get_id() == connection_id ? inbound_ : nullptr;
   }
+  void change_address(const SocketAddress& address);
+  void close_all_connections(const Error& reason);
   Task<> run_outbound_connection();
   void attach_inbound(Connection& connection, const Preamble& preamble);
   void handle_established_connection(uint64_t instance_id);
@@ -113,7 +118,7 @@ class Peer {
   void select_active_connection();
 
   Context& context_;
-  const Endpoint endpoint_;
+  Endpoint endpoint_;
   const Lane lane_;
   bool is_banned_ = false;
   bool is_counted_ = false;  // In Context::foreground_peer_count.

@@ -54,10 +54,10 @@ Result<> check_proof(Bytes received, Bytes expected) {
   return make_error(ErrorCode::unauthorized, "the nodes have different cluster secrets");
 }
 
-Task<Result<Socket>> add_tls(const RpcOptions& options, Socket socket, TlsRole role,
+Task<Result<Socket>> add_tls(const RpcOptions& options, Socket socket, TlsRole role, Uuid host_id,
                              MonotonicTime deadline) {
   if (options.tls == nullptr) co_return socket;
-  co_return co_await options.tls->perform_handshake(std::move(socket), role, deadline);
+  co_return co_await options.tls->perform_handshake(std::move(socket), role, deadline, host_id);
 }
 
 }  // namespace
@@ -74,8 +74,8 @@ Task<Result<Socket>> authenticate_outbound(const RpcOptions& options, Socket soc
   Transcript transcript{preamble, target, {}, security::generate_random_bytes(kNonceSize)};
   CO_ASSIGN_OR_RETURN(transcript.acceptor_nonce,
                       co_await receive_frame(socket, FrameKind::challenge, kNonceSize, deadline));
-  CO_ASSIGN_OR_RETURN(socket,
-                      co_await add_tls(options, std::move(socket), TlsRole::client, deadline));
+  CO_ASSIGN_OR_RETURN(socket, co_await add_tls(options, std::move(socket), TlsRole::client,
+                                               preamble.identities.target_host_id, deadline));
   send_frame(socket, FrameKind::proof,
              transcript.connector_nonce + transcript.compute_proof(options, "connector"));
   Result<std::string> proof =
@@ -96,8 +96,8 @@ Task<Result<Socket>> authenticate_inbound(const RpcOptions& options, Socket sock
   const MonotonicTime deadline = get_monotonic_time() + kTimeout;
   Transcript transcript{preamble, options.address, security::generate_random_bytes(kNonceSize)};
   send_frame(socket, FrameKind::challenge, transcript.acceptor_nonce);
-  CO_ASSIGN_OR_RETURN(
-      socket, co_await add_tls(options, std::move(socket), TlsRole::mutual_server, deadline));
+  CO_ASSIGN_OR_RETURN(socket, co_await add_tls(options, std::move(socket), TlsRole::mutual_server,
+                                               preamble.identities.source_host_id, deadline));
   CO_ASSIGN_OR_RETURN(
       const std::string response,
       co_await receive_frame(socket, FrameKind::proof, kNonceSize + security::kMacSize, deadline));

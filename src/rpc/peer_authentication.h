@@ -12,6 +12,7 @@ SecurityMode get_security_mode(const RpcOptions& options);
 
 // Both return the socket for frames, after the preamble has been sent or received on `socket`.
 // Errors: unauthorized, connection_failed, timeout, and the reason for which the peer rejected.
+//         conflict: the certificate names another host id than the preamble.
 Task<Result<Socket>> authenticate_outbound(const RpcOptions& options, Socket socket,
                                            Preamble preamble, SocketAddress target);
 Task<Result<Socket>> authenticate_inbound(const RpcOptions& options, Socket socket,

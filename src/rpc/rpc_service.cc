@@ -79,15 +79,21 @@ Peer& RpcService::get_peer(const Endpoint& endpoint, Lane lane) {
   return peers_.try_emplace({endpoint, lane}, context_, endpoint, lane).first->second;
 }
 
-void RpcService::close_connections(const SocketAddress& address, Lane lane) {
+void RpcService::close_connections(const Endpoint& node, Lane lane) {
   for (auto& [key, peer] : peers_) {
-    if (key.first.address == address && key.second == lane) peer.close_established_connections();
+    if (key.first == node.select_core(key.first.core) && key.second == lane)
+      peer.close_established_connections();
   }
 }
 
-void RpcService::set_banned_addresses(std::set<SocketAddress> addresses) {
-  context_.banned_addresses = std::move(addresses);
-  context_.bans_all_addresses = false;
+void RpcService::set_member_directory(MemberDirectory directory) {
+  context_.directory = std::move(directory);
+  for (auto& [key, peer] : peers_) peer.refresh_address();
+}
+
+void RpcService::set_banned_hosts(std::set<Uuid> host_ids) {
+  context_.banned_hosts = std::move(host_ids);
+  context_.bans_all_hosts = false;
   for (auto& [key, peer] : peers_) {
     peer.refresh_ban();
     if (peer.is_banned()) peer.close_established_connections();
@@ -189,7 +195,9 @@ Task<> RpcService::run_inbound_connection(Socket socket, Preamble preamble) {
     log_debug("rejected a peer: {}", authenticated.error().message);
     co_return context_.protocol_errors.increment();
   }
-  Connection connection(context_, get_peer(preamble.source, preamble.lane));
+  const Result<Endpoint> source = context_.directory.identify_source(preamble);
+  if (!source) co_return co_await reject_connection(std::move(*authenticated), source.error());
+  Connection connection(context_, get_peer(*source, preamble.lane));
   co_await connection.run_inbound(std::move(*authenticated), preamble);
 }
 

@@ -74,10 +74,16 @@ class RpcService {
     });
   }
 
+  // Until the first call, only anonymous endpoints are reachable.
+  void set_member_directory(MemberDirectory directory);
+  void set_address_conflict_listener(AddressConflictListener listener) {
+    context_.address_conflict_listener = std::move(listener);
+  }
+
   // Exchanges no calls, responses or messages with these nodes, except on the control lane.
-  void set_banned_addresses(std::set<SocketAddress> addresses);
-  // Bans every address until set_banned_addresses(). Call it before any peer is used.
-  void ban_all_addresses() { context_.bans_all_addresses = true; }
+  void set_banned_hosts(std::set<Uuid> host_ids);
+  // Bans every node until set_banned_hosts(). Call it before any peer is used.
+  void ban_all_hosts() { context_.bans_all_hosts = true; }
   // New connections with a peer that supports only earlier versions are refused.
   void set_min_protocol_version(uint16_t version) { context_.min_protocol_version = version; }
 
@@ -88,7 +94,7 @@ class RpcService {
   // A tree lookup: hot paths keep the reference.
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
   // Discards what is in transit to and from all cores of a node on one lane.
-  void close_connections(const SocketAddress& address, Lane lane);
+  void close_connections(const Endpoint& node, Lane lane);
   // Each verb has at most one handler, for both calls and one-way messages.
   void register_raw_handler(Verb verb, RawHandler handler);
   // Returns the previous handler, so that a test can intercept a verb.

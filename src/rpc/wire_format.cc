@@ -14,6 +14,7 @@ void append_preamble(ByteBuffer& output, const Preamble& preamble) {
   const size_t start = output.size();
   output.append(kMagic);
   serialize_into(output, preamble);
+  serialize_into(output, preamble.identities);
   WIDECORE_ASSERT(output.size() - start <= kChecksumOffset);
   while (output.size() - start < kChecksumOffset) output.push_back(0);
   append_little_endian(output, compute_crc32c(output.view().substr(start)));
@@ -27,6 +28,7 @@ Result<Preamble> parse_preamble(Bytes input) {
   ByteReader reader(content.substr(kMagic.size()));
   Preamble preamble;
   deserialize_from(reader, preamble);
+  deserialize_from(reader, preamble.identities);
   if (load_little_endian<uint32_t>(input.data() + kChecksumOffset) != compute_crc32c(content) ||
       reader.has_failed() || static_cast<size_t>(preamble.lane) >= kLaneCount) {
     return make_error(ErrorCode::protocol_error, "malformed internode preamble");

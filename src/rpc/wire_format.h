@@ -9,13 +9,22 @@
 // The internode byte format, which docs/internode-protocol.md specifies.
 namespace widecore::rpc {
 
-inline constexpr uint16_t kProtocolVersion = 2;
+inline constexpr uint16_t kProtocolVersion = 3;
+inline constexpr uint16_t kFirstHostIdVersion = 3;
 inline constexpr uint16_t kMinProtocolVersion = 1;
 inline constexpr size_t kPreambleSize = 128;
 inline constexpr size_t kFrameHeaderSize = 18;
 inline constexpr size_t kMaxPayloadSize = 128_MiB;
 
 enum class SecurityMode : uint8_t { none, secret, tls };
+
+// All zeros for an anonymous endpoint, and before kFirstHostIdVersion.
+struct PreambleIdentities {
+  uint64_t cluster_id_hash = 0;
+  Uuid source_host_id;
+  Uuid target_host_id;
+  WIDECORE_FIELDS(cluster_id_hash, source_host_id.bytes, target_host_id.bytes)
+};
 
 // The first bytes that the connecting side sends.
 struct Preamble {
@@ -30,6 +39,9 @@ struct Preamble {
   CoreId target_core = 0;
   Lane lane = Lane::foreground;
   SecurityMode security_mode = SecurityMode::none;
+  // These follow the record, because every version must compute the same MAC of it. The Acceptance
+  // repeats them after the authentication.
+  PreambleIdentities identities{};
   WIDECORE_FIELDS(min_version, max_version, cluster_name_hash, source, instance_id, connection_id,
                   target_core, lane, security_mode)
 };
@@ -42,7 +54,10 @@ Result<Preamble> parse_preamble(Bytes input);
 struct Acceptance {
   uint16_t version = kProtocolVersion;
   uint64_t instance_id = 0;
-  WIDECORE_FIELDS(version, instance_id)
+  // Both are nil on an anonymous connection.
+  Uuid host_id{};
+  Uuid source_host_id{};
+  WIDECORE_FIELDS(version, instance_id, host_id, source_host_id)
 };
 
 enum class FrameKind : uint8_t {

@@ -114,6 +114,10 @@ class Simulation {
   // The machine has no process yet. The reference is valid as long as the simulation.
   SimulatedMachine& add_machine(MachineOptions options = {});
 
+  // Neither machine may run a process. Names, blocks and link delays stay with their machines.
+  void swap_addresses(SimulatedMachine& first, SimulatedMachine& second);
+  void swap_names(SimulatedMachine& first, SimulatedMachine& second);
+
   void run_for(Duration duration);
   // Tests `is_done` after every event. Returns false if `timeout` of virtual time expires first.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "runtime/cross_core.h"
+#include "security/node_certificate.h"
 
 namespace widecore::security {
 namespace {
@@ -25,6 +26,7 @@ Result<> verify_for_purpose(SSL_CTX* verifier, CertificateStack* certificates, i
   X509_STORE_CTX_init(context.get(), SSL_CTX_get_cert_store(verifier),
                       sk_X509_value(certificates, 0), certificates);
   X509_STORE_CTX_set_purpose(context.get(), purpose);
+  X509_STORE_CTX_set_verify_cb(context.get(), accept_host_id_as_name);
   X509_VERIFY_PARAM* parameters = X509_STORE_CTX_get0_param(context.get());
   X509_VERIFY_PARAM_set_auth_level(parameters, SSL_CTX_get_security_level(verifier));
   if (address) X509_VERIFY_PARAM_set1_ip(parameters, address->bytes.data(), address->view().size());
@@ -32,8 +34,8 @@ Result<> verify_for_purpose(SSL_CTX* verifier, CertificateStack* certificates, i
   const int code = X509_STORE_CTX_get_error(context.get());
   std::string reason = X509_verify_cert_error_string(code);
   if (code == X509_V_ERR_IP_ADDRESS_MISMATCH && address) {
-    reason +=
-        fmt::format("; it needs the subject alternative name IP:{}", format_ip_address(*address));
+    reason += fmt::format("; it needs the subject alternative name IP:{}, or URI:{}HOST_ID",
+                          format_ip_address(*address), kHostIdUriPrefix);
   } else if (code == X509_V_ERR_INVALID_PURPOSE) {
     reason += fmt::format("; its key usage must allow {}",
                           purpose == X509_PURPOSE_SSL_SERVER ? "serverAuth" : "clientAuth");
@@ -68,6 +70,10 @@ CertificateChain export_certificate_chain(const TlsCredentials& credentials) {
     chain.push_back(encode_certificate(sk_X509_value(intermediates, index)));
   }
   return chain;
+}
+
+std::optional<Uuid> find_certified_host_id(const TlsCredentials& credentials) {
+  return find_host_id(SSL_CTX_get0_certificate(credentials.get()));
 }
 
 Task<Result<>> verify_certificate_chain(TlsCredentials verifier, CertificateChain chain,

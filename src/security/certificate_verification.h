@@ -20,6 +20,9 @@ struct CertificateUsage {
 // `credentials` must have a certificate.
 CertificateChain export_certificate_chain(const TlsCredentials& credentials);
 
+// The host id that the certificate of `credentials` names: see security/node_certificate.h.
+std::optional<Uuid> find_certified_host_id(const TlsCredentials& credentials);
+
 // Verifies `chain` as a handshake does with the authorities of `verifier`, on the auxiliary thread.
 // Errors: unauthorized, whose message is only the reason, such as "certificate has expired".
 Task<Result<>> verify_certificate_chain(TlsCredentials verifier, CertificateChain chain,

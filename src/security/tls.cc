@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include "runtime/cross_core.h"
+#include "security/node_certificate.h"
 #include "security/tls_stream.h"
 
 namespace widecore::security {
@@ -32,6 +33,14 @@ void complete_certificate_chain(SSL_CTX* context) {
   SSL_CTX_build_cert_chain(context,
                            SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR | SSL_BUILD_CHAIN_FLAG_NO_ROOT);
   ERR_clear_error();
+}
+
+Result<> check_peer_host_id(const SSL* connection, const Uuid& expected) {
+  if (expected == Uuid()) return {};
+  const std::optional<Uuid> host_id = find_host_id(SSL_get0_peer_certificate(connection));
+  if (host_id.value_or(expected) == expected) return {};
+  return make_error(ErrorCode::conflict, "the certificate names host id {}, expected {}",
+                    format_uuid(*host_id), format_uuid(expected));
 }
 
 }  // namespace
@@ -74,7 +83,8 @@ void configure_role(SSL* connection, TlsRole role, const IpAddress& remote_addre
     SSL_set_accept_state(connection);
   }
   if (role != TlsRole::server) {
-    SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                   accept_host_id_as_name);
   }
 }
 
@@ -94,7 +104,7 @@ Task<Result<TlsCredentials>> load_tls_credentials(TlsFiles files) {
 }
 
 Task<Result<Socket>> TlsContext::perform_handshake(Socket transport, TlsRole role,
-                                                   MonotonicTime deadline) {
+                                                   MonotonicTime deadline, Uuid peer_host_id) {
   const SocketAddress remote_address = transport.get_remote_address();
   const TlsCredentials credentials = credentials_;
   std::optional<TlsEngine> engine;
@@ -111,7 +121,10 @@ Task<Result<Socket>> TlsContext::perform_handshake(Socket transport, TlsRole rol
       co_await transport.drain_output(0, deadline);  // The alert tells the peer the reason.
       co_return std::unexpected(is_complete.error());
     }
-    if (*is_complete) co_return make_tls_socket(std::move(transport), std::move(*engine));
+    if (*is_complete) {
+      CO_RETURN_IF_ERROR(check_peer_host_id(engine->get(), peer_host_id));
+      co_return make_tls_socket(std::move(transport), std::move(*engine));
+    }
     if (!co_await transport.wait_for_input(1, deadline)) {
       co_return make_error(ErrorCode::connection_failed, "TLS handshake: {}",
                            transport.get_error().message);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/uuid.h"
 #include "runtime/socket.h"
 
 struct ssl_ctx_st;
@@ -25,7 +26,7 @@ Task<Result<TlsCredentials>> load_tls_credentials(TlsFiles files);
 Result<TlsCredentials> load_tls_credentials_blocking(const TlsFiles& files);
 
 enum class TlsRole : uint8_t {
-  client,         // The server's certificate must name the IP address that was connected to.
+  client,         // The server's certificate must name its IP address or a host id.
   server,         // The client needs no certificate.
   mutual_server,  // The client needs a certificate of a trusted authority.
 };
@@ -48,7 +49,10 @@ class TlsContext {
 
   // Returns a socket that carries plaintext over `transport`.
   // Errors: unauthorized: the handshake failed. connection_failed, timeout.
-  Task<Result<Socket>> perform_handshake(Socket transport, TlsRole role, MonotonicTime deadline);
+  //         conflict: the peer's certificate has a host id, and `peer_host_id` is neither that nor
+  //         nil.
+  Task<Result<Socket>> perform_handshake(Socket transport, TlsRole role, MonotonicTime deadline,
+                                         Uuid peer_host_id = {});
 
  private:
   TlsCredentials credentials_;

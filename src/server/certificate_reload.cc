@@ -55,9 +55,9 @@ Task<Result<>> check_with_clients(TlsCredentials current, TlsCredentials candida
                        reachability.error().message);
 }
 
-Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, SocketAddress peer) {
+Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, rpc::Endpoint peer) {
   const Result<CertificateResponse> response = co_await node.get_services().rpc->call(
-      {peer, 0}, CertificateQuery{export_certificate_chain(candidate)},
+      peer, CertificateQuery{export_certificate_chain(candidate)},
       get_monotonic_time() + kQueryTimeout);
   // The peer runs an older version, or cannot be reached with the present certificate either.
   if (!response) co_return Result<>();
@@ -65,9 +65,9 @@ Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, SocketAddre
     co_return make_error(ErrorCode::invalid_configuration,
                          "node {} would not verify the new certificate ({}); check its tls_ca_file "
                          "and its clock",
-                         format_ip_address(peer.ip), response->rejection_reason);
+                         format_ip_address(peer.address.ip), response->rejection_reason);
   }
-  const security::CertificateUsage usage{peer.ip, true};
+  const security::CertificateUsage usage{peer.address.ip, true};
   const Result<> trust = co_await verify_certificate_chain(candidate, response->peer_chain, usage);
   if (trust ||
       !co_await verify_certificate_chain(get_credentials(node), response->peer_chain, usage)) {
@@ -76,7 +76,7 @@ Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, SocketAddre
   co_return make_error(ErrorCode::invalid_configuration,
                        "the new tls_ca_file does not verify the certificate of node {} ({}); "
                        "replace that certificate first",
-                       format_ip_address(peer.ip), trust.error().message);
+                       format_ip_address(peer.address.ip), trust.error().message);
 }
 
 Task<Result<>> check_with_peers(Node& node, TlsCredentials candidate) {
@@ -87,16 +87,31 @@ Task<Result<>> check_with_peers(Node& node, TlsCredentials candidate) {
   for (const cluster::NodeInfo& peer : metadata->get_nodes()) {
     if (peer.id != metadata->get_local_node_id() && peer.is_participant() &&
         cluster->is_node_up(peer.id)) {
-      checks.push_back(check_with_peer(node, candidate, peer.address));
+      checks.push_back(check_with_peer(node, candidate, peer.get_endpoint()));
     }
   }
   co_return co_await when_all_succeed(std::move(checks));
+}
+
+Result<> check_host_id(Node& node, const TlsCredentials& candidate) {
+  const std::optional<Uuid> host_id = security::find_certified_host_id(candidate);
+  if (!host_id) return {};
+  const auto& cluster = node.get_services().cluster;
+  const auto metadata = cluster ? cluster->get_metadata() : nullptr;
+  const std::optional<Uuid> expected =
+      metadata ? metadata->get_local_node().host_id
+               : security::find_certified_host_id(get_credentials(node));
+  if (host_id == expected) return {};
+  return make_error(ErrorCode::invalid_configuration,
+                    "the new certificate names host id {}, but this node has {}",
+                    format_uuid(*host_id), expected ? format_uuid(*expected) : "none yet");
 }
 
 Task<Result<TlsCredentials>> load_verified_credentials(
     Node& node, std::optional<IpAddress> operator_destination) {
   CO_ASSIGN_OR_RETURN(TlsCredentials candidate,
                       co_await load_node_tls_credentials(node.get_configuration()));
+  CO_RETURN_IF_ERROR(check_host_id(node, candidate));
   CO_RETURN_IF_ERROR(
       co_await check_with_clients(get_credentials(node), candidate, operator_destination));
   CO_RETURN_IF_ERROR(co_await check_with_peers(node, candidate));

@@ -51,8 +51,12 @@ std::vector<Setting> build_settings() {
       define_setting(
           "seeds", &C::seeds,
           "Nodes to contact, as HOST or HOST:INTERNODE_PORT. Use one list on all nodes."),
-      define_setting("replace_address", &C::replace_address,
-                     "A dead node whose ranges this node takes over when it first joins."),
+      define_setting(
+          "replace_address", &C::replace_address,
+          "The address or host id of a dead node whose ranges this one takes at its first join."),
+      define_setting(
+          "host_id", &C::host_id,
+          "The node's UUID. Empty selects that of its data or certificate, or a random one."),
       define_setting("sharding_ignore_msb", &C::sharding_ignore_msb, 1, 32,
                      "The ring has 2^N stripes, each divided among the cores. Equal on all nodes."),
       define_setting("replica_groupings", &C::replica_groupings, 0, 4,

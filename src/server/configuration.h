@@ -23,6 +23,7 @@ struct Configuration {
   std::string rack = "rack1";
   std::vector<std::string> seeds;
   std::string replace_address;
+  std::optional<Uuid> host_id;
   uint32_t sharding_ignore_msb = 20;
   uint32_t replica_groupings = 2;
   uint32_t tokens_per_node = 12;

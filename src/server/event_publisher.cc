@@ -14,15 +14,27 @@ protocol::NodeChange make_node_change(NodeChangeType type, const cluster::NodeIn
   return {type, std::string(node.client_address.ip.view()), node.client_address.port};
 }
 
-// Publishes `type` for each client address that is in the ring of `metadata` but not in that of
-// `other`.
-void publish_node_differences(CqlServer& server, NodeChangeType type,
-                              const ClusterMetadata& metadata, const ClusterMetadata& other) {
-  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
-    if (!node.is_in_current_ring()) continue;
-    const bool is_in_other =
-        node.id < other.get_nodes().size() && other.get_node(node.id).is_in_current_ring();
-    if (!is_in_other) server.publish_event(make_node_change(type, node));
+// Drivers know a node by its address, so to them one that has moved is removed and added.
+void publish_ring_changes(CqlServer& server, const ClusterMetadata& old_metadata,
+                          const ClusterMetadata& new_metadata) {
+  const auto is_listed_in = [](const ClusterMetadata& metadata, const cluster::NodeInfo& node) {
+    return node.id < metadata.get_nodes().size() &&
+           metadata.get_node(node.id).is_in_current_ring() &&
+           metadata.get_node(node.id).client_address == node.client_address;
+  };
+  for (const cluster::NodeInfo& node : old_metadata.get_nodes()) {
+    if (!node.is_in_current_ring() || is_listed_in(new_metadata, node)) continue;
+    const bool is_address_in_use =
+        std::ranges::any_of(new_metadata.get_nodes(), [&](const cluster::NodeInfo& other) {
+          return other.is_in_current_ring() && other.client_address == node.client_address;
+        });
+    server.publish_event(make_node_change(
+        is_address_in_use ? NodeChangeType::moved : NodeChangeType::removed, node));
+  }
+  for (const cluster::NodeInfo& node : new_metadata.get_nodes()) {
+    if (node.is_in_current_ring() && !is_listed_in(old_metadata, node)) {
+      server.publish_event(make_node_change(NodeChangeType::added, node));
+    }
   }
 }
 
@@ -31,8 +43,7 @@ void publish_node_differences(CqlServer& server, NodeChangeType type,
 void publish_cluster_events(cluster::ClusterService& cluster, CqlServer& server) {
   cluster.add_metadata_listener(
       [&server](const ClusterMetadata& old_metadata, const ClusterMetadata& new_metadata) {
-        publish_node_differences(server, NodeChangeType::removed, old_metadata, new_metadata);
-        publish_node_differences(server, NodeChangeType::added, new_metadata, old_metadata);
+        publish_ring_changes(server, old_metadata, new_metadata);
         for (const SchemaEvent& event :
              diff_schemas(old_metadata.get_schema(), new_metadata.get_schema())) {
           server.publish_event(event);
@@ -41,8 +52,10 @@ void publish_cluster_events(cluster::ClusterService& cluster, CqlServer& server)
   cluster.add_liveness_listener([&](NodeId node, Liveness old_liveness, Liveness new_liveness) {
     const bool is_serving = new_liveness == Liveness::serving;
     if (is_serving == (old_liveness == Liveness::serving)) return;
+    const cluster::Topology& topology = cluster.get_metadata()->get_topology();
+    if (!topology.owns_client_address(topology.nodes[node])) return;
     server.publish_event(make_node_change(is_serving ? NodeChangeType::up : NodeChangeType::down,
-                                          cluster.get_metadata()->get_node(node)));
+                                          topology.nodes[node]));
   });
 }
 

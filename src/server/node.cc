@@ -106,7 +106,8 @@ Task<Result<>> resolve_peer_addresses(const Configuration& configuration,
                         co_await resolve_address(seed, configuration.internode_port));
     options.seeds.push_back(address);
   }
-  if (!configuration.replace_address.empty()) {
+  options.replaced_host_id = parse_uuid(configuration.replace_address);
+  if (!configuration.replace_address.empty() && !options.replaced_host_id) {
     CO_ASSIGN_OR_RETURN(
         options.replaced_address,
         co_await resolve_address(configuration.replace_address, configuration.internode_port));
@@ -118,6 +119,7 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
   cluster::ClusterOptions options{
       .directory = get_metadata_directory(configuration.data_directory),
       .cluster_name = configuration.cluster_name,
+      .seed_names = configuration.seeds,
       .client_address = {configuration.get_advertised_address(), configuration.cql_port},
       .datacenter = configuration.datacenter,
       .rack = configuration.rack,
@@ -308,7 +310,9 @@ Task<Result<>> Node::open_stores() {
 }
 
 Task<Result<>> Node::create_replica_services() {
-  const cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
+  cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
+  CO_ASSIGN_OR_RETURN(cluster_options.host_id,
+                      find_configured_host_id(configuration_, get_services().security->tls.get()));
   CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {
     CoreServices& services = get_services();
     services.rpc =

@@ -62,6 +62,18 @@ Task<Result<SecurityMaterial>> load_security_material(const Configuration& confi
   co_return material;
 }
 
+Result<std::optional<Uuid>> find_configured_host_id(const Configuration& configuration,
+                                                    const security::TlsContext* tls) {
+  const std::optional<Uuid> certified =
+      tls ? security::find_certified_host_id(tls->get_credentials()) : std::nullopt;
+  if (!certified) return configuration.host_id;
+  if (configuration.host_id.value_or(*certified) == *certified) return certified;
+  return make_error(ErrorCode::invalid_configuration,
+                    "setting 'host_id' is {}, but the TLS certificate '{}' names host id {}",
+                    format_uuid(*configuration.host_id), configuration.tls_certificate_file,
+                    format_uuid(*certified));
+}
+
 CoreSecurity::CoreSecurity(const SecurityMaterial& material)
     : cluster_secret(material.cluster_secret),
       authenticator(material.built_in_role_hash.empty()

@@ -24,6 +24,10 @@ Task<Result<SecurityMaterial>> load_security_material(const Configuration& confi
 Task<Result<security::TlsCredentials>> load_node_tls_credentials(
     const Configuration& configuration);
 
+// The host id of the setting or of the certificate. Errors: invalid_configuration: they differ.
+Result<std::optional<Uuid>> find_configured_host_id(const Configuration& configuration,
+                                                    const security::TlsContext* tls);
+
 // The security services of one core.
 struct CoreSecurity {
   explicit CoreSecurity(const SecurityMaterial& material);

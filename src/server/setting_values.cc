@@ -75,6 +75,12 @@ Result<> parse_value(std::string_view text, IpAddress& value) {
   return {};
 }
 
+Result<> parse_value(std::string_view text, Uuid& value) {
+  value = parse_uuid(text).value_or(Uuid());
+  if (value != Uuid()) return {};
+  return make_expectation_error("a UUID of 8-4-4-4-12 hexadecimal digits that are not all 0");
+}
+
 Result<> parse_value(std::string_view text, LogLevel& value) {
   for (LogLevel level : {LogLevel::debug, LogLevel::info, LogLevel::warning, LogLevel::error}) {
     if (absl::AsciiStrToLower(std::string(text)) != format_value(level)) continue;

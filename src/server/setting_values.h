@@ -11,6 +11,7 @@
 
 #include "base/logging.h"
 #include "base/result.h"
+#include "base/uuid.h"
 #include "runtime/socket_address.h"
 
 // The text form of each type of setting. parse_value() fails with invalid_configuration and a
@@ -49,6 +50,7 @@ Result<> parse_value(std::string_view text, std::vector<std::string>& value);
 Result<> parse_value(std::string_view text, ByteSize& value);
 Result<> parse_value(std::string_view text, CpuList& value);
 Result<> parse_value(std::string_view text, IpAddress& value);
+Result<> parse_value(std::string_view text, Uuid& value);
 Result<> parse_value(std::string_view text, LogLevel& value);
 // Text form: empty if absent.
 template <typename T>
@@ -70,6 +72,7 @@ std::string format_value(const std::vector<std::string>& value);
 std::string format_value(ByteSize value);
 std::string format_value(const CpuList& value);
 inline std::string format_value(const IpAddress& value) { return format_ip_address(value); }
+inline std::string format_value(const Uuid& value) { return format_uuid(value); }
 std::string format_value(LogLevel value);
 template <typename T>
 std::string format_value(const std::optional<T>& value) {

@@ -195,7 +195,7 @@ Task<Result<PurgeState>> PurgeService::fetch_state(NodeId node) {
 template <typename Request>
 Task<Result<typename Request::Response>> PurgeService::call_node(NodeId node, Request request) {
   if (node == get_metadata()->get_local_node_id()) return handle_request(request);
-  return rpc_.call({get_metadata()->get_node(node).address, 0}, request,
+  return rpc_.call(get_metadata()->get_node(node).get_endpoint(), request,
                    get_monotonic_time() + kCallTimeout);
 }
 

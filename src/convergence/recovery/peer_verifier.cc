@@ -93,9 +93,9 @@ Task<> PeerVerifier::run_verification(NodeId peer) {
 }
 
 Task<Result<>> PeerVerifier::verify_peer(NodeId peer) {
-  const SocketAddress address = context_.get_metadata()->get_node(peer).address;
+  const Uuid host_id = context_.get_metadata()->get_node(peer).host_id;
   co_await context_.run_on_cores(
-      [&](const RecoveryCore& core) { get_verification(core).begin_verification(peer, address); });
+      [&](const RecoveryCore& core) { get_verification(core).begin_verification(peer, host_id); });
   CO_RETURN_IF_ERROR(co_await witness_.observe_and_replay(peer));
   co_await context_.run_on_cores(
       [&](const RecoveryCore& core) { get_verification(core).complete_verification(peer); });

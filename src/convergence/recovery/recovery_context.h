@@ -73,7 +73,7 @@ class RecoveryContext {
     const cluster::ClusterMetadata& metadata = *get_cluster().get_metadata();
     request.cluster_id = metadata.get_topology().cluster_id;
     if constexpr (requires { request.node; }) request.node = metadata.get_local_node_id();
-    return rpc.call({metadata.get_node(id).address, 0}, request, get_monotonic_time() + timeout);
+    return rpc.call(metadata.get_node(id).get_endpoint(), request, get_monotonic_time() + timeout);
   }
 
   // Runs `function(const RecoveryCore&)` on every core.

@@ -202,7 +202,7 @@ Task<Result<RepairSummary>> RepairScheduler::synchronize_span(RepairMode mode, R
     CO_ASSIGN_OR_RETURN(
         const RepairSummary part,
         co_await (is_replica ? synchronize_on_all_cores(mode, keyspace_scope)
-                             : rpc_.call({metadata->get_node(replicas[0]).address, 0},
+                             : rpc_.call(metadata->get_node(replicas[0]).get_endpoint(),
                                          DelegateRequest{mode, keyspace_scope},
                                          get_monotonic_time() + kDelegationTimeout)));
     summary.merge_from(part);

@@ -54,7 +54,7 @@ Task<Result<RepairSummary>> synchronize_table(RepairContext& context,
     for (const NodeId peer : peers) {
       const cluster::NodeInfo& node = metadata.get_node(peer);
       job.peers.push_back(
-          {peer, {node.address, get_core_at_offset(slice.first_offset, node.core_count)}});
+          {peer, node.get_endpoint(get_core_at_offset(slice.first_offset, node.core_count))});
     }
     SliceSynchronizer synchronizer(context, job);
     CO_ASSIGN_OR_RETURN(const RepairSummary part, co_await synchronizer.synchronize_slice());

@@ -318,8 +318,8 @@ Task<Result<>> SliceSynchronizer::apply_greatest_horizon(Step& step) {
   std::vector<PurgeState> peer_states;
   for (const RepairPeer& peer : job_.peers) {
     CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state,
-                        co_await context_.rpc.call({peer.endpoint.address, 0}, PurgeStateRequest(),
-                                                   get_deadline()));
+                        co_await context_.rpc.call(peer.endpoint.select_core(0),
+                                                   PurgeStateRequest(), get_deadline()));
     if (state) peer_states.push_back(std::move(*state));
   }
   // Each token's horizon is computed once, because the local one may rise while this yields.

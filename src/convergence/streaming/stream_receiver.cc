@@ -40,7 +40,7 @@ Result<> validate_batch(const StreamedBatch& batch, TokenSpan requested) {
 StreamReceiver::StreamReceiver(const RecoveryCore& core, NodeId source, const ReplicatedSpan& part)
     : core_(core),
       part_(part),
-      source_address_(core.cluster->get_metadata()->get_node(source).address),
+      source_node_(core.cluster->get_metadata()->get_node(source).get_endpoint()),
       source_core_count_(core.cluster->get_metadata()->get_node(source).core_count) {}
 
 Task<Result<bool>> StreamReceiver::check_should_stream() const {
@@ -48,7 +48,7 @@ Task<Result<bool>> StreamReceiver::check_should_stream() const {
       storage::find_overlapping_cores(get_core_id(), get_core_count(), source_core_count_).first;
   CO_ASSIGN_OR_RETURN(
       const uint64_t source_core_bytes,
-      co_await core_.rpc->call({source_address_, source_core},
+      co_await core_.rpc->call(source_node_.select_core(source_core),
                                SpanSizeRequest{part_.table_id, part_.span}, get_deadline()));
   const uint64_t expected_bytes = source_core_bytes * source_core_count_ / get_core_count();
   co_return expected_bytes >= get_memory_budget() / kMemoryToMinSpanRatio&& expected_bytes >
@@ -79,7 +79,7 @@ Task<Result<>> StreamReceiver::copy_from_core(CoreId source_core) {
     if (!find_overlapping_spans(parts, {0, part_.table_id, part_.span}).empty()) return {};
     return make_error(ErrorCode::conflict, "this node no longer replicates the span");
   };
-  endpoint_ = {source_address_, source_core};
+  endpoint_ = source_node_.select_core(source_core);
   const OpenStreamRequest request{part_.table_id,   part_.span,         get_core_id(),
                                   get_core_count(), source_core_count_, part_.other_replicas};
   CO_ASSIGN_OR_RETURN(

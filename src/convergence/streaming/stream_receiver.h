@@ -27,7 +27,7 @@ class StreamReceiver {
 
   const RecoveryCore& core_;
   const ReplicatedSpan& part_;
-  const SocketAddress source_address_;
+  const rpc::Endpoint source_node_;
   const uint32_t source_core_count_;
   // The stream that is being received.
   rpc::Endpoint endpoint_;

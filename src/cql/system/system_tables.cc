@@ -52,7 +52,11 @@ Task<> write_peer_rows(SystemRowWriter& writer, const cluster::ClusterService& c
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
     const Bytes address = node.address.ip.view();
     if (node.id == metadata->get_local_node_id() || !node.is_in_current_ring()) continue;
-    if (key_prefix.empty() || key_prefix[0] == address) peers[address] = &node;
+    if (!key_prefix.empty() && key_prefix[0] != address) continue;
+    // A node that is down may have the address that another has claimed since.
+    if (node.address == metadata->get_local_node().address) continue;
+    const cluster::NodeInfo*& owner = peers[address];
+    if (owner == nullptr || node.address_version >= owner->address_version) owner = &node;
   }
   for (const auto& [address, node] : peers) {
     start_node_row(writer, cluster, *node);

@@ -283,7 +283,7 @@ class BacklogSender {
   Task<Result<>> send_part(const Batch& batch, CoreId core, const CoreBatch& part) {
     const cluster::NodeInfo& node = batch.metadata->get_node(peer_);
     const Result<uint32_t> refused_count =
-        co_await context_.rpc.call({node.address, core},
+        co_await context_.rpc.call(node.get_endpoint(core),
                                    ReplayRequest{part.writes.contents, batch.has_large_backlog,
                                                  part.unnamed_replicas, part.writes.origin_ids},
                                    get_monotonic_time() + ReplayRequest::kTimeout);

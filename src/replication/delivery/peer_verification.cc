@@ -13,9 +13,9 @@ bool PeerVerification::require_verification(NodeId peer) {
   return false;
 }
 
-void PeerVerification::begin_verification(NodeId peer, const SocketAddress& address) {
-  // An address is used again only by a node with a greater id.
-  NodeId& latest_peer = peers_by_address_.try_emplace(address, peer).first->second;
+void PeerVerification::begin_verification(NodeId peer, const Uuid& host_id) {
+  // A host id is used again only by a node with a greater id.
+  NodeId& latest_peer = peers_by_host_id_.try_emplace(host_id, peer).first->second;
   latest_peer = std::max(latest_peer, peer);
   if (State& state = get_peer(peer).state; state != State::verified) state = State::begun;
 }
@@ -43,7 +43,7 @@ void PeerVerification::skip_verification(NodeId peer) {
 
 void PeerVerification::record_connection(const rpc::Endpoint& endpoint, uint64_t instance_id) {
   if (std::exchange(instance_ids_[endpoint], instance_id) == instance_id) return;
-  if (const auto peer = peers_by_address_.find(endpoint.address); peer != peers_by_address_.end()) {
+  if (const auto peer = peers_by_host_id_.find(endpoint.host_id); peer != peers_by_host_id_.end()) {
     revoke_verification(peer->second);
   }
 }

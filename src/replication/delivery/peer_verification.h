@@ -37,7 +37,7 @@ class PeerVerification {
 
   // Call before the request that verifies the peer is sent. A revocation between the two calls
   // voids the second.
-  void begin_verification(NodeId peer, const SocketAddress& address);
+  void begin_verification(NodeId peer, const Uuid& host_id);
   void complete_verification(NodeId peer);
   void revoke_verification(NodeId peer);
   // Counts the local node, or one that has been removed, as verified.
@@ -68,7 +68,7 @@ class PeerVerification {
   PeerCallback request_verification_;
   std::vector<Peer> peers_;  // By node id.
   // The peers for which a verification has ever begun.
-  std::map<SocketAddress, NodeId> peers_by_address_;
+  std::map<Uuid, NodeId> peers_by_host_id_;
   // Each core draws its instance id when its process starts.
   std::map<rpc::Endpoint, uint64_t> instance_ids_;
 };

@@ -139,10 +139,11 @@ Task<bool> RequestGate::wait_for_sender(SenderVersions versions) {
 }
 
 void RequestGate::fetch_metadata(const rpc::Endpoint& source) {
-  if (!std::exchange(is_fetching_, true)) spawn(SchedulingClass::system, run_fetch(source.address));
+  if (!std::exchange(is_fetching_, true))
+    spawn(SchedulingClass::system, run_fetch(source.select_core(0)));
 }
 
-Task<> RequestGate::run_fetch(SocketAddress source) {
+Task<> RequestGate::run_fetch(rpc::Endpoint source) {
   const cluster::Epoch epoch = cluster_.get_metadata()->get_epoch() + 1;
   std::ignore =
       co_await cluster_.fetch_metadata(source, epoch, get_monotonic_time() + kFetchTimeout);

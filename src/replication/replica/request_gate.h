@@ -60,7 +60,7 @@ class RequestGate {
   void record_changes(const cluster::ClusterMetadata& previous,
                       const cluster::ClusterMetadata& current);
   void fetch_metadata(const rpc::Endpoint& source);
-  Task<> run_fetch(SocketAddress source);
+  Task<> run_fetch(rpc::Endpoint source);
 
   cluster::ClusterService& cluster_;
   ReplicaDirectory& directory_;

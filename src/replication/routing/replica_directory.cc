@@ -262,7 +262,7 @@ Replica& ReplicaDirectory::get_remote_replica(NodeId node_id, CoreId core) {
   if (core >= replicas_by_core.size()) replicas_by_core.resize(core + 1);
   Replica*& replica = replicas_by_core[core];
   if (replica == nullptr) [[unlikely]] {
-    const rpc::Endpoint endpoint{node.address, core};
+    const rpc::Endpoint endpoint = node.get_endpoint(core);
     replica = &remote_replicas_[endpoint];
     replica->peer = &rpc_.get_peer(endpoint, rpc::Lane::foreground);
   }

@@ -32,7 +32,28 @@ std::vector<EndpointPointer> list_open_endpoints(SimulatedHost& host) {
   return endpoints;
 }
 
+// References to the values stay valid.
+template <typename Value>
+void swap_keys(std::map<IpAddress, Value>& map, const IpAddress& first, const IpAddress& second) {
+  auto first_entry = map.extract(first);
+  auto second_entry = map.extract(second);
+  if (first_entry) first_entry.key() = second;
+  if (second_entry) second_entry.key() = first;
+  map.insert(std::move(first_entry));
+  map.insert(std::move(second_entry));
+}
+
+bool is_loopback(const IpAddress& address) { return !address.is_ipv6 && address.bytes[0] == 127; }
+
 }  // namespace
+
+void SimulatedNetwork::swap_addresses(const IpAddress& first, const IpAddress& second) {
+  swap_keys(hosts_, first, second);
+  for (auto& [address, host] : hosts_) {
+    host.address = address;
+    swap_keys(host.incoming_links, first, second);
+  }
+}
 
 void SimulatedNetwork::add_host(const std::string& name, const IpAddress& address) {
   const bool is_new = hosts_.try_emplace(address, name, address).second;
@@ -85,9 +106,9 @@ uint16_t SimulatedNetwork::allocate_port(SimulatedHost& host) {
 SystemResult<EndpointPointer> SimulatedNetwork::open_connection(SimulatedHost& host,
                                                                 SocketAddress source,
                                                                 const SocketAddress& destination) {
-  const bool is_loopback = !destination.ip.is_ipv6 && destination.ip.bytes[0] == 127;
   auto remote_host = hosts_.find(destination.ip);
-  if (remote_host == hosts_.end() && is_loopback) remote_host = hosts_.find(host.address);
+  if (remote_host == hosts_.end() && is_loopback(destination.ip))
+    remote_host = hosts_.find(host.address);
   if (remote_host == hosts_.end()) return std::unexpected(EHOSTUNREACH);
   if (source.ip.is_wildcard()) source.ip = host.address;
   for (const EndpointPointer& endpoint : list_open_endpoints(host)) {
@@ -181,9 +202,11 @@ void SimulatedNetwork::receive_segment(const EndpointPointer& endpoint,
                                        SimulatedEndpoint::Segment segment) {
   if (endpoint->error_number != 0) return;
   const auto port = endpoint->host->listening_ports.find(endpoint->address.port);
+  const bool has_host_moved =
+      endpoint->address.ip != endpoint->host->address && !is_loopback(endpoint->address.ip);
   const bool is_refused =
-      segment.type == SegmentType::connect &&
-      (port == endpoint->host->listening_ports.end() || endpoint->peer->is_closed);
+      segment.type == SegmentType::connect && (port == endpoint->host->listening_ports.end() ||
+                                               endpoint->peer->is_closed || has_host_moved);
   if (is_refused || (endpoint->is_closed && segment.type == SegmentType::data)) {
     endpoint->error_number = ECONNRESET;
     return send_segment(*endpoint, SegmentType::reset);

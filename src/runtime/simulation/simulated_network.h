@@ -75,6 +75,7 @@ class SimulatedNetwork {
   NetworkOptions options;
 
   void add_host(const std::string& name, const IpAddress& address);
+  void swap_addresses(const IpAddress& first, const IpAddress& second);
   SimulatedHost& get_host(const IpAddress& address) { return hosts_.at(address); }
   std::optional<IpAddress> find_host_address(std::string_view name) const;
 

@@ -133,6 +133,18 @@ SimulatedMachine& Simulation::add_machine(MachineOptions options) {
   return *machines_.emplace_back(std::make_unique<SimulatedMachine>(*this, std::move(options)));
 }
 
+void Simulation::swap_addresses(SimulatedMachine& first, SimulatedMachine& second) {
+  WIDECORE_ASSERT(!first.is_running() && !second.is_running());
+  network_->swap_addresses(first.get_address(), second.get_address());
+  std::swap(first.options_.address, second.options_.address);
+}
+
+void Simulation::swap_names(SimulatedMachine& first, SimulatedMachine& second) {
+  std::swap(network_->get_host(first.get_address()).name,
+            network_->get_host(second.get_address()).name);
+  std::swap(first.options_.name, second.options_.name);
+}
+
 void Simulation::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }

@@ -66,7 +66,7 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
   if (!services.cluster->is_node_up(id)) co_return NodeHealth{.problems = {"is down"}};
   const WallTime start_time = get_wall_time();
   Result<NodeHealth> health = co_await services.rpc->call(
-      {metadata.get_node(id).address, 0}, HealthQuery(), get_monotonic_time() + kQueryTimeout);
+      metadata.get_node(id).get_endpoint(), HealthQuery(), get_monotonic_time() + kQueryTimeout);
   if (!health) co_return NodeHealth{.problems = {"does not answer"}};
   if (health->version != WIDECORE_VERSION) {
     health->problems.push_back("runs version " + health->version);

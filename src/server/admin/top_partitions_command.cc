@@ -107,7 +107,7 @@ Task<Result<std::vector<PartitionLoad>>> query_partitions(Node& node,
   }
   if (!services.cluster->is_node_up(peer.id))
     co_return make_error(ErrorCode::unavailable, "it is down");
-  co_return co_await services.rpc->call({peer.address, 0}, TopPartitionsQuery(),
+  co_return co_await services.rpc->call(peer.get_endpoint(), TopPartitionsQuery(),
                                         get_monotonic_time() + kQueryTimeout);
 }
 

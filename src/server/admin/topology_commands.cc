@@ -21,15 +21,32 @@ Task<Result<Json>> execute_decommission(AdminCall& call) {
   return execute_change(call, cluster::DecommissionNode{id});
 }
 
+// A node that is down may have the address that another has claimed since.
 Result<NodeId> find_dead_node(const cluster::ClusterService& cluster, std::string_view text) {
-  ASSIGN_OR_RETURN(const IpAddress address, parse_ip_address(text));
-  for (const cluster::NodeInfo& node : cluster.get_metadata()->get_nodes()) {
-    if (node.address.ip != address || !node.is_participant()) continue;
-    if (!cluster.is_node_up(node.id)) return node.id;
-    return make_error(ErrorCode::invalid_argument, "{} is up: run decommission on it instead",
-                      text);
+  const std::optional<Uuid> host_id = parse_uuid(text);
+  const Result<IpAddress> address = parse_ip_address(text);
+  if (!host_id && !address) {
+    return make_error(ErrorCode::invalid_argument,
+                      "'{}' is neither a numeric IP address nor a host id", text);
   }
-  return make_error(ErrorCode::not_found, "no member has the address {}", text);
+  std::vector<NodeId> matches;
+  for (const cluster::NodeInfo& node : cluster.get_metadata()->get_nodes()) {
+    if (node.is_participant() &&
+        (host_id ? node.host_id == host_id : node.address.ip == *address)) {
+      matches.push_back(node.id);
+    }
+  }
+  if (matches.empty()) {
+    return make_error(ErrorCode::not_found, "no member has the {} {}",
+                      host_id ? "host id" : "address", text);
+  }
+  if (matches.size() > 1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} members have the address {}: give the host id that status shows",
+                      matches.size(), text);
+  }
+  if (!cluster.is_node_up(matches[0])) return matches[0];
+  return make_error(ErrorCode::invalid_argument, "{} is up: run decommission on it instead", text);
 }
 
 Task<Result<Json>> execute_remove_node(AdminCall& call) {
@@ -62,12 +79,13 @@ AdminCommand make_decommission_command() {
 }
 
 AdminCommand make_remove_node_command() {
-  return {.name = "remove-node",
-          .description = "Rebuild the ranges of dead nodes on the other nodes, and remove them",
-          .parameters = {{"node", "The addresses of all dead nodes, separated by commas",
-                          AdminParameter::Kind::required}},
-          .execute = execute_remove_node,
-          .format_result = format_node_count};
+  return {
+      .name = "remove-node",
+      .description = "Rebuild the ranges of dead nodes on the other nodes, and remove them",
+      .parameters = {{"node", "The addresses or host ids of all dead nodes, separated by commas",
+                      AdminParameter::Kind::required}},
+      .execute = execute_remove_node,
+      .format_result = format_node_count};
 }
 
 AdminCommand make_cancel_topology_change_command() {

@@ -93,7 +93,7 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
   for (const cluster::NodeInfo& peer : metadata->get_nodes()) {
     if (peer.id == metadata->get_local_node_id() || !peer.is_participant()) continue;
     addresses.push_back(peer.address.ip);
-    queries.push_back(services.rpc->call({peer.address, 0}, ReceiptQuery(),
+    queries.push_back(services.rpc->call(peer.get_endpoint(), ReceiptQuery(),
                                          get_monotonic_time() + kQueryTimeout));
   }
   auto address = addresses.begin();

@@ -78,6 +78,11 @@ void ColdKeyWorkload::start_writes(int key_count, std::optional<size_t> node) {
       [=, this] { return send_requests(*node, 0, key_count); });
 }
 
+void ColdKeyWorkload::start_requests_to_copy(size_t node, const IpAddress& address) {
+  cluster_.get_client_machine().spawn_task(
+      [=, this] { return send_requests(node, kReadsPerStep, kWritesPerStep, address); });
+}
+
 ColdKeyWorkload::NodeProgress ColdKeyWorkload::get_progress(size_t node) const {
   if (!cluster_.is_witness(node)) return {};
   const server::CoreServices& services = cluster_.get_first_core(node);
@@ -108,13 +113,19 @@ Task<> ColdKeyWorkload::monitor_nodes() {
 void ColdKeyWorkload::start_store_check(size_t node) {
   SimulatedMachine& machine = cluster_.get_machine(node);
   for (CoreId core = 0; core < machine.get_options().core_count; ++core) {
-    machine.spawn_task([this, node] { return check_store(node); }, core);
+    machine.spawn_task(
+        [this, node, &machine]() -> Task<> {
+          if (&machine == &cluster_.get_machine(node)) co_await check_store(node);
+        },
+        core);
   }
 }
 
 // A Session would avoid a node that has just failed, so this uses a connection of its own.
-Task<> ColdKeyWorkload::send_requests(size_t node, int read_count, int write_count) {
-  Result<Socket> socket = co_await connect_to({cluster_.get_machine(node).get_address(), kCqlPort});
+Task<> ColdKeyWorkload::send_requests(size_t node, int read_count, int write_count,
+                                      std::optional<IpAddress> address) {
+  Result<Socket> socket =
+      co_await connect_to({address.value_or(cluster_.get_machine(node).get_address()), kCqlPort});
   if (!socket) co_return;
   const auto connection = co_await client::Connection::open(
       std::move(*socket), {}, get_monotonic_time() + settings_.request_timeout);

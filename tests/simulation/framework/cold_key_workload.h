@@ -28,6 +28,8 @@ class ColdKeyWorkload {
   // Starts to write new keys through `node` or a random one, and to read some whose writes have
   // failed.
   void start_writes(int key_count, std::optional<size_t> node = {});
+  // Starts reads and writes through a second process of `node`.
+  void start_requests_to_copy(size_t node, const IpAddress& address);
 
   // Reads the store of each replica. All nodes must have recovered, and no transition may run.
   // Errors: internal: a replica lacks an acknowledged key.
@@ -57,7 +59,8 @@ class ColdKeyWorkload {
 
   NodeProgress get_progress(size_t node) const;
   Task<> monitor_nodes();
-  Task<> send_requests(size_t node, int read_count, int write_count);
+  Task<> send_requests(size_t node, int read_count, int write_count,
+                       std::optional<IpAddress> address = {});
   Task<> write_new_key(client::Connection& connection);
   void acknowledge_key(int32_t key, bool is_from_read);
   Task<> read_acknowledged_key(client::Connection& connection, size_t node);

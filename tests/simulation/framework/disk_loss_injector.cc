@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "server/data_directory.h"
+#include "simulation/framework/disk_clone.h"
 #include "simulation/framework/fault_injector.h"
 #include "storage/log/log_sector.h"
 #include "storage/store.h"
@@ -70,6 +71,7 @@ Result<> DiskLossInjector::inject_loss(FaultKind kind) {
   if (!cluster_.is_active(affected_node_)) return {};
   log_info("the loss affects node{}", affected_node_);
   if (kind == FaultKind::disk_wipe) return wipe_disk();
+  if (kind == FaultKind::disk_clone) return clone_disk();
   if (kind == FaultKind::disk_corruption) {
     corrupt_disk();
     return {};
@@ -141,6 +143,23 @@ Result<> DiskLossInjector::roll_back_recent_writes() {
   return wait_until("verification after a rollback", [this] {
     return cluster_.is_verified(affected_node_) || cluster_.is_non_member(affected_node_);
   });
+}
+
+// The copy that goes on lacks the last writes of the other, as after a rollback.
+Result<> DiskLossInjector::clone_disk() {
+  RETURN_IF_ERROR(faults_.end_all_faults());
+  RETURN_IF_ERROR(wait_until("start of all nodes", [this] {
+    return std::ranges::all_of(cluster_.list_active_nodes(), [this](size_t node) {
+      return (cluster_.is_witness(node) && cluster_.is_up_everywhere(node)) ||
+             cluster_.is_non_member(node);
+    });
+  }));
+  if (cluster_.is_non_member(affected_node_)) return {};
+  last_loss_time_ = simulation_.get_elapsed_time();
+  is_clone_running_ = true;
+  Result<> outcome = run_disk_clone(faults_, cluster_, affected_node_);
+  is_clone_running_ = false;
+  return outcome;
 }
 
 // Every peer is a witness of all lost writes, so any number of them may be unreachable.

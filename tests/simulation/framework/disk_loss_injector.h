@@ -28,7 +28,8 @@ class DiskLossInjector {
   // False from a loss of data until its node reports that it has recovered. Corrupt bytes stay on
   // disk, so after corruption this is always false.
   bool are_disks_complete() const {
-    return !has_corrupted_disk_ && (!last_loss_time_ || cluster_.has_recovered(affected_node_));
+    return !has_corrupted_disk_ && !is_clone_running_ &&
+           (!last_loss_time_ || cluster_.has_recovered(affected_node_));
   }
   std::optional<Duration> get_last_loss_time() const { return last_loss_time_; }
 
@@ -40,6 +41,7 @@ class DiskLossInjector {
   void corrupt_disk();
   Result<> roll_back_recent_writes();
   Result<> roll_back_observed_writes();
+  Result<> clone_disk();
   Result<> damage_several_disks();
   void damage_stopped_node(size_t node, bool may_wipe_disk);
   Result<> wait_for_rebuilds(const std::vector<size_t>& nodes);
@@ -61,6 +63,7 @@ class DiskLossInjector {
   std::map<size_t, SimulatedDisk::Snapshot> old_disks_;  // By node.
   std::optional<Duration> last_loss_time_;
   bool has_corrupted_disk_ = false;
+  bool is_clone_running_ = false;
   bool may_have_undetected_corruption_ = false;
   // A scrub does not cover the commit log, whose damage a later restart may still report. With an
   // old disk on another node, that is a case for the operator, so no further loss follows.

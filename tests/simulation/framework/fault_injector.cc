@@ -17,7 +17,8 @@ constexpr Duration kHotKeyWindow = 250ms;
 int get_max_count_per_seed(FaultKind kind) {
   using enum FaultKind;
   if (kind == batch_outage) return 1;
-  if (kind == suspension || kind == write_overload || kind == disk_exhaustion) return 3;
+  if (kind == suspension || kind == write_overload || kind == disk_exhaustion || kind == disk_clone)
+    return 3;
   return kind == table_change ? 6 : std::numeric_limits<int>::max();
 }
 
@@ -47,6 +48,7 @@ Result<> FaultInjector::advance_round() {
   const FaultKind kind = settings_.fault_kinds[random_.draw_below(settings_.fault_kinds.size())];
   if (++counts_by_kind_[kind] > get_max_count_per_seed(kind)) return {};
   ++fault_count_;
+  if (kind == FaultKind::address_reuse) return addresses_.reuse_address();
   if (is_disk_loss(kind) || kind == FaultKind::replica_divergence ||
       kind == FaultKind::suspension || kind == FaultKind::table_change ||
       kind == FaultKind::disk_exhaustion || kind == FaultKind::batch_outage) {
@@ -148,6 +150,8 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
     case FaultKind::schema_change:
       return cluster_.get_client_machine().spawn_task(
           [this]() -> Task<> { co_await workload_.change_schema(); });
+    case FaultKind::address_change:
+      return addresses_.change_addresses();
     case FaultKind::topology_change:
       return topology_operator_.start_operation();
     case FaultKind::slow_disk:

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "simulation/framework/address_injector.h"
 #include "simulation/framework/cold_key_workload.h"
 #include "simulation/framework/disk_loss_injector.h"
 #include "simulation/framework/table_changer.h"
@@ -40,6 +41,7 @@ class FaultInjector {
 
   const DiskLossInjector& get_disk_losses() const { return disk_losses_; }
   TopologyOperator& get_topology_operator() { return topology_operator_; }
+  History& get_history() { return workload_.get_history(); }
   ColdKeyWorkload& get_cold_keys() { return cold_keys_; }
   size_t get_fault_count() const { return fault_count_; }
 
@@ -71,6 +73,7 @@ class FaultInjector {
   TopologyOperator topology_operator_{cluster_, settings_};
   DiskLossInjector disk_losses_{*this, cluster_, workload_, settings_};
   TableChanger table_changer_;
+  AddressInjector addresses_{*this, cluster_, settings_};
 };
 
 }  // namespace widecore::simulation

@@ -68,9 +68,13 @@ std::optional<WriteId> History::find_explanation(int partition, const Observatio
 }
 
 const History::LowerBound* History::find_lower_bound(const Read& read, CellIndex cell) const {
+  MonotonicTime time_limit = read.start_time;
+  for (const auto& [start, end] : superseded_periods_) {
+    if (read.replica_count == 1 && read.start_time <= end) time_limit = std::min(time_limit, start);
+  }
   const LowerBound* newest = nullptr;
   for (const LowerBound& bound : cells_[read.partition][cell].lower_bounds) {
-    if (bound.time >= read.start_time) continue;
+    if (bound.time >= time_limit) continue;
     if (bound.replica_count + read.replica_count <= options_.replication_factor) continue;
     if (newest == nullptr || get_timestamp(bound.writer) > get_timestamp(newest->writer)) {
       newest = &bound;

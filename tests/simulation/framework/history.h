@@ -90,6 +90,13 @@ class History {
   Result<> check_durability(int partition, MonotonicTime time,
                             const std::vector<std::vector<Observation>>& replicas) const;
 
+  // Between the two calls, a superseded copy of a node runs and cannot know it. A read at ONE
+  // through it lacks later writes, even those at ALL.
+  void begin_superseded_copy(MonotonicTime time) {
+    superseded_periods_.emplace_back(time, MonotonicTime::max());
+  }
+  void end_superseded_copy(MonotonicTime time) { superseded_periods_.back().second = time; }
+
   size_t get_write_count() const { return writes_.size(); }
 
  private:
@@ -128,6 +135,7 @@ class History {
 
   const HistoryOptions options_;
   std::vector<WriteRecord> writes_;
+  std::vector<std::pair<MonotonicTime, MonotonicTime>> superseded_periods_;
   std::vector<std::vector<CellHistory>> cells_;  // By partition and CellIndex.
 };
 

@@ -34,10 +34,12 @@ ReplicaInspector::ReplicaInspector(TestCluster& cluster, const Settings& setting
     table_id_ = table.table_id;
     column_ids_ = {table.find_column("value0")->id, table.find_column("value1")->id};
     for (int partition = 0; partition < settings.partition_count; ++partition) {
-      std::vector<IpAddress>& replicas = replicas_by_partition_.emplace_back();
+      std::vector<size_t>& replicas = replicas_by_partition_.emplace_back();
       const Token token = compute_token(encode_integer(partition));
       for (const NodeId id : metadata.find_replica_map(kKeyspace)->get_replicas(token)) {
-        replicas.push_back(metadata.get_node(id).address.ip);
+        for (size_t index = 0; index < cluster.get_node_count(); ++index) {
+          if (cluster.is_same_node(metadata.get_node(id), index)) replicas.push_back(index);
+        }
       }
     }
   });
@@ -94,14 +96,13 @@ Result<ClusterContents> ReplicaInspector::read_snapshot(const ClusterSnapshot& s
 
 Task<Result<>> ReplicaInspector::read_store(storage::Store& store, size_t index, WallSeconds now,
                                             ClusterContents& contents) const {
-  const IpAddress address = cluster_.get_machine(index).get_address();
   for (int partition = 0; partition < settings_.partition_count; ++partition) {
     const std::string key = encode_integer(partition);
     const ReadCommand command{.key = {table_id_, compute_token(key), key},
                               .byte_limit = std::numeric_limits<uint32_t>::max(),
                               .now = now};
     if (!store.owns_token(command.key.token)) continue;
-    if (std::ranges::count(replicas_by_partition_[partition], address) == 0) continue;
+    if (std::ranges::count(replicas_by_partition_[partition], index) == 0) continue;
     ReadResult result;
     CO_RETURN_IF_ERROR(co_await store.read_partition(command, result));
     CO_ASSIGN_OR_RETURN(ReplicaCells cells, decode_partition(result.partition, now));

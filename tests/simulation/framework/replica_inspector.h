@@ -48,7 +48,7 @@ class ReplicaInspector {
   const Settings& settings_;
   TableId table_id_ = 0;
   std::array<ColumnId, kValueColumnCount> column_ids_{};
-  std::vector<std::vector<IpAddress>> replicas_by_partition_;
+  std::vector<std::vector<size_t>> replicas_by_partition_;
 };
 
 }  // namespace widecore::simulation

@@ -18,7 +18,8 @@ bool can_delay_requests_past_purge(const Settings& settings) {
 // The share of seeds that have `kind`. It is lower for the kinds that make a seed slow.
 double get_fault_probability(FaultKind kind) {
   using enum FaultKind;
-  if (kind == write_overload || kind == batch_outage) return 0.1;
+  if (kind == write_overload || kind == batch_outage || kind == disk_clone) return 0.1;
+  if (kind == address_change || kind == address_reuse) return 0.25;
   const bool is_slow = is_disk_loss(kind) || kind == replica_divergence || kind == table_change ||
                        kind == disk_exhaustion;
   return is_slow ? 0.2 : 0.4;
@@ -56,10 +57,13 @@ std::string_view get_fault_name(FaultKind kind) {
       "io_error",
       "topology_change",
       "suspension",
+      "address_change",
+      "address_reuse",
       "disk_wipe",
       "disk_rollback",
       "disk_corruption",
       "concurrent_disk_losses",
+      "disk_clone",
   };
   return kNames[std::to_underlying(kind)];
 }
@@ -77,6 +81,10 @@ bool Settings::has_fault(FaultKind kind) const {
 
 bool Settings::has_disk_loss_faults() const {
   return std::ranges::any_of(fault_kinds, is_disk_loss);
+}
+
+bool Settings::has_address_faults() const {
+  return std::ranges::any_of(fault_kinds, is_address_fault);
 }
 
 Duration draw_duration(Random& random, Duration low, Duration high) {
@@ -118,11 +126,15 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   settings.max_burst_size = draw_element(random, {12, 24, 60});
   settings.round_count = random.draw_between(360, 1000) / std::max(20, settings.max_burst_size);
   settings.max_round_gap = draw_element<Duration>(random, {50ms, 1s, 4s});
+  // It leaves the other draws of each seed as they are.
+  Random address_random(Random{random}());
   for (const FaultKind kind : list_fault_kinds()) {
-    // Topology changes exclude some checks, so `suspension` adds them to no further seed.
-    if (kind == FaultKind::suspension && !settings.has_topology_changes() && !faults.is_exact)
+    // Topology changes exclude some checks, so these kinds add them to no further seed.
+    if ((kind == FaultKind::suspension || kind == FaultKind::address_reuse) &&
+        !settings.has_topology_changes() && !faults.is_exact)
       continue;
-    if ((random.draw_bool(get_fault_probability(kind)) || faults.is_exact) &&
+    Random& kind_random = is_address_fault(kind) ? address_random : random;
+    if ((kind_random.draw_bool(get_fault_probability(kind)) || faults.is_exact) &&
         std::ranges::count(faults.kinds, kind) > 0) {
       settings.fault_kinds.push_back(kind);
     }

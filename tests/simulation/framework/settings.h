@@ -37,18 +37,25 @@ enum class FaultKind : uint8_t {
   disk_exhaustion,  // No free byte, so that no state file can be created either.
   io_error,
   topology_change,
-  suspension,  // See suspend_node().
+  suspension,      // See suspend_node().
+  address_change,  // See AddressInjector.
+  address_reuse,
   // The remaining kinds lose data.
   disk_wipe,
   disk_rollback,
   disk_corruption,
   concurrent_disk_losses,
+  disk_clone,  // See run_disk_clone().
 };
-inline constexpr size_t kFaultKindCount = std::to_underlying(FaultKind::concurrent_disk_losses) + 1;
+inline constexpr size_t kFaultKindCount = std::to_underlying(FaultKind::disk_clone) + 1;
 
 inline constexpr size_t kMemoryBytesPerCore = 64_MiB;
 
 constexpr bool is_disk_loss(FaultKind kind) { return kind >= FaultKind::disk_wipe; }
+constexpr bool is_address_fault(FaultKind kind) {
+  return kind == FaultKind::address_change || kind == FaultKind::address_reuse ||
+         kind == FaultKind::disk_clone;
+}
 std::vector<FaultKind> list_fault_kinds();
 std::string_view get_fault_name(FaultKind kind);
 
@@ -92,8 +99,10 @@ struct Settings {
 
   bool has_fault(FaultKind kind) const;
   bool has_disk_loss_faults() const;
+  bool has_address_faults() const;
   bool has_topology_changes() const {
-    return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension);
+    return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension) ||
+           has_fault(FaultKind::address_reuse);
   }
   // Whether InsertWorkload runs.
   bool has_inserts() const {

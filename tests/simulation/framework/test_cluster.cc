@@ -24,29 +24,82 @@ TestCluster::TestCluster(Simulation& simulation, const Settings& settings)
   client_machine_.start_process();
 }
 
-void TestCluster::add_machine(uint32_t core_count) {
+MachineOptions TestCluster::make_machine_options(std::string name, IpAddress address,
+                                                 uint32_t core_count) const {
   std::shared_ptr<SimulatedDevice> device;
   if (const double rate = settings_.disk_operations_per_second; rate != 0) {
     device = std::make_shared<SimulatedDevice>(SimulatedDevice{rate, rate * 32_KiB});
   }
-  members_.push_back({&simulation_.add_machine({
-      .name = fmt::format("node{}", members_.size()),
-      .address = make_ipv4_address(10, 0, 2, members_.size()),
+  return {
+      .name = std::move(name),
+      .address = address,
       .core_count = core_count,
       .memory_bytes_per_core = kMemoryBytesPerCore,
       .disk = {.device = std::move(device), .max_latency = settings_.max_disk_latency},
       .task_cost = settings_.task_cost,
-  })});
+  };
 }
 
-size_t TestCluster::add_node(std::optional<size_t> replaced_node) {
+void TestCluster::add_machine(uint32_t core_count) {
+  const size_t index = members_.size();
+  members_.push_back({&simulation_.add_machine(make_machine_options(
+      fmt::format("node{}", index), make_ipv4_address(10, 0, 2, index), core_count))});
+  if (settings_.has_address_faults())
+    members_[index].host_id = generate_uuid(simulation_.get_random());
+}
+
+size_t TestCluster::declare_node() {
   const size_t index = members_.size();
   log_info("adding node{}", index);
   add_machine(simulation_.get_random().draw_between(1, 2));
-  members_[index].replaced_node = replaced_node;
   for (const size_t isolated_node : isolated_nodes_) isolate_node(isolated_node);
+  return index;
+}
+
+size_t TestCluster::add_node(std::optional<size_t> replaced_node) {
+  const size_t index = declare_node();
+  members_[index].replaced_node = replaced_node;
   start_node(index);
   return index;
+}
+
+size_t TestCluster::add_node_at(SimulatedMachine& address_owner, bool has_configured_host_id) {
+  const size_t index = declare_node();
+  if (!has_configured_host_id) members_[index].host_id.reset();
+  simulation_.swap_addresses(get_machine(index), address_owner);
+  start_node(index);
+  return index;
+}
+
+SimulatedMachine& TestCluster::add_spare_machine(size_t index) {
+  const size_t number = spare_machine_count_++;
+  MachineOptions options = make_machine_options(
+      fmt::format("spare{}", number), make_ipv4_address(10, 1, number >> 8, number & 0xff),
+      get_machine(index).get_options().core_count);
+  options.disk.sector_bytes = get_machine(index).get_disk().get_options().sector_bytes;
+  return simulation_.add_machine(std::move(options));
+}
+
+void TestCluster::replace_machine(size_t index, SimulatedMachine& machine) {
+  simulation_.swap_names(get_machine(index), machine);
+  members_[index].machine = &machine;
+  members_[index].node = nullptr;
+}
+
+void TestCluster::start_copy(size_t index, SimulatedMachine& machine) {
+  server::Configuration configuration = make_configuration(index);
+  configuration.listen_address = machine.get_address();
+  machine.start_process([configuration]() -> Task<> {
+    server::Node node(configuration);
+    co_await node.run_until_terminated();
+  });
+}
+
+bool TestCluster::is_same_node(const cluster::NodeInfo& node, size_t index) const {
+  const Member& member = members_[index];
+  if (member.host_id) return node.host_id == member.host_id;
+  return node.address.ip == member.machine->get_address() &&
+         std::ranges::count(members_, std::optional(node.host_id), &Member::host_id) == 0;
 }
 
 void TestCluster::retire_node(size_t index) {
@@ -66,8 +119,7 @@ std::vector<size_t> TestCluster::list_active_nodes() const {
 std::vector<std::string> TestCluster::list_hosts() const {
   std::vector<std::string> hosts;
   hosts.reserve(members_.size());
-  for (const Member& member : members_)
-    hosts.push_back(format_ip_address(member.machine->get_address()));
+  for (const Member& member : members_) hosts.push_back(member.machine->get_name());
   return hosts;
 }
 
@@ -76,10 +128,13 @@ server::Configuration TestCluster::make_configuration(size_t index) const {
   configuration.data_directory = kDataDirectory;
   configuration.seeds = list_hosts();
   if (const std::optional<size_t> replaced_node = members_[index].replaced_node) {
-    configuration.replace_address = configuration.seeds[*replaced_node];
+    const std::optional<Uuid>& host_id = members_[*replaced_node].host_id;
+    configuration.replace_address =
+        host_id ? format_uuid(*host_id) : configuration.seeds[*replaced_node];
   }
   configuration.seeds.resize(std::min(kSeedNodeCount, members_.size()));
   configuration.listen_address = members_[index].machine->get_address();
+  configuration.host_id = members_[index].host_id;
   configuration.storage_memory_percent = settings_.storage_memory_percent;
   configuration.sharding_ignore_msb = settings_.sharding_ignore_msb;
   configuration.replica_groupings = settings_.replica_groupings;
@@ -158,9 +213,7 @@ const server::CoreServices* TestCluster::find_started_services(size_t index) con
 const cluster::NodeInfo* TestCluster::find_participant(const cluster::ClusterMetadata& metadata,
                                                        size_t index) const {
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
-    if (node.is_participant() && node.address.ip == members_[index].machine->get_address()) {
-      return &node;
-    }
+    if (node.is_participant() && is_same_node(node, index)) return &node;
   }
   return nullptr;
 }

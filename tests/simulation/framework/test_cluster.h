@@ -24,10 +24,23 @@ class TestCluster {
   size_t get_node_count() const { return members_.size(); }
   SimulatedMachine& get_machine(size_t index) { return *members_[index].machine; }
   SimulatedMachine& get_client_machine() { return client_machine_; }
+  // Their names, which resolve to their present addresses.
   std::vector<std::string> list_hosts() const;
+  // Whether `node` is, or was before its removal, the node with `index`.
+  bool is_same_node(const cluster::NodeInfo& node, size_t index) const;
+  // With address faults, nodes have the setting host_id, so that they survive a move without data.
+  bool has_configured_host_id(size_t index) const { return members_[index].host_id.has_value(); }
 
   // Adds and starts a node, and returns its index.
   size_t add_node(std::optional<size_t> replaced_node);
+  // Like add_node(), at the address of the unused machine `address_owner`.
+  size_t add_node_at(SimulatedMachine& address_owner, bool has_configured_host_id);
+  // Returns a machine like that of the node, with a new address and an empty disk.
+  SimulatedMachine& add_spare_machine(size_t index);
+  // Makes `machine` that of the node. The process of the former one goes on as a copy.
+  void replace_machine(size_t index, SimulatedMachine& machine);
+  // Starts a process with the settings of the node, of which the cluster keeps no track.
+  void start_copy(size_t index, SimulatedMachine& machine);
   // Stops the node for good.
   void retire_node(size_t index);
   bool is_active(size_t index) const { return !members_[index].is_retired; }
@@ -78,9 +91,13 @@ class TestCluster {
     std::optional<size_t> replaced_node;
     bool is_retired = false;
     bool is_terminating = false;
+    std::optional<Uuid> host_id{};
   };
 
   void add_machine(uint32_t core_count);
+  MachineOptions make_machine_options(std::string name, IpAddress address,
+                                      uint32_t core_count) const;
+  size_t declare_node();
   // Null unless the node has started its recovery service.
   const server::CoreServices* find_started_services(size_t index) const;
   const cluster::NodeInfo* find_participant(const cluster::ClusterMetadata& metadata,
@@ -92,6 +109,7 @@ class TestCluster {
   std::deque<Member> members_;
   SimulatedMachine& client_machine_;
   std::set<size_t> isolated_nodes_;
+  size_t spare_machine_count_ = 0;
 };
 
 }  // namespace widecore::simulation

@@ -56,6 +56,12 @@ void TopologyOperator::start_operation() {
   while (random_.draw_bool(0.4)) extend_transition();
 }
 
+bool TopologyOperator::reserve_added_node() {
+  if (added_node_count_ >= kMaxAddedNodeCount || !refresh_view() || !is_settled()) return false;
+  ++added_node_count_;
+  return true;
+}
+
 void TopologyOperator::extend_transition() {
   cluster_.get_simulation().run_for(draw_duration(random_, 10ms, 500ms));
   if (!refresh_view() || !view_->get_topology().is_moving_data() || *is_command_pending_) return;
@@ -126,11 +132,12 @@ bool TopologyOperator::refresh_view() {
   return has_serving_node;
 }
 
-// An address that was used again has several members, of which the last is the present one.
+// An address or a host id that was used again has several members, of which the last is the present
+// one.
 const cluster::NodeInfo* TopologyOperator::find_member(size_t index) const {
   const cluster::NodeInfo* member = nullptr;
   for (const cluster::NodeInfo& node : view_->get_nodes()) {
-    if (node.address.ip == cluster_.get_machine(index).get_address()) member = &node;
+    if (cluster_.is_same_node(node, index)) member = &node;
   }
   return member;
 }

@@ -18,6 +18,8 @@ class TopologyOperator {
 
   // Starts an operation, or sometimes cancels the one that is running.
   void start_operation();
+  // Returns whether the caller may add a node now.
+  bool reserve_added_node();
   // Stops the nodes that have left, and repeats the commands that a fault has interrupted.
   void continue_operations();
   // Restores the replication factor. Errors: not_ready: an operation is unfinished.

@@ -49,6 +49,8 @@ class Workload {
 
   std::function<void(MonotonicTime start_time)> on_write_acknowledged;
 
+  History& get_history() { return history_; }
+
  private:
   struct Client {
     std::unique_ptr<client::Session> session;

@@ -254,7 +254,7 @@ Result<MetadataState> request_join_as_old_version(TestCluster& cluster) {
     request.node.address = old_node.get_address();
     request.node.core_count = 1;
     request.node.incarnation = 1;
-    co_return co_await transport.call(member.get_address(), request, 10s);
+    co_return co_await transport.call({member.get_address()}, request, 10s);
   };
   return cluster.simulation.run_task(*old_node.machine, send_join_request);
 }

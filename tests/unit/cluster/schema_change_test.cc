@@ -129,7 +129,8 @@ TEST_F(SchemaChangeTest, FetchesAnEpochWithoutQuorumAndWithoutDisk) {
     return cluster.simulation.run_task(*node.machine, [&] {
       return run_on_core(1, [&] {
         return node.services[1]->fetch_metadata(
-            source.get_address(), source.get_metadata().get_epoch(), get_monotonic_time() + 5s);
+            source.get_metadata().get_local_node().get_endpoint(),
+            source.get_metadata().get_epoch(), get_monotonic_time() + 5s);
       });
     });
   };

@@ -145,7 +145,7 @@ TEST_F(TransitionTest, LateWriteOfTheOldPlacementReachesAGainingReplica) {
   while (is_replica(2, key)) key += "+";
   ByteBuffer request;
   append_replicated_write(request, {{{table_id_, compute_token(key), key}, row_}});
-  const rpc::Endpoint receiver{get_metadata()->get_local_node().address, 0};
+  const rpc::Endpoint receiver = get_metadata()->get_local_node().get_endpoint();
   start_blocked_transition();
   ASSERT_OK(run_on_node(1, 0, [&](CoreServices& node) {
     return node.rpc->call_raw(receiver, kWriteVerb, std::move(request), get_monotonic_time() + 1s);

@@ -169,7 +169,7 @@ TEST_F(RpcTest, DeferredMessageLeavesBeforeTheNextFrameOrAfterItsDelay) {
 TEST_F(RpcTest, ReconnectsAtOnceIfThePeerClosesBeforeItsHandshakeIsSent) {
   simulation.run_task(server.machine, [&] {
     server.services[0]->register_raw_handler(UnregisteredEcho::kVerb, [&](const Responder&, Bytes) {
-      server.services[0]->close_connections(client.get_endpoint().address, Lane::control);
+      server.services[0]->close_connections(client.get_endpoint(), Lane::control);
     });
   });
   EXPECT_EQ(get_error_code(client.call_peer(server.get_endpoint(), UnregisteredEcho{})),

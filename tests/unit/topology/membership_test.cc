@@ -483,9 +483,9 @@ TEST_F(MembershipTest, ReplicationChangeWaitsForTheCleanup) {
   for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 1);
 }
 
-Task<> close_after_handshake(rpc::RpcService& rpc, SocketAddress address) {
+Task<> close_after_handshake(rpc::RpcService& rpc, rpc::Endpoint node) {
   co_await sleep_for(2ms);
-  rpc.close_connections(address, rpc::Lane::foreground);
+  rpc.close_connections(node, rpc::Lane::foreground);
 }
 
 TEST_F(MembershipTest, WriteSurvivesManyFencesDuringATransition) {
@@ -501,7 +501,7 @@ TEST_F(MembershipTest, WriteSurvivesManyFencesDuringATransition) {
                                       const rpc::Responder& responder, Bytes payload) mutable {
         if (++close_count > 10) return handler(responder, payload);
         // The sender backs off after five connections in a row that close before their handshake.
-        const SocketAddress sender = responder.get_source().address;
+        const rpc::Endpoint sender = responder.get_source();
         if (close_count != 5) return node.rpc->close_connections(sender, rpc::Lane::foreground);
         spawn(close_after_handshake(*node.rpc, sender));
       };

@@ -1,0 +1,208 @@
+#include "cluster/address_tracker.h"
+
+#include "base/logging.h"
+#include "cluster/seed_resolution.h"
+#include "runtime/process.h"
+#include "runtime/unix_time.h"
+
+namespace widecore::cluster {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kWaitReportPeriod = 5s;
+constexpr Duration kSeedPeriod = 1s;
+// Name resolution blocks the auxiliary thread, of whose time it gets at most one part in this many.
+constexpr int kResolutionTimeFactor = 10;
+
+}  // namespace
+
+void AddressTracker::start() {
+  handle_publication();
+  transport_.register_call_handler<AddressRequest>(
+      std::bind_front(&AddressTracker::answer_request, this));
+  rpc_.set_address_conflict_listener(
+      [this](const SocketAddress& address) { request_exchange({address}); });
+}
+
+bool AddressTracker::owns_identity() const {
+  return get_local_node().address == transport_.get_local_address() &&
+         get_local_node().client_address == options_.client_address;
+}
+
+Task<Result<>> AddressTracker::claim_identity() {
+  MonotonicTime report_time = get_monotonic_time();
+  while (!owns_identity()) {
+    CO_ASSIGN_OR_RETURN(std::vector<rpc::Endpoint> peers, co_await probe_for_other_process());
+    // A copy that was started in isolation must not displace the original when it is connected.
+    if (peers.empty() && replica_.get_topology().count_participants() > 1) {
+      if (get_monotonic_time() >= report_time) {
+        log_info("the address of this node was {}; waiting for another member or seed",
+                 format_socket_address(get_local_node().address));
+        report_time = get_monotonic_time() + kWaitReportPeriod;
+      }
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
+    // The wall time usually exceeds the claims that an old disk and these peers have missed.
+    const uint64_t version = std::max<uint64_t>(get_local_node().address_version + 1,
+                                                std::max<int64_t>(0, get_wall_microseconds()));
+    co_await replica_.merge_address_claims(
+        {{local_node_id_, version, transport_.get_local_address(), options_.client_address}});
+    co_await exchange_with_peers(std::move(peers));
+  }
+  co_return Result<>();
+}
+
+Task<Result<std::vector<rpc::Endpoint>>> AddressTracker::probe_for_other_process() {
+  std::set<rpc::Endpoint> candidates;
+  for (const SocketAddress& seed :
+       co_await resolve_seeds(options_, transport_.get_local_address().port)) {
+    candidates.insert({seed});
+  }
+  for (const NodeInfo& node : replica_.get_topology().nodes) {
+    if (node.is_participant()) candidates.insert({node.address});
+  }
+  candidates.erase({transport_.get_local_address()});
+  std::vector<Task<Result<AddressResponse>>> calls;
+  calls.reserve(candidates.size());
+  for (const rpc::Endpoint& peer : candidates)
+    calls.push_back(exchange_claims(peer, local_node_id_));
+  std::vector<rpc::Endpoint> peers;
+  auto peer = candidates.begin();
+  for (const Result<AddressResponse>& response : co_await when_all(std::move(calls))) {
+    CO_RETURN_IF_ERROR(check_version(*peer));
+    if (response && response->is_probed_node_running) {
+      co_return make_error(
+          ErrorCode::invalid_configuration,
+          "host id {} is running at {}, so {} is a copy of its data directory; stop that process "
+          "first, or empty this data directory to add a further node",
+          format_uuid(get_local_node().host_id), format_socket_address(get_local_node().address),
+          options_.directory);
+    }
+    if (response) peers.push_back(*peer);
+    ++peer;
+  }
+  co_return peers;
+}
+
+// A member that is down now is refused by the others when it returns.
+Result<> AddressTracker::check_version(const rpc::Endpoint& peer) const {
+  if (rpc_.get_peer(peer, rpc::Lane::control).get_protocol_version() >= rpc::kFirstHostIdVersion) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_configuration,
+                    "the addresses of this node cannot change from {} and {} while {} runs an "
+                    "older version; upgrade all nodes first",
+                    format_socket_address(get_local_node().address),
+                    format_socket_address(get_local_node().client_address),
+                    format_socket_address(peer.address));
+}
+
+void AddressTracker::enforce_ownership() {
+  is_ownership_enforced_ = true;
+  handle_publication();
+  spawn(SchedulingClass::system, run_seed_loop());
+}
+
+void AddressTracker::handle_publication() {
+  for (const NodeInfo& node : replica_.get_topology().nodes) {
+    if (node.id == logged_addresses_.size()) logged_addresses_.push_back(node.address);
+    if (logged_addresses_[node.id] == node.address) continue;
+    log_warning("host id {} has moved from {} to {}", format_uuid(node.host_id),
+                format_socket_address(std::exchange(logged_addresses_[node.id], node.address)),
+                format_socket_address(node.address));
+    address_changes_.increment();
+  }
+  if (!is_ownership_enforced_ || owns_identity()) return;
+  is_ownership_enforced_ = false;
+  log_error(
+      "stopping: another process has started as host id {} at {}; only one copy of a data "
+      "directory may run",
+      format_uuid(get_local_node().host_id), format_socket_address(get_local_node().address));
+  spawn(SchedulingClass::system, exit_process(EXIT_FAILURE));
+}
+
+void AddressTracker::request_exchange(const rpc::Endpoint& peer) {
+  if (!transport_.is_local(peer) && pending_peers_.insert(peer).second) {
+    spawn(SchedulingClass::system, run_requested_exchange(peer));
+  }
+}
+
+Task<> AddressTracker::run_requested_exchange(rpc::Endpoint peer) {
+  co_await yield_now();  // The request may come from within a connection that is closing.
+  static_cast<void>(co_await exchange_claims(peer));
+  pending_peers_.erase(peer);
+  exchange_ended_.notify_all();
+}
+
+Task<> AddressTracker::wait_for_exchanges() {
+  for (const rpc::Endpoint& peer : std::set(pending_peers_)) {
+    while (pending_peers_.contains(peer)) co_await exchange_ended_.wait();
+  }
+}
+
+Task<> AddressTracker::exchange_with_peers(std::vector<rpc::Endpoint> peers) {
+  WaitGroup exchanges;
+  for (const rpc::Endpoint& peer : peers) exchanges.spawn(exchange_claims(peer));
+  co_await exchanges.wait();
+}
+
+Task<Result<AddressResponse>> AddressTracker::exchange_claims(rpc::Endpoint peer,
+                                                              std::optional<NodeId> probed_node) {
+  AddressRequest request{replica_.get_epoch(), replica_.get_address_claims().list_claims(),
+                         probed_node};
+  // The peer may save claims and probe a node.
+  const Duration timeout = (probed_node ? 3 : 2) * options_.failure_detector.probe_timeout;
+  CO_ASSIGN_OR_RETURN(AddressResponse response,
+                      co_await transport_.call(peer, std::move(request), timeout));
+  replica_.request_epoch(peer, response.epoch);
+  co_await replica_.merge_address_claims(std::exchange(response.claims, {}));
+  co_return response;
+}
+
+Task<Result<AddressResponse>> AddressTracker::answer_request(rpc::Endpoint source,
+                                                             AddressRequest request) {
+  replica_.request_epoch(source, request.epoch);
+  co_await replica_.merge_address_claims(std::move(request.claims));
+  const bool is_running =
+      request.probed_node && co_await is_running_elsewhere(*request.probed_node, source.address);
+  co_return AddressResponse{replica_.get_epoch(), replica_.get_address_claims().list_claims(),
+                            is_running};
+}
+
+Task<bool> AddressTracker::is_running_elsewhere(NodeId id, SocketAddress address) {
+  if (id == local_node_id_) co_return owns_identity();
+  const std::vector<NodeInfo>& nodes = replica_.get_topology().nodes;
+  if (id >= nodes.size() || nodes[id].address == address) co_return false;
+  co_return (co_await transport_.call(nodes[id].get_endpoint(), AddressRequest(),
+                                      options_.failure_detector.probe_timeout))
+      .has_value();
+}
+
+// Two nodes that have both moved can find each other only by name.
+Task<> AddressTracker::run_seed_loop() {
+  for (Duration delay = kSeedPeriod;;) {
+    co_await sleep_for(delay);
+    if (!needs_seeds()) continue;
+    const MonotonicTime start_time = get_monotonic_time();
+    const std::vector<SocketAddress> seeds =
+        co_await resolve_seeds(options_, transport_.get_local_address().port);
+    delay = std::max(kSeedPeriod, kResolutionTimeFactor * (get_monotonic_time() - start_time));
+    for (const SocketAddress& seed : seeds) {
+      const NodeInfo* node = replica_.get_topology().find_node_by_address(seed);
+      if (node == nullptr || !failure_detector_.is_node_up(node->id)) request_exchange({seed});
+    }
+  }
+}
+
+// The others find a node that has never moved, unless it joined after they stopped.
+bool AddressTracker::needs_seeds() const {
+  size_t up_count = 0;
+  for (const NodeInfo& node : replica_.get_topology().nodes) {
+    up_count += node.is_participant() && failure_detector_.is_node_up(node.id);
+  }
+  return up_count < replica_.get_topology().count_participants() &&
+         (up_count <= 1 || replica_.get_address_claims().get_digest() != 0);
+}
+
+}  // namespace widecore::cluster

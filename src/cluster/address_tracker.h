@@ -1,0 +1,72 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/failure_detector.h"
+
+namespace widecore::cluster {
+
+// Claims the local addresses for the local node, spreads the claims of all nodes, and ends the
+// process if another one has claimed its identity. It runs on core 0.
+// See journal/address-changes.md.
+class AddressTracker {
+ public:
+  AddressTracker(const ClusterOptions& options, NodeId local_node_id, rpc::RpcService& rpc,
+                 Transport& transport, MetadataReplica& replica, FailureDetector& failure_detector)
+      : options_(options),
+        local_node_id_(local_node_id),
+        rpc_(rpc),
+        transport_(transport),
+        replica_(replica),
+        failure_detector_(failure_detector) {}
+
+  void start();
+
+  // Whether the topology has the addresses of this process for the local node.
+  bool owns_identity() const;
+  // Makes owns_identity() true, and tells the reachable members. If it is false, this waits for
+  // one other member, without a time limit.
+  // Errors: invalid_configuration: another process runs as this node, or a member is too old.
+  Task<Result<>> claim_identity();
+  // Completes when the exchanges that were requested before the call have ended.
+  Task<> wait_for_exchanges();
+  // From now on, the process ends when owns_identity() becomes false. Its peers have then fenced
+  // it, and only a start verifies a disk.
+  void enforce_ownership();
+  // Call after each publication of the metadata.
+  void handle_publication();
+
+  // Exchanges claims with `peer` in the background.
+  void request_exchange(const rpc::Endpoint& peer);
+  // Exchanges claims with those of `peers` that answer soon.
+  Task<> exchange_with_peers(std::vector<rpc::Endpoint> peers);
+
+ private:
+  // Returns the processes that have answered.
+  Task<Result<std::vector<rpc::Endpoint>>> probe_for_other_process();
+  Result<> check_version(const rpc::Endpoint& peer) const;
+  Task<Result<AddressResponse>> exchange_claims(rpc::Endpoint peer,
+                                                std::optional<NodeId> probed_node = {});
+  Task<Result<AddressResponse>> answer_request(rpc::Endpoint source, AddressRequest request);
+  Task<bool> is_running_elsewhere(NodeId id, SocketAddress address);
+  Task<> run_requested_exchange(rpc::Endpoint peer);
+  Task<> run_seed_loop();
+  bool needs_seeds() const;
+  const NodeInfo& get_local_node() const { return replica_.get_topology().nodes[local_node_id_]; }
+
+  const ClusterOptions& options_;
+  const NodeId local_node_id_;
+  rpc::RpcService& rpc_;
+  Transport& transport_;
+  MetadataReplica& replica_;
+  FailureDetector& failure_detector_;
+  bool is_ownership_enforced_ = false;
+  std::set<rpc::Endpoint> pending_peers_;
+  ConditionVariable exchange_ended_;
+  std::vector<SocketAddress> logged_addresses_;  // By NodeId.
+  Counter& address_changes_ =
+      register_counter("widecore_node_address_changes_total",
+                       "Changes of a member's address that this node has seen.");
+};
+
+}  // namespace widecore::cluster

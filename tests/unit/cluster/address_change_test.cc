@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "test_cluster.h"
+
+namespace widecore::cluster {
+namespace {
+
+class AddressChangeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TestNode& node : cluster.nodes) {
+      for (const TestNode& seed : cluster.nodes) {
+        node.options.seed_names.push_back(seed.machine->get_name());
+      }
+    }
+    ASSERT_TRUE(cluster.start_all_nodes());
+    cluster.simulation.run_for(2s);
+  }
+
+  // Returns the machine that has the old address. `node` is left stopped.
+  SimulatedMachine& move_node(TestNode& node) {
+    SimulatedMachine& spare = cluster.simulation.add_machine();
+    node.machine->cut_power();
+    cluster.simulation.swap_addresses(*node.machine, spare);
+    node.options.client_address.ip = node.machine->get_address();
+    return spare;
+  }
+
+  void expect_known_addresses() {
+    ASSERT_TRUE(cluster.start_all_nodes());
+    cluster.simulation.run_for(2s);
+    for (const TestNode& observer : cluster.nodes) {
+      for (const TestNode& node : cluster.nodes) {
+        const NodeInfo& member = observer.get_metadata(1).get_node(node.get_id());
+        EXPECT_EQ(member.address, node.get_address());
+        EXPECT_EQ(member.client_address, node.options.client_address);
+      }
+    }
+  }
+
+  TestCluster cluster{1, 3};
+  TestNode& node = cluster.nodes[2];
+};
+
+TEST_F(AddressChangeTest, ClientPortChanges) {
+  node.machine->cut_power();
+  node.options.client_address.port = 9043;
+  expect_known_addresses();
+}
+
+TEST_F(AddressChangeTest, DiskFromBeforeAMoveStartsAtItsOldAddress) {
+  const SimulatedDisk::Snapshot old_disk = node.machine->get_disk().take_snapshot();
+  SimulatedMachine& spare = move_node(node);
+  expect_known_addresses();
+  node.machine->cut_power();
+  cluster.simulation.swap_addresses(*node.machine, spare);
+  node.options.client_address.ip = node.machine->get_address();
+  node.machine->get_disk().restore_snapshot(old_disk);
+  node.machine->set_clock_skew(-1h);
+  expect_known_addresses();
+}
+
+TEST_F(AddressChangeTest, NodeMovesWithoutItsIdentityFileOrItsRaftState) {
+  for (const std::string_view file_name : {"identity", "raft"}) {
+    const NodeId id = node.get_id();
+    move_node(node);
+    node.machine->get_disk().remove_file(fmt::format("{}/{}", TestCluster::kDirectory, file_name));
+    expect_known_addresses();
+    EXPECT_EQ(node.get_id(), id);
+  }
+}
+
+TEST_F(AddressChangeTest, RestartRemembersTheAddressesOfPeers) {
+  move_node(node);
+  expect_known_addresses();
+  for (TestNode& other : cluster.nodes) other.machine->cut_power();
+  TestCluster::start_node(cluster.nodes[0]);
+  ASSERT_OK(cluster.wait_for_start(cluster.nodes[0]));
+  EXPECT_EQ(cluster.nodes[0].get_metadata().get_node(node.get_id()).address, node.get_address());
+}
+
+TEST_F(AddressChangeTest, IsolatedCopyDoesNotDisplaceTheOriginal) {
+  TestNode& copy = cluster.add_node();
+  copy.machine->get_disk().get_options() = node.machine->get_disk().get_options();
+  copy.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
+  cluster.simulation.isolate_machine(*copy.machine);
+  TestCluster::start_node(copy);
+  cluster.simulation.run_for(20s);
+  cluster.simulation.heal_network();
+  const Result<> outcome = cluster.wait_for_start(copy);
+  ASSERT_EQ(get_error_code(outcome), ErrorCode::invalid_configuration);
+  EXPECT_THAT(outcome.error().message, testing::HasSubstr("is running at 10.0.0.3:7000"));
+  EXPECT_TRUE(node.is_serving());
+}
+
+TEST_F(AddressChangeTest, EmptyNodeWithAHostIdTakesOverOnlyThatMemberAndOnlyWhenItIsDown) {
+  TestNode& successor = cluster.add_node();
+  successor.options.host_id = node.get_metadata().get_local_node().host_id;
+  TestCluster::start_node(successor);
+  cluster.simulation.run_for(10s);
+  EXPECT_FALSE(successor.start_result);
+  node.machine->cut_power();
+  ASSERT_OK(cluster.wait_for_start(successor));
+  EXPECT_EQ(successor.get_id(), node.get_id());
+  EXPECT_TRUE(successor.get_metadata().get_local_node().has_rejoined);
+
+  const NodeId id = successor.get_id();
+  successor.machine->cut_power();
+  successor.machine->get_disk().wipe_contents();
+  successor.options.host_id = Uuid{{1}};
+  TestCluster::start_node(successor);
+  ASSERT_OK(cluster.wait_for_start(successor));
+  EXPECT_NE(successor.get_id(), id);
+  EXPECT_EQ(
+      successor.get_metadata().get_topology().find_node_by_address(successor.get_address())->id,
+      successor.get_id());
+}
+
+}  // namespace
+}  // namespace widecore::cluster
