@@ -57,15 +57,15 @@ void prefault_memory(std::span<char> memory) {
 #ifdef WIDECORE_SANITIZE
 
 Result<std::span<char>> map_memory_arena(size_t /*size*/) { return {}; }
-void install_memory_arena(std::span<char> /*arena*/) {}
+ArenaId install_memory_arena(std::span<char> /*arena*/) { return 0; }
+ArenaBinding::ArenaBinding(ArenaId /*arena*/) {}
+ArenaBinding::~ArenaBinding() = default;
 
 }  // namespace widecore
 
 #else
 
 Result<std::span<char>> map_memory_arena(size_t size) {
-  // mimalloc divides an arena into aligned segments of 32 MiB.
-  constexpr size_t kSegmentBytes = 32_MiB;
   const size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   size = align_down(size, kSegmentBytes);
   void* const mapping = size > physical_bytes
@@ -84,19 +84,48 @@ Result<std::span<char>> map_memory_arena(size_t size) {
   return std::span(start, size);
 }
 
-void install_memory_arena(std::span<char> arena) {
-  if (arena.empty()) return;
+ArenaId install_memory_arena(std::span<char> arena) {
+  ArenaId id = 0;
+  if (arena.empty()) return id;
   // Otherwise a thread's first segment would come from the operating system.
   mi_option_set(mi_option_eager_commit_delay, 0);
   // Fragmentation can add segments outside of the arena. Decommitting their free pages, and the
   // later page faults, would stall a core for a millisecond each time.
   mi_option_disable(mi_option_allow_decommit);
   // Memory that is declared large is never decommitted or reset, so freeing makes no system call.
-  mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/true, /*is_large=*/true,
-                      /*is_zero=*/true, /*numa_node=*/-1);
+  mi_manage_os_memory_ex(arena.data(), arena.size(), /*is_committed=*/true, /*is_large=*/true,
+                         /*is_zero=*/true, /*numa_node=*/-1, /*exclusive=*/false, &id);
+  return id;
 }
 
 namespace {
+
+// Null without an ArenaBinding. The NUMA node of an arena would not do instead: mimalloc prefers
+// any freed segment to a new one from the right arena.
+constinit thread_local mi_heap_t* bound_heap = nullptr;
+// What remains to be allocated elsewhere before `bound_heap` is tried again. A failed attempt
+// visits all of its pages.
+constinit thread_local int64_t remaining_overflow_bytes = 0;
+
+[[gnu::noinline]] void* allocate_from_bound_heap(size_t size, size_t alignment) {
+  if (remaining_overflow_bytes <= 0) {
+    void* const memory = alignment == 0 ? mi_heap_malloc(bound_heap, size)
+                                        : mi_heap_malloc_aligned(bound_heap, size, alignment);
+    if (memory != nullptr) return memory;
+    remaining_overflow_bytes = kSegmentBytes;
+  }
+  remaining_overflow_bytes -= static_cast<int64_t>(size);
+  return alignment == 0 ? mi_malloc(size) : mi_malloc_aligned(size, alignment);
+}
+
+void* allocate_block(size_t size) {
+  return bound_heap == nullptr ? mi_malloc(size) : allocate_from_bound_heap(size, 0);
+}
+
+void* allocate_aligned_block(size_t size, size_t alignment) {
+  return bound_heap == nullptr ? mi_malloc_aligned(size, alignment)
+                               : allocate_from_bound_heap(size, alignment);
+}
 
 void* count_allocation(void* memory, size_t size) {
   WIDECORE_ASSERT(memory != nullptr, "out of memory: size={}", size);
@@ -111,19 +140,26 @@ void free_allocation(void* memory) {
 }
 
 }  // namespace
+
+ArenaBinding::ArenaBinding(ArenaId arena) { bound_heap = mi_heap_new_in_arena(arena); }
+// The heap and its blocks remain until the thread ends.
+ArenaBinding::~ArenaBinding() { bound_heap = nullptr; }
+
 }  // namespace widecore
 
+using widecore::allocate_aligned_block;
+using widecore::allocate_block;
 using widecore::count_allocation;
 using widecore::free_allocation;
 
-void* operator new(size_t size) { return count_allocation(mi_malloc(size), size); }
+void* operator new(size_t size) { return count_allocation(allocate_block(size), size); }
 void* operator new[](size_t size) { return operator new(size); }
 void* operator new(size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
 void* operator new[](size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
 void* operator new(size_t size, std::align_val_t alignment) {
   // mimalloc 2.0.9 wrongly assumes that a block is aligned if its size is a multiple of
   // `alignment`.
-  return count_allocation(mi_malloc_aligned(size | 1, static_cast<size_t>(alignment)), size);
+  return count_allocation(allocate_aligned_block(size | 1, static_cast<size_t>(alignment)), size);
 }
 void operator delete(void* memory) noexcept { free_allocation(memory); }
 void operator delete[](void* memory) noexcept { free_allocation(memory); }

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "runtime/uring/memory.h"
+#include "runtime/uring/numa_layout.h"
 #include "runtime/uring/uring_backend.h"
 
 namespace widecore {
@@ -113,15 +114,33 @@ void run_core_threads(const RuntimeOptions& options, Function function) {
   }
 }
 
-Result<> reserve_memory(const RuntimeOptions& options) {
+// Returns the arena of each core, or nothing if all share one.
+Result<std::vector<ArenaId>> reserve_memory(const RuntimeOptions& options) {
   if (options.memory_bytes_per_core == 0) return {};
-  ASSIGN_OR_RETURN(const std::span<char> arena,
+  ASSIGN_OR_RETURN(const std::span<char> memory,
                    map_memory_arena(options.memory_bytes_per_core * options.core_count));
-  const size_t part_bytes = arena.size() / options.core_count;
-  run_core_threads(
-      options, [&](CoreId core) { prefault_memory(arena.subspan(core * part_bytes, part_bytes)); });
-  install_memory_arena(arena);
-  return {};
+  std::vector<unsigned> numa_nodes(options.core_count);
+  if (!options.cpus.empty()) {
+    run_core_threads(options, [&](CoreId core) { numa_nodes[core] = get_numa_node(); });
+  }
+  const std::vector<NumaPart> parts = divide_by_numa_node(memory, numa_nodes);
+  std::vector<std::span<char>> shares(options.core_count);
+  if (parts.size() > 1) std::ranges::for_each(parts, bind_to_numa_node);
+  for (const auto& [part, cores, numa_node] : parts) {
+    const size_t share_bytes = part.size() / cores.size();
+    for (size_t index = 0; index < cores.size(); ++index) {
+      shares[cores[index]] = part.subspan(index * share_bytes, share_bytes);
+    }
+  }
+  run_core_threads(options, [&](CoreId core) { prefault_memory(shares[core]); });
+  std::vector<ArenaId> arenas(options.core_count);
+  for (const auto& [part, cores, numa_node] : parts) {
+    const ArenaId arena = install_memory_arena(part);
+    for (const size_t core : cores) arenas[core] = arena;
+  }
+  if (parts.size() == 1) return {};
+  log_info("the memory is divided between {} NUMA nodes", parts.size());
+  return arenas;
 }
 
 Task<> run_main_task(const std::function<Task<int>()>& main_task) {
@@ -136,9 +155,12 @@ void stop_worker_threads(RuntimeContext& context) {
 
 Result<> run_cores(RuntimeContext& context, const std::function<Task<int>()>& main_task,
                    const std::optional<ProcessSignals>& signals) {
+  ASSIGN_OR_RETURN(const std::vector<ArenaId> arenas, reserve_memory(context.options));
   std::vector<Result<>> results(context.options.core_count);
   std::barrier all_cores(context.options.core_count);
   run_core_threads(context.options, [&](CoreId core) {
+    std::optional<ArenaBinding> binding;
+    if (!arenas.empty()) binding.emplace(arenas[core]);
     const auto backend = std::make_unique<UringBackend>(context, core);
     results[core] = backend->initialize();
     all_cores.arrive_and_wait();
@@ -174,8 +196,7 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
     context->cores[core].file_thread.start_thread(fmt::format("files-{}", core),
                                                   context->options.auxiliary_cpus);
   }
-  Result<> result = reserve_memory(options);
-  if (result) result = run_cores(*context, main_task, signals);
+  Result<> result = run_cores(*context, main_task, signals);
   stop_worker_threads(*context);
   RETURN_IF_ERROR(std::move(result));
   return *context->get_exit_status();
