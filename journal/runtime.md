@@ -62,3 +62,19 @@ Two wrong assumptions, both found by tests:
 
 Exclusive arenas for each core were rejected without measuring: in this version an exhausted
 exclusive arena fails the allocation instead of falling back to the operating system.
+
+## NUMA nodes
+
+Each core faulted in its part of one arena, but took segments from anywhere in it. Options:
+
+- An arena for each NUMA node, registered with that node's number. mimalloc keeps freed segments in one cache, which it searches
+  before any arena and only starts at the caller's node, so segments would drift between nodes. Rejected from its source, without measuring.
+- Exclusive arenas as the default heap: `malloc` in libraries would fail when one is exhausted.
+- Chosen: a heap that is bound to the arena, used only by `operator new`. When it fails, the thread allocates one segment's worth from the ordinary heap
+  before it tries again, because each failure visits all pages of the heap.
+
+First touch was assumed to fix the placement. In QEMU with two NUMA nodes, 2 of 18 runs of the test still found 9 of 6,144 blocks on the wrong one, and
+the kernel had migrated 19,201 pages in 14 runs. Automatic NUMA balancing moves a whole huge page towards a core that touches it, probably for a cross-core message. The arenas now have an explicit policy,
+which exempts them: 25 of 25 runs pass, and the kernel unmapped 57,000 pages for its sampling instead of 1.8 million. It still migrates other memory.
+
+With one NUMA node there is no bound heap, and `operator new` has one more branch. No machine with two NUMA nodes was available, so no gain is claimed.

@@ -23,7 +23,7 @@ memory_per_core: 1G
 #superuser_password_file: /etc/widecore/password
 #cluster_secret_file: /etc/widecore/secret
 
-# Encryption. The certificate must name listen_address.
+# Encryption. The certificate must name listen_address or host_id.
 #cql_tls: true
 #http_tls: true
 #internode_tls: true

@@ -4,8 +4,8 @@
 # of each kubelet, and:
 #   kubectl create secret generic widecore --from-file=password --from-file=secret
 #
-# A node cannot change its IP address, so each pod advertises that of its own Service. Never delete
-# one of these Services while its node is a member.
+# A pod gets a new IP address at each start, and is known by its host id: see docs/addresses.md.
+# At its first start it exits, and is restarted, until the names of all seeds resolve.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: widecore}
@@ -39,13 +39,18 @@ spec:
           command: [sh, -ec]
           args:
             - |
-              address=$(getent hosts "$HOSTNAME-address" | cut -d ' ' -f 1)
-              test -n "$address"
-              exec widecore server --listen-address 0.0.0.0 --advertised-address "$address" \
-                --seeds widecore-0-address,widecore-1-address,widecore-2-address \
+              host_id=$(printf %s "$POD_NAMESPACE/$POD_NAME" | md5sum |
+                sed -E 's/(.{8})(.{4})(.{4})(.{4})(.{12}).*/\1-\2-\3-\4-\5/')
+              exec widecore server --listen-address 0.0.0.0 --advertised-address "$POD_IP" \
+                --host-id "$host_id" \
+                --seeds widecore-0.widecore,widecore-1.widecore,widecore-2.widecore \
                 --data-directory /var/lib/widecore/data --memory-per-core 3G \
                 --superuser-password-file /run/widecore/password \
                 --cluster-secret-file /run/widecore/secret
+          env:
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
           resources:
             # With the kubelet's static CPU manager, whole CPUs are exclusive to the pod.
             limits: {cpu: 4, memory: 16Gi}
@@ -79,6 +84,16 @@ kind: Service
 metadata: {name: widecore}
 spec:
   clusterIP: None
+  publishNotReadyAddresses: true  # A pod needs the names of the others to become ready.
+  selector: {app: widecore}
+  ports:
+    - {name: internode, port: 7000}
+---
+# The contact point of clients. Its address stays when all pods move.
+apiVersion: v1
+kind: Service
+metadata: {name: widecore-cql}
+spec:
   selector: {app: widecore}
   ports:
     - {name: cql, port: 9042}
@@ -90,39 +105,3 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app: widecore}
----
-apiVersion: v1
-kind: Service
-metadata: {name: widecore-0-address}
-spec:
-  selector: {statefulset.kubernetes.io/pod-name: widecore-0}
-  publishNotReadyAddresses: true
-  ports:
-    - {name: internode, port: 7000}
-    - {name: cql, port: 9042}
-    - {name: cql-shard-aware, port: 19042}
-    - {name: http, port: 9180}
----
-apiVersion: v1
-kind: Service
-metadata: {name: widecore-1-address}
-spec:
-  selector: {statefulset.kubernetes.io/pod-name: widecore-1}
-  publishNotReadyAddresses: true
-  ports:
-    - {name: internode, port: 7000}
-    - {name: cql, port: 9042}
-    - {name: cql-shard-aware, port: 19042}
-    - {name: http, port: 9180}
----
-apiVersion: v1
-kind: Service
-metadata: {name: widecore-2-address}
-spec:
-  selector: {statefulset.kubernetes.io/pod-name: widecore-2}
-  publishNotReadyAddresses: true
-  ports:
-    - {name: internode, port: 7000}
-    - {name: cql, port: 9042}
-    - {name: cql-shard-aware, port: 19042}
-    - {name: http, port: 9180}

@@ -84,8 +84,9 @@ std::vector<Setting> build_settings() {
       define_setting("http_tls", &C::http_tls, "Whether the HTTP port uses TLS."),
       define_setting("internode_tls", &C::internode_tls,
                      "Whether nodes use mutual TLS. Equal on all nodes."),
-      define_setting("tls_certificate_file", &C::tls_certificate_file,
-                     "The PEM certificate chain of this node, which names its IP address."),
+      define_setting(
+          "tls_certificate_file", &C::tls_certificate_file,
+          "The PEM certificate chain of this node, which names its IP address or host id."),
       define_setting("tls_key_file", &C::tls_key_file, "The PEM private key of this node."),
       define_setting("tls_ca_file", &C::tls_ca_file,
                      "The PEM authorities whose certificates identify nodes of this cluster."),

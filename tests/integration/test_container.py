@@ -127,3 +127,26 @@ def test_defaults_follow_the_cgroup(cluster: LocalCluster, tmp_path: Path) -> No
     with run_server(cluster, launcher=launcher):
         assert node.run_admin_command("status")["nodes"][0]["core_count"] == 1
         assert "cores=1 memory_per_core=320M" in node.read_log()
+
+
+def test_start_script_of_the_stateful_set_gives_each_pod_a_fixed_host_id(tmp_path: Path) -> None:
+    manifest = (REPOSITORY_ROOT / "packaging/container/statefulset.yaml").read_text()
+    script = manifest.split("- |\n")[1].split("          env:")[0].rstrip()
+    (tmp_path / "widecore").symlink_to(BINARY)
+
+    def print_configuration(pod_name: str, pod_ip: str) -> dict[str, str]:
+        environment = {"POD_NAMESPACE": "default", "POD_NAME": pod_name, "POD_IP": pod_ip}
+        lines = subprocess.run(
+            ["sh", "-ec", f"{script} --print-config"],
+            env={**environment, "PATH": f"{tmp_path}:/usr/bin:/bin"},
+            preexec_fn=load_profile,
+            capture_output=True,
+            text=True,
+            check=True,
+        ).stdout.splitlines()
+        return dict(line.split(": ", 1) for line in lines if not line.startswith("#"))
+
+    first = print_configuration("widecore-0", "127.0.0.2")
+    moved = print_configuration("widecore-0", "127.0.0.3")
+    assert moved["advertised_address"] == "127.0.0.3" and moved["host_id"] == first["host_id"]
+    assert print_configuration("widecore-1", "127.0.0.2")["host_id"] != first["host_id"]

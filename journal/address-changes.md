@@ -1,0 +1,41 @@
+# Address changes
+
+## Problem
+
+Peers were addressed, counted in quorums and certified by IP address, and a node refused to start at another one. A pod gets a new
+address at each start, so the StatefulSet example needed one Service for each pod. Addresses are also reused: after a restart of all pods, a
+node's old address may belong to another replica, whose answer would count for the wrong member.
+
+## Where the address is kept
+
+| Option | Outcome |
+|---|---|
+| An entry of the metadata log | Rejected: when all voters move, the log needs the addresses that it is to commit. |
+| The first address as a permanent name, translated in the RPC layer | Rejected: a new node may get that address, and logs would show addresses that no longer exist. |
+| A versioned claim for each node, merged by maximum and gossiped | Chosen. |
+
+The claims are written into each node's copy of the topology, so they are saved, published to the cores and shown in `system.peers` by the code
+that exists for the metadata. The price is that two nodes may have different addresses at one epoch, so no command of the log may depend on them.
+
+## What a connection proves
+
+The host ids are in the padding of the preamble and not in its record. The MAC covers the record as each side serializes it, so an added
+field would fail the authentication with every older node. The `accept` frame repeats both ids after the authentication. The accepting side checks too, because the
+connecting side sends requests before it has the `accept` frame.
+
+## Two copies of a disk
+
+A copy that replaces a dead original is a rollback, which the witnesses already repair. The new problem is only that both run.
+
+- "The newest process wins" lets an accidental copy stop a healthy node, and lets two supervised copies displace each other for ever. So a
+  copy first asks all members whether the original answers them, and makes no claim before one member has answered.
+- A superseded process exits instead of claiming again, because a disk is verified only at a start.
+- Requiring all other replicas, or all other voters, to confirm a move would exclude two quorums in every partition. It would also leave a cluster
+  of three without a metadata quorum for good if one disk is lost while the others move, which is the ordinary failure of a StatefulSet. A moved node beside a dead
+  peer cannot be told from a copy beside an unreachable one. Availability was chosen, and the case is documented.
+
+## Simulation
+
+The first 540 seeds with the new faults had one failure: a read at `ONE` through an isolated, superseded original missed a write at
+`ALL` (seed 1419). Only a lease could prevent that, and an isolated node would then stop serving `ONE`. The checker now exempts, for reads at `ONE` only, the
+writes that were acknowledged while a superseded copy ran.
