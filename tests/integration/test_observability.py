@@ -49,6 +49,8 @@ def test_requests_and_sizes_are_reported_by_table(
     assert idle["read"]["count"] == idle["sstable_bytes"] == idle["cache_hit_count"] == 0
     table = f"{keyspace}.busy"
     assert table in run_widecore("admin", "--host", coordinator.address, "table-stats").stdout
+    [selected] = coordinator.run_admin_command("table-stats", "--table", idle["table"])["tables"]
+    assert selected["table"] == idle["table"]
     count_metric = "widecore_table_request_latency_seconds_count"
     assert coordinator.sum_metric(count_metric, table=table, operation="write") == 5
     assert coordinator.sum_metric("widecore_table_request_errors_total", table=table) == 1

@@ -137,8 +137,12 @@ std::string format_inet(Bytes value) {
 Result<> parse_native_value(ByteBuffer& output, const CqlType& type, std::string_view text) {
   const size_t start = output.size();
   if (!append_parsed_value(output, type.kind, text)) {
-    return make_error(ErrorCode::invalid_argument, "'{:.80}' is not a valid value of type {}", text,
-                      format_type(type));
+    return make_error(ErrorCode::invalid_argument, "'{:.80}' is not a valid value of type {}{}",
+                      text, format_type(type),
+                      type.kind == TypeKind::timestamp
+                          ? "; expected yyyy-mm-dd[ hh:mm[:ss[.fff]]], and optionally an offset or "
+                            "a time zone of the node's tzdata package"
+                          : "");
   }
   return validate_value(type, output.view().substr(start));
 }

@@ -14,7 +14,7 @@ constexpr Duration kProgressInterval = 1s;
 
 std::vector<AdminParameter> list_parameters() {
   return {{"keyspace", "Only the tables of this keyspace"},
-          {"table", "Only this table of the keyspace"},
+          {"table", "Only this table of the keyspace, or KEYSPACE.TABLE"},
           {"local", "Only the ranges of which this node is a replica", AdminParameter::Kind::flag}};
 }
 

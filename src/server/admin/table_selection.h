@@ -9,20 +9,26 @@ namespace widecore::server {
 inline Result<std::vector<TableId>> select_tables(const Schema& schema,
                                                   const AdminArguments& arguments) {
   std::vector<TableId> table_ids;
-  const auto keyspace_name = arguments.find("keyspace");
-  const auto table_name = arguments.find("table");
-  if (keyspace_name == arguments.end()) {
-    if (table_name == arguments.end()) return table_ids;
-    return make_error(ErrorCode::invalid_argument, "'table' requires 'keyspace'");
+  std::optional<std::string> keyspace_name;
+  std::optional<std::string> table_name;
+  if (arguments.contains("keyspace")) keyspace_name = arguments.at("keyspace");
+  if (arguments.contains("table")) table_name = arguments.at("table");
+  if (!keyspace_name) {
+    if (!table_name) return table_ids;
+    const size_t separator = table_name->find('.');
+    if (separator == std::string::npos) {
+      return make_error(ErrorCode::invalid_argument,
+                        "'table' requires 'keyspace', or the form KEYSPACE.TABLE");
+    }
+    keyspace_name = table_name->substr(0, separator);
+    table_name->erase(0, separator + 1);
   }
-  const KeyspaceSchema* keyspace = schema.find_keyspace(keyspace_name->second);
+  const KeyspaceSchema* keyspace = schema.find_keyspace(*keyspace_name);
   if (keyspace == nullptr) {
-    return make_error(ErrorCode::not_found, "keyspace '{}' does not exist", keyspace_name->second);
+    return make_error(ErrorCode::not_found, "keyspace '{}' does not exist", *keyspace_name);
   }
   for (const auto& [name, table] : keyspace->tables) {
-    if (table_name == arguments.end() || name == table_name->second) {
-      table_ids.push_back(table->table_id);
-    }
+    if (!table_name || name == *table_name) table_ids.push_back(table->table_id);
   }
   if (!table_ids.empty()) return table_ids;
   return make_error(ErrorCode::not_found, "keyspace '{}' has no matching table", keyspace->name);

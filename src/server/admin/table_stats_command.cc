@@ -103,7 +103,7 @@ AdminCommand make_table_stats_command() {
   return {.name = "table-stats",
           .description = "Show each table's size on this node, and its requests since the start",
           .parameters = {{"keyspace", "Only the tables of this keyspace"},
-                         {"table", "Only this table of the keyspace"}},
+                         {"table", "Only this table of the keyspace, or KEYSPACE.TABLE"}},
           .execute = execute_table_stats,
           .format_result = format_table_stats};
 }
