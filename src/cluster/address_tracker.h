@@ -41,10 +41,13 @@ class AddressTracker {
   // Exchanges claims with those of `peers` that answer soon.
   Task<> exchange_with_peers(std::vector<rpc::Endpoint> peers);
 
+  // Errors: invalid_configuration: a member that is up knows nodes only by their addresses.
+  Task<Result<>> check_members_support_claims();
+
  private:
   // Returns the processes that have answered.
   Task<Result<std::vector<rpc::Endpoint>>> probe_for_other_process();
-  Result<> check_version(const rpc::Endpoint& peer) const;
+  bool has_older_version(const rpc::Endpoint& peer) const;
   Task<Result<AddressResponse>> exchange_claims(rpc::Endpoint peer,
                                                 std::optional<NodeId> probed_node = {});
   Task<Result<AddressResponse>> answer_request(rpc::Endpoint source, AddressRequest request);

@@ -188,8 +188,10 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   if (is_member()) co_return replica_.get_state();
   if (const NodeInfo* predecessor = find_predecessor(replica_.get_topology(), request)) {
     co_await fetch_address_claims(predecessor->id);
-    if (is_member()) co_return replica_.get_state();
+  } else if (replica_.get_topology().find_node_by_address(node.address) != nullptr) {
+    CO_RETURN_IF_ERROR(co_await address_tracker_.check_members_support_claims());
   }
+  if (is_member()) co_return replica_.get_state();
   CO_RETURN_IF_ERROR(check_admissible(request));
   waiting_nodes_[node.address] = request;
   const Semaphore::Permit permit = co_await admission_mutex_.acquire();

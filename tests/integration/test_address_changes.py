@@ -3,16 +3,19 @@
 import dataclasses
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import uuid
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 from cassandra import ConsistencyLevel
-from cassandra.cluster import Session
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
+from cassandra.policies import ConstantReconnectionPolicy
 from cassandra.query import SimpleStatement
 
 from harness.certificates import create_certificate
@@ -178,6 +181,29 @@ def test_all_nodes_move_and_two_serve_before_the_third(cluster: MovableCluster) 
     wait_until_driver_follows(cluster, session)
     session.execute(SimpleStatement("SELECT * FROM other", consistency_level=ConsistencyLevel.ALL))
     assert_no_rebuild(cluster)
+
+
+def test_running_driver_finds_all_moved_nodes_by_name(
+    cluster: MovableCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    start_with_records(cluster)
+    cluster.close_sessions()
+    resolve_name = socket.getaddrinfo
+
+    def resolve_seed(host: str, *arguments: Any, **options: Any) -> Any:
+        address = cluster.nodes[0].address if host == SEED_NAMES[0] else host
+        return resolve_name(address, *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_seed)
+    policy = ConstantReconnectionPolicy(0.2, max_attempts=None)
+    profiles = {EXEC_PROFILE_DEFAULT: ExecutionProfile(consistency_level=ConsistencyLevel.QUORUM)}
+    with Cluster(SEED_NAMES[:1], execution_profiles=profiles, reconnection_policy=policy) as driver:
+        session = driver.connect("ks", wait_for_all_pools=True)
+        for node in cluster.nodes:
+            node.kill_process()
+        cluster.start_nodes(*(cluster.set_address(index, 4 + index) for index in range(3)))
+        wait_until_driver_follows(cluster, session)
+        assert find_wrong_keys(session, range(-200, 0)) == []
 
 
 def test_node_moves_without_the_metadata_quorum(cluster: MovableCluster) -> None:
