@@ -189,7 +189,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     get_cluster().send_input({data, size});
   } else {
     decode_cluster_message<RaftMessage, LogUpdate, Command, JoinRequest, ProbeRequest,
-                           ProposalRequest, GossipMessage>(payload);
+                           ProposalRequest, GossipMessage, AddressRequest>(payload);
   }
   std::ignore = rpc::parse_preamble(payload);
   std::ignore = rpc::parse_error(payload);

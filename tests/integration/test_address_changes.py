@@ -197,7 +197,12 @@ def test_running_driver_finds_all_moved_nodes_by_name(
     monkeypatch.setattr(socket, "getaddrinfo", resolve_seed)
     policy = ConstantReconnectionPolicy(0.2, max_attempts=None)
     profiles = {EXEC_PROFILE_DEFAULT: ExecutionProfile(consistency_level=ConsistencyLevel.QUORUM)}
-    with Cluster(SEED_NAMES[:1], execution_profiles=profiles, reconnection_policy=policy) as driver:
+    with Cluster(
+        SEED_NAMES[:1],
+        execution_profiles=profiles,
+        reconnection_policy=policy,
+        idle_heartbeat_interval=1,
+    ) as driver:
         session = driver.connect("ks", wait_for_all_pools=True)
         for node in cluster.nodes:
             node.kill_process()
