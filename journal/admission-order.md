@@ -106,7 +106,4 @@ throttled the machine, and up to 68% of the reads were late before an event, so 
 
 Permits knew only a connection's past responses. They now use a statement's, times four, and a full page for a new statement. Unsent
 output has a limit, and emptied socket buffers return to a pool: 2,000 idle connections had raised a node of 512 MiB to 1,251 MiB,
-and now leave it at 529. Two cases still exceed 105% of the budget plus 32 MiB:
-
-- 500 `toJson` selectors of an 8 MB value, beside a full cache: 1,148 MiB of 1 GiB (1,233 before each value was freed early). The row limit of 64 MiB does not shrink with the budget.
-- Open-loop overload on 2 x 256 MiB: 530 and 577 MiB, against 564 before, with 421 MiB of live heap at the peak. Allocator waste is not charged to the cache.
+and now leave it at 529. [memory-limit.md](memory-limit.md) continues this.

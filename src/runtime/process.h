@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "runtime/task.h"
 
@@ -11,8 +12,11 @@ namespace widecore {
 // queues as fractions of it; together they leave 20% for buffers and allocator fragmentation.
 size_t get_memory_budget();
 // The heap bytes in use by the whole operating system process, or 0 in a sanitizer build. It reads
-// one cache line of every thread and is not deterministic in a simulation, so it is for metrics.
+// one cache line of every thread and is not deterministic in a simulation.
 size_t get_allocated_bytes();
+// What this thread has allocated minus what it has freed. It drifts, because threads free each
+// other's memory, so only a change over a short time has a meaning.
+int64_t get_thread_allocated_bytes();
 
 // Ends the process with `exit_status`, without running destructors. It never completes.
 Task<> exit_process(int exit_status);

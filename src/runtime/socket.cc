@@ -60,6 +60,7 @@ void Socket::InputAwaiter::await_suspend(std::coroutine_handle<> handle) {
   stream.awaited_bytes_ = min_bytes;
   stream.reader_ = Waiter(handle);
   if (deadline != kNoDeadline) stream.read_timer_.arm_at(deadline);
+  if (stream.is_read_ahead_disabled_ != nullptr) stream.resume_receiving();
 }
 
 bool Socket::InputAwaiter::await_resume() {
@@ -106,6 +107,10 @@ uint64_t Socket::get_transport_offset(size_t size) const {
 
 void Socket::set_batching_intervals(BatchingIntervals intervals) {
   stream_->set_batching_intervals(intervals);
+}
+
+void Socket::set_read_ahead_switch(const bool& is_disabled) {
+  stream_->set_read_ahead_switch(is_disabled);
 }
 
 ByteBuffer& Socket::get_output() {

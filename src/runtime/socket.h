@@ -103,6 +103,9 @@ class Socket {
 
   // Call it before the first wait_for_input(). By default both intervals are zero.
   void set_batching_intervals(BatchingIntervals intervals);
+  // While `is_disabled` is true, the socket receives only while its reader waits, and the kernel
+  // buffers the rest. The flag must outlive the socket.
+  void set_read_ahead_switch(const bool& is_disabled);
 
   // Bytes appended to the returned buffer are sent at the end of this loop iteration, or of the
   // send interval, in one send. It may already hold other messages. Call again after every

@@ -41,6 +41,10 @@ class TlsStream final : public SocketStream {
     SocketStream::set_batching_intervals({.send = intervals.send});
     transport_.set_batching_intervals({.receive = intervals.receive});
   }
+  void set_read_ahead_switch(const bool& is_disabled) override {
+    SocketStream::set_read_ahead_switch(is_disabled);
+    transport_.set_read_ahead_switch(is_disabled);
+  }
   ArrivedInput get_arrived_input() const override { return transport_.get_arrived_input(); }
   uint64_t get_transport_offset(uint64_t input_offset) const override {
     const auto record = find_record(input_offset);

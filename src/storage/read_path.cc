@@ -34,6 +34,7 @@ ReadPath::ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree)
     : cache_(cache),
       memtables_(memtables),
       tree_(tree),
+      heap_gate_(tree.get_context().unfinished_foreground_read_bytes),
       hit_count_(register_counter("widecore_cache_hits_total", "Reads served by the row cache.")),
       miss_count_(register_counter("widecore_cache_misses_total",
                                    "Reads that loaded from memtables and SSTables.")),
@@ -112,6 +113,9 @@ Task<Result<>> ReadPath::read_partition(const ReadCommand& command, ReadResult& 
 
 Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefetch_slice,
                                         LostSpanPolicy policy, ReadResult& result) {
+  if (heap_gate_.is_closed()) [[unlikely]]
+    co_await heap_gate_.wait_until_open();
+  const HeapGate::Operation operation(heap_gate_);
   const MemtableSet::Pin pin(memtables_);
   const uint64_t removal_count = removal_count_;
   PartitionReader reader;
@@ -227,6 +231,9 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
 
 Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command,
                                                    LostSpanPolicy policy) {
+  if (heap_gate_.is_closed()) [[unlikely]]
+    co_await heap_gate_.wait_until_open();
+  const HeapGate::Operation operation(heap_gate_);
   const MemtableSet::Pin pin(memtables_);
   TableScanner scanner(tree_.get_snapshot(command.table_id),
                        {command.first_token, command.last_token}, command.slice, policy);

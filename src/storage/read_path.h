@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "runtime/heap_pressure.h"
 #include "storage/cache_counts.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/memory/memtable_set.h"
@@ -82,6 +83,7 @@ class ReadPath {
   uint64_t removal_count_ = 0;
   // The cache misses in progress, by key hash. It is never iterated.
   absl::flat_hash_map<uint64_t, Event*> loads_;
+  HeapGate heap_gate_;  // For loads and scans, whose size is unknown when they are admitted.
   ByteBuffer merged_partition_;
   absl::flat_hash_map<TableId, CacheCounts> counts_by_table_;  // It is never iterated.
   Counter& hit_count_;

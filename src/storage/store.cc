@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "runtime/cross_core.h"
 #include "runtime/scheduling/backlog.h"
+#include "runtime/heap_pressure.h"
 #include "storage/cache_warmer.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
@@ -24,6 +25,8 @@ constexpr size_t kPrefetchGroupSize = 12;
 // A busy core with few disk reads per second spends more on cache compression than it saves.
 constexpr double kLowDiskReadRate = 1000;
 constexpr double kBusyLoad = 0.6;
+// Under heap pressure the cache keeps this fraction of its share, for the hottest partitions.
+constexpr int64_t kMinCacheShareDivisor = 8;
 constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
 
@@ -127,6 +130,7 @@ struct Store::Components {
   Task<Result<>> replay_log();
   Task<> replay_batch(const LogBatch& batch);
   Task<> run_write_loop();
+  Task<> resize_cache();
   Task<> run_maintenance_loop();
   Task<> run_cache_compression_loop();
   Task<> check_disk_space();
@@ -265,15 +269,25 @@ Task<> Store::Components::run_write_loop() {
   }
 }
 
+// The cache gets what the indexes leave of their common share, and what the heap has left.
+Task<> Store::Components::resize_cache() {
+  const auto share = static_cast<int64_t>(budget.cache_and_index_bytes - std::min(tree->get_index_bytes(), budget.cache_and_index_bytes));
+  const int64_t available = static_cast<int64_t>(cache.get_memory_bytes()) + measure_cache_headroom();
+  cache.set_capacity(std::clamp(available, share / kMinCacheShareDivisor, share));
+  while (cache.is_over_capacity() || cache.needs_compaction()) {
+    if (cache.is_over_capacity()) {
+      cache.evict_partition();
+    } else {
+      cache.compact_memory();
+    }
+    co_await yield_if_needed();
+  }
+}
+
 Task<> Store::Components::run_maintenance_loop() {
   while (true) {
     needs_maintenance.reset();
-    cache.set_capacity(budget.cache_and_index_bytes -
-                       std::min(tree->get_index_bytes(), budget.cache_and_index_bytes));
-    while (cache.is_over_capacity()) {
-      cache.evict_partition();
-      co_await yield_if_needed();
-    }
+    co_await resize_cache();
     std::vector<TableId> dropped_table_ids;
     for (const auto& [table_id, version] : tree->get_tables()) {
       if (live_tables.is_dropped(table_id)) dropped_table_ids.push_back(table_id);
@@ -328,6 +342,8 @@ void Store::Components::register_metrics() {
                 [this] { return memtables.get_memory_bytes(); });
   register_size("widecore_cache_bytes", "Memory of the row cache.",
                 [this] { return cache.get_memory_bytes(); });
+  register_size("widecore_cache_unused_bytes", "Free memory in the pages of the row cache.",
+                [this] { return cache.get_unused_bytes(); });
   register_size("widecore_cache_partitions", "Partitions in the row cache.",
                 [this] { return cache.get_partition_count(); });
   register_size("widecore_disk_bytes", "Size of the data directory's filesystem.",

@@ -3,12 +3,14 @@
 import os
 import re
 import resource
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from cassandra import InvalidRequest
 
 from faults.injection import pause_node
 from harness.cluster import (
@@ -19,8 +21,10 @@ from harness.cluster import (
     run_cluster,
 )
 from harness.frames import (
+    Frame,
     Opcode,
     RawConnection,
+    encode_bytes,
     make_execute_frame,
     make_query_frame,
     prepare_statement,
@@ -35,6 +39,7 @@ OPTIONS = ClusterOptions(
     f"{BUDGET_MIB}M",
     {"read_timeout_ms": 50_000, "write_timeout_ms": 50_000, "max_queue_delay_ms": 0},
 )
+ABSENT_KEY = 999
 INVALID_ERROR = 0x2200
 
 
@@ -44,7 +49,16 @@ def check_peak_memory(node: Node) -> None:
     status = Path(f"/proc/{node.get_pid()}/status").read_text()
     [peak_kib] = re.findall(r"VmHWM:\s*(\d+)", status)
     print(f"peak resident memory: {int(peak_kib) // 1024} MiB")
-    assert int(peak_kib) / 1024 <= 1.05 * BUDGET_MIB + 32
+    assert int(peak_kib) * 1024 <= 1.05 * node.sum_metric("widecore_memory_budget_bytes") + 2**25
+
+
+def raise_descriptor_limit() -> None:
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def encode_keys(keys: Sequence[int]) -> bytes:
+    return len(keys).to_bytes(4) + b"".join(encode_bytes(key.to_bytes(4)) for key in keys)
 
 
 def open_connection(stack: ExitStack, node: Node) -> RawConnection:
@@ -53,7 +67,7 @@ def open_connection(stack: ExitStack, node: Node) -> RawConnection:
     return connection
 
 
-def write_values(node: Node, keys: range, size: int) -> None:
+def write_values(node: Node, keys: Sequence[int], size: int) -> None:
     """Reads each value too, which puts it into the cache."""
     value = os.urandom(size)
     with ExitStack() as stack:
@@ -90,29 +104,70 @@ def node(full_node: Node) -> Iterator[Node]:
     check_peak_memory(full_node)
 
 
-def test_many_large_uncached_reads(node: Node) -> None:
+def send_during_pause(node: Node, connections: list[RawConnection], frames: list[Frame]) -> None:
+    """All requests arrive before the first response."""
+    with pause_node(node):
+        for connection in connections:
+            connection.socket.sendall(b"".join(frame.encode() for frame in frames))
+
+
+def check_responses(connections: list[RawConnection], count: int, min_size: int) -> None:
+    def read_responses(connection: RawConnection) -> None:
+        for _ in range(count):
+            response = connection.read_frame()
+            assert response.opcode == Opcode.RESULT, response
+            assert len(response.body) > min_size
+
+    with ThreadPoolExecutor(len(connections)) as executor:
+        list(executor.map(read_responses, connections))
+
+
+@pytest.mark.parametrize("small_read_count", [0, 100])
+def test_many_large_uncached_reads(node: Node, small_read_count: int) -> None:
+    """Earlier small results of the statement make the node underestimate the large ones."""
     connection_count, depth, size = 100, 16, 1_000_000
     write_values(node, range(depth), size)
+    # The newest run stays in memory, unless it is merged.
     node.run_admin_command("flush")
-
-    def read_values(connection: RawConnection) -> None:
-        assert all(len(connection.read_frame().body) > size for _ in range(depth))
-
-    with ExitStack() as stack, ThreadPoolExecutor(connection_count) as executor:
+    node.run_admin_command("compact")
+    with ExitStack() as stack:
         connections = [open_connection(stack, node) for _ in range(connection_count)]
         select = prepare_statement(connections[0], "SELECT v FROM ks.t WHERE k = ? BYPASS CACHE")
+        for _ in range(small_read_count):
+            connections[0].exchange_frame(make_execute_frame(select, [ABSENT_KEY.to_bytes(4)]))
         frames = [make_execute_frame(select, [key.to_bytes(4)], key) for key in range(depth)]
-        # All requests arrive before the first response.
-        with pause_node(node):
-            for connection in connections:
-                connection.socket.sendall(b"".join(frame.encode() for frame in frames))
-        list(executor.map(read_values, connections))
+        send_during_pause(node, connections, frames)
+        check_responses(connections, depth, size)
+
+
+def test_many_large_unpaged_results(node: Node) -> None:
+    key_count, size = 20, 120_000
+    write_values(node, range(key_count), size)
+    node.run_admin_command("flush")
+    with ExitStack() as stack:
+        connections = [open_connection(stack, node) for _ in range(100)]
+        select = prepare_statement(connections[0], "SELECT v FROM ks.t WHERE k IN ? BYPASS CACHE")
+        for _ in range(100):
+            connections[0].exchange_frame(make_execute_frame(select, [encode_keys([ABSENT_KEY])]))
+        frame = make_execute_frame(select, [encode_keys(range(key_count))])
+        send_during_pause(node, connections, [frame])
+        check_responses(connections, 1, key_count * size)
+
+
+def test_many_connections_with_full_socket_buffers(node: Node) -> None:
+    raise_descriptor_limit()
+    with ExitStack() as stack:
+        connections = [open_connection(stack, node) for _ in range(2000)]
+        query = f"SELECT v FROM ks.t WHERE k = {ABSENT_KEY}".ljust(10_000)
+        frames = [make_query_frame(query, stream) for stream in range(12)]
+        send_during_pause(node, connections, frames)
+        for connection in connections:
+            assert {connection.read_frame().opcode for _ in frames} == {Opcode.RESULT}
 
 
 def test_idle_connections_that_have_read_a_large_value(node: Node) -> None:
     size = 400_000
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     write_values(node, range(1), size)
     query = make_query_frame("SELECT v FROM ks.t WHERE k = 0")
     with ExitStack() as stack:
@@ -131,16 +186,53 @@ def test_clients_that_do_not_read_their_responses(node: Node) -> None:
         assert len(open_connection(stack, node).exchange_frame(make_query_frame(query)).body) > size
 
 
+def check_many_selectors_are_refused(node: Node, value_size: int) -> None:
+    write_values(node, range(1), value_size)
+    with ExitStack() as stack:
+        connection = open_connection(stack, node)
+        lists = [", ".join([each] * 500) for each in ("v", "max(v)", "toJson(v)", "(v, v)")]
+        for selectors in (*lists, f"({lists[2]})"):
+            query = make_query_frame(f"SELECT {selectors} FROM ks.t WHERE k = 0")
+            response = connection.exchange_frame(query)
+            assert response.get_error_code() == INVALID_ERROR
+            assert b"limit" in response.body
+
+
+def test_many_selectors_beside_a_full_cache(node: Node) -> None:
+    check_many_selectors_are_refused(node, 3_000_000)
+
+
 def test_many_selectors_of_a_large_value(start_cluster: StartCluster) -> None:
     cluster = start_cluster(OPTIONS)
     [node] = cluster.nodes
     create_table(cluster)
-    write_values(node, range(1), 6_000_000)
-    with ExitStack() as stack:
-        connection = open_connection(stack, node)
-        for selector in ("v", "max(v)", "toJson(v)", "(v, v)"):
-            query = make_query_frame(f"SELECT {', '.join([selector] * 500)} FROM ks.t WHERE k = 0")
-            response = connection.exchange_frame(query)
-            assert response.get_error_code() == INVALID_ERROR
-            assert b"limit" in response.body
+    check_many_selectors_are_refused(node, 6_000_000)
     check_peak_memory(node)
+
+
+def test_cached_values_that_change_in_size(start_cluster: StartCluster) -> None:
+    """Every eighth value stays, so that no page of the former sizes becomes empty by itself."""
+    cluster = start_cluster(replace(OPTIONS, memory_per_core="256M"))
+    [node] = cluster.nodes
+    create_table(cluster)
+    keys = list(range(30_000))
+    for size in (5_000, 7_000, 10_000, 14_000):
+        keys = keys[: 150_000_000 // size]
+        write_values(node, keys, size)
+        del keys[::8]
+    check_peak_memory(node)
+
+
+def test_stored_row_above_the_limit_of_computed_rows_is_readable(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(replace(OPTIONS, memory_per_core="128M"))
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE maps (k int PRIMARY KEY, m map<int, blob>)")
+    update = session.prepare("UPDATE maps SET m[?] = ? WHERE k = 0")
+    for index in range(6):
+        session.execute(update, (index, bytes(1_000_000)))
+    assert len(session.execute("SELECT token(k), m, k FROM maps").one().m) == 6
+    with pytest.raises(InvalidRequest, match="exceeds the limit"):
+        session.execute("SELECT m, m FROM maps")

@@ -20,6 +20,8 @@ struct ExecutionServices {
   PauseDetector pause_detector;
   WriteTimeEstimator write_times{write_clock, pause_detector, options.write_timeout};
   LongJobRunner long_jobs;
+  // While the heap is exhausted, only its holder builds a result that is larger than a page.
+  Semaphore large_result_mutex{1};
   BatchLog batch_log{cluster, coordinator, options};
   Counter& dead_rows = register_counter(
       "widecore_cql_dead_rows_total",

@@ -9,6 +9,9 @@
 namespace widecore::cql {
 namespace {
 
+// With its length, a token, a timestamp or any other result of fixed size is at most this large.
+constexpr size_t kMaxFixedSelectorBytes = 32;
+
 // Writes a [value] and returns the address after it. Most values are too short for a call of
 // memcpy to pay, so two overlapping words copy those of 8 to 16 bytes.
 inline char* store_value(char* destination, Value value) {
@@ -97,6 +100,14 @@ bool PageBuilder::record_size_error(size_t limit_bytes) {
           .error());
 }
 
+// The stored columns are in memory anyway, so a row can always be read as it is.
+bool PageBuilder::check_row_size(size_t size_bytes) {
+  size_t stored_bytes = kMaxFixedSelectorBytes * plan_.outputs.size();
+  for (const Value input : context_.inputs) stored_bytes += sizeof(int32_t) + input.get_bytes().size();
+  const size_t limit_bytes = std::clamp(stored_bytes, get_max_computed_bytes(), kMaxRowBytes);
+  return size_bytes <= limit_bytes || record_size_error(limit_bytes);
+}
+
 void PageBuilder::set_boundary_past(Bytes prefix) {
   boundary_.assign(prefix);
   if (!plan_.is_reversed) boundary_.push_back(kAfterSuffix);
@@ -109,9 +120,8 @@ bool PageBuilder::append_computed_row(Bytes position) {
     Result<Value> value = evaluate_term(term, context_);
     if (!value) return record_error(std::move(value.error()));
     if (value->is_unset()) return record_error(make_invalid_error("a selector is unset").error());
-    if (output_.size() - offset + sizeof(int32_t) + value->get_bytes().size() > kMaxRowBytes) {
-      return record_size_error(kMaxRowBytes);
-    }
+    const size_t size = output_.size() - offset + sizeof(int32_t) + value->get_bytes().size();
+    if (size > kMinComputedBytesLimit && !check_row_size(size)) return false;
     protocol::append_value(output_, *value);
     context_.arena.release_buffers(buffer_count);
   }
@@ -128,7 +138,7 @@ bool PageBuilder::append_computed_row(Bytes position) {
   const std::span<const uint32_t> indexes = plan_.plain_output_indexes;
   size_t size = indexes.size() * sizeof(int32_t);
   for (const uint32_t index : indexes) size += inputs[index].get_bytes().size();
-  if (size > kMaxRowBytes) return record_size_error(kMaxRowBytes);
+  if (size > kMinComputedBytesLimit && !check_row_size(size)) return false;
   char* destination = output_.extend(size);
   for (const uint32_t index : indexes) destination = store_value(destination, inputs[index]);
   return true;
@@ -185,10 +195,13 @@ bool PageBuilder::close_group() {
 bool PageBuilder::aggregate_row(Bytes position) {
   if (has_open_group_ && !position.starts_with(group_prefix_) && !close_group()) return false;
   if (!has_open_group_) open_group(position);
+  size_t retained_bytes = 0;
   for (Accumulator& accumulator : accumulators_) {
     if (Result<> status = accumulator.add_row(context_); !status) {
       return record_error(std::move(status.error()));
     }
+    retained_bytes += accumulator.get_retained_bytes();
+    if (retained_bytes > kMinComputedBytesLimit && !check_row_size(retained_bytes)) return false;
   }
   context_.arena.release_buffers(bound_buffer_count_);
   is_partition_finished_ |= plan_.reads_first_row_only;

@@ -38,6 +38,7 @@ class PageBuilder {
   void resume_partition(const PagingState& state);
   Result<> consume_result(const ReadResult& result);
 
+  size_t get_output_size() const { return output_.size(); }
   bool is_page_complete() const { return is_page_complete_; }
   bool needs_partition_rows() const { return !is_page_complete_ && !is_partition_finished_; }
   // The rows that were read but are deleted or expired, and the deleted ranges.
@@ -73,6 +74,7 @@ class PageBuilder {
   bool append_computed_row(Bytes position);
   bool record_error(Error error);
   bool record_size_error(size_t limit_bytes);
+  bool check_row_size(size_t size_bytes);
 
   // Emits the rows from `entry` on that RowTranscoder accepts and that reach no limit.
   void transcode_rows(EntryCursor& entry, const ByteBuffer& source);

@@ -5,7 +5,9 @@
 #include "cql/execution/bound_values.h"
 #include "cql/execution/page_builder.h"
 #include "cql/execution/system_table_reader.h"
+#include "cql/value/value_limits.h"
 #include "replication/coordinator.h"
+#include "runtime/heap_pressure.h"
 #include "runtime/synchronization.h"
 #include "runtime/unix_time.h"
 
@@ -103,6 +105,8 @@ class SelectExecution {
   Task<Result<>> read_listed_partitions();
   Task<Result<>> scan_token_range();
   // Lets a query that finds few rows return a short page instead of a timeout error.
+  bool must_wait_for_memory() const;
+  Task<Result<>> wait_for_memory();
   void end_page_if_slow() {
     if (get_cached_time() >= page_deadline_) page_->end_page_early();
   }
@@ -118,6 +122,7 @@ class SelectExecution {
   BoundValues bound_values_;
   replication::RequestOptions request_options_;
   MonotonicTime page_deadline_;
+  Semaphore::Permit large_result_permit_;
 
   BytesList keys_;
   TokenRange token_range_;
@@ -163,7 +168,7 @@ Result<> SelectExecution::bind_deadline(ConsistencyLevel consistency) {
 
 Result<PageOptions> SelectExecution::bind_page_options(
     const protocol::QueryParameters& parameters) {
-  PageOptions options{.byte_limit = services_.options.max_unpaged_result_bytes,
+  PageOptions options{.byte_limit = std::min(services_.options.max_unpaged_result_bytes, get_max_computed_bytes()),
                       .skips_metadata = parameters.skip_metadata && can_skip_metadata_};
   ASSIGN_OR_RETURN(options.limit, evaluate_limit(plan_.limit, context_, "LIMIT"));
   ASSIGN_OR_RETURN(options.per_partition_limit,
@@ -220,6 +225,18 @@ Result<> SelectExecution::bind_request(std::span<const BindMarker> markers,
   return {};
 }
 
+// An admission permit covers one page. Unpaged results that grow side by side could exceed any limit.
+bool SelectExecution::must_wait_for_memory() const {
+  return page_->get_output_size() > services_.options.page_bytes && !page_->is_page_complete() &&
+         !large_result_permit_ && is_heap_exhausted();
+}
+
+Task<Result<>> SelectExecution::wait_for_memory() {
+  large_result_permit_ = co_await services_.large_result_mutex.acquire(1, request_options_.deadline);
+  if (large_result_permit_) co_return Result<>();
+  co_return make_error(ErrorCode::overloaded, "an unpaged result of over {} bytes found no memory before its timeout", services_.options.page_bytes);
+}
+
 Task<Result<>> SelectExecution::continue_partition() {
   ByteBuffer unread_ranges;
   while (page_->needs_partition_rows()) {
@@ -231,6 +248,8 @@ Task<Result<>> SelectExecution::continue_partition() {
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command_, trace_));
     CO_RETURN_IF_ERROR(page_->consume_result(result));
     end_page_if_slow();
+    if (must_wait_for_memory()) [[unlikely]]
+      CO_RETURN_IF_ERROR(co_await wait_for_memory());
     co_await yield_if_needed();
   }
   co_return Result<>();
@@ -243,6 +262,8 @@ Task<Result<>> SelectExecution::consume_partition(Bytes key, const ReadResult& r
   CO_RETURN_IF_ERROR(page_->consume_result(result));
   if (page_->needs_partition_rows()) CO_RETURN_IF_ERROR(co_await continue_partition());
   end_page_if_slow();
+  if (must_wait_for_memory()) [[unlikely]]
+    CO_RETURN_IF_ERROR(co_await wait_for_memory());
   co_await yield_if_needed();
   co_return Result<>();
 }

@@ -28,6 +28,7 @@ class Accumulator {
   explicit Accumulator(const Aggregate& aggregate) : aggregate_(&aggregate) {}
 
   Result<> add_row(EvaluationContext& context);
+  size_t get_retained_bytes() const { return extreme_value_.size(); }
   // Must be the last call. The result is in `arena`.
   Result<Value> compute_result(ValueArena& arena);
 

@@ -13,8 +13,14 @@ Result<Value> evaluate_call(const Term& call, EvaluationContext& context) {
   ElementList arguments;
   bool has_null_argument = false;
   size_t work_bytes = 0;
+  size_t computed_argument_bytes = 0;
   for (const Term& operand : call.operands) {
+    const size_t previous_buffer_count = context.arena.get_buffer_count();
     ASSIGN_OR_RETURN(const Value argument, evaluate_term(operand, context));
+    if (context.arena.get_buffer_count() != previous_buffer_count) {
+      computed_argument_bytes += argument.get_bytes().size();
+      RETURN_IF_ERROR(check_value_size(computed_argument_bytes));
+    }
     if (argument.is_unset()) {
       return make_invalid_error("invalid unset value in an expression of type {}",
                                 format_type(call.type));

@@ -10,7 +10,7 @@
 
 // The JSON form of CQL values, as in INSERT JSON, SELECT JSON, from_json() and to_json().
 // Errors of all functions: invalid_argument, also for a repeated key or an output above
-// kMaxRowBytes.
+// get_max_computed_bytes().
 namespace widecore::cql {
 
 // A JSON document whose numbers keep their text, so that no precision is lost.

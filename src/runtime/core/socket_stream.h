@@ -30,6 +30,8 @@ class SocketStream : public ListNode {
   virtual void release_stream() = 0;
 
   virtual void set_batching_intervals(BatchingIntervals intervals) { intervals_ = intervals; }
+  virtual void set_read_ahead_switch(const bool& is_disabled) { is_read_ahead_disabled_ = &is_disabled; }
+  bool is_read_ahead_disabled() const { return is_read_ahead_disabled_ != nullptr && *is_read_ahead_disabled_; }
 
   // See Socket. `input_offset` counts delivered bytes, and is at least get_consumed_offset().
   virtual ArrivedInput get_arrived_input() const = 0;
@@ -51,6 +53,8 @@ class SocketStream : public ListNode {
   void handle_failure(int error_number);
   void complete_send(size_t sent_bytes);
   bool is_input_full() const {
+    if (is_read_ahead_disabled()) [[unlikely]]
+      return get_input_size() >= awaited_bytes_;
     return staged_input_.size() >=
            (batches_receives() ? kMaxBatchedStagedInputBytes : kMaxStagedInputBytes);
   }
@@ -87,6 +91,7 @@ class SocketStream : public ListNode {
   uint64_t delivered_offset_ = 0;
   size_t consumed_bytes_ = 0;
   size_t awaited_bytes_ = 0;  // Not 0 from the reader's suspension to its resumption.
+  const bool* is_read_ahead_disabled_ = nullptr;
   Waiter reader_;
   Timer read_timer_;
 

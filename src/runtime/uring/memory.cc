@@ -47,6 +47,10 @@ size_t get_allocated_bytes() {
   return std::max<int64_t>(sum, 0);
 }
 
+int64_t get_thread_allocated_bytes() {
+  return thread_counter == nullptr ? 0 : thread_counter->bytes.load(std::memory_order_relaxed);
+}
+
 void prefault_memory(std::span<char> memory) {
   constexpr size_t kPageBytes = 4096;
   for (size_t offset = 0; offset < memory.size(); offset += kPageBytes) {

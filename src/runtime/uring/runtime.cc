@@ -10,6 +10,7 @@
 #include <barrier>
 #include <thread>
 
+#include "runtime/heap_pressure.h"
 #include "runtime/uring/memory.h"
 #include "runtime/uring/numa_layout.h"
 #include "runtime/uring/uring_backend.h"
@@ -196,7 +197,9 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
     context->cores[core].file_thread.start_thread(fmt::format("files-{}", core),
                                                   context->options.auxiliary_cpus);
   }
+  set_heap_budget(options.memory_bytes_per_core * options.core_count, options.core_count);
   Result<> result = run_cores(*context, main_task, signals);
+  set_heap_budget(0, 1);
   stop_worker_threads(*context);
   RETURN_IF_ERROR(std::move(result));
   return *context->get_exit_status();

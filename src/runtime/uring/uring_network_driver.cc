@@ -120,7 +120,9 @@ class UringStream final : public SocketStream {
     driver_.get_ring().queue_request(&receive_, [&](io_uring_sqe* entry) {
       io_uring_prep_recv(entry, socket_.get(), nullptr, 0, 0);
       // The first receive starts before the owner can enable batching.
-      if (has_received_ && !batches_receives()) entry->ioprio |= IORING_RECV_MULTISHOT;
+      if (has_received_ && !batches_receives() && !is_read_ahead_disabled()) {
+entry->ioprio |= IORING_RECV_MULTISHOT;
+}
       entry->flags |= IOSQE_BUFFER_SELECT;
       entry->buf_group = IoRing::kReceiveBufferGroup;
     });

@@ -33,7 +33,7 @@ void AdmissionQueue::enqueue_request(Client& client, std::unique_ptr<Request> re
   request->client = &client;
   request->arrival_time = get_cached_time();
   ++client.queued_count_;
-  queued_bytes_ += get_queued_bytes(*request);
+  set_queued_bytes(queued_bytes_ + get_queued_bytes(*request));
   client.flow_.group = &ordinary_group_;
   const HeavyKey* const heavy_key = client.find_heavy_key(*request);
   Flow& flow = heavy_key == nullptr ? client.flow_ : find_or_add_heavy_flow(*heavy_key);
@@ -88,10 +88,16 @@ AdmissionQueue::Request& AdmissionQueue::pop_request(Flow& flow) {
 
 std::unique_ptr<AdmissionQueue::Request> AdmissionQueue::dequeue_request(Flow& flow) {
   std::unique_ptr<Request> request(&pop_request(flow));
-  queued_bytes_ -= get_queued_bytes(*request);
+  set_queued_bytes(queued_bytes_ - get_queued_bytes(*request));
   --request->client->queued_count_;
   request->client->request_dequeued_.notify_all();
   return request;
+}
+
+void AdmissionQueue::set_queued_bytes(size_t bytes) {
+  queued_bytes_ = bytes;
+  // Requests keep leaving a full queue, so it is somewhat below its limit.
+  is_congested_ = queued_bytes_ >= options_.max_queued_bytes / 2;
 }
 
 bool AdmissionQueue::has_space_for(const Client& client) const {
@@ -214,8 +220,7 @@ Duration AdmissionQueue::get_check_interval() const {
 void AdmissionQueue::check_queues() {
   // Returns whether `group` needs further checks.
   const auto check_group = [this](Group& group) {
-    // Requests keep leaving a full queue, so it is somewhat below its limit.
-    group.rule.check_queue(group.length, queued_bytes_ >= options_.max_queued_bytes / 2);
+    group.rule.check_queue(group.length, is_congested_);
     if (options_.max_queue_delay == Duration::zero()) group.rule = {};
     return group.rule.is_shedding() || group.length >= SheddingRule::kMinQueueLength;
   };

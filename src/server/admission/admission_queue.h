@@ -48,6 +48,7 @@ class AdmissionQueue {
     ByteBuffer body;
     Semaphore::Permit frame_permit;  // Of a large body.
     cql::ArrivalInterval socket_arrival;
+    size_t known_response_size = 0;  // Of an earlier execution, whose response was discarded.
     // Set by enqueue_request().
     Client* client = nullptr;
     MonotonicTime arrival_time;
@@ -67,6 +68,9 @@ class AdmissionQueue {
   void release_permit(Permit permit);
   // If this is false, `client` awaits Client::wait_for_dequeue() before it reads another request.
   bool has_space_for(const Client& client) const;
+
+  // It is true while the queue has little space, so that input should stay in the kernel.
+  const bool& get_congestion_flag() const { return is_congested_; }
 
   // The requests of a suspended client wait. That time is no sign of overload.
   void suspend_client(Client& client);
@@ -104,6 +108,7 @@ class AdmissionQueue {
   void push_request(Flow& flow, Request& request);
   Request& pop_request(Flow& flow);
   std::unique_ptr<Request> dequeue_request(Flow& flow);
+  void set_queued_bytes(size_t bytes);
   Task<> dispatch_requests();
   // Returns false if nothing can be done before a request arrives or ends.
   bool serve_next_flow();
@@ -118,6 +123,7 @@ class AdmissionQueue {
   std::list<HeavyFlow> heavy_flows_;
   IntrusiveList<Flow> active_flows_;
   size_t queued_bytes_ = 0;
+  bool is_congested_ = false;
   size_t executing_bytes_ = 0;
   ConditionVariable work_available_;
   Timer check_timer_;

@@ -24,7 +24,9 @@ CqlConnection::CqlConnection(RequestServices& services, Socket socket)
       handshake_(socket_, services.cluster, services.options.authenticator),
       writer_(socket_, handshake_.get_startup_options(), services.metrics,
               services.options.batching_interval),
-      executor_(services, socket_, handshake_, writer_) {}
+      executor_(services, socket_, handshake_, writer_) {
+  socket_.set_read_ahead_switch(services.admission.get_congestion_flag());
+}
 
 Task<> CqlConnection::serve_frames() {
   co_await read_frames();

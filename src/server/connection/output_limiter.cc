@@ -3,8 +3,6 @@
 namespace widecore::server {
 namespace {
 
-// From this size on, the unsent output of a connection counts against the server's limit.
-constexpr size_t kMinAccountedOutputBytes = 128_KiB;
 // Replaces kClientTimeout for a client that reads nothing while others wait for memory.
 constexpr Duration kOutputStallTimeout = 1s;
 

@@ -45,12 +45,18 @@ class OutputLimiter {
 
   // Suspends the client unless a response of `response_size` bytes may be produced now.
   void suspend_client_if_needed(size_t response_size);
+  // Whether a response of this size would add to unsent output that exceeds its limit already.
+  bool would_exceed_limit(size_t response_size) const {
+    return memory_.is_full() && response_size >= kMinAccountedOutputBytes;
+  }
   // Call after a response was appended.
   void account_unsent_output();
 
  private:
   // Above this, a connection's requests wait until the client has consumed its responses.
   static constexpr size_t kMaxUnsentBytes = 512_KiB;
+  // From this size on, the unsent output of a connection counts against the server's limit.
+  static constexpr size_t kMinAccountedOutputBytes = 128_KiB;
 
   // Accounts for the unsent output until the client has read most of it, or stalls. Both then end
   // the suspension of its requests.

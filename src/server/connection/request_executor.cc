@@ -7,6 +7,7 @@
 #include "protocol/request.h"
 #include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/routing/quorum.h"
+#include "runtime/heap_pressure.h"
 #include "server/monitoring/table_metrics.h"
 
 namespace widecore::server {
@@ -19,6 +20,8 @@ using protocol::OperationKind;
 constexpr size_t kRequestOverheadBytes = 8_KiB;
 // A result exists as disk blocks or a replica's message, as rows, as a response and as output.
 constexpr size_t kResponseCopyCount = 4;
+// A read whose permit was this many times too small may be executed again.
+constexpr size_t kMaxUnderestimate = 2;
 // Each refusal for stale metadata starts a fetch, so a request is repeated if that takes too long.
 constexpr Duration kReplanInterval = 100ms;
 constexpr Duration kReplanTimeout = 2s;
@@ -76,9 +79,12 @@ const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
 }
 
 size_t RequestExecutor::prepare_request(const QueuedRequest& request) {
-  const size_t response_size = services_.response_sizes.estimate_size(
-      ResponseSizeEstimator::find_entry(request.header.opcode, request.body));
+  const size_t response_size = std::max(request.known_response_size, services_.response_sizes.estimate_size(
+      ResponseSizeEstimator::find_entry(request.header.opcode, request.body)));
   output_limiter_.suspend_client_if_needed(response_size);
+  // The estimates of the executing requests may have been too low, and so may this one.
+  if (is_heap_exhausted()) [[unlikely]]
+    return SIZE_MAX;
   return get_uncompressed_size(request) + kRequestOverheadBytes +
          kResponseCopyCount * response_size;
 }
@@ -192,6 +198,10 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
   const QueuedRequest& request = *state->request;
   if (result) [[likely]] {
     services_.response_sizes.record_size(state->size_entry, response.body.size());
+    if (output_limiter_.would_exceed_limit(response.body.size()) && is_read(response) &&
+        request.known_response_size == 0 && kResponseCopyCount * response.body.size() > kMaxUnderestimate * state->permit.bytes) [[unlikely]] {
+      return requeue_read(std::move(state));
+    }
     if (request.header.flags & protocol::kTracingFlag) [[unlikely]] {
       response.warnings.push_back(services_.slow_requests.format_trace(
           {state->start_time - request.arrival_time, get_monotonic_time() - state->start_time,
@@ -210,6 +220,15 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
   services_.release_request_state(std::move(state));
   services_.requests_in_flight.mark_done();
   pending_tasks_.mark_done();
+}
+
+void RequestExecutor::requeue_read(std::unique_ptr<RequestState> state) {
+  std::unique_ptr<QueuedRequest> request = std::move(state->request);
+  request->known_response_size = state->response.body.size();
+  services_.metrics.requeued_reads.increment();
+  services_.release_request_state(std::move(state));
+  services_.requests_in_flight.mark_done();
+  services_.admission.enqueue_request(*this, std::move(request));
 }
 
 void RequestExecutor::record_latency(const RequestState& state, const Result<>& result) {

@@ -53,6 +53,8 @@ class RequestExecutor final : private AdmissionQueue::Client {
                                 uint64_t refused_epoch, cql::Response& response);
   // Sends the response, and ends the request.
   void finish_request(std::unique_ptr<RequestState> state, const Result<>& result);
+  // Discards the response, and lets the request wait for the memory that it has turned out to need.
+  void requeue_read(std::unique_ptr<RequestState> state);
   void record_latency(const RequestState& state, const Result<>& result);
 
   RequestServices& services_;

@@ -64,6 +64,7 @@ class LsmTree {
   Task<Result<>> import_batch(TableId table_id, FileBatch batch,
                               absl::FunctionRef<Result<>()> check_precondition);
   SSTableContext& get_context() { return context_; }
+  const SSTableContext& get_context() const { return context_; }
   // Atomically removes `span` from all runs of all tables. Lost spans remain.
   Task<Result<>> discard_span(TokenSpan span, std::optional<TableId> only_table_id = {});
   // Call once. Until then compaction purges nothing.

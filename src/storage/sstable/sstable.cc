@@ -152,7 +152,8 @@ bool Extent::try_load_from_memory() {
 Task<Result<>> Extent::load_from_disk() {
   SSTableContext& context = sstable_->context_;
   const uint64_t size = sstable_->index_.get_size(blocks_);
-  if (is_background(get_scheduling_class())) {
+  const uint64_t foreground_bytes = is_background(get_scheduling_class()) ? 0 : size;
+  if (foreground_bytes == 0) {
     context.background_read_bytes.increment(size);
   } else {
     context.foreground_read_count.increment();
@@ -160,7 +161,9 @@ Task<Result<>> Extent::load_from_disk() {
     context.last_foreground_read_time = get_cached_time();
   }
   const uint64_t offset = sstable_->index_.get_offset(blocks_.first);
+  context.unfinished_foreground_read_bytes += foreground_bytes;
   Result<AlignedBuffer> data = co_await sstable_->file_.read_at(offset, size);
+  context.unfinished_foreground_read_bytes -= foreground_bytes;
   if (!data) [[unlikely]] {
     if (data.error().code != ErrorCode::corruption) co_return std::unexpected(data.error());
     co_return report_corruption(blocks_, "the file ends or is missing");

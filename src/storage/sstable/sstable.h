@@ -31,6 +31,7 @@ struct SSTableContext {
   // While it is false, new SSTables have format version 1, which every release reads.
   std::function<bool()> may_write_latest_format = [] { return false; };
   MonotonicTime last_foreground_read_time = MonotonicTime::min();
+  uint64_t unfinished_foreground_read_bytes = 0;
   Gauge& index_bytes;
   Counter& resident_read_count;
   Counter& foreground_read_count;

@@ -218,6 +218,40 @@ TEST_F(NodeTest, ClientThatDoesNotReadIsPausedAndThenDisconnected) {
   run_client([&]() -> Task<> { co_return socket.close(); });
 }
 
+TEST_F(NodeTest, UnderestimatedReadsWaitForOutputMemoryAndAllComplete) {
+  constexpr int kConnectionCount = 20;
+  constexpr int kDepth = 4;
+  static constexpr size_t kValueBytes = 600_KiB;
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    std::vector<Socket> sockets;
+    for (int count = 0; count < kConnectionCount; ++count)
+      sockets.push_back(co_await open_connection());
+    co_await create_table(sockets[0]);
+    EXPECT_TRUE(co_await execute_query(sockets[0], "ALTER TABLE ks.t ADD v text"));
+    EXPECT_TRUE(co_await execute_query(
+        sockets[0], fmt::format("INSERT INTO ks.t (k, v) VALUES (1, '{}')", std::string(kValueBytes, 'v'))));
+    EXPECT_TRUE(co_await execute_query(sockets[0], "SELECT v FROM ks.t WHERE k = 0"));
+    for (Socket& socket : sockets) {
+      for (int stream = 0; stream < kDepth; ++stream)
+        send_query(socket, "SELECT v FROM ks.t WHERE k = 1", stream);
+    }
+    std::vector<Task<>> readers;
+    readers.reserve(sockets.size());
+    for (Socket& socket : sockets) {
+      readers.push_back([](Socket& input) -> Task<> {
+        for (int count = 0; count < kDepth; ++count) {
+          const std::optional<Frame> frame = co_await read_frame(input);
+          CO_ASSERT_TRUE(frame);
+          EXPECT_GT(frame->body.size(), kValueBytes) << frame->body;
+        }
+      }(socket));
+    }
+    co_await when_all(std::move(readers));
+  });
+  EXPECT_GT(read_metric("widecore_cql_requeued_reads_total"), 0);
+}
+
 TEST_F(NodeTest, StalledLargeFramesDoNotBlockSmallRequests) {
   start_nodes(1);
   run_client([&]() -> Task<> {

@@ -1,0 +1,53 @@
+# Making memory_per_core a limit
+
+## Problem
+
+The target is a peak resident memory of at most 105% of the budget plus 32 MiB. Under overload nodes reached 122 to 140%, with a
+live heap of 80%, and a statement with many selectors exceeded it too. The arena is resident from the start, so the peak is
+the arena, about 18 MiB of code and stacks, and whatever the allocator had to map beyond the arena.
+
+## Where the waste was
+
+A dump of mimalloc's pages by size class, on 3 x 1 cores of 256 MiB under overload with 30% writes: 210 MiB were live in 259 MiB of
+pages. More than half of the difference was in the size classes of cache entries. Entries grow and are compressed, so each class has its
+peak at another time, and a page is not reused for another class while one entry is left in it. The pages of those classes never
+shrank. A growing backlog then fills the resident runs, whose share was empty until then, and the arena overflows.
+
+| Option | Verdict |
+|---|---|
+| Charge the waste to the cache, and evict | Rejected on paper. Evicting a tenth of the entries frees almost no page, so the loop would empty the cache |
+| A mimalloc heap for the cache | Rejected on paper. It separates short-lived objects, but not the classes' peaks |
+| Copy the cache into a new heap now and then | Rejected on paper. Pages become free only at the end of a pass |
+| A background pass that moves the entries of sparse pages | Rejected on paper. It lags when the cache turns over within seconds |
+| **Pages of our own, evacuated by the insertions that cause the waste** | Chosen |
+
+Each allocation has a header of 8 bytes with its offset in the page and its hash bucket, which suffices to find the entry that refers to
+it. Pages have 256 KiB, the smallest size for which mimalloc's span is free for any use afterwards. Under the same overload the
+cache then had 122 MiB of pages for 121 MiB of entries. With values that grow from 5 to 14 KB, of which every eighth stays, a node of 256 MiB
+peaked at 274 MiB instead of 398.
+
+## Estimates that are wrong
+
+That change alone still reached 300 to 322 MiB in a longer overload (the limit is 301): in a disk stall, thousands of reads, the
+peers' among them, held 45 MiB of buffers. Permits are estimates, and the shares add up to more than the budget. The heap's
+measured size now closes the gap (`heap_pressure.h`): the cache shrinks first, and beyond that admission and storage reads wait.
+The same overload then peaked at 276 MiB, in one run of 50 s.
+
+Peaks in MiB on one core of 512 MiB with a full cache; the limit is 570. Single runs of `tests/integration/test_memory_limit.py`:
+
+| Load | Before | With the slabs and the measured heap | After its own fix | That fix |
+|---|---|---|---|---|
+| 500 selectors of a 6 MB value | 714 | 647 | 532 | Computed values, their arguments and the values that `max` retains are limited to 1/32 of the budget |
+| 2,000 connections with 120 KB of requests each | 725 | 675 | 531 | No read-ahead while the admission queue is half full |
+| 100 unpaged results of 3.6 MB, from a statement that had returned nothing | 1,207 | | 566 | One such result grows at a time, and a response that finds the output memory full is discarded and read again |
+| 60 such results of 12 MB | 1,743 | 623 | **592** | The same |
+
+- **The last row still misses.** Many small buffers first spread over the arena. The few large ones that follow find no contiguous
+  span in it, and take two segments from the system. Allowing mimalloc to decommit changed nothing (591).
+- **Wrong guess: charging a full page per request while the heap is exhausted is enough.** That admitted four more requests of 12 MB
+  (624). A request now takes half of the request memory in that state.
+- **Wrong guess: a measured heap suffices for disk reads.** 1,600 underestimated reads of 1 MB peaked at 529 to 574 MiB. Memory that a flush or an
+  eviction frees is in pieces of at most 512 KiB, so it counts as headroom but holds no such buffer. The buffers of unfinished reads now have a share of their own.
+- The limit of a computed row alone left `max(v)` 500 times at 647: the accumulators copy their values before any row exists.
+- A gate that held a mutex during one storage read was replaced before it was measured. All other reads would have waited for that one,
+  also after memory had become free.
