@@ -30,7 +30,19 @@ only once they are complete, and larger ones wait on their own reserve.
 
 **Drain with `IsBootstrapping`.** Closing a connection with requests in flight gives an unknown
 outcome, which the Java and Rust drivers retry only for idempotent statements. `IsBootstrapping` is
-the one error that all of them retry on the next node unconditionally.
+the one error that all of them retry on the next node unconditionally. gocql and the Node.js driver do not, so they were
+recognized by name and served until their connections were idle. The refusal turned out to gain the others nothing: they keep
+using the connection until it closes, and that races with a request in transit either way. Failed requests of one sequential
+client, on a busy machine:
+
+| Driver | Stops | Refused, then closed | Served until idle, then closed |
+|---|---|---|---|
+| Rust | 15 | 5 | 2 |
+| scylla-driver | 15 | 3 | 3 |
+| Java | 15 | 0 | 0 |
+| gocql, which is served in both | 3 | 2 | 3 |
+
+All drivers are now served. Only a client that has declared the widecore extension, and so moves away, is refused at once.
 
 **The admin API refuses browsers by two independent tests.** It needs `POST` with
 `Content-Type: application/json`, which a cross-origin page cannot send without a preflight, and it

@@ -57,7 +57,8 @@ bool is_heap_exhausted() {
 
 HeapGate::HeapGate(const uint64_t& buffer_bytes)
     : buffer_bytes_(buffer_bytes),
-      max_buffer_bytes_(heap_budget_bytes == 0 ? UINT64_MAX : get_heap_budget_per_core() / kGateBufferDivisor) {}
+      max_buffer_bytes_(heap_budget_bytes == 0 ? UINT64_MAX
+                                               : get_heap_budget_per_core() / kGateBufferDivisor) {}
 
 Task<> HeapGate::wait_until_open() {
   const Semaphore::Permit permit = co_await first_waiter_mutex_.acquire();

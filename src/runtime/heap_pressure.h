@@ -16,7 +16,8 @@ void set_heap_budget(size_t budget_bytes, uint32_t core_count);
 // The heap budget of one core, or 0. Any thread may call it.
 size_t get_heap_budget_per_core();
 
-// This core's share of the bytes by which caches may still grow. It is negative if they must shrink.
+// This core's share of the bytes by which caches may still grow. It is negative if they must
+// shrink.
 int64_t measure_cache_headroom();
 
 // Whether work of unknown size must wait for other work to end. It costs a few nanoseconds, and

@@ -26,8 +26,8 @@ class CqlServer {
   SlowRequestLog& get_slow_request_log() { return services_.slow_requests; }
   Task<std::vector<cql::ClientInfo>> list_clients() const;
 
-  // Answers all further requests with IsBootstrapping, and waits for those in flight. Drivers that
-  // would not retry them on another node are served until their connections can be closed.
+  // Answers all further requests with IsBootstrapping, and waits for those in flight. Clients that
+  // may not retry them on another node are served until their connections can be closed.
   Task<> drain_requests(MonotonicTime deadline);
   // Sends the buffered responses, then closes every connection.
   Task<> close_connections(MonotonicTime deadline);

@@ -5,8 +5,8 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "runtime/cross_core.h"
-#include "runtime/scheduling/backlog.h"
 #include "runtime/heap_pressure.h"
+#include "runtime/scheduling/backlog.h"
 #include "storage/cache_warmer.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
@@ -271,8 +271,11 @@ Task<> Store::Components::run_write_loop() {
 
 // The cache gets what the indexes leave of their common share, and what the heap has left.
 Task<> Store::Components::resize_cache() {
-  const auto share = static_cast<int64_t>(budget.cache_and_index_bytes - std::min(tree->get_index_bytes(), budget.cache_and_index_bytes));
-  const int64_t available = static_cast<int64_t>(cache.get_memory_bytes()) + measure_cache_headroom();
+  const auto share =
+      static_cast<int64_t>(budget.cache_and_index_bytes -
+                           std::min(tree->get_index_bytes(), budget.cache_and_index_bytes));
+  const int64_t available =
+      static_cast<int64_t>(cache.get_memory_bytes()) + measure_cache_headroom();
   cache.set_capacity(std::clamp(available, share / kMinCacheShareDivisor, share));
   while (cache.is_over_capacity() || cache.needs_compaction()) {
     if (cache.is_over_capacity()) {

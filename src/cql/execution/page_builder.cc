@@ -103,7 +103,8 @@ bool PageBuilder::record_size_error(size_t limit_bytes) {
 // The stored columns are in memory anyway, so a row can always be read as it is.
 bool PageBuilder::check_row_size(size_t size_bytes) {
   size_t stored_bytes = kMaxFixedSelectorBytes * plan_.outputs.size();
-  for (const Value input : context_.inputs) stored_bytes += sizeof(int32_t) + input.get_bytes().size();
+  for (const Value input : context_.inputs)
+    stored_bytes += sizeof(int32_t) + input.get_bytes().size();
   const size_t limit_bytes = std::clamp(stored_bytes, get_max_computed_bytes(), kMaxRowBytes);
   return size_bytes <= limit_bytes || record_size_error(limit_bytes);
 }

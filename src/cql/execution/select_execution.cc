@@ -168,8 +168,9 @@ Result<> SelectExecution::bind_deadline(ConsistencyLevel consistency) {
 
 Result<PageOptions> SelectExecution::bind_page_options(
     const protocol::QueryParameters& parameters) {
-  PageOptions options{.byte_limit = std::min(services_.options.max_unpaged_result_bytes, get_max_computed_bytes()),
-                      .skips_metadata = parameters.skip_metadata && can_skip_metadata_};
+  PageOptions options{
+      .byte_limit = std::min(services_.options.max_unpaged_result_bytes, get_max_computed_bytes()),
+      .skips_metadata = parameters.skip_metadata && can_skip_metadata_};
   ASSIGN_OR_RETURN(options.limit, evaluate_limit(plan_.limit, context_, "LIMIT"));
   ASSIGN_OR_RETURN(options.per_partition_limit,
                    evaluate_limit(plan_.per_partition_limit, context_, "PER PARTITION LIMIT"));
@@ -225,16 +226,20 @@ Result<> SelectExecution::bind_request(std::span<const BindMarker> markers,
   return {};
 }
 
-// An admission permit covers one page. Unpaged results that grow side by side could exceed any limit.
+// An admission permit covers one page. Unpaged results that grow side by side could exceed any
+// limit.
 bool SelectExecution::must_wait_for_memory() const {
   return page_->get_output_size() > services_.options.page_bytes && !page_->is_page_complete() &&
          !large_result_permit_ && is_heap_exhausted();
 }
 
 Task<Result<>> SelectExecution::wait_for_memory() {
-  large_result_permit_ = co_await services_.large_result_mutex.acquire(1, request_options_.deadline);
+  large_result_permit_ =
+      co_await services_.large_result_mutex.acquire(1, request_options_.deadline);
   if (large_result_permit_) co_return Result<>();
-  co_return make_error(ErrorCode::overloaded, "an unpaged result of over {} bytes found no memory before its timeout", services_.options.page_bytes);
+  co_return make_error(ErrorCode::overloaded,
+                       "an unpaged result of over {} bytes found no memory before its timeout",
+                       services_.options.page_bytes);
 }
 
 Task<Result<>> SelectExecution::continue_partition() {

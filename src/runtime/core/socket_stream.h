@@ -30,8 +30,12 @@ class SocketStream : public ListNode {
   virtual void release_stream() = 0;
 
   virtual void set_batching_intervals(BatchingIntervals intervals) { intervals_ = intervals; }
-  virtual void set_read_ahead_switch(const bool& is_disabled) { is_read_ahead_disabled_ = &is_disabled; }
-  bool is_read_ahead_disabled() const { return is_read_ahead_disabled_ != nullptr && *is_read_ahead_disabled_; }
+  virtual void set_read_ahead_switch(const bool& is_disabled) {
+    is_read_ahead_disabled_ = &is_disabled;
+  }
+  bool is_read_ahead_disabled() const {
+    return is_read_ahead_disabled_ != nullptr && *is_read_ahead_disabled_;
+  }
 
   // See Socket. `input_offset` counts delivered bytes, and is at least get_consumed_offset().
   virtual ArrivedInput get_arrived_input() const = 0;

@@ -121,8 +121,8 @@ class UringStream final : public SocketStream {
       io_uring_prep_recv(entry, socket_.get(), nullptr, 0, 0);
       // The first receive starts before the owner can enable batching.
       if (has_received_ && !batches_receives() && !is_read_ahead_disabled()) {
-entry->ioprio |= IORING_RECV_MULTISHOT;
-}
+        entry->ioprio |= IORING_RECV_MULTISHOT;
+      }
       entry->flags |= IOSQE_BUFFER_SELECT;
       entry->buf_group = IoRing::kReceiveBufferGroup;
     });

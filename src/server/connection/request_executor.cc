@@ -1,7 +1,5 @@
 #include "server/connection/request_executor.h"
 
-#include <absl/strings/ascii.h>
-
 #include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
 #include "protocol/request.h"
@@ -50,12 +48,6 @@ void RequestExecutor::submit_request(std::unique_ptr<QueuedRequest> request) {
   services_.admission.enqueue_request(*this, std::move(request));
 }
 
-// gocql and the Node.js driver return IsBootstrapping to the application.
-bool RequestExecutor::does_client_retry_refusals() const {
-  const std::string name = absl::AsciiStrToLower(handshake_.get_startup_options().driver_name);
-  return !name.contains("gocql") && !name.contains("node");
-}
-
 const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
   if (!services_.hot_keys.has_heavy_key() || queued.header.opcode != Opcode::execute ||
       is_compressed(queued)) [[likely]] {
@@ -79,8 +71,10 @@ const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
 }
 
 size_t RequestExecutor::prepare_request(const QueuedRequest& request) {
-  const size_t response_size = std::max(request.known_response_size, services_.response_sizes.estimate_size(
-      ResponseSizeEstimator::find_entry(request.header.opcode, request.body)));
+  const size_t response_size =
+      std::max(request.known_response_size,
+               services_.response_sizes.estimate_size(
+                   ResponseSizeEstimator::find_entry(request.header.opcode, request.body)));
   output_limiter_.suspend_client_if_needed(response_size);
   // The estimates of the executing requests may have been too low, and so may this one.
   if (is_heap_exhausted()) [[unlikely]]
@@ -199,7 +193,9 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
   if (result) [[likely]] {
     services_.response_sizes.record_size(state->size_entry, response.body.size());
     if (output_limiter_.would_exceed_limit(response.body.size()) && is_read(response) &&
-        request.known_response_size == 0 && kResponseCopyCount * response.body.size() > kMaxUnderestimate * state->permit.bytes) [[unlikely]] {
+        request.known_response_size == 0 &&
+        kResponseCopyCount * response.body.size() > kMaxUnderestimate * state->permit.bytes)
+        [[unlikely]] {
       return requeue_read(std::move(state));
     }
     if (request.header.flags & protocol::kTracingFlag) [[unlikely]] {

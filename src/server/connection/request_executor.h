@@ -30,8 +30,11 @@ class RequestExecutor final : private AdmissionQueue::Client {
   [[nodiscard]] ConditionVariable::Awaiter wait_until_idle() { return pending_tasks_.wait(); }
   bool is_idle() const { return pending_tasks_.get_pending_count() == 0; }
 
-  // Whether the client sends a request to another node after IsBootstrapping.
-  bool does_client_retry_refusals() const;
+  // Whether the client has declared that it sends a request to another node after IsBootstrapping.
+  // Some drivers return that error to the application instead.
+  bool does_client_retry_refusals() const {
+    return handshake_.get_startup_options().accepts_hot_key_hint;
+  }
   uint64_t get_request_count() const { return request_count_; }
   MonotonicTime get_last_response_time() const { return last_response_time_; }
 

@@ -230,7 +230,8 @@ TEST_F(NodeTest, UnderestimatedReadsWaitForOutputMemoryAndAllComplete) {
     co_await create_table(sockets[0]);
     EXPECT_TRUE(co_await execute_query(sockets[0], "ALTER TABLE ks.t ADD v text"));
     EXPECT_TRUE(co_await execute_query(
-        sockets[0], fmt::format("INSERT INTO ks.t (k, v) VALUES (1, '{}')", std::string(kValueBytes, 'v'))));
+        sockets[0],
+        fmt::format("INSERT INTO ks.t (k, v) VALUES (1, '{}')", std::string(kValueBytes, 'v'))));
     EXPECT_TRUE(co_await execute_query(sockets[0], "SELECT v FROM ks.t WHERE k = 0"));
     for (Socket& socket : sockets) {
       for (int stream = 0; stream < kDepth; ++stream)
@@ -297,10 +298,10 @@ TEST_F(NodeTest, StalledLargeFramesLoseTheirMemoryToOtherRequests) {
   });
 }
 
-TEST_F(NodeTest, TerminationServesADriverThatDoesNotRetryUntilItsConnectionIsIdle) {
+TEST_F(NodeTest, TerminationServesAnyStockDriverUntilItsConnectionIsIdle) {
   start_nodes(2);
   run_client([&]() -> Task<> {
-    Socket socket = co_await open_connection({.driver_name = "DataStax Node.js Driver"});
+    Socket socket = co_await open_connection({.driver_name = "unknown"});
     co_await create_table(socket);
     EXPECT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (0)"));
     machines_[0]->send_termination_signal();
@@ -309,6 +310,26 @@ TEST_F(NodeTest, TerminationServesADriverThatDoesNotRetryUntilItsConnectionIsIdl
     }
     co_await sleep_for(50ms);
     EXPECT_FALSE(socket.is_open());
+    co_await sleep_for(5s);
+  });
+  EXPECT_EQ(machines_[0]->get_exit_status(), 0);
+}
+
+TEST_F(NodeTest, TerminationRefusesAStockDriverWhoseConnectionIsNeverIdle) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    machines_[1]->pause_process();
+    send_query(socket, "INSERT INTO ks.t (k) VALUES (1) USING TIMEOUT 8s");
+    co_await sleep_for(10ms);
+    machines_[0]->send_termination_signal();
+    co_await sleep_for(2100ms);
+    send_query(socket, kLocalQuery, 1);
+    EXPECT_EQ(protocol::decode_error((co_await read_frame(socket)).value().body).code,
+              ErrorCode::not_ready);
+    machines_[1]->resume_process();
+    EXPECT_TRUE(co_await read_result(socket));
     co_await sleep_for(5s);
   });
   EXPECT_EQ(machines_[0]->get_exit_status(), 0);
@@ -330,7 +351,7 @@ TEST_F(NodeTest, ConnectionsBeyondTheLimitAreClosed) {
 TEST_F(NodeTest, TerminationCompletesRequestsInFlightAndRefusesNewOnes) {
   start_nodes(2);
   run_client([&]() -> Task<> {
-    Socket socket = co_await open_connection();
+    Socket socket = co_await open_connection({.accepts_hot_key_hint = true});
     co_await create_table(socket);
     machines_[1]->pause_process();
     send_query(socket, "INSERT INTO ks.t (k) VALUES (1)");
