@@ -39,3 +39,7 @@ A copy that replaces a dead original is a rollback, which the witnesses already 
 The first 540 seeds with the new faults had one failure: a read at `ONE` through an isolated, superseded original missed a write at
 `ALL` (seed 1419). Only a lease could prevent that, and an isolated node would then stop serving `ONE`. The checker now exempts, for reads at `ONE` only, the
 writes that were acknowledged while a superseded copy ran.
+
+The node id was first saved in the file `identity`, with the Raft id and then the address as fallbacks, on the guess that losing both files during a
+move was too rare to matter. One of 2,000 seeds with random fault kinds did that (41732), and the node chose the member that had its new address before. The id is now
+in the file `metadata`, the only one that needs it.

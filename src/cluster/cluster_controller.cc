@@ -9,11 +9,10 @@ namespace {
 
 constexpr Duration kVoterWaitTimeout = 3s;
 
-// The node id is absent if an older version wrote the files, or if `identity` was damaged. If the
-// Raft state is lost too, only the address remains.
+// Only an older version saves metadata without the node id, and its address cannot have changed.
 const NodeInfo* find_stored_member(const StoredNodeState& stored, const SocketAddress& address) {
   const Topology& topology = *stored.metadata->topology;
-  if (const std::optional<NodeId> id = stored.identity.node_id; id && *id < topology.nodes.size()) {
+  if (const std::optional<NodeId> id = stored.local_node_id; id && *id < topology.nodes.size()) {
     return &topology.nodes[*id];
   }
   const auto member =
@@ -54,14 +53,14 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     if (is_new_member) co_return std::unexpected(*error);
     log_warning("{}", error->message);
   }
-  const std::optional<NodeId> saved_node_id = stored.identity.node_id;
+
   if (is_new_member) CO_RETURN_IF_ERROR(co_await acquire_membership(local_node, stored));
   CO_ASSIGN_OR_RETURN(const NodeId local_node_id, find_local_node_id(stored, local_node));
   transport_.set_local_host_id(stored.metadata->topology->nodes[local_node_id].host_id);
-  if (saved_node_id != local_node_id) {
+  storage_.set_local_node_id(local_node_id);
+  if (!stored.local_node_id && !stored.is_metadata_outdated) {
     // A full disk must not prevent the start. The Raft state identifies the node too.
-    const Result<> saved = co_await storage_.save_identity(
-        {.cluster_id = stored.metadata->topology->cluster_id, .node_id = local_node_id});
+    const Result<> saved = co_await storage_.save_metadata(*stored.metadata);
     if (!saved) log_warning("cannot save the node id: {}", saved.error().message);
   }
   log_info("this is node {} of {} in cluster {}, at metadata epoch {}", local_node_id + 1,
@@ -149,7 +148,11 @@ ConsensusStatus ClusterController::get_consensus_status() const {
 Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
                                                      StoredNodeState& stored) {
   CO_ASSIGN_OR_RETURN(stored.metadata, co_await formation_->become_member(local_node));
-  stored.identity.node_id.reset();
+  if (const NodeInfo* member =
+          stored.metadata->topology->find_node_by_incarnation(local_node.incarnation)) {
+    stored.local_node_id = member->id;
+    storage_.set_local_node_id(member->id);
+  }
   if (stored.metadata->epoch != kFirstEpoch) {
     co_return co_await storage_.save_metadata(*stored.metadata);
   }

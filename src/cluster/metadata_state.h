@@ -70,7 +70,9 @@ struct MetadataState {
   // The epoch of the newest evicted outcome. A command with an older base_epoch may have been
   // applied already, so it is ignored.
   Epoch evicted_epoch = 0;
-  WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch)
+  // The node that wrote the file. It is set only within NodeStorage, and is not replicated.
+  std::optional<NodeId> file_owner{};
+  WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch, file_owner)
 
   // `entry` must have the index epoch + 1.
   // Errors: corruption: the command cannot be decoded. The state is unchanged.

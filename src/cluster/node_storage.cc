@@ -43,6 +43,7 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
   StoredNodeState stored{identity.value_or(NodeIdentity()),
                          raft ? std::move(*raft) : generate_raft_record(), !raft,
                          std::move(metadata)};
+  if (stored.metadata) stored.local_node_id = std::exchange(stored.metadata->file_owner, {});
   CO_ASSIGN_OR_RETURN(stored.removals,
                       co_await read_value<PendingRemovals>(get_path(kRemovalsFile)));
   if (stored.is_incarnation_new) CO_RETURN_IF_ERROR(co_await save_raft_record(stored.raft));
@@ -71,7 +72,8 @@ Task<Result<>> NodeStorage::save_raft_record(const RaftRecord& record) {
   return save_value(get_path(kRaftFile), serialize(record));
 }
 
-Task<Result<>> NodeStorage::save_metadata(const MetadataState& state) {
+Task<Result<>> NodeStorage::save_metadata(MetadataState state) {
+  state.file_owner = local_node_id_;
   ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state);
   co_return co_await save_value(get_path(kMetadataFile), std::move(serialized));
 }

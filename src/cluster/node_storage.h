@@ -12,9 +12,8 @@ namespace widecore::cluster {
 struct NodeIdentity {
   // Recorded before the node founds or asks to join that cluster, and never changed.
   std::optional<Uuid> cluster_id;
-  bool is_founding = false;         // The node chose cluster_id and is not a member yet.
-  std::optional<NodeId> node_id{};  // Absent until the first start as a member.
-  WIDECORE_FIELDS(cluster_id, is_founding, node_id)
+  bool is_founding = false;  // The node chose cluster_id and is not a member yet.
+  WIDECORE_FIELDS(cluster_id, is_founding)
 };
 
 // The id is stored with the state that it names, so that they can only be lost together.
@@ -38,6 +37,8 @@ struct StoredNodeState {
   // The metadata is the Raft snapshot, which may lack changes that the node has served.
   bool is_metadata_outdated = false;
   std::optional<PendingRemovals> removals;
+  // It is saved with `metadata`, so that they can only be lost together. Older versions omit it.
+  std::optional<NodeId> local_node_id{};
 };
 
 // The files of the cluster module, specified in docs/cluster.md. Each save replaces one file
@@ -52,13 +53,16 @@ class NodeStorage {
 
   Task<Result<>> save_identity(const NodeIdentity& identity);
   Task<Result<>> save_raft_record(const RaftRecord& record);
-  Task<Result<>> save_metadata(const MetadataState& state);
+  void set_local_node_id(NodeId id) { local_node_id_ = id; }
+  // Saves the local node id too.
+  Task<Result<>> save_metadata(MetadataState state);
   Task<Result<>> save_removals(const PendingRemovals& removals);
 
  private:
   std::string get_path(std::string_view file_name) const;
 
   std::string directory_;
+  std::optional<NodeId> local_node_id_;
 };
 
 }  // namespace widecore::cluster

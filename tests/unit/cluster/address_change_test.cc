@@ -60,11 +60,20 @@ TEST_F(AddressChangeTest, DiskFromBeforeAMoveStartsAtItsOldAddress) {
   expect_known_addresses();
 }
 
-TEST_F(AddressChangeTest, NodeMovesWithoutItsIdentityFileOrItsRaftState) {
-  for (const std::string_view file_name : {"identity", "raft"}) {
-    const NodeId id = node.get_id();
-    move_node(node);
-    node.machine->get_disk().remove_file(fmt::format("{}/{}", TestCluster::kDirectory, file_name));
+TEST_F(AddressChangeTest, NodeWithLostFilesKeepsItsIdAtTheAddressOfAnotherMember) {
+  TestNode& other = cluster.nodes[1];
+  const NodeId id = node.get_id();
+  for (const std::vector<std::string>& file_names :
+       std::vector<std::vector<std::string>>{{"metadata"}, {"raft"}, {"raft", "identity"}}) {
+    SCOPED_TRACE(file_names.back());
+    node.machine->cut_power();
+    other.machine->cut_power();
+    cluster.simulation.swap_addresses(*node.machine, *other.machine);
+    std::swap(node.options.client_address, other.options.client_address);
+    for (const std::string& file_name : file_names) {
+      node.machine->get_disk().remove_file(
+          fmt::format("{}/{}", TestCluster::kDirectory, file_name));
+    }
     expect_known_addresses();
     EXPECT_EQ(node.get_id(), id);
   }
