@@ -28,11 +28,15 @@ constexpr double kStandbySizeRatio = 6;
 // The same for a table with neither lookups nor a read part, such as one under a bulk load beside
 // the lookups of another. It has no middle run.
 constexpr double kUnreadSizeRatio = 2;
-// A standby merge has up to this urgency. After a bulk load, more would delay the first lookups.
+// The size of the upper runs gives a standby merge up to this urgency. After a bulk load, more would
+// delay the first lookups.
 constexpr double kMaxStandbyUrgency = 0.25;
 // A pass finds twice the mean ratio of sizes at its cursor. Requiring nearly that keeps a partition
 // that no step can split from being rewritten more often than other data.
 constexpr double kMinCursorToMeanRatio = 1.5;
+
+// A merge that is due runs this much faster than the flushes require on average.
+constexpr double kCatchUpFactor = 1.25;
 
 // With few files, their indexes and inodes stay in the CPU cache, and a commit is small.
 constexpr uint64_t kFileCount = 96;
@@ -175,10 +179,28 @@ double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options
                   static_cast<double>(backlog.max_run_count) / get_urgent_run_count(options));
 }
 
-double get_tier_urgency(const CompactionBacklog& backlog, const LsmOptions& options) {
+double get_tier_priority(const CompactionBacklog& backlog, const LsmOptions& options) {
   const double urgent_run_count = get_urgent_run_count(options);
   // It reaches 1 before the lag ratio does.
   return normalize_value(backlog.max_run_count, 0.5 * urgent_run_count, 0.85 * urgent_run_count);
+}
+
+double get_run_count_urgency(const CompactionBacklog& backlog, const LsmOptions& options) {
+  const double urgent_run_count = get_urgent_run_count(options);
+  return normalize_value(backlog.max_run_count, 0.85 * urgent_run_count,
+                         (urgent_run_count + options.max_run_count) / 2);
+}
+
+// Each tier up to that of the largest merge rewrites every flushed byte once.
+double get_required_tier_bytes(uint64_t flushed_bytes, uint64_t input_bytes) {
+  const double tier_count =
+      std::log(divide_sizes(input_bytes + 1, flushed_bytes)) / std::log(kMinTierRunCount);
+  return kCatchUpFactor * std::max(tier_count, 1.0) * flushed_bytes;
+}
+
+// At its cursor, a pass finds twice the mean ratio of sizes.
+double get_required_standby_bytes(uint64_t flushed_bytes) {
+  return kCatchUpFactor * (1 + kStandbySizeRatio / 2) * flushed_bytes;
 }
 
 // The size grows steadily. If it doubled, the next pass would delete half of the files and allocate

@@ -26,8 +26,15 @@ CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& 
 
 // Above 1, compaction does not keep up.
 double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options);
-// Returns the urgency of the tier merges, from 0 to 1.
-double get_tier_urgency(const CompactionBacklog& backlog, const LsmOptions& options);
+// From 0 to 1: how much the number of runs favours the tier merges over the rolling merge.
+double get_tier_priority(const CompactionBacklog& backlog, const LsmOptions& options);
+// From 0 to 1. It rises once the tier merges lag, and reaches 1 before flushes wait.
+double get_run_count_urgency(const CompactionBacklog& backlog, const LsmOptions& options);
+// Returns the bytes that a part's tier merges must merge for a flush of `flushed_bytes` into it,
+// while the largest of them has `input_bytes`.
+double get_required_tier_bytes(uint64_t flushed_bytes, uint64_t input_bytes);
+// The same for one merge of the kind `standby` or `middle`.
+double get_required_standby_bytes(uint64_t flushed_bytes);
 uint64_t get_target_file_size(const CompactionBacklog& backlog, const LsmOptions& options);
 // The write budget: how many of `total_bytes` may have the read role.
 double get_max_read_bytes(uint64_t total_bytes, const LsmOptions& options);

@@ -16,6 +16,8 @@ constexpr double kLoadUrgency = 0.75;
 constexpr Duration kBulkLoadTimeout = 2s;
 // The runs that a bulk load left are no reason to delay the lookups that follow it.
 constexpr double kMaxUrgencyWithoutFlushes = 0.25;
+// On a saturated disk, the standby merges yield to lookups, and their parts become tiered.
+constexpr double kMaxPacedUrgency = 0.6;
 // The inputs of a step stay resident until it ends, so its resident output is at most this fraction
 // of the budget.
 constexpr uint64_t kBudgetToResidentFileRatio = 16;
@@ -37,6 +39,20 @@ RunList filter_runs(std::span<const std::shared_ptr<const Run>> runs, Predicate 
   std::ranges::copy_if(runs, std::back_inserter(included),
                        [&](const auto& run) { return is_included(run->id); });
   return included;
+}
+
+// Without lookups, the merges of a standby part use only spare capacity.
+bool is_paced(const RollingMerge& merge) {
+  return merge.part->role == ReadRole::standby && merge.part->is_observed;
+}
+
+uint64_t measure_files_in_spans(const Run& run, const SpanList& spans) {
+  uint64_t size_bytes = 0;
+  for (const RunFile& file : run.files) {
+    const TokenSpan* span = find_span_from(spans, file.span.first);
+    if (span != nullptr && span->overlaps_span(file.span)) size_bytes += file.size_bytes;
+  }
+  return size_bytes;
 }
 
 // Ends `span` where the role of its first token ends.
@@ -96,18 +112,30 @@ bool Compactor::has_recent_flush() const {
   return last_flush_time_ > get_monotonic_time() - kBulkLoadTimeout;
 }
 
-double Compactor::get_job_urgency() const {
-  if (jobs_.empty()) return 0;
-  const double urgency = get_tier_urgency(backlog_, options_);
+double Compactor::limit_without_flushes(double urgency) const {
   const bool may_flush_wait =
       has_recent_flush() || backlog_.max_run_count + 1 >= options_.max_run_count;
   return may_flush_wait ? urgency : std::min(urgency, kMaxUrgencyWithoutFlushes);
 }
 
+double Compactor::get_job_urgency() const {
+  if (jobs_.empty()) return 0;
+  return std::max(tier_pacer_.get_urgency(get_monotonic_time()),
+                  limit_without_flushes(get_run_count_urgency(backlog_, options_)));
+}
+
+double Compactor::get_rolling_urgency() const {
+  if (rolling_merges_.empty()) return 0;
+  const double urgency = rolling_merges_.front().urgency;
+  if (std::ranges::none_of(rolling_merges_, is_paced)) return urgency;
+  return std::max(urgency,
+                  std::min(standby_pacer_.get_urgency(get_monotonic_time()), kMaxPacedUrgency));
+}
+
 void Compactor::report_backlog() {
   backlog_reporter_.set_backlog(
-      std::max({get_job_urgency(), rolling_merges_.empty() ? 0 : rolling_merges_.front().urgency,
-                is_loading_ ? kLoadUrgency : 0, get_garbage_urgency(versions_.get_tables())}));
+      std::max({get_job_urgency(), get_rolling_urgency(), is_loading_ ? kLoadUrgency : 0,
+                get_garbage_urgency(versions_.get_tables())}));
 }
 
 Task<Result<bool>> Compactor::load_read_chunk() {
@@ -117,15 +145,46 @@ Task<Result<bool>> Compactor::load_read_chunk() {
   co_return has_loaded;
 }
 
-void Compactor::record_flush(TableId table_id, const Run& run) {
+void Compactor::record_flush(const std::map<TableId, Run>& runs) {
   last_flush_time_ = get_monotonic_time();
-  read_roles_.record_flush(table_id, run.size_bytes);
-  const SSTable* previous = nullptr;
-  for (const RunFile& file : run.files) {
-    if (std::exchange(previous, file.sstable.get()) != file.sstable.get()) {
-      resident_set_.track_sstable(file.sstable);
+  pace_merges(runs);
+  for (const auto& [table_id, run] : runs) {
+    read_roles_.record_flush(table_id, run.size_bytes);
+    const SSTable* previous = nullptr;
+    for (const RunFile& file : run.files) {
+      if (std::exchange(previous, file.sstable.get()) != file.sstable.get()) {
+        resident_set_.track_sstable(file.sstable);
+      }
     }
   }
+}
+
+// Only the merges that are still due from earlier flushes add to the debts.
+void Compactor::pace_merges(const std::map<TableId, Run>& flushed_runs) {
+  const auto measure_flush = [&](TableId table_id, const SpanList& spans) {
+    const auto run = flushed_runs.find(table_id);
+    return run == flushed_runs.end() ? 0 : measure_files_in_spans(run->second, spans);
+  };
+  std::map<std::pair<TableId, ReadRole>, double> tier_bytes_by_part;
+  for (const MergeJob& job : jobs_) {
+    if (!job.role) continue;
+    double& bytes = tier_bytes_by_part[{job.table_id, *job.role}];
+    bytes = std::max(
+        bytes, get_required_tier_bytes(measure_flush(job.table_id, job.spans), job.input_bytes));
+  }
+  double tier_bytes = 0;
+  for (const auto& [part, bytes] : tier_bytes_by_part) tier_bytes += bytes;
+  double standby_bytes = 0;
+  for (const RollingMerge& merge : rolling_merges_) {
+    if (!is_paced(merge)) continue;
+    standby_bytes +=
+        get_required_standby_bytes(measure_flush(merge.part->table_id, merge.part->spans));
+  }
+  uint64_t flushed_bytes = 0;
+  for (const auto& [table_id, run] : flushed_runs) flushed_bytes += run.size_bytes;
+  const uint64_t step_bytes = std::max(flushed_bytes, get_target_file_size(backlog_, options_));
+  tier_pacer_.record_flush(tier_bytes, step_bytes, last_flush_time_);
+  standby_pacer_.record_flush(standby_bytes, step_bytes, last_flush_time_);
 }
 
 void Compactor::wake_loop() {
@@ -248,9 +307,9 @@ Task<Result<bool>> Compactor::run_next_step() {
 // Lookups gain more from the rolling merge, unless the runs are so many that flushes may soon wait.
 // A large job takes long to remove any.
 bool Compactor::is_tier_job_urgent() const {
-  const double urgency = get_job_urgency();
-  if (urgency == 0) return false;
-  return urgency == 1 ||
+  const double priority = limit_without_flushes(get_tier_priority(backlog_, options_));
+  if (jobs_.empty() || priority == 0) return false;
+  return priority == 1 ||
          measure_span(list_job_inputs(jobs_.back()), TokenSpan()) <= options_.resident_budget_bytes;
 }
 
@@ -264,8 +323,10 @@ void Compactor::plan_tier_jobs() {
       });
     });
     std::set<RunId> run_ids = select_tier_runs(free_runs, options_);
-    if (!run_ids.empty())
-      jobs_.push_back({part->table_id, part->role, part->spans, std::move(run_ids)});
+    if (run_ids.empty()) continue;
+    uint64_t input_bytes = 0;
+    for (const auto& run : free_runs) input_bytes += run_ids.contains(run->id) ? run->size_bytes : 0;
+    jobs_.push_back({part->table_id, part->role, part->spans, std::move(run_ids), input_bytes});
   }
 }
 
@@ -314,7 +375,7 @@ Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
 Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
   for (const RollingMerge& merge : std::vector(rolling_merges_)) {
     // A rolling merge that is always due must not starve a more urgent one of the standby spans.
-    if (only_for_lookups && merge.part->role == ReadRole::standby && merge.part->is_observed) break;
+    if (only_for_lookups && is_paced(merge)) break;
     if (only_for_lookups &&
         (merge.kind != MergeKind::rolling || (!merge.part->is_observed && has_recent_flush()))) {
       continue;
@@ -391,6 +452,10 @@ Task<Result<Token>> Compactor::run_step(Step step) {
     output.sstable->get_garbage() = {
         .residual_bytes = estimate_garbage(*output.sstable, *purge_environment_),
         .retry_time = get_monotonic_time() + kResidualRetryDelay};
+  }
+  if (step.kind != MergeKind::rolling) {
+    (step.kind == MergeKind::tier ? tier_pacer_ : standby_pacer_)
+        .record_merge(measure_span(step.inputs, output.span));
   }
   const Token next_cursor = output.span.last == kMaxToken ? kMinToken : output.span.last + 1;
   CO_RETURN_IF_ERROR(co_await versions_.commit_edit([&](VersionEdit& edit) {

@@ -4,6 +4,7 @@
 
 #include "runtime/scheduling/backlog.h"
 #include "storage/lsm/compaction_policy.h"
+#include "storage/lsm/merge_pacer.h"
 #include "storage/lsm/purger.h"
 #include "storage/lsm/read_roles.h"
 #include "storage/lsm/resident_set.h"
@@ -29,8 +30,8 @@ class Compactor {
     read_roles_.set_expected_reads(std::move(list_spans));
     is_role_update_due_.set();
   }
-  // Call within the commit that adds `run`.
-  void record_flush(TableId table_id, const Run& run);
+  // Call within the commit that adds `runs`.
+  void record_flush(const std::map<TableId, Run>& runs);
 
   const CompactionBacklog& get_backlog() const { return backlog_; }
   const ReadRoles& get_read_roles() const { return read_roles_; }
@@ -55,6 +56,7 @@ class Compactor {
     std::optional<ReadRole> role;
     SpanList spans{TokenSpan()};
     std::set<RunId> run_ids;
+    uint64_t input_bytes = 0;
     Token cursor = kMinToken;
     GarbageRule garbage_rule = GarbageRule::none;
     // Receives the outcome of a job of compact_table().
@@ -81,7 +83,11 @@ class Compactor {
   Task<Result<bool>> rewrite_sparse_file();
 
   bool has_recent_flush() const;
+  // Returns `urgency`, or less if no flush is about to wait for the tier merges.
+  double limit_without_flushes(double urgency) const;
   double get_job_urgency() const;
+  double get_rolling_urgency() const;
+  void pace_merges(const std::map<TableId, Run>& flushed_runs);
   bool is_tier_job_urgent() const;
   void plan_tier_jobs();
   RunList list_job_inputs(const MergeJob& job) const;
@@ -104,6 +110,8 @@ class Compactor {
   Event is_role_update_due_;
   CompactionBacklog backlog_;
   BacklogReporter backlog_reporter_{SchedulingClass::compaction};
+  MergePacer tier_pacer_;
+  MergePacer standby_pacer_;
   bool is_loading_ = false;
   std::vector<RollingMerge> rolling_merges_;
   // Where the passes continue. That of the read part is in the manifest; the others find their

@@ -114,10 +114,10 @@ Task<Result<>> LsmTree::add_runs(std::map<TableId, Run> runs,
                                  std::optional<std::string> checkpoint) {
   uint64_t size_bytes = 0;
   CO_RETURN_IF_ERROR(co_await versions_.commit_edit([&](VersionEdit& edit) {
+    if (!runs.empty()) compactor_->record_flush(runs);
     for (auto& [table_id, run] : runs) {
       size_bytes += run.size_bytes;
       run.id = versions_.allocate_run_id();
-      compactor_->record_flush(table_id, run);
       edit.edit_table(table_id).store_run(std::move(run));
     }
     if (checkpoint) edit.set_checkpoint(*checkpoint);
