@@ -57,9 +57,11 @@ void ReadHistogram::adapt_to_table(const TableVersion& version, uint64_t min_fil
   half_life_event_count_ = std::max(kMinHalfLifeEventsPerCell * max_cell_count_,
                                     size_bytes / kTableBytesPerHalfLifeEvent);
   // If few keys are looked up, narrower cells would cut the files into small pieces.
-  min_cell_shift_ = std::max(
+  const int min_cell_shift = std::max(
       kMinCellShift, std::ilogb(estimate_covered_width(*version.runs.front()) / max_cell_count_));
-  while (cell_shift_ < min_cell_shift_) widen_cells();
+  while (cell_shift_ < min_cell_shift) widen_cells();
+  // The first lookups of a table that grew without any must not be counted in its old, wide cells.
+  while (cell_shift_ > min_cell_shift && 4 * cells_.size() <= max_cell_count_) narrow_cells();
 }
 
 void ReadHistogram::record_lookup(Token token) {
@@ -121,7 +123,6 @@ void ReadHistogram::update_read_spans(const SpanList& expected_spans) {
   const double factor = was_unread ? 1 : kHysteresisFactor;
   read_spans_.clear();
   if (lookup_count < factor * kMinLookupsPerHalfLifeEvent * half_life_event_count_) return;
-  if (4 * cells_.size() <= max_cell_count_ && cell_shift_ > min_cell_shift_) narrow_cells();
   // The first counts are small, so their noise must not cut a span.
   for (Cell& cell : cells_) cell.is_read |= was_unread && expected_spans.empty();
   const double threshold = classify_cells();

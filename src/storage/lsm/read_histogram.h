@@ -50,7 +50,6 @@ class ReadHistogram {
 
   std::vector<Cell> cells_;  // Those with lookups, in ascending order.
   int cell_shift_ = 0;
-  int min_cell_shift_ = 0;
   size_t max_cell_count_ = 0;
   // An event is a lookup or a fixed number of flushed bytes.
   uint64_t half_life_event_count_ = 0;

@@ -149,6 +149,33 @@ TEST_F(ReadRoleTest, ExpectedSpansAreMergedBeforeTheFirstLookupAndYieldToObserve
   EXPECT_NEAR(get_read_fraction(), 1.0 / 6, 0.05);
 }
 
+TEST_F(ReadRoleTest, FirstLookupsOfATableThatGrewWithoutAnyCauseNoMerge) {
+  load_table(1_MiB, 2_MiB, 8);
+  user_count_ = 48_MiB / (kRowsPerUser * kRowSize);
+  run_task([&] {
+    tree_->set_expected_reads([](TableId) {
+      constexpr Token kRangeWidth = Token{1} << 61;
+      SpanList spans;
+      for (Token range = -4; range < 4; ++range) {
+        const Token first = range * kRangeWidth + kRangeWidth / 3;
+        spans.push_back({first, first + kRangeWidth / 3});
+      }
+      return spans;
+    });
+  });
+  ASSERT_OK(flush(make_user_batch(user_count_, kRowsPerUser)));
+  ASSERT_OK(flush(draw_overwrites(40'000)));
+  simulation_.run_for(5s);
+  wait_until_idle();
+
+  const double written_bytes = get_metric(kWrittenBytes);
+  for (int round = 0; round < 20; ++round) {
+    look_up_keys(kPreferred, 1000);
+    ASSERT_NEAR(get_read_fraction(), 1.0 / 3, 0.02) << "round " << round;
+  }
+  EXPECT_EQ(get_metric(kWrittenBytes), written_bytes);
+}
+
 TEST_F(ReadRoleTest, WriteBudgetLimitsTheReadSpans) {
   load_table(48_MiB, 512_KiB, 1);
   look_up_keys(kAllTokens, 10'000);
