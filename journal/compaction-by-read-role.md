@@ -65,7 +65,12 @@ preferred spans were at one read. The rate of `ingest` and the latency after a l
 - **Recycled files of up to twice the size.** With 36 spans, the short last files of the spans wasted 22% of the disk. Truncating base files gave 5%.
 - **Strict priority.** Under the disk scheduler the rolling merge settles where it is always due, so the standby merges starved and
   reads per miss rose from 1.07 to 1.26 in two minutes. The more urgent merge now goes first.
-- **Tiers first, again.** On 12 nodes with one disk, the first 20 s of lookups after a load collapsed. The likely cause is that the runs
-  which the load left gave large standby tiers the highest urgency. They now have a low one once flushes stop; that is not yet measured.
+- **Tiers first, again.** On 12 nodes with one disk, the first 20 s of lookups after a load collapsed. The guess was that the runs
+  which the load left gave large standby tiers the highest urgency. They got a low one once flushes stop, and the collapse remained.
+- **The histogram of the empty table.** This was a cause. Cells were narrowed only once there were enough lookups, one step at a time, so a
+  loaded table began with 16 cells for 90 parts of ranges. All cells looked read. On 3 x 1 core of 96 MiB, the standby data fell from 905 to 512 MB per core
+  4 s after the first lookup, which is the write budget, and the rolling merge wrote 220 MB/s beside a cold cache. At full scale the first 15 s at
+  10,000 operations/s per core wrote 74 bytes in that merge for each byte of new rows, and 22% of the reads were late. Cells now narrow as the table grows.
+  The tests had missed it because they load a table in one flush.
 - **Equal tokens.** A replacement has the dead node's tokens. The empty range between them counted as the whole ring, and a flush aborted
   on overlapping spans. Two of 200 simulation seeds found it.

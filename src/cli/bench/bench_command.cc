@@ -157,6 +157,8 @@ void add_data_options(CLI::App& command, BenchOptions& options) {
       ->check(CLI::Range(0U, kMaxTtlSeconds));
   command.add_flag("--no-cache-warmup", options.skips_cache_warmup,
                    "Do not read every user before measuring");
+  command.add_flag("--no-compaction-wait", options.skips_compaction_wait,
+                   "Measure at once, without waiting for the load's compaction backlog");
   command.add_option("--keyspace", options.keyspace, "Default: fanwise, or fanwise_ingest")
       ->check(check_name);
   command.add_option("--replication-factor", options.replication_factor)->check(CLI::Range(1, 16));

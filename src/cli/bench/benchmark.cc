@@ -216,7 +216,7 @@ Task<Result<BenchResult>> Benchmark::run_workload() {
   };
   if (options_.has_loaded_rows) CO_RETURN_IF_ERROR(co_await load_missing_users());
   tracker_.set_load_end_time(get_wall_time());
-  co_await wait_for_compaction();
+  if (!options_.skips_compaction_wait) co_await wait_for_compaction();
   if (options_.warms_cache && !options_.skips_cache_warmup)
     CO_RETURN_IF_ERROR(co_await verify_users(options_.dataset.user_count));
   if (options_.prints_timeline) {

@@ -68,6 +68,7 @@ struct BenchOptions {
   bool has_loaded_rows = true;  // False for a workload that starts empty.
   bool warms_cache = false;     // Reads every user once before measuring.
   bool skips_cache_warmup = false;
+  bool skips_compaction_wait = false;
   bool reloads = false;
   // An index and a count. If the count is not 0, the process only loads that part of the users.
   std::pair<uint32_t, uint32_t> load_part;

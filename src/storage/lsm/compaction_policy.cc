@@ -28,8 +28,8 @@ constexpr double kStandbySizeRatio = 6;
 // The same for a table with neither lookups nor a read part, such as one under a bulk load beside
 // the lookups of another. It has no middle run.
 constexpr double kUnreadSizeRatio = 2;
-// The size of the upper runs gives a standby merge up to this urgency. After a bulk load, more would
-// delay the first lookups.
+// The size of the upper runs gives a standby merge up to this urgency. After a bulk load, more
+// would delay the first lookups.
 constexpr double kMaxStandbyUrgency = 0.25;
 // A pass finds twice the mean ratio of sizes at its cursor. Requiring nearly that keeps a partition
 // that no step can split from being rewritten more often than other data.

@@ -325,7 +325,8 @@ void Compactor::plan_tier_jobs() {
     std::set<RunId> run_ids = select_tier_runs(free_runs, options_);
     if (run_ids.empty()) continue;
     uint64_t input_bytes = 0;
-    for (const auto& run : free_runs) input_bytes += run_ids.contains(run->id) ? run->size_bytes : 0;
+    for (const auto& run : free_runs)
+      input_bytes += run_ids.contains(run->id) ? run->size_bytes : 0;
     jobs_.push_back({part->table_id, part->role, part->spans, std::move(run_ids), input_bytes});
   }
 }
