@@ -109,3 +109,36 @@ Nobody who ran the documented build command got the gain of profile-guided optim
 source, as Go's `default.pgo` is. A stale profile is harmless: a function whose control flow has changed is compiled without one.
 Functions of internal linkage are named without their directory, or no profile would match another checkout. The file has 3 MB, and 0.7 MB compressed.
 Its gain on workloads outside the training has not been measured by itself.
+
+## Reads as records
+
+A cached prepared read ran three coroutines, and its rows passed through two buffers of its own. In a profile with 128 connections per
+core, the kernel had two thirds of the busy samples, the rows 8%, and all else of a read 8%, so at most about 4% could be gained.
+
+Now the connection's recycled request state holds the whole read. `ReadBatcher` plans it, checks it and calls it back. A miss, a clear bit
+or a second page turns it into a task at that point, so there is one implementation, which `Coordinator::read()` wraps in an awaiter. Reads at `ONE` use it too.
+
+The machine was heavily loaded, and runs in sequence differed by more than any gain (12.5 and 13.8 us for one binary). So two clusters of 3 x 1 cores ran at the same
+time, and then with their CPUs and data swapped, for 4 s each and without a profile-guided build. The figure is the time of the `read` class divided by that of the
+unchanged `write` class, which cancels a part of the host's noise.
+
+| Change | Operations/s per core, connections per core | Before | After |
+|---|---|---|---|
+| Only: read a hit after its check, into one shared buffer | 40,000, 4 | 5.40, 4.85 | 5.15, 6.01 |
+| Also records, and one shared response buffer | 40,000, 4 | 3.95, 3.93 | 3.76, 4.15 |
+| | 15,000, 128 | 5.48, 6.15 | 5.81, 5.24 |
+| Also a smaller record, and a second prefetch after the check | 50,000, 4 | 4.15, 4.42 | 3.95, 3.89 |
+| | 50,000, 4, 2% writes | 19.7, 21.4 | 19.2, 18.1 |
+| | 18,000, 64 | 4.50, 4.10 | 3.89, 4.59 |
+
+With few connections that is about 8% of the read class, or 0.4 us of 15. **In the total CPU time per operation no gain was visible,** and with many connections
+none was visible in the read class either. The guess that frames and allocation cost 1.5 to 2 us was wrong: the samples on them were first touches of cold memory, and they moved to
+the first touch of the record. Reading after the check made `RowTranscoder` a quarter cheaper, but touches the cache entry twice.
+
+Not built:
+
+- **Encoding straight into the socket's buffer.** The copy from the shared buffer is 0.04 us per operation, and a paging state, a hint,
+  compression or a failing selector changes the frame after its rows are known.
+- **A plan for each batch instead of each read:** at most 0.13 us.
+
+The largest cost left in the process is `ResultBuilder::consume_block`, at 0.45 us, which follows the row headers to skip groups.

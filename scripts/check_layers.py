@@ -36,6 +36,7 @@ COMPONENT_ORDERS = {
         "replication_metrics",
         "request_trace",
         "write_limits",
+        "batched_read",
         "messages",
         "routing",
         "delivery",

@@ -50,6 +50,22 @@ Result<> authorize_session(const ExecutionServices& services, const Session& ses
   return authorize_statement(services.cluster.get_metadata()->get_schema(), *session.login, plan);
 }
 
+OperationKind get_operation_kind(const StatementPlan& plan) {
+  if (std::holds_alternative<SelectPlan>(plan.body)) return OperationKind::read;
+  if (std::holds_alternative<ModificationPlan>(plan.body)) return OperationKind::write;
+  const auto* batch = std::get_if<BatchPlan>(&plan.body);
+  if (batch == nullptr) return OperationKind::other;
+  return batch->is_logged ? OperationKind::logged_batch : OperationKind::unlogged_batch;
+}
+
+Result<> begin_statement(const ExecutionServices& services, const Session& session,
+                         const StatementPlan& plan, Response& response) {
+  RETURN_IF_ERROR(authorize_session(services, session, plan));
+  if (!plan.tables.empty()) response.trace.table_id = plan.tables[0]->table_id;
+  response.error_context.operation = get_operation_kind(plan);
+  return {};
+}
+
 }  // namespace
 
 QueryProcessor::QueryProcessor(cluster::ClusterService& cluster,
@@ -87,25 +103,18 @@ std::string QueryProcessor::get_statement_summary(const Response& response) {
 Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
                                                  const protocol::QueryParameters& parameters,
                                                  Response& response, ArrivalInterval arrival) {
-  if (Result<> result = authorize_session(*services_, session, *statement->plan); !result) {
+  if (Result<> result = begin_statement(*services_, session, *statement->plan, response); !result) {
     return make_failed_task(std::move(result.error()));
   }
   const auto& body = statement->plan->body;
-  if (const auto& tables = statement->plan->tables; !tables.empty()) {
-    response.trace.table_id = tables[0]->table_id;
-  }
-  OperationKind& operation = response.error_context.operation;
   if (std::holds_alternative<SelectPlan>(body)) {
-    operation = OperationKind::read;
     return execute_select(*services_, std::move(statement), parameters, response);
   }
   if (std::holds_alternative<ModificationPlan>(body)) {
-    operation = OperationKind::write;
     return execute_modification(*services_, session.client_clock, arrival, std::move(statement),
                                 parameters, response);
   }
-  if (const auto* batch = std::get_if<BatchPlan>(&body)) {
-    operation = batch->is_logged ? OperationKind::logged_batch : OperationKind::unlogged_batch;
+  if (std::holds_alternative<BatchPlan>(body)) {
     return execute_batch_statement(*services_, session.client_clock, arrival, std::move(statement),
                                    parameters, response);
   }
@@ -123,17 +132,44 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                                        arrival);
 }
 
-Task<Result<>> QueryProcessor::execute_request(Session& session,
-                                               const protocol::ExecuteRequest& request,
-                                               Response& response, ArrivalInterval arrival) {
+Result<StatementPointer> QueryProcessor::find_statement(Session& session,
+                                                        const protocol::ExecuteRequest& request,
+                                                        Response& response) {
   begin_response(response, request.parameters.consistency, request.statement_id,
                  /*is_prepared=*/true);
   StatementPointer statement = statements_->find_statement(request.statement_id);
-  if (!is_executable(statement, session)) [[unlikely]] {
-    unknown_statement_count_.increment();
-    return make_failed_task(make_unprepared_error(session, request.statement_id, response).error());
+  if (is_executable(statement, session)) [[likely]]
+    return statement;
+  unknown_statement_count_.increment();
+  return make_unprepared_error(session, request.statement_id, response);
+}
+
+Task<Result<>> QueryProcessor::execute_request(Session& session,
+                                               const protocol::ExecuteRequest& request,
+                                               Response& response, ArrivalInterval arrival) {
+  Result<StatementPointer> statement = find_statement(session, request, response);
+  if (!statement) return make_failed_task(std::move(statement.error()));
+  return execute_statement(std::move(*statement), session, request.parameters, response, arrival);
+}
+
+std::optional<Task<Result<>>> QueryProcessor::start_request(
+    Session& session, const protocol::ExecuteRequest& request, Response& response,
+    ArrivalInterval arrival, std::optional<SelectExecution>& select, RequestListener& listener) {
+  Result<StatementPointer> statement = find_statement(session, request, response);
+  if (!statement) [[unlikely]]
+    return make_failed_task(std::move(statement.error()));
+  const StatementPlan& plan = *(*statement)->plan;
+  if (!std::holds_alternative<SelectPlan>(plan.body)) {
+    return execute_statement(std::move(*statement), session, request.parameters, response, arrival);
   }
-  return execute_statement(std::move(statement), session, request.parameters, response, arrival);
+  Result<> status = begin_statement(*services_, session, plan, response);
+  if (status) [[likely]] {
+    status = select.emplace(*services_, std::move(*statement), response)
+                 .bind_request(request.parameters);
+  }
+  if (!status) [[unlikely]]
+    return make_failed_task(std::move(status.error()));
+  return select->start_page(listener);
 }
 
 std::optional<PartitionAccess> QueryProcessor::find_partition(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cql/query_options.h"
@@ -22,6 +23,8 @@ class BatchLog;
 struct ExecutionServices;
 class PauseDetector;
 struct PreparedStatement;
+class RequestListener;
+class SelectExecution;
 class StatementRegistry;
 
 struct PartitionAccess {
@@ -62,12 +65,23 @@ class QueryProcessor {
   Task<Result<>> execute_request(Session& session, const protocol::BatchRequest& request,
                                  Response& response, ArrivalInterval arrival = {});
 
+  // Like execute_request(), but a SELECT keeps its state in the empty `select`, and may end later
+  // through `listener`. Nothing is returned in that case, and a cached read needs no coroutine.
+  std::optional<Task<Result<>>> start_request(Session& session,
+                                              const protocol::ExecuteRequest& request,
+                                              Response& response, ArrivalInterval arrival,
+                                              std::optional<SelectExecution>& select,
+                                              RequestListener& listener);
+
   // Returns nothing unless `request` reads or writes one partition, whose key consists of its bound
   // values. The key points into `request` or into the empty `buffer`.
   std::optional<PartitionAccess> find_partition(const protocol::ExecuteRequest& request,
                                                 ByteBuffer& buffer);
 
  private:
+  // Begins `response`. Errors: unprepared.
+  Result<std::shared_ptr<const PreparedStatement>> find_statement(
+      Session& session, const protocol::ExecuteRequest& request, Response& response);
   Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,
                                    Session& session, const protocol::QueryParameters& parameters,
                                    Response& response, ArrivalInterval arrival);

@@ -25,6 +25,12 @@ struct Coordinator::Components {
     return directory.get_local_owning_core(token) == core_id;
   }
 
+  // Counts where a read arrived, and returns whether this core coordinates it.
+  bool route_read(const ReplicaMap& replica_map, Token token) {
+    return count_route(replica_map, token) && !local_replica.may_be_stale() &&
+           is_owning_core(token);
+  }
+
   Task<Result<>> write_on_owning_core(const ReplicaMap& replica_map, const Mutation& mutation,
                                       const RequestOptions& request, bool is_replica) {
     return is_replica ? writes.coordinate_write(replica_map, mutation, request)
@@ -59,11 +65,12 @@ struct Coordinator::Components {
 
   ReadPlanner read_planner{options, planner, directory, deliveries};
   ReadCoalescer coalescer{hot_keys};
-  ReadBatcher batcher{local_replica, tracked_read_rule, hot_keys, read_rounds, metrics};
   ReadRepairer repairer{cluster,     store,        directory, local_replica,
                         read_rounds, write_rounds, metrics};
   SingleReader single_reader{local_replica, tracked_read_rule, hot_keys,
                              read_rounds,   repairer,          metrics};
+  ReadBatcher batcher{local_replica, tracked_read_rule, hot_keys, read_rounds,
+                      read_planner,  single_reader,     metrics};
   ReadCoordinator reads{cluster, read_planner, coalescer, batcher, single_reader, forwarder};
   ReadRelay relay{directory, deliveries, local_replica, forwarder, reads};
   ScanCoordinator scans{local_replica, planner, read_rounds, relay};
@@ -115,13 +122,19 @@ Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutati
 
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
-  if (components_->count_route(replica_map, command.key.token) &&
-      !components_->local_replica.may_be_stale() && components_->is_owning_core(command.key.token))
-      [[likely]] {
+  if (components_->route_read(replica_map, command.key.token)) [[likely]] {
     return components_->reads.coordinate_read(replica_map, command, options);
   }
   // The readers of a hot key on this core share one message to its owner.
   return components_->coalescer.admit_read(components_->relay, replica_map, command, options);
+}
+
+std::optional<Task<Result<ReadResult>>> Coordinator::start_read(BatchedRead& read) {
+  if (components_->route_read(*read.replica_map, read.command.key.token)) [[likely]] {
+    return components_->reads.start_read(read);
+  }
+  return components_->coalescer.admit_read(components_->relay, *read.replica_map, read.command,
+                                           read.options);
 }
 
 Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,

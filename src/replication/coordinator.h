@@ -2,11 +2,13 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "model/mutation.h"
 #include "model/placement.h"
 #include "model/read_command.h"
+#include "replication/batched_read.h"
 #include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/messages/replica_hooks.h"
 #include "replication/replication_options.h"
@@ -64,6 +66,10 @@ class Coordinator {
   // with get_unread_range(). A grouped read never resumes within a group that has returned a row.
   Task<Result<ReadResult>> read(const ReplicaMap& replica_map, const ReadCommand& command,
                                 RequestOptions options);
+
+  // The same for a caller in a foreground class. Returns the read as a task, or else nothing, and
+  // then ends it later through the functions of `read`.
+  std::optional<Task<Result<ReadResult>>> start_read(BatchedRead& read);
 
   // Scans across ring ranges and cores. With has_more the result may be short of its limits. Any
   // partition's result may have has_more because of the slice's row limit; only the last one's can

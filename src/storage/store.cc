@@ -447,6 +447,10 @@ void Store::prefetch_read(const ReadCommand& command, PrefetchStage stage) const
   components_.cache.prefetch_read(command, stage);
 }
 
+bool Store::is_cache_hit_expected(const ReadCommand& command) const {
+  return components_.cache.is_hit_expected(command);
+}
+
 bool Store::try_read_cached(const ReadCommand& command, ReadResult& result) {
   components_.assert_ownership(command.key.token);
   if (components_.live_tables.is_dropped(command.key.table_id)) return false;

@@ -86,6 +86,8 @@ class Store {
 
   // Starts loading what try_read_cached() touches into the CPU cache.
   void prefetch_read(const ReadCommand& command, PrefetchStage stage) const;
+  // If true, try_read_cached() would almost certainly succeed now. It touches no rows.
+  bool is_cache_hit_expected(const ReadCommand& command) const;
   // Serves `command` if the row cache holds all that it needs, or if the partition is known not to
   // exist. Otherwise returns false, with `result` unspecified, and the caller uses
   // read_partition().

@@ -28,6 +28,29 @@ inline char* store_value(char* destination, Value value) {
   return destination + bytes.size();
 }
 
+uint32_t get_max_row_count(const SelectPlan& plan, const PageOptions& options) {
+  return plan.sort_column_count != 0 ? kNoRowLimit : std::min(options.page_size, options.limit);
+}
+
+// Whether each live row that a replica returns becomes a row of the page.
+bool emits_each_row(const SelectPlan& plan, const RowFilter& filter) {
+  return filter.is_empty() && plan.aggregates.empty() &&
+         (!plan.group_column_count || plan.pushes_down_groups);
+}
+
+Slice make_slice(const SelectPlan& plan, const RowFilter& filter, Bytes ranges, uint32_t row_demand,
+                 uint32_t partition_limit) {
+  Slice slice{.ranges = ranges, .row_limit = row_demand, .is_reversed = plan.is_reversed};
+  if (plan.pushes_down_groups) slice.group_component_count = *plan.group_column_count;
+  if (!filter.is_empty()) return slice;
+  if (plan.reads_first_row_only) {
+    slice.row_limit = 1;
+  } else if (!plan.group_column_count || plan.pushes_down_groups) {
+    slice.row_limit = std::min(slice.row_limit, partition_limit);
+  }
+  return slice;
+}
+
 }  // namespace
 
 PageBuilder::PageBuilder(const SelectPlan& plan, const RowFilter& filter,
@@ -41,8 +64,7 @@ PageBuilder::PageBuilder(const SelectPlan& plan, const RowFilter& filter,
       output_(output),
       decoder_(plan.layout, now),
       bound_buffer_count_(context.arena.get_buffer_count()),
-      max_row_count_(plan.sort_column_count != 0 ? kNoRowLimit
-                                                 : std::min(options.page_size, options.limit)) {
+      max_row_count_(get_max_row_count(plan, options)) {
   context.inputs = decoder_.get_inputs();
   output.clear();
   plan.metadata.append_rows_prefix(output, options.skips_metadata);
@@ -68,24 +90,22 @@ void PageBuilder::resume_partition(const PagingState& state) {
 }
 
 uint32_t PageBuilder::get_row_demand() const {
-  const bool emits_each_row = filter_.is_empty() && plan_.aggregates.empty() &&
-                              (!plan_.group_column_count || plan_.pushes_down_groups);
-  return emits_each_row && max_row_count_ != kNoRowLimit ? max_row_count_ - row_count_
-                                                         : kNoRowLimit;
+  return emits_each_row(plan_, filter_) && max_row_count_ != kNoRowLimit
+             ? max_row_count_ - row_count_
+             : kNoRowLimit;
 }
 
 Slice PageBuilder::get_slice(Bytes ranges) const {
-  Slice slice{.ranges = ranges, .row_limit = get_row_demand(), .is_reversed = plan_.is_reversed};
-  if (plan_.pushes_down_groups) slice.group_component_count = *plan_.group_column_count;
-  if (!filter_.is_empty()) return slice;
-  if (plan_.reads_first_row_only) {
-    slice.row_limit = 1;
-  } else if (!plan_.group_column_count || plan_.pushes_down_groups) {
-    slice.row_limit =
-        std::min(slice.row_limit, is_partition_finished_ ? options_.per_partition_limit
-                                                         : remaining_partition_limit_);
-  }
-  return slice;
+  return make_slice(
+      plan_, filter_, ranges, get_row_demand(),
+      is_partition_finished_ ? options_.per_partition_limit : remaining_partition_limit_);
+}
+
+Slice PageBuilder::get_first_slice(const SelectPlan& plan, const RowFilter& filter,
+                                   const PageOptions& options, Bytes ranges) {
+  return make_slice(plan, filter, ranges,
+                    emits_each_row(plan, filter) ? get_max_row_count(plan, options) : kNoRowLimit,
+                    options.per_partition_limit);
 }
 
 bool PageBuilder::record_error(Error error) {
@@ -161,12 +181,12 @@ inline bool PageBuilder::count_partition_row() {
   return !is_partition_finished_;
 }
 
-void PageBuilder::open_group(Bytes position) {
+void PageBuilder::open_group(Bytes position, std::span<const Value> inputs) {
   has_open_group_ = true;
   group_position_.assign(position);
   group_prefix_ = get_prefix(group_position_, plan_.group_column_count.value_or(0));
   group_inputs_.clear();
-  for (const Value input : decoder_.get_inputs()) protocol::append_value(group_inputs_, input);
+  for (const Value input : inputs) protocol::append_value(group_inputs_, input);
   accumulators_.clear();
   for (const Aggregate& aggregate : plan_.aggregates) accumulators_.emplace_back(aggregate);
 }
@@ -195,7 +215,7 @@ bool PageBuilder::close_group() {
 
 bool PageBuilder::aggregate_row(Bytes position) {
   if (has_open_group_ && !position.starts_with(group_prefix_) && !close_group()) return false;
-  if (!has_open_group_) open_group(position);
+  if (!has_open_group_) open_group(position, decoder_.get_inputs());
   size_t retained_bytes = 0;
   for (Accumulator& accumulator : accumulators_) {
     if (Result<> status = accumulator.add_row(context_); !status) {
@@ -331,10 +351,8 @@ void PageBuilder::sort_rows() {
 
 Result<> PageBuilder::finish_page(bool has_more_partitions) {
   if (!plan_.aggregates.empty() && !plan_.group_column_count) {
-    if (!has_open_group_) {
-      open_group({});
-      group_inputs_.clear();
-    }
+    // The decoder's inputs may point into a read result that no longer exists.
+    if (!has_open_group_) open_group({}, {});
     close_group();
     RETURN_IF_ERROR(std::move(status_));
     is_page_complete_ = false;

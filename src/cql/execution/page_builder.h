@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/block_pool.h"
 #include "cql/execution/paging_state.h"
 #include "cql/execution/row_decoder.h"
 #include "cql/execution/row_filter.h"
@@ -27,7 +28,7 @@ struct PageOptions {
 //   finish_page()
 //
 // Errors of all functions: invalid_argument: a selector failed, or the result is too large.
-class PageBuilder {
+class PageBuilder : public PoolAllocated {
  public:
   // All arguments must outlive the builder. The Rows body replaces the content of `output`.
   PageBuilder(const SelectPlan& plan, const RowFilter& filter, EvaluationContext& context,
@@ -47,6 +48,9 @@ class PageBuilder {
   Bytes get_boundary() const { return boundary_; }
   // The slice for the next read of the current partition, or else of a new one.
   Slice get_slice(Bytes ranges) const;
+  // What get_slice() returns for a new builder with these arguments.
+  static Slice get_first_slice(const SelectPlan& plan, const RowFilter& filter,
+                               const PageOptions& options, Bytes ranges);
   // How many live rows of all partitions the page can still use.
   uint32_t get_row_demand() const;
 
@@ -79,7 +83,7 @@ class PageBuilder {
   // Emits the rows from `entry` on that RowTranscoder accepts and that reach no limit.
   void transcode_rows(EntryCursor& entry, const ByteBuffer& source);
   bool test_filter();
-  void open_group(Bytes position);
+  void open_group(Bytes position, std::span<const Value> inputs);
   void finish_partition();
   void set_boundary_past(Bytes prefix);
   void sort_rows();

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "cql/execution/bound_values.h"
-#include "cql/execution/page_builder.h"
-#include "cql/execution/system_table_reader.h"
+#include "cql/execution/execution_services.h"
 #include "cql/value/value_limits.h"
 #include "replication/coordinator.h"
 #include "runtime/heap_pressure.h"
@@ -37,106 +35,18 @@ Task<Result<T>> make_ready_task(T value) {
   co_return value;
 }
 
-// Issues the reads of one page, and passes their results to a PageBuilder.
-class SelectExecution {
- public:
-  SelectExecution(ExecutionServices& services, const PreparedStatement& statement,
-                  replication::RequestTrace& trace)
-      : services_(services),
-        trace_(trace),
-        plan_(std::get<SelectPlan>(statement.plan->body)),
-        replica_map_(statement.replica_maps[0].get()),
-        can_skip_metadata_(statement.can_skip_metadata),
-        context_{arena_, get_wall_microseconds()},
-        request_options_{.schema_epoch = statement.metadata_epoch} {}
+}  // namespace
 
-  Result<> bind_request(std::span<const BindMarker> markers,
-                        const protocol::QueryParameters& parameters, ByteBuffer& output);
-
-  // A system table must be loaded before it is read.
-  bool is_system_table() const { return replica_map_ == nullptr; }
-  Task<> load_system_table();
-
-  // Whether the page starts with the only selected partition.
-  bool is_single_partition() const { return keys_.size() == 1 && !paging_state_; }
-  Task<Result<ReadResult>> read_single_partition() {
-    page_->begin_partition(keys_[0]);
-    command_ = make_command(keys_[0], ranges_);
-    return read_partition(command_, trace_);
-  }
-  bool is_partition_hot() const { return services_.coordinator.is_hot_key(command_.key); }
-  Task<Result<>> read_all_partitions();
-  Task<Result<>> continue_partition();
-
-  PageBuilder& get_page() { return *page_; }
-  Result<> finish_page() {
-    trace_.dead_row_count = page_->get_dead_row_count();
-    if (trace_.dead_row_count != 0) services_.dead_rows.increment(trace_.dead_row_count);
-    return page_->finish_page(has_more_partitions_);
-  }
-
- private:
-  bool is_scan() const { return plan_.restrictions.partition_key.empty(); }
-  Result<> bind_keys();
-  Result<> bind_deadline(ConsistencyLevel consistency);
-  Result<PageOptions> bind_page_options(const protocol::QueryParameters& parameters);
-
-  ReadCommand make_command(Bytes key, Bytes ranges) const {
-    return {.key = {plan_.table->table_id, compute_token(key), key},
-            .slice = page_->get_slice(ranges),
-            .now = get_statement_time(context_),
-            .bypass_cache = plan_.bypasses_cache};
-  }
-  Task<Result<ReadResult>> read_partition(const ReadCommand& command,
-                                          replication::RequestTrace& trace) {
-    if (system_table_) return make_ready_task(system_table_->read_partition(command));
-    trace.table_id = command.key.table_id;
-    trace.token = command.key.token;
-    request_options_.trace = &trace;
-    return services_.coordinator.read(*replica_map_, command, request_options_);
-  }
-  Task<Result<ScanResult>> scan_partitions(const ScanCommand& command) {
-    if (system_table_) return make_ready_task(system_table_->scan_partitions(command));
-    trace_.table_id = command.table_id;
-    request_options_.trace = nullptr;  // A scan runs on several cores at once.
-    return services_.coordinator.scan(*replica_map_, command, request_options_);
-  }
-  Task<Result<>> consume_partition(Bytes key, const ReadResult& result);
-  Task<Result<>> read_listed_partitions();
-  Task<Result<>> scan_token_range();
-  // Lets a query that finds few rows return a short page instead of a timeout error.
-  bool must_wait_for_memory() const;
-  Task<Result<>> wait_for_memory();
-  void end_page_if_slow() {
-    if (get_cached_time() >= page_deadline_) page_->end_page_early();
-  }
-
-  ExecutionServices& services_;
-  replication::RequestTrace& trace_;
-  const SelectPlan& plan_;
-  const ReplicaMap* const replica_map_;
-  const bool can_skip_metadata_;
-  std::optional<SystemTableReader> system_table_;
-  ValueArena arena_;
-  EvaluationContext context_;
-  BoundValues bound_values_;
-  replication::RequestOptions request_options_;
-  MonotonicTime page_deadline_;
-  Semaphore::Permit large_result_permit_;
-
-  BytesList keys_;
-  TokenRange token_range_;
-  Bytes ranges_;
-  RowFilter filter_;
-  std::optional<PagingState> paging_state_;
-
-  std::optional<PageBuilder> page_;
-  ReadCommand command_;  // Its key is that of the page's current partition.
-  ScanResult scan_result_;
-  ByteBuffer
-      scanned_key_;  // That of the page's current partition, which may outlast `scan_result_`.
-  bool has_more_partitions_ = false;
-};
+SelectExecution::SelectExecution(ExecutionServices& services, StatementPointer statement,
+                                 Response& response)
+    : services_(services),
+      statement_(std::move(statement)),
+      plan_(std::get<SelectPlan>(statement_->plan->body)),
+      response_(response),
+      context_{arena_, get_wall_microseconds()} {
+  replica_map = statement_->replica_maps[0].get();
+  options.schema_epoch = statement_->metadata_epoch;
+}
 
 Result<> SelectExecution::bind_keys() {
   const Restrictions& restrictions = plan_.restrictions;
@@ -153,26 +63,25 @@ Result<> SelectExecution::bind_keys() {
 }
 
 Result<> SelectExecution::bind_deadline(ConsistencyLevel consistency) {
-  if (consistency == ConsistencyLevel::any && replica_map_ != nullptr) {
+  if (consistency == ConsistencyLevel::any && !is_system_table()) {
     return make_invalid_error("consistency level ANY is only supported for writes");
   }
   Duration timeout = is_scan() ? services_.options.scan_timeout : services_.options.read_timeout;
   RETURN_IF_ERROR(evaluate_timeout(plan_.timeout, context_, timeout));
   const MonotonicTime now = get_cached_time();
-  request_options_.consistency = consistency;
-  request_options_.deadline = now + timeout;
-  request_options_.has_blocking_read_repair = plan_.table->options.has_blocking_read_repair;
+  options.consistency = consistency;
+  options.deadline = now + timeout;
+  options.has_blocking_read_repair = plan_.table->options.has_blocking_read_repair;
   page_deadline_ = now + timeout / 2;
   return {};
 }
 
-Result<PageOptions> SelectExecution::bind_page_options(
-    const protocol::QueryParameters& parameters) {
-  PageOptions options{
+Result<> SelectExecution::bind_page_options(const protocol::QueryParameters& parameters) {
+  page_options_ = {
       .byte_limit = std::min(services_.options.max_unpaged_result_bytes, get_max_computed_bytes()),
-      .skips_metadata = parameters.skip_metadata && can_skip_metadata_};
-  ASSIGN_OR_RETURN(options.limit, evaluate_limit(plan_.limit, context_, "LIMIT"));
-  ASSIGN_OR_RETURN(options.per_partition_limit,
+      .skips_metadata = parameters.skip_metadata && statement_->can_skip_metadata};
+  ASSIGN_OR_RETURN(page_options_.limit, evaluate_limit(plan_.limit, context_, "LIMIT"));
+  ASSIGN_OR_RETURN(page_options_.per_partition_limit,
                    evaluate_limit(plan_.per_partition_limit, context_, "PER PARTITION LIMIT"));
   if (parameters.page_size > 0) {
     if (plan_.sort_column_count != 0) {
@@ -180,11 +89,12 @@ Result<PageOptions> SelectExecution::bind_page_options(
           "Cannot page queries with both ORDER BY and a IN restriction on the partition key; "
           "remove one of them, or disable paging for this query");
     }
-    options.page_size = parameters.page_size;
-    options.byte_limit = services_.options.page_bytes;
+    page_options_.page_size = parameters.page_size;
+    page_options_.byte_limit = services_.options.page_bytes;
   }
   if (plan_.sort_column_count != 0 && plan_.aggregates.empty()) {
-    options.per_partition_limit = std::min(options.per_partition_limit, options.limit);
+    page_options_.per_partition_limit =
+        std::min(page_options_.per_partition_limit, page_options_.limit);
   }
   if (!parameters.paging_state.empty()) {
     ASSIGN_OR_RETURN(paging_state_, decode_paging_state(parameters.paging_state, *plan_.table));
@@ -193,9 +103,9 @@ Result<PageOptions> SelectExecution::bind_page_options(
                   : std::ranges::count(keys_, key) == 0) {
       return make_paging_state_error();
     }
-    options.limit = std::min(options.limit, paging_state_->remaining_limit);
+    page_options_.limit = std::min(page_options_.limit, paging_state_->remaining_limit);
   }
-  return options;
+  return {};
 }
 
 Task<> SelectExecution::load_system_table() {
@@ -210,20 +120,121 @@ Task<> SelectExecution::load_system_table() {
   }
   std::vector<SystemRow> rows = co_await read_system_table(services_, *plan_.table, key_prefix);
   system_table_ = co_await services_.long_jobs.run_job(rows.size() > kMaxInlineSystemRowCount, [&] {
-    return SystemTableReader(*plan_.table, std::exchange(rows, {}));
+    return std::make_unique<SystemTableReader>(*plan_.table, std::exchange(rows, {}));
   });
 }
 
-Result<> SelectExecution::bind_request(std::span<const BindMarker> markers,
-                                       const protocol::QueryParameters& parameters,
-                                       ByteBuffer& output) {
-  RETURN_IF_ERROR(
-      bound_values_.bind_values(markers, parameters.values, parameters.value_names, context_));
+Result<> SelectExecution::bind_request(const protocol::QueryParameters& parameters) {
+  RETURN_IF_ERROR(bound_values_.bind_values(statement_->plan->markers, parameters.values,
+                                            parameters.value_names, context_));
   RETURN_IF_ERROR(bind_keys());
   RETURN_IF_ERROR(bind_deadline(parameters.consistency));
-  ASSIGN_OR_RETURN(const PageOptions options, bind_page_options(parameters));
-  page_.emplace(plan_, filter_, context_, options, get_statement_time(context_), output);
-  return {};
+  return bind_page_options(parameters);
+}
+
+ReadCommand SelectExecution::make_command(Bytes key, const Slice& slice) const {
+  return {.key = {plan_.table->table_id, compute_token(key), key},
+          .slice = slice,
+          .now = get_statement_time(context_),
+          .bypass_cache = plan_.bypasses_cache};
+}
+
+void SelectExecution::set_trace(const ReadCommand& read_command, replication::RequestTrace& trace) {
+  trace.table_id = read_command.key.table_id;
+  trace.token = read_command.key.token;
+  options.trace = &trace;
+}
+
+Task<Result<ReadResult>> SelectExecution::read_partition(const ReadCommand& read_command,
+                                                         replication::RequestTrace& trace) {
+  if (system_table_) return make_ready_task(system_table_->read_partition(read_command));
+  set_trace(read_command, trace);
+  return services_.coordinator.read(*replica_map, read_command, options);
+}
+
+Task<Result<ScanResult>> SelectExecution::scan_partitions(const ScanCommand& scan_command) {
+  if (system_table_) return make_ready_task(system_table_->scan_partitions(scan_command));
+  response_.trace.table_id = scan_command.table_id;
+  options.trace = nullptr;  // A scan runs on several cores at once.
+  return services_.coordinator.scan(*replica_map, scan_command, options);
+}
+
+std::optional<Task<Result<>>> SelectExecution::start_page(RequestListener& listener) {
+  listener_ = &listener;
+  if (!is_single_partition() || is_system_table()) [[unlikely]]
+    return read_page();
+  prepare_single_read();
+  set_trace(command, response_.trace);
+  std::optional<Task<Result<ReadResult>>> read = services_.coordinator.start_read(*this);
+  if (!read) return std::nullopt;
+  return await_single_partition(std::move(*read));
+}
+
+Task<Result<>> SelectExecution::read_page() {
+  if (is_system_table()) co_await load_system_table();
+  if (is_single_partition()) {
+    prepare_single_read();
+    co_return co_await await_single_partition(read_partition(command, response_.trace));
+  }
+  begin_page();
+  CO_RETURN_IF_ERROR(co_await read_all_partitions());
+  co_return finish_page();
+}
+
+void SelectExecution::prepare_single_read() {
+  command =
+      make_command(keys_[0], PageBuilder::get_first_slice(plan_, filter_, page_options_, ranges_));
+}
+
+void SelectExecution::handle_result(ReadResult& result) {
+  if (const Result<> status = consume_single_partition(result); !status) [[unlikely]] {
+    return listener_->finish_request(status);
+  }
+  if (page_->needs_partition_rows()) return listener_->continue_request(finish_single_partition());
+  listener_->finish_request(finish_page());
+}
+
+void SelectExecution::continue_read(Task<Result<ReadResult>> remainder) {
+  listener_->continue_request(await_single_partition(std::move(remainder)));
+}
+
+Task<Result<>> SelectExecution::await_single_partition(Task<Result<ReadResult>> first_read) {
+  {
+    const Result<ReadResult> result = co_await first_read;
+    if (!result) co_return std::unexpected(result.error());
+    CO_RETURN_IF_ERROR(consume_single_partition(*result));
+  }
+  if (page_->needs_partition_rows()) co_return co_await finish_single_partition();
+  co_return finish_page();
+}
+
+Result<> SelectExecution::consume_single_partition(const ReadResult& first_result) {
+  response_.is_partition_hot = services_.coordinator.is_hot_key(command.key);
+  response_.is_replica_behind = services_.coordinator.is_behind();
+  begin_page();
+  page_->begin_partition(keys_[0]);
+  return page_->consume_result(first_result);
+}
+
+Task<Result<>> SelectExecution::finish_single_partition() {
+  CO_RETURN_IF_ERROR(co_await continue_partition());
+  co_return finish_page();
+}
+
+void SelectExecution::begin_page() {
+  if (listener_ != nullptr) response_.body = listener_->acquire_body_buffer();
+  page_ = std::make_unique<PageBuilder>(plan_, filter_, context_, page_options_,
+                                        get_statement_time(context_), response_.body);
+}
+
+Result<> SelectExecution::finish_page() {
+  const uint32_t dead_row_count = response_.trace.dead_row_count = page_->get_dead_row_count();
+  if (dead_row_count != 0) services_.dead_rows.increment(dead_row_count);
+  return page_->finish_page(has_more_partitions_);
+}
+
+void SelectExecution::end_page_if_slow() {
+  if (get_cached_time() >= page_deadline_) page_->end_page_early();
 }
 
 // An admission permit covers one page. Unpaged results that grow side by side could exceed any
@@ -234,8 +245,7 @@ bool SelectExecution::must_wait_for_memory() const {
 }
 
 Task<Result<>> SelectExecution::wait_for_memory() {
-  large_result_permit_ =
-      co_await services_.large_result_mutex.acquire(1, request_options_.deadline);
+  large_result_permit_ = co_await services_.large_result_mutex.acquire(1, options.deadline);
   if (large_result_permit_) co_return Result<>();
   co_return make_error(ErrorCode::overloaded,
                        "an unpaged result of over {} bytes found no memory before its timeout",
@@ -248,9 +258,9 @@ Task<Result<>> SelectExecution::continue_partition() {
     unread_ranges.clear();
     intersect_ranges(ranges_, get_unread_range(page_->get_slice({}), page_->get_boundary()),
                      unread_ranges);
-    command_ = make_command(command_.key.bytes, unread_ranges);
-    command_.byte_limit = kContinuationByteLimit;
-    CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command_, trace_));
+    command = make_command(command.key.bytes, page_->get_slice(unread_ranges));
+    command.byte_limit = kContinuationByteLimit;
+    CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command, response_.trace));
     CO_RETURN_IF_ERROR(page_->consume_result(result));
     end_page_if_slow();
     if (must_wait_for_memory()) [[unlikely]]
@@ -262,7 +272,7 @@ Task<Result<>> SelectExecution::continue_partition() {
 
 // `result` is the first read of the partition.
 Task<Result<>> SelectExecution::consume_partition(Bytes key, const ReadResult& result) {
-  command_.key.bytes = key;
+  command.key.bytes = key;
   page_->begin_partition(key);
   CO_RETURN_IF_ERROR(page_->consume_result(result));
   if (page_->needs_partition_rows()) CO_RETURN_IF_ERROR(co_await continue_partition());
@@ -284,7 +294,7 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
     const uint32_t byte_limit = kMaxConcurrentReadBytes / std::max(read_count, kMinConcurrentReads);
     std::vector<ReadCommand> commands;
     for (const Bytes key : keys.first(read_count)) {
-      commands.emplace_back(make_command(key, ranges_)).byte_limit = byte_limit;
+      commands.emplace_back(make_command(key, page_->get_slice(ranges_))).byte_limit = byte_limit;
     }
     std::vector<Task<Result<ReadResult>>> reads;
     reads.reserve(commands.size());
@@ -293,7 +303,7 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
       reads.push_back(read_partition(commands[index], traces[index]));
     }
     std::vector<Result<ReadResult>> results = co_await when_all(std::move(reads));
-    trace_.add_concurrent_parts(traces);
+    response_.trace.add_concurrent_parts(traces);
     for (Result<ReadResult>& result : results) {
       if (page_->is_page_complete()) break;
       if (!result) co_return std::unexpected(std::move(result.error()));
@@ -312,22 +322,23 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
 }
 
 Task<Result<>> SelectExecution::scan_token_range() {
-  ScanCommand command{.table_id = plan_.table->table_id,
-                      .first_token = token_range_.first,
-                      .last_token = token_range_.last,
-                      .byte_limit = kScanByteLimit,
-                      .now = get_statement_time(context_)};
+  ScanCommand scan_command{.table_id = plan_.table->table_id,
+                           .first_token = token_range_.first,
+                           .last_token = token_range_.last,
+                           .byte_limit = kScanByteLimit,
+                           .now = get_statement_time(context_)};
   if (paging_state_) {
-    command.after_key = paging_state_->partition_key;
-    command.first_token = compute_token(command.after_key);
+    scan_command.after_key = paging_state_->partition_key;
+    scan_command.first_token = compute_token(scan_command.after_key);
   }
-  has_more_partitions_ = command.first_token <= command.last_token;
+  has_more_partitions_ = scan_command.first_token <= scan_command.last_token;
+  ScanResult result;  // The next command points into it.
   while (has_more_partitions_ && !page_->is_page_complete()) {
-    command.slice = page_->get_slice(ranges_);
-    command.row_limit = page_->get_row_demand();
-    CO_ASSIGN_OR_RETURN(scan_result_, co_await scan_partitions(command));
-    has_more_partitions_ = scan_result_.has_more;
-    for (const ScannedPartition& partition : scan_result_.partitions) {
+    scan_command.slice = page_->get_slice(ranges_);
+    scan_command.row_limit = page_->get_row_demand();
+    CO_ASSIGN_OR_RETURN(result, co_await scan_partitions(scan_command));
+    has_more_partitions_ = result.has_more;
+    for (const ScannedPartition& partition : result.partitions) {
       if (page_->is_page_complete()) {
         has_more_partitions_ = true;
         break;
@@ -337,8 +348,8 @@ Task<Result<>> SelectExecution::scan_token_range() {
         scanned_key_.assign(partition.key);
         CO_RETURN_IF_ERROR(co_await consume_partition(scanned_key_, partition.result));
       }
-      command.first_token = partition.token;
-      command.after_key = partition.key;
+      scan_command.first_token = partition.token;
+      scan_command.after_key = partition.key;
     }
     end_page_if_slow();
   }
@@ -347,7 +358,7 @@ Task<Result<>> SelectExecution::scan_token_range() {
 
 Task<Result<>> SelectExecution::read_all_partitions() {
   if (paging_state_) {
-    command_.key.bytes = paging_state_->partition_key;
+    command.key.bytes = paging_state_->partition_key;
     page_->resume_partition(*paging_state_);
     CO_RETURN_IF_ERROR(co_await continue_partition());
   }
@@ -357,27 +368,11 @@ Task<Result<>> SelectExecution::read_all_partitions() {
                                   scan_token_range());
 }
 
-}  // namespace
-
 Task<Result<>> execute_select(ExecutionServices& services, StatementPointer statement,
                               const protocol::QueryParameters& parameters, Response& response) {
-  SelectExecution execution(services, *statement, response.trace);
-  CO_RETURN_IF_ERROR(execution.bind_request(statement->plan->markers, parameters, response.body));
-  if (execution.is_system_table()) [[unlikely]]
-    co_await execution.load_system_table();
-  if (execution.is_single_partition()) [[likely]] {
-    const Result<ReadResult> result = co_await execution.read_single_partition();
-    if (!result) co_return std::unexpected(result.error());
-    response.is_partition_hot = execution.is_partition_hot();
-    response.is_replica_behind = services.coordinator.is_behind();
-    CO_RETURN_IF_ERROR(execution.get_page().consume_result(*result));
-    if (execution.get_page().needs_partition_rows()) {
-      CO_RETURN_IF_ERROR(co_await execution.continue_partition());
-    }
-  } else {
-    CO_RETURN_IF_ERROR(co_await execution.read_all_partitions());
-  }
-  co_return execution.finish_page();
+  SelectExecution execution(services, std::move(statement), response);
+  CO_RETURN_IF_ERROR(execution.bind_request(parameters));
+  co_return co_await execution.read_page();
 }
 
 }  // namespace widecore::cql

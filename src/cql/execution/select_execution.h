@@ -1,15 +1,97 @@
 #pragma once
 
-#include "cql/execution/execution_services.h"
+#include <optional>
+
+#include "cql/execution/bound_values.h"
+#include "cql/execution/page_builder.h"
+#include "cql/execution/system_table_reader.h"
 #include "cql/prepared_statement.h"
-#include "cql/session.h"
+#include "cql/request_listener.h"
 #include "protocol/request.h"
-#include "runtime/task.h"
+#include "replication/batched_read.h"
+#include "runtime/synchronization.h"
 
 namespace widecore::cql {
 
-// Writes one page of the SELECT `statement` to `response.body`.
+struct ExecutionServices;
+
+// Issues the reads of one page of a SELECT, and writes the page to `response.body`.
 // Errors: invalid_argument; protocol_error: a foreign paging state; those of the Coordinator.
+class SelectExecution final : private replication::BatchedRead {
+ public:
+  SelectExecution(ExecutionServices& services, StatementPointer statement, Response& response);
+
+  // Call first. `parameters` must outlive the execution.
+  Result<> bind_request(const protocol::QueryParameters& parameters);
+  // Then call one of these two.
+  Task<Result<>> read_page();
+  // Returns the execution as a task, or else nothing, and then ends it later through `listener`.
+  // A partition that this core has cached then needs no coroutine.
+  std::optional<Task<Result<>>> start_page(RequestListener& listener);
+
+ private:
+  bool is_scan() const { return plan_.restrictions.partition_key.empty(); }
+  bool is_system_table() const { return replica_map == nullptr; }
+  // Whether the page starts with the only selected partition.
+  bool is_single_partition() const { return keys_.size() == 1 && !paging_state_; }
+
+  Result<> bind_keys();
+  Result<> bind_deadline(ConsistencyLevel consistency);
+  Result<> bind_page_options(const protocol::QueryParameters& parameters);
+  Task<> load_system_table();
+
+  ReadCommand make_command(Bytes key, const Slice& slice) const;
+  void set_trace(const ReadCommand& read_command, replication::RequestTrace& trace);
+  Task<Result<ReadResult>> read_partition(const ReadCommand& read_command,
+                                          replication::RequestTrace& trace);
+  Task<Result<ScanResult>> scan_partitions(const ScanCommand& scan_command);
+
+  // The steps of a single partition.
+  void prepare_single_read();
+  void handle_result(ReadResult& result) override;
+  void continue_read(Task<Result<ReadResult>> remainder) override;
+  Task<Result<>> await_single_partition(Task<Result<ReadResult>> first_read);
+  Result<> consume_single_partition(const ReadResult& first_result);
+  Task<Result<>> finish_single_partition();
+
+  void begin_page();
+  Result<> finish_page();
+  Task<Result<>> read_all_partitions();
+  Task<Result<>> continue_partition();
+  Task<Result<>> consume_partition(Bytes key, const ReadResult& result);
+  Task<Result<>> read_listed_partitions();
+  Task<Result<>> scan_token_range();
+  bool must_wait_for_memory() const;
+  Task<Result<>> wait_for_memory();
+  // Lets a query that finds few rows return a short page instead of a timeout error.
+  void end_page_if_slow();
+
+  // The key of the inherited `command` is that of the page's current partition.
+  ExecutionServices& services_;
+  const StatementPointer statement_;
+  const SelectPlan& plan_;
+  Response& response_;
+  RequestListener* listener_ = nullptr;
+  ValueArena arena_;
+  EvaluationContext context_;
+  BoundValues bound_values_;
+  MonotonicTime page_deadline_;
+  PageOptions page_options_;
+
+  BytesList keys_;
+  TokenRange token_range_;
+  Bytes ranges_;
+  RowFilter filter_;
+  bool has_more_partitions_ = false;
+  Semaphore::Permit large_result_permit_;
+  std::optional<PagingState> paging_state_;
+  std::unique_ptr<SystemTableReader> system_table_;
+  ByteBuffer scanned_key_;  // That of a scan's current partition, which outlasts its result.
+  // It exists only once there are rows, which keeps a waiting read small.
+  std::unique_ptr<PageBuilder> page_;
+};
+
+// Runs a SelectExecution that the task owns.
 Task<Result<>> execute_select(ExecutionServices& services, StatementPointer statement,
                               const protocol::QueryParameters& parameters, Response& response);
 

@@ -3,12 +3,23 @@
 namespace widecore::replication {
 namespace {
 
+// Holds a typical result without growing.
+constexpr size_t kInitialResultCapacity = 4_KiB;
 // Above this ratio, as while a peer replays writes to this core, reads skip the batch, because a
 // round of their own falls back to a classic read without a second round trip.
 constexpr double kMaxFailureRatio = 0.25;
 constexpr double kCheckedReadWeight = 1.0 / 256;
 // Skipped reads lower the ratio, so that about one read in 50 still tests it.
 constexpr double kSkippedReadWeight = 1.0 / 4096;
+
+Task<Result<ReadResult>> make_failed_read(Error error) {
+  co_return std::unexpected(std::move(error));
+}
+
+bool is_local_answer_sufficient(const ReplicaPlan& plan) {
+  return plan.quorum.get_group_count() == 1 && plan.quorum.get_missing_count(0) == 1 &&
+         plan.replicas[0].group == 0;
+}
 
 bool have_same_replicas(const ReplicaPlan& left, const ReplicaPlan& right) {
   return left.versions == right.versions &&
@@ -34,128 +45,174 @@ MonotonicTime get_check_time(const ReplicaPlan& plan) {
 }  // namespace
 
 struct ReadBatcher::CheckBatch {
-  // That of the first read, which waits for the batch.
-  const ReplicaPlan& plan;
+  const ReadPlan& plan;
+  ConsistencyLevel consistency;
   MonotonicTime deadline;
-  absl::InlinedVector<Entry*, kMaxCheckCount> entries;
+  absl::InlinedVector<CheckedRead, kMaxCheckCount> reads;
   // Set once waiting for further reads gains nothing.
   Event is_due;
 };
 
-bool ReadBatcher::should_batch(const PartitionRead& read) {
-  if (!read.plan.is_tracked || is_background(get_scheduling_class())) return false;
-  if (failure_ratio_ <= kMaxFailureRatio) return true;
-  failure_ratio_ -= failure_ratio_ * kSkippedReadWeight;
-  return false;
-}
-
-void ReadBatcher::add_read(Entry& entry) {
-  rule_.prefetch_view(entry.read_.command.key);
-  local_replica_.prefetch_read(entry.read_.command, storage::PrefetchStage::bucket);
+void ReadBatcher::add_read(BatchedRead& read, Operation operation) {
+  rule_.prefetch_view(read.command.key);
+  local_replica_.prefetch_read(read.command, storage::PrefetchStage::bucket);
   if (open_cache_batch_ == nullptr || open_cache_batch_->size() == kMaxCacheBatchSize) {
-    return spawn(read_cache_batch(entry));
+    return spawn(SchedulingClass::read, run_cache_batch({&read, operation}));
   }
-  open_cache_batch_->push_back(&entry);
+  open_cache_batch_->push_back({&read, operation});
 }
 
-Task<> ReadBatcher::read_cache_batch(Entry& first_entry) {
-  CacheBatch entries{&first_entry};
-  open_cache_batch_ = &entries;
+Task<> ReadBatcher::run_cache_batch(NewRead first_read) {
+  CacheBatch reads{first_read};
+  open_cache_batch_ = &reads;
   co_await wait_for_phase_end();
-  if (open_cache_batch_ == &entries) open_cache_batch_ = nullptr;
+  if (open_cache_batch_ == &reads) open_cache_batch_ = nullptr;
 
   using storage::PrefetchStage;
-  const auto prefetch_read = [&](const Entry* entry, PrefetchStage stage) {
-    local_replica_.prefetch_read(entry->read_.command, stage);
+  const auto prefetch_read = [&](const NewRead& entry, PrefetchStage stage) {
+    local_replica_.prefetch_read(entry.read->command, stage);
   };
-  // A single read has no other work with which to overlap its CPU cache misses.
-  if (entries.size() > 1) {
-    for (const Entry* entry : entries) prefetch_read(entry, PrefetchStage::entry);
-    for (const Entry* entry : entries) prefetch_read(entry, PrefetchStage::index);
-    prefetch_read(entries[0], PrefetchStage::rows);
+  for (const NewRead& entry : reads) prefetch_read(entry, PrefetchStage::entry);
+  // A single read has no other work with which to overlap this stage.
+  if (reads.size() > 1) {
+    for (const NewRead& entry : reads) prefetch_read(entry, PrefetchStage::index);
   }
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (index + 1 < entries.size()) prefetch_read(entries[index + 1], PrefetchStage::rows);
-    read_from_cache(*entries[index]);
+  prefetch_read(reads[0], PrefetchStage::rows);
+  for (size_t index = 0; index < reads.size(); ++index) {
+    if (index + 1 < reads.size()) prefetch_read(reads[index + 1], PrefetchStage::rows);
+    start_read(*reads[index].read, reads[index].operation);
     if (index % 4 == 3) co_await yield_if_needed();
   }
 }
 
-void ReadBatcher::read_from_cache(Entry& entry) {
-  PartitionRead& read = entry.read_;
-  entry.view_ = rule_.open_view(read.command.key);
+void ReadBatcher::start_read(BatchedRead& read, Operation operation) {
+  ReadPlan plan;
+  if (Result<> status =
+          planner_.plan_read(*read.replica_map, read.command, read.options, operation, plan);
+      !status) [[unlikely]] {
+    return read.continue_read(make_failed_read(std::move(status.error())));
+  }
+  if (is_local_answer_sufficient(plan)) {
+    if (complete_from_cache(read, metrics_.classic_reads)) return;
+    return run_single_read(read, std::move(plan), /*may_be_cached=*/false);
+  }
+  CheckedRead checked{&read, rule_.open_view(read.command.key)};
+  if (!plan.is_tracked || !should_check_in_batch(plan, checked.view)) [[unlikely]] {
+    return run_single_read(read, std::move(plan), /*may_be_cached=*/true);
+  }
+  // A hit is read after the check, by when its rows have reached the CPU cache. If only a read can
+  // tell, that happens now, so that a miss does not start its disk read a round trip late.
+  checked.has_early_result = !local_replica_.is_cache_hit_expected(read.command);
+  if (checked.has_early_result) {
+    read.early_result_.partition.reserve(kInitialResultCapacity);
+    if (!local_replica_.try_read_cached(read.command, read.early_result_)) {
+      read.early_result_ = {};
+      return run_single_read(read, std::move(plan), /*may_be_cached=*/false);
+    }
+  }
+  add_check(checked, plan);
+}
+
+bool ReadBatcher::should_check_in_batch(const ReplicaPlan& plan, TrackedReadRule::View view) {
+  if (failure_ratio_ > kMaxFailureRatio) {
+    failure_ratio_ -= failure_ratio_ * kSkippedReadWeight;
+    return false;
+  }
   const auto may_lack_write = [&](const PlannedReplica& target) {
     return target.is_preferred && target.is_live && !target.replica->is_local() &&
-           !rule_.is_delivered(entry.view_, target.node);
+           !rule_.is_delivered(view, target.node);
   };
-  // The check would probably be in vain.
-  if (!rule_.is_synced(entry.view_) || std::ranges::any_of(read.plan.replicas, may_lack_write)) {
-    return entry.handle_outcome(Outcome::unconfirmed);
-  }
-  if (!local_replica_.try_read_cached(read.command, read.local_result)) {
-    return entry.handle_outcome(Outcome::uncached);
-  }
-  add_check(entry);
+  return rule_.is_synced(view) && std::ranges::none_of(plan.replicas, may_lack_write);
+}
+
+bool ReadBatcher::complete_from_cache(BatchedRead& read, Counter& protocol_count) {
+  cached_result_.partition.reserve(kInitialResultCapacity);
+  if (!local_replica_.try_read_cached(read.command, cached_result_)) return false;
+  protocol_count.increment();
+  read.handle_result(cached_result_);
+  return true;
+}
+
+void ReadBatcher::run_single_read(BatchedRead& read, ReadPlan plan, bool may_be_cached) {
+  read.continue_read(single_reader_.execute_read(
+      {*read.replica_map, read.command, read.options, std::move(plan)}, may_be_cached));
 }
 
 // The check of a heavy key already serves many coalesced reads, all of which would wait.
-bool ReadBatcher::is_urgent(const Entry& entry) const {
-  const PartitionKey& key = entry.read_.command.key;
-  return hot_keys_.is_heavy(key.table_id, key.token);
+bool ReadBatcher::is_urgent(const BatchedRead& read) const {
+  return hot_keys_.is_heavy(read.command.key.table_id, read.command.key.token);
 }
 
-void ReadBatcher::add_check(Entry& entry) {
+void ReadBatcher::add_check(CheckedRead checked, const ReadPlan& plan) {
+  const RequestOptions& options = checked.read->options;
   const auto open_batch = std::ranges::find_if(open_check_batches_, [&](const CheckBatch* batch) {
-    return batch->entries.size() < kMaxCheckCount &&
-           have_same_replicas(batch->plan, entry.read_.plan);
+    return batch->reads.size() < kMaxCheckCount && batch->consistency == options.consistency &&
+           have_same_replicas(batch->plan, plan);
   });
-  if (open_batch == open_check_batches_.end()) return spawn(run_check_batch(entry));
+  if (open_batch == open_check_batches_.end()) return spawn(run_check_batch(checked, plan));
   CheckBatch& batch = **open_batch;
-  batch.deadline = std::min(batch.deadline, entry.read_.options.deadline);
-  batch.entries.push_back(&entry);
-  if (batch.entries.size() == kMaxCheckCount || is_urgent(entry)) batch.is_due.set();
+  batch.deadline = std::min(batch.deadline, options.deadline);
+  batch.reads.push_back(checked);
+  if (batch.reads.size() == kMaxCheckCount || is_urgent(*checked.read)) batch.is_due.set();
 }
 
-Task<> ReadBatcher::run_check_batch(Entry& first_entry) {
-  CheckBatch batch{first_entry.read_.plan, first_entry.read_.options.deadline, {&first_entry}};
+Task<> ReadBatcher::run_check_batch(CheckedRead first_read, ReadPlan plan) {
+  const RequestOptions& first_options = first_read.read->options;
+  CheckBatch batch{plan, first_options.consistency, first_options.deadline, {first_read}};
   open_check_batches_.push_back(&batch);
-  const MonotonicTime check_time = std::min(get_check_time(batch.plan), batch.deadline);
-  if (check_time > get_cached_time() && !is_urgent(first_entry)) {
+  const MonotonicTime check_time = std::min(get_check_time(plan), batch.deadline);
+  if (check_time > get_cached_time() && !is_urgent(*first_read.read)) {
     co_await batch.is_due.wait_until(check_time);
   }
   co_await wait_for_phase_end();
   std::erase(open_check_batches_, &batch);
 
   RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& receiver) {
-    append_check_header(output, {batch.plan.replicas[0].node, batch.plan.versions},
+    append_check_header(output, {plan.replicas[0].node, plan.versions},
                         receiver.replica->peer->get_protocol_version());
-    for (const Entry* entry : batch.entries) append_checked_key(output, entry->read_.command.key);
+    for (const CheckedRead& checked : batch.reads)
+      append_checked_key(output, checked.read->command.key);
   });
   ReadRound round = rounds_.create_round(
-      batch.plan, {.verb = kCheckVerb, .deadline = batch.deadline, .is_expedited = true}, request);
+      plan, {.verb = kCheckVerb, .deadline = batch.deadline, .is_expedited = true}, request);
   round.add_known_answer(0);
-  co_await round;
-  complete_reads(batch, round);
-}
-
-void ReadBatcher::complete_reads(const CheckBatch& batch, const ReadRound& round) {
-  CheckMask mask = round.is_complete() ? ~CheckMask{0} : 0;
+  CheckMask mask = co_await round ? ~CheckMask{0} : 0;
   NodeList checkers;
-  for (size_t index = 1; index < batch.plan.replicas.size(); ++index) {
+  for (size_t index = 1; index < plan.replicas.size(); ++index) {
     if (const ByteBuffer* answer = round.find_answer(index)) {
       mask &= deserialize<CheckMask>(*answer).value_or(0);
-      checkers.push_back(batch.plan.replicas[index].node);
+      checkers.push_back(plan.replicas[index].node);
     }
   }
-  for (Entry* entry : batch.entries) {
-    round.record_wait(entry->read_.options.trace);
-    const bool is_confirmed =
-        (mask & 1) != 0 && rule_.is_confirmed(entry->read_.command.key, entry->view_, checkers,
-                                              !round.has_unverified_answer());
+  for (size_t index = 0; index < batch.reads.size(); ++index) {
+    const CheckedRead& checked = batch.reads[index];
+    // The wait for the check has evicted much from the nearest CPU caches.
+    if (index + 1 < batch.reads.size() && !batch.reads[index + 1].has_early_result) {
+      local_replica_.prefetch_read(batch.reads[index + 1].read->command,
+                                   storage::PrefetchStage::rows);
+    }
+    round.record_wait(checked.read->options.trace);
+    complete_read(checked, plan,
+                  (mask & 1) != 0 && rule_.is_confirmed(checked.read->command.key, checked.view,
+                                                        checkers, !round.has_unverified_answer()));
     mask >>= 1;
-    failure_ratio_ += ((is_confirmed ? 0 : 1) - failure_ratio_) * kCheckedReadWeight;
-    (is_confirmed ? metrics_.local_tracked_reads : metrics_.unconfirmed_reads).increment();
-    entry->handle_outcome(is_confirmed ? Outcome::confirmed : Outcome::unconfirmed);
+    co_await yield_if_needed();
+  }
+}
+
+void ReadBatcher::complete_read(const CheckedRead& checked, const ReadPlan& plan,
+                                bool is_confirmed) {
+  BatchedRead& read = *checked.read;
+  failure_ratio_ += ((is_confirmed ? 0 : 1) - failure_ratio_) * kCheckedReadWeight;
+  if (!is_confirmed) [[unlikely]] {
+    metrics_.unconfirmed_reads.increment();
+    run_single_read(read, plan, /*may_be_cached=*/true);
+  } else if (checked.has_early_result) {
+    metrics_.local_tracked_reads.increment();
+    ReadResult result = std::move(read.early_result_);
+    read.handle_result(result);
+  } else if (!complete_from_cache(read, metrics_.local_tracked_reads)) [[unlikely]] {
+    run_single_read(read, plan, /*may_be_cached=*/false);
   }
 }
 

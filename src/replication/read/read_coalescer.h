@@ -30,15 +30,18 @@ class ReadCoalescer {
 
   explicit ReadCoalescer(HotKeyMonitor& hot_keys) : hot_keys_(hot_keys) {}
 
-  // Counts a read towards its key's rate, and returns what `reader` returns for it or for an
-  // identical read.
+  // Counts a read towards its key's rate, and returns whether it should use read_coalesced().
+  bool count_read(const PartitionKey& key) {
+    return hot_keys_.classify_request(key, /*is_write=*/false) == HotKeyMonitor::Verdict::hot;
+  }
+  // Returns what `reader` returns for this read or for an identical one.
+  Task<Result<ReadResult>> read_coalesced(Reader& reader, const ReplicaMap& replica_map,
+                                          const ReadCommand& command, RequestOptions options);
+  // Combines the two.
   Task<Result<ReadResult>> admit_read(Reader& reader, const ReplicaMap& replica_map,
                                       const ReadCommand& command, RequestOptions options) {
-    if (hot_keys_.classify_request(command.key, /*is_write=*/false) ==
-        HotKeyMonitor::Verdict::ordinary) [[likely]] {
-      return reader.execute_read(replica_map, command, options);
-    }
-    return read_coalesced(reader, replica_map, command, options);
+    return count_read(command.key) ? read_coalesced(reader, replica_map, command, options)
+                                   : reader.execute_read(replica_map, command, options);
   }
 
  private:
@@ -50,8 +53,6 @@ class ReadCoalescer {
     std::optional<Result<ReadResult>> result;
   };
 
-  Task<Result<ReadResult>> read_coalesced(Reader& reader, const ReplicaMap& replica_map,
-                                          const ReadCommand& command, RequestOptions options);
   // Returns the open batch of `reader` and `identity_`, or null.
   std::shared_ptr<Batch> find_batch(const Reader& reader) const;
 

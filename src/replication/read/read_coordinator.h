@@ -7,9 +7,7 @@
 
 namespace widecore::replication {
 
-// Coordinates single-partition reads on the owning core of a replica. A read is planned once, and
-// joins a batch if it is tracked. Unless the batch confirms it, it then runs by itself. One
-// instance per core.
+// Coordinates single-partition reads on the owning core of a replica. One instance per core.
 class ReadCoordinator final : private ReadCoalescer::Reader {
  public:
   ReadCoordinator(cluster::ClusterService& cluster, ReadPlanner& planner, ReadCoalescer& coalescer,
@@ -26,6 +24,9 @@ class ReadCoordinator final : private ReadCoalescer::Reader {
                                            const ReadCommand& command, RequestOptions options) {
     return coalescer_.admit_read(*this, replica_map, command, options);
   }
+
+  // The contract is that of Coordinator::start_read().
+  std::optional<Task<Result<ReadResult>>> start_read(BatchedRead& read);
 
  private:
   Task<Result<ReadResult>> execute_read(const ReplicaMap& replica_map, const ReadCommand& command,

@@ -9,29 +9,31 @@ bool is_in_both_placements(const ReplicaMap& replica_map, Token token, NodeId no
          std::ranges::count(replica_map.get_next_placement()->get_replicas(token), node) != 0;
 }
 
-Result<> ReadPlanner::plan_read(PartitionRead& read, Operation operation) {
-  RETURN_IF_ERROR(planner_.plan_request(read.replica_map, read.command.key, read.options, operation,
-                                        read.plan));
-  read.plan.is_tracked = can_track_read(read);
-  if (read.plan.is_tracked && !deliveries_.get_repair_marks().empty()) [[unlikely]] {
-    prefer_repaired_checkers(read.plan);
+Result<> ReadPlanner::plan_read(const ReplicaMap& replica_map, const ReadCommand& command,
+                                const RequestOptions& request, Operation operation,
+                                ReadPlan& plan) {
+  RETURN_IF_ERROR(planner_.plan_request(replica_map, command.key, request, operation, plan));
+  plan.is_tracked = can_track_read(replica_map, command, request.consistency, plan);
+  if (plan.is_tracked && !deliveries_.get_repair_marks().empty()) [[unlikely]] {
+    prefer_repaired_checkers(plan);
   }
   return {};
 }
 
-bool ReadPlanner::can_track_read(const PartitionRead& read) const {
-  const Token token = read.command.key.token;
+bool ReadPlanner::can_track_read(const ReplicaMap& replica_map, const ReadCommand& command,
+                                 ConsistencyLevel consistency, const ReplicaPlan& plan) const {
+  const Token token = command.key.token;
   // A checker that has finished the handover has nothing pending for a replica that is leaving.
-  if (is_being_handed_over(read.replica_map, token)) [[unlikely]] {
-    for (const PlannedReplica& target : read.plan.replicas) {
+  if (is_being_handed_over(replica_map, token)) [[unlikely]] {
+    for (const PlannedReplica& target : plan.replicas) {
       if (target.group == Quorum::kNoGroup && !target.replica->is_local()) continue;
-      if (!is_in_both_placements(read.replica_map, token, target.node)) return false;
+      if (!is_in_both_placements(replica_map, token, target.node)) return false;
     }
   }
   // ALL and BYPASS CACHE compare the stored rows, so that they can serve to verify them.
-  return options_.uses_tracked_reads && !read.command.bypass_cache &&
-         read.options.consistency != ConsistencyLevel::all &&
-         read.plan.quorum.get_group_count() == 1 && read.plan.quorum.get_missing_count(0) > 1;
+  return options_.uses_tracked_reads && !command.bypass_cache &&
+         consistency != ConsistencyLevel::all && plan.quorum.get_group_count() == 1 &&
+         plan.quorum.get_missing_count(0) > 1;
 }
 
 // A pair of replicas that awaits a repair, as after a topology change, reads the storage of both.

@@ -37,8 +37,9 @@ class ReadPlanner {
               ReplicaDirectory& directory, DeliveryTracker& deliveries)
       : options_(options), planner_(planner), directory_(directory), deliveries_(deliveries) {}
 
-  // Fills the empty `read.plan`. Errors: those of RequestPlanner::plan_request().
-  Result<> plan_read(PartitionRead& read, Operation operation);
+  // Fills the empty `plan`. Errors: those of RequestPlanner::plan_request().
+  Result<> plan_read(const ReplicaMap& replica_map, const ReadCommand& command,
+                     const RequestOptions& request, Operation operation, ReadPlan& plan);
 
   // During a handover, tells whether the responsive replicas that are in both placements satisfy
   // `consistency` in both, so that Operation::staying_read can succeed.
@@ -46,7 +47,8 @@ class ReadPlanner {
                                    ConsistencyLevel consistency);
 
  private:
-  bool can_track_read(const PartitionRead& read) const;
+  bool can_track_read(const ReplicaMap& replica_map, const ReadCommand& command,
+                      ConsistencyLevel consistency, const ReplicaPlan& plan) const;
   void prefer_repaired_checkers(ReplicaPlan& plan) const;
 
   const ReplicationOptions& options_;

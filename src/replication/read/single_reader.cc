@@ -17,7 +17,7 @@ ReplicaPlan make_single_replica_plan(const ReplicaPlan& plan, const PlannedRepli
 
 }  // namespace
 
-Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead& read, bool may_be_cached) {
+Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may_be_cached) {
   const ReadCommand& command = read.command;
   const PartitionKey& key = command.key;
   const ReadPlan& plan = read.plan;

@@ -20,7 +20,7 @@ class SingleReader {
 
   // `may_be_cached` is false if the caller has just missed the cache. The errors are those of
   // Coordinator::read().
-  Task<Result<ReadResult>> execute_read(PartitionRead& read, bool may_be_cached);
+  Task<Result<ReadResult>> execute_read(PartitionRead read, bool may_be_cached);
 
  private:
   // Returns nothing if either replica may have a write that the other lacks, or if `data_replica`

@@ -40,6 +40,9 @@ class LocalReplica final : private storage::WriteListener {
   void prefetch_read(const ReadCommand& command, storage::PrefetchStage stage) const {
     store_.prefetch_read(command, stage);
   }
+  bool is_cache_hit_expected(const ReadCommand& command) const {
+    return store_.is_cache_hit_expected(command);
+  }
   bool try_read_cached(const ReadCommand& command, ReadResult& result) {
     return can_serve_reads(command.key) && store_.try_read_cached(command, result);
   }

@@ -129,7 +129,7 @@ Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
   state->start_time = get_monotonic_time();
   switch (request.header.opcode) {
     case Opcode::execute:
-      serve_request<protocol::ExecuteRequest>(message, std::move(state));
+      start_prepared_request(message, std::move(state));
       break;
     case Opcode::query:
       serve_request<protocol::QueryRequest>(message, std::move(state));
@@ -151,14 +151,54 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
   const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
   if (result) {
     const cql::ArrivalInterval arrival = state->request->socket_arrival;
-    Task<Result<>> execution =
-        services_.processor.execute_request(handshake_.get_session(), request, response, arrival);
-    const size_t read_count = is_read(response) ? 1 : 0;
-    unfinished_read_count_ += read_count;
-    result = co_await execution;
-    unfinished_read_count_ -= read_count;
+    result = co_await services_.processor.execute_request(handshake_.get_session(), request,
+                                                          response, arrival);
     if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
       result = co_await replan_request(request, arrival, epoch, response);
+  }
+  finish_request(std::move(state), result);
+}
+
+void RequestExecutor::start_prepared_request(Bytes message, std::unique_ptr<RequestState> state) {
+  state->execute_request = {};
+  if (const Result<> status = protocol::decode_request(message, state->execute_request); !status)
+      [[unlikely]] {
+    return finish_request(std::move(state), status);
+  }
+  state->executor = this;
+  state->metadata_epoch = services_.cluster.get_metadata()->get_epoch();
+  std::optional<Task<Result<>>> execution = services_.processor.start_request(
+      handshake_.get_session(), state->execute_request, state->response,
+      state->request->socket_arrival, state->select, *state);
+  if (is_read(state->response)) ++unfinished_read_count_;
+  if (execution) {
+    await_prepared_request(std::move(state), std::move(*execution));
+  } else {
+    // It returns through the functions of cql::RequestListener.
+    std::ignore = state.release();
+  }
+}
+
+ByteBuffer RequestState::acquire_body_buffer() { return executor->services_.acquire_body_buffer(); }
+
+// Only a replica or a plan refuses a read as stale, and both lead to continue_request().
+void RequestState::finish_request(const Result<>& result) {
+  --executor->unfinished_read_count_;
+  executor->finish_request(std::unique_ptr<RequestState>(this), result);
+}
+
+void RequestState::continue_request(Task<Result<>> remainder) {
+  executor->await_prepared_request(std::unique_ptr<RequestState>(this), std::move(remainder));
+}
+
+DetachedTask RequestExecutor::await_prepared_request(std::unique_ptr<RequestState> state,
+                                                     Task<Result<>> execution) {
+  Result<> result = co_await execution;
+  if (is_read(state->response)) --unfinished_read_count_;
+  if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]] {
+    state->select.reset();
+    result = co_await replan_request(state->execute_request, state->request->socket_arrival,
+                                     state->metadata_epoch, state->response);
   }
   finish_request(std::move(state), result);
 }

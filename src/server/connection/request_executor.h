@@ -39,6 +39,8 @@ class RequestExecutor final : private AdmissionQueue::Client {
   MonotonicTime get_last_response_time() const { return last_response_time_; }
 
  private:
+  friend struct RequestState;
+
   const HeavyKey* find_heavy_key(const QueuedRequest& queued) override;
   size_t prepare_request(const QueuedRequest& request) override;
   void execute_request(std::unique_ptr<QueuedRequest> request,
@@ -50,6 +52,10 @@ class RequestExecutor final : private AdmissionQueue::Client {
   // `message` points into the body of `state->request`.
   template <typename Request>
   DetachedTask serve_request(Bytes message, std::unique_ptr<RequestState> state);
+  // The same for EXECUTE. A read that the cache answers needs no coroutine.
+  void start_prepared_request(Bytes message, std::unique_ptr<RequestState> state);
+  DetachedTask await_prepared_request(std::unique_ptr<RequestState> state,
+                                      Task<Result<>> execution);
   // Executes a request again that was refused with stale_metadata, and so has no visible effect.
   template <typename Request>
   Task<Result<>> replan_request(const Request& request, cql::ArrivalInterval arrival,

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxFreeRequestStates = 256;
 constexpr size_t kMaxRecycledBufferBytes = 16_KiB;
+constexpr size_t kMaxSpareBodyBytes = 256_KiB;
 
 }  // namespace
 
@@ -34,12 +35,17 @@ std::unique_ptr<RequestState> RequestServices::acquire_request_state() {
 
 void RequestServices::release_request_state(std::unique_ptr<RequestState> state) {
   admission.release_permit(state->permit);
+  state->select.reset();
   state->request.reset();
+  ByteBuffer& body = state->response.body;
+  body.clear();
+  if (body.capacity() > spare_body_.capacity() && body.capacity() <= kMaxSpareBodyBytes) {
+    body.swap(spare_body_);
+  }
   if (free_request_states_.size() == kMaxFreeRequestStates ||
-      state->response.body.capacity() > kMaxRecycledBufferBytes) {
+      body.capacity() > kMaxRecycledBufferBytes) {
     return;
   }
-  state->response.body.clear();
   state->response.warnings.clear();
   state->response.is_partition_hot = false;
   state->response.is_replica_behind = false;

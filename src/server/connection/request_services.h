@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "cql/execution/select_execution.h"
 #include "cql/session.h"
 #include "protocol/handshake.h"
 #include "server/admission/admission_queue.h"
@@ -30,6 +31,7 @@ class QueryProcessor;
 namespace widecore::server {
 
 class Authenticator;
+class RequestExecutor;
 class TableMetrics;
 
 struct CqlServerOptions {
@@ -48,12 +50,22 @@ struct CqlServerOptions {
 };
 
 // The buffers of one request. They are recycled, so a request normally allocates nothing.
-struct RequestState {
+struct RequestState final : cql::RequestListener {
+  // These call `executor`, which takes back the ownership of this object if the request ends.
+  ByteBuffer acquire_body_buffer() override;
+  void finish_request(const Result<>& result) override;
+  void continue_request(Task<Result<>> remainder) override;
+
+  RequestExecutor* executor = nullptr;
   std::unique_ptr<AdmissionQueue::Request> request;
   AdmissionQueue::Permit permit;
   size_t size_entry = 0;  // In RequestServices::response_sizes.
   MonotonicTime start_time;
   cql::Response response;
+  // Of an EXECUTE request.
+  uint64_t metadata_epoch = 0;
+  protocol::ExecuteRequest execute_request;
+  std::optional<cql::SelectExecution> select;
 };
 
 // Which requests a stopping node answers with IsBootstrapping.
@@ -70,6 +82,9 @@ class RequestServices {
   std::unique_ptr<RequestState> acquire_request_state();
   // Releases the permit of `state` too.
   void release_request_state(std::unique_ptr<RequestState> state);
+  // Returns an empty buffer. Responses that are written and sent without a suspension all use the
+  // same one, which stays in the CPU cache.
+  ByteBuffer acquire_body_buffer() { return std::move(spare_body_); }
 
   cql::QueryProcessor& processor;
   cql::PauseDetector& pause_detector;
@@ -89,6 +104,7 @@ class RequestServices {
 
  private:
   std::vector<std::unique_ptr<RequestState>> free_request_states_;
+  ByteBuffer spare_body_;
 };
 
 }  // namespace widecore::server

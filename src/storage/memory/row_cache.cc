@@ -102,6 +102,13 @@ void RowCache::prefetch_read(const ReadCommand& command, PrefetchStage stage) co
   }
 }
 
+bool RowCache::is_hit_expected(const ReadCommand& command) const {
+  const Entry* entry = find_entry_by_hash(hash_key(command.key).hash);
+  return entry != nullptr &&
+         (entry->get_blocks() == nullptr ||
+          (GroupHeads::can_serve_slice(command.slice) && entry->heads.is_valid_for(command)));
+}
+
 bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
                               ByteBuffer* uncached_ranges) {
   Entry*& entry = find_link(key);

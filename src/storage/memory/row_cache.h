@@ -59,6 +59,8 @@ class RowCache {
   // null, gets the Slice::ranges that remain. It counts as a use of the partition.
   bool read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
                       ByteBuffer* uncached_ranges = nullptr);
+  // True if an entry with the key's hash can serve `command` without blocks, which may have gaps.
+  bool is_hit_expected(const ReadCommand& command) const;
   // Returns null if the partition is not cached.
   const PackedPartition* find_partition(const HashedKey& key);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cql/execution/select_execution.h"
 #include "cql/term/term.h"
 #include "cql/value/json.h"
 
@@ -27,6 +28,37 @@ CqlType read_type_option(ByteReader& reader) {
     type.parameters.push_back(read_type_option(reader));
   }
   return type;
+}
+
+struct RecordingListener final : RequestListener {
+  ByteBuffer acquire_body_buffer() override { return {}; }
+  void finish_request(const Result<>& status) override {
+    result = status;
+    is_called.set();
+  }
+  void continue_request(Task<Result<>> task) override {
+    remainder = std::move(task);
+    is_called.set();
+  }
+
+  Event is_called;
+  Result<> result;
+  std::optional<Task<Result<>>> remainder;
+};
+
+// Returns the rows of all pages, separated by "; ".
+template <typename Function>
+std::string join_pages(std::string_view text, int32_t page_size, const protocol::ValueList& values,
+                       Function fetch_page) {
+  std::vector<std::string> rows;
+  Page page;
+  do {
+    page =
+        fetch_page({.page_size = page_size, .paging_state = page.paging_state, .values = values});
+    EXPECT_TRUE(page_size == 0 || std::ssize(page.rows) <= page_size) << text;
+    rows.insert(rows.end(), page.rows.begin(), page.rows.end());
+  } while (!page.paging_state.empty());
+  return fmt::format("{}", fmt::join(rows, "; "));
 }
 
 }  // namespace
@@ -73,6 +105,19 @@ void QueryTest::restart_processors(const QueryOptions& options) {
   for (QueryProcessor* processor : processors_) processor->connect_cores(processors_);
 }
 
+Task<Result<>> QueryTest::execute_request(const protocol::ExecuteRequest& request) {
+  RecordingListener listener;
+  std::optional<SelectExecution> select;
+  if (std::optional<Task<Result<>>> execution =
+          processors_[core_]->start_request(session_, request, response_, {}, select, listener)) {
+    co_return co_await *execution;
+  }
+  co_await listener.is_called.wait();
+  if (listener.remainder) co_return co_await *listener.remainder;
+  ++direct_completion_count_;
+  co_return listener.result;
+}
+
 void QueryTest::execute_statements(std::initializer_list<std::string_view> statements) {
   for (const std::string_view statement : statements) EXPECT_OK(send_query(statement)) << statement;
 }
@@ -91,15 +136,9 @@ Page QueryTest::fetch_page(std::string_view text, QueryParameters parameters) {
 
 std::string QueryTest::fetch_all_pages(std::string_view text, int32_t page_size,
                                        const protocol::ValueList& values) {
-  std::vector<std::string> rows;
-  Page page;
-  do {
-    page = fetch_page(
-        text, {.page_size = page_size, .paging_state = page.paging_state, .values = values});
-    EXPECT_TRUE(page_size == 0 || std::ssize(page.rows) <= page_size) << text;
-    rows.insert(rows.end(), page.rows.begin(), page.rows.end());
-  } while (!page.paging_state.empty());
-  return fmt::format("{}", fmt::join(rows, "; "));
+  return join_pages(text, page_size, values, [&](const QueryParameters& parameters) {
+    return fetch_page(text, parameters);
+  });
 }
 
 std::string QueryTest::select_rows(std::string_view text, const protocol::ValueList& values) {
@@ -107,6 +146,19 @@ std::string QueryTest::select_rows(std::string_view text, const protocol::ValueL
   for (const int32_t page_size : {1, 2, 3, 5000}) {
     EXPECT_EQ(fetch_all_pages(text, page_size, values), rows)
         << text << "; page_size=" << page_size;
+  }
+  const std::string id(prepare_statement(text).statement_id);
+  const auto execute_page = [&](const QueryParameters& parameters) {
+    const Result<std::string> body = send_request(protocol::ExecuteRequest{id, parameters});
+    EXPECT_OK(body) << text;
+    return body ? decode_page(*body) : Page();
+  };
+  for (const int32_t page_size : {0, 2}) {
+    for (CoreId core = 0; core < kCoreCount; ++core) {
+      core_ = core;
+      EXPECT_EQ(join_pages(text, page_size, values, execute_page), rows)
+          << text << "; prepared, page_size=" << page_size;
+    }
   }
   return rows;
 }

@@ -44,10 +44,8 @@ class QueryTest : public testing::Test {
   template <typename Request>
   Result<std::string> send_request(const Request& request) {
     core_ = (core_ + 1) % kCoreCount;
-    RETURN_IF_ERROR(simulation_.run_task(machine_, [&] {
-      return run_on_core(
-          core_, [&] { return processors_[core_]->execute_request(session_, request, response_); });
-    }));
+    RETURN_IF_ERROR(simulation_.run_task(
+        machine_, [&] { return run_on_core(core_, [&] { return execute_request(request); }); }));
     return std::string(response_.body.view());
   }
   Result<std::string> send_query(std::string_view text, QueryParameters parameters = {}) {
@@ -61,7 +59,8 @@ class QueryTest : public testing::Test {
   // Returns the rows of all pages, separated by "; ".
   std::string fetch_all_pages(std::string_view text, int32_t page_size,
                               const protocol::ValueList& values = {});
-  // Returns the unpaged rows, and checks that several page sizes give the same.
+  // Returns the unpaged rows, and checks that several page sizes give the same, also if the
+  // statement is prepared.
   std::string select_rows(std::string_view text, const protocol::ValueList& values = {});
   // Checks that each statement fails with invalid_argument.
   void expect_invalid(std::initializer_list<std::string_view> statements);
@@ -70,8 +69,17 @@ class QueryTest : public testing::Test {
   SimulatedMachine& machine_ = simulation_.add_machine({.core_count = kCoreCount});
   Session session_;
   Response response_;
+  // The EXECUTE requests that ended without a coroutine.
+  int direct_completion_count_ = 0;
 
  private:
+  template <typename Request>
+  Task<Result<>> execute_request(const Request& request) {
+    return processors_[core_]->execute_request(session_, request, response_);
+  }
+  // Starts `request` as a connection does.
+  Task<Result<>> execute_request(const protocol::ExecuteRequest& request);
+
   // Services live as long as their process, so the fixture does not destroy them.
   server::Node* node_ = nullptr;
   std::vector<QueryProcessor*> processors_;
