@@ -43,3 +43,6 @@ writes that were acknowledged while a superseded copy ran.
 The node id was first saved in the file `identity`, with the Raft id and then the address as fallbacks, on the guess that losing both files during a
 move was too rare to matter. One of 2,000 seeds with random fault kinds did that (41732), and the node chose the member that had its new address before. The id is now
 in the file `metadata`, the only one that needs it.
+
+After that fix, 4,000 seeds pass that each have `address_change` or `disk_clone` beside a random subset of the other kinds. Each of the five planted bugs of
+this feature fails within 7 seeds. The simulation starts a copy only while all other nodes can hear of it, and its moved nodes have the setting `host_id`.
