@@ -11,6 +11,9 @@
 namespace widecore::storage {
 namespace {
 
+// A cursor reads this much at a time, and usually starts in the last seconds of the log.
+constexpr uint64_t kSeekPointSpacingBytes = 128_KiB;
+constexpr size_t kMaxSeekPointCount = 1024;
 constexpr size_t kMaxBatchCapacity = 256_KiB;
 constexpr size_t kMaxUnusedBatchCount = 2;
 constexpr Duration kSegmentRetryDelay = 500ms;
@@ -222,6 +225,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   sync_latency_.record_value(to_microseconds(get_monotonic_time() - start_time));
   written_bytes_.increment(padded_size);
   record_bytes_.increment(batch.size - kLogBatchHeaderSize);
+  add_seek_point({batch.first_sequence, segment.id, append_offset_});
   append_offset_ += padded_size;
   segment.payload_bytes += batch.size - kLogBatchHeaderSize;
   durable_sequence_ = batch.get_records().get_end_sequence() - 1;
@@ -319,7 +323,26 @@ std::optional<SegmentLocation> CommitLog::locate_record(LogSequence sequence) co
                          .path = segment.file.get_path(),
                          .first_sequence = segment.first_sequence,
                          .end_sequence = is_last ? durable_sequence_ + 1 : next->first_sequence,
-                         .end_offset = is_last ? append_offset_ : segment.file.get_size()};
+                         .end_offset = is_last ? append_offset_ : segment.file.get_size(),
+                         .start_offset = find_start_offset(segment, sequence)};
+}
+
+void CommitLog::add_seek_point(const SeekPoint& point) {
+  if (!seek_points_.empty() && seek_points_.back().segment_id == point.segment_id &&
+      point.offset - seek_points_.back().offset < kSeekPointSpacingBytes) {
+    return;
+  }
+  if (seek_points_.size() == kMaxSeekPointCount) seek_points_.pop_front();
+  seek_points_.push_back(point);
+}
+
+uint64_t CommitLog::find_start_offset(const LogSegment& segment, LogSequence sequence) const {
+  const auto next = std::ranges::upper_bound(seek_points_, sequence, {}, &SeekPoint::sequence);
+  if (next == seek_points_.begin()) return 0;
+  const SeekPoint& point = *std::prev(next);
+  // A repacked segment has a new id, and a recycled one has later sequences.
+  return point.segment_id == segment.id && point.sequence >= segment.first_sequence ? point.offset
+                                                                                    : 0;
 }
 
 void CommitLog::release_segments() {

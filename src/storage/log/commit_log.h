@@ -33,6 +33,8 @@ struct SegmentLocation {
   LogSequence first_sequence = 0;
   LogSequence end_sequence = 0;
   uint64_t end_offset = 0;
+  // Of a batch that does not follow the located record.
+  uint64_t start_offset = 0;
 };
 
 // Records that go to disk in one write.
@@ -117,6 +119,13 @@ class CommitLog {
   bool has_spare_error() const { return spare_error_.has_value(); }
 
  private:
+  // The position of a batch that this process has written.
+  struct SeekPoint {
+    LogSequence sequence = 0;
+    uint64_t segment_id = 0;
+    uint64_t offset = 0;
+  };
+
   static size_t get_batch_size_limit(size_t disk_bytes) {
     return disk_bytes / kLogSectorSize * kLogSectorContentSize;
   }
@@ -128,6 +137,8 @@ class CommitLog {
   Task<Result<>> check_tail(LogSegment& segment, uint64_t offset, LogSequence min_sequence,
                             LossRecorder record_loss);
   Result<> start_batch(size_t record_size);
+  void add_seek_point(const SeekPoint& point);
+  uint64_t find_start_offset(const LogSegment& segment, LogSequence sequence) const;
   void release_segments();
   void retire_segment(LogSegment segment);
   Task<> switch_segment(LogSequence first_sequence);
@@ -155,6 +166,7 @@ class CommitLog {
   // In order of sequence. The last one is appended to.
   std::deque<LogSegment> segments_;
   uint64_t append_offset_ = 0;
+  std::deque<SeekPoint> seek_points_;  // For the newest part of the log, ascending.
   std::deque<LogSegment> spare_segments_;
   std::deque<LogSegment> obsolete_segments_;
   std::set<std::string> erased_paths_;  // Of the segments that are marked for erasure.

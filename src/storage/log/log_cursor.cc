@@ -18,7 +18,7 @@ Task<Result<std::optional<LogBatch>>> LogCursor::read_next_batch() {
         continue;
       }
       segment_ = {location->id, std::move(*file), location->first_sequence};
-      reader_.emplace(segment_);
+      reader_.emplace(segment_, location->start_offset);
     }
     CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch,
                         co_await reader_->read_next_batch(location->end_offset));

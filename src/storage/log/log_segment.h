@@ -87,7 +87,9 @@ Task<Result<>> erase_log_sectors(LogSegment& segment, uint64_t offset, size_t si
 // segment's earlier uses, which have lower sequences than those before them.
 class LogSegmentReader {
  public:
-  explicit LogSegmentReader(const LogSegment& segment) : segment_(segment) {}
+  // A batch of the segment's present use must start at `offset`, unless that is 0.
+  explicit LogSegmentReader(const LogSegment& segment, uint64_t offset = 0)
+      : segment_(segment), offset_(offset) {}
 
   // Returns nothing at `end_offset` or the end of the file, and reads nothing beyond it. The
   // payload is valid until the next call.

@@ -357,6 +357,40 @@ TEST_F(CommitLogTest, CursorFollowsRetainedLogOverFlushAndRestart) {
   EXPECT_EQ(store_->get_log_bytes_from(1), 15 * 64_KiB);
 }
 
+TEST_F(CommitLogTest, CursorStartsNearItsRecordAlsoInRecycledAndRepackedSegments) {
+  options_.log_segment_bytes = 1_MiB;
+  options_.log_alignment = 4_KiB;
+  options_.directory = "/large_segments";
+  ASSERT_OK(reopen_store());
+  const auto count_read_bytes = [&] {
+    return get_metric_value("widecore_disk_bytes_total",
+                            {{"class", "catch_up"}, {"operation", "read"}});
+  };
+  // Returns the bytes that a new cursor reads from the disk for that record.
+  const auto read_record = [&](LogSequence sequence) {
+    return run_task([&]() -> Task<double> {
+      const double initial_bytes = count_read_bytes();
+      const auto cursor = store_->open_log_cursor(sequence);
+      const auto batch = co_await run_in_class(SchedulingClass::catch_up, cursor->read_next_batch());
+      EXPECT_LE(batch.value()->first_sequence, sequence);
+      EXPECT_GT(batch.value()->get_end_sequence(), sequence);
+      co_return count_read_bytes() - initial_bytes;
+    });
+  };
+  write_records(0, 600);
+  ASSERT_OK(flush_memtables());
+  run_task([&] { store_->set_log_retention(601); });
+  write_records(600, 1500);
+  for (LogSequence sequence = 601; sequence <= 1500; sequence += 7) {
+    ASSERT_THAT(read_record(sequence), testing::AllOf(testing::Gt(0), testing::Le(128_KiB)));
+  }
+  ASSERT_OK(flush_memtables());
+  const uint64_t padded_bytes = store_->get_log_bytes_from(601);
+  simulation_.run_for(15s);
+  ASSERT_LT(store_->get_log_bytes_from(601), padded_bytes / 2);
+  for (LogSequence sequence = 601; sequence <= 1500; sequence += 7) read_record(sequence);
+}
+
 TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
   options_.retains_log_at_open = true;
   ASSERT_OK(reopen_store());
