@@ -14,6 +14,8 @@ namespace widecore::replication {
 namespace {
 
 constexpr Duration kTickInterval = 250ms;
+// It exceeds the delay of a watermark report.
+constexpr Duration kStreamPollInterval = kTickInterval / 10;
 // A restart delivers the writes of up to this long again.
 constexpr Duration kCheckpointInterval = 2s;
 constexpr uint64_t kWriteExpiryTickCount = (kMaxWriteRoundDuration + 5s) / kTickInterval;
@@ -191,10 +193,27 @@ Task<> CatchUpService::run_service() {
   if (!has_loaded_stored_writes_.is_set()) spawn(load_stored_writes());
   spawn(run_checkpoint_loop());
   while (true) {
+    const bool is_log_growing = deliveries_.get_default_cursor() >=
+                                previous_tick_sequence_ + PendingWrites::kMinBlockedRecordCount;
     start_peer_tasks();
     deliveries_.renew_streams();
     deliveries_.schedule_reports();
-    co_await sleep_for(kTickInterval);
+    if (is_log_growing) {
+      co_await poll_streams_for_one_tick();
+    } else {
+      co_await sleep_for(kTickInterval);
+    }
+  }
+}
+
+Task<> CatchUpService::poll_streams_for_one_tick() {
+  PendingWrites& pending = deliveries_.get_pending_writes();
+  const MonotonicTime end_time = get_monotonic_time() + kTickInterval;
+  while (get_monotonic_time() < end_time) {
+    co_await sleep_until(std::min(end_time, get_monotonic_time() + kStreamPollInterval));
+    for (const NodeId peer : pending.list_peers()) {
+      if (pending.expedite_blocking_streams(peer)) start_replay(peer);
+    }
   }
 }
 

@@ -72,6 +72,7 @@ class CatchUpService {
   Task<> checkpoint_settled_ranges();
   void start_replay(NodeId peer);
   Task<> run_service();
+  Task<> poll_streams_for_one_tick();
   Task<Result<>> recover_pending_writes(LogSequence end_sequence);
   Task<> load_stored_writes();
   void restore_repair_marks(const std::vector<NodeId>& peers, RepairCause cause);

@@ -150,6 +150,7 @@ bool PendingWrites::has_large_backlog(NodeId peer_id) const {
 void PendingWrites::record_delivery(Peer& peer, LogSequence first, LogSequence end) const {
   if (end == 0) return;
   peer.absent_tick_count = 0;
+  peer.max_delivery_end = std::max(peer.max_delivery_end, end);
   if (first < expired_end_) peer.late_delivery_end = std::max(peer.late_delivery_end, end);
 }
 
@@ -173,6 +174,24 @@ uint64_t PendingWrites::count_tick(NodeId peer_id, bool is_peer_up) {
   peer.healthy_tick_count =
       is_peer_up && peer.missed_own_writes.is_empty() ? peer.healthy_tick_count + 1 : 0;
   return peer.absent_tick_count = is_peer_up ? 0 : peer.absent_tick_count + 1;
+}
+
+bool PendingWrites::expedite_blocking_streams(NodeId peer_id) {
+  const Peer& peer = get_peer(peer_id);
+  const bool is_healthy =
+      peer.healthy_tick_count >= kStallTickCount && peer.missed_own_writes.is_empty();
+  bool has_takeover = false;
+  for (const std::unique_ptr<Stream>& stream : peer.streams) {
+    const LogSequence first = stream->backlog.get_first_sequence();
+    const bool is_blocking = is_healthy && !stream->backlog.is_empty() &&
+                             first + kMinBlockedRecordCount <= peer.max_delivery_end;
+    if (is_blocking && first == stream->blocking_sequence) {
+      stream->stalled_tick_count = std::max(stream->stalled_tick_count, kStallTickCount);
+      has_takeover = true;
+    }
+    stream->blocking_sequence = is_blocking ? first : 0;
+  }
+  return has_takeover;
 }
 
 std::optional<ReplayRange> PendingWrites::find_replay_range(NodeId peer_id) const {

@@ -101,6 +101,10 @@ class PendingWrites {
   // Call once per tick for each peer.
   // Returns for how many ticks the peer has been down without any sign of a delivery.
   uint64_t count_tick(NodeId peer, bool is_peer_up);
+  // Call several times per tick while the log grows. A stream is *blocking* if a healthy `peer` is
+  // known to have records that were logged well after the stream's first pending one. It is taken
+  // over if that lasts from one call to the next without any progress. Returns true if one is.
+  bool expedite_blocking_streams(NodeId peer);
   // The records below `sequence` are older than any write's deadline.
   void set_expired_end(LogSequence sequence) { expired_end_ = std::max(expired_end_, sequence); }
   LogSequence get_expired_end() const { return expired_end_; }
@@ -129,6 +133,9 @@ class PendingWrites {
 
   // The ticks without progress after which a sender's writes are taken over.
   static constexpr uint32_t kStallTickCount = 12;
+  // Reads of all partitions that were written since a cursor are classic. With this many records
+  // that costs more than sending some twice.
+  static constexpr LogSequence kMinBlockedRecordCount = 128;
 
  private:
   enum class WriteState : uint8_t { in_flight, acknowledged, missed };
@@ -142,6 +149,8 @@ class PendingWrites {
     StreamId id = kNoStream;
     LogSequence watermark = 0;
     uint32_t stalled_tick_count = 0;
+    // The first pending record, if the stream was blocking when that was last examined.
+    LogSequence blocking_sequence = 0;
     Backlog backlog;
   };
 
@@ -157,6 +166,7 @@ class PendingWrites {
     // For how long it has been up without missing an own write.
     uint64_t healthy_tick_count = 0;
     LogSequence late_delivery_end = 0;
+    LogSequence max_delivery_end = 0;  // The sequence after the latest record that it has.
     std::vector<std::unique_ptr<Stream>> streams;
   };
 
