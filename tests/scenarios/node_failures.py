@@ -19,6 +19,7 @@ from scenarios.traffic import add_counts
 SLOW_DISK_REQUESTS_PER_SECOND = 200
 SLOW_LINK_MEGABITS_PER_SECOND = 10
 OUTAGE_WRITE_FRACTION = 37_500 / 97_500
+MIN_DRAIN_SPEEDUP = 5  # 180 s after an outage of 900 s.
 # The pending records of a healthy node include those whose delivery is not yet confirmed.
 CONFIRMATION_DELAY_S = 8
 CATCH_UP_TIMEOUT_S = 1800
@@ -167,7 +168,7 @@ def check_outage(recording: Recording) -> list[Check]:
         Check("replayed per missed write", replayed_count / notes["missed_writes"], 1.1),
         Check("backlog_to_payload", notes["backlog_to_payload"], 2),
         Check("heap growth ratio", max(heap) / max(heap[: len(heap) // 4 + 1]), 1.15),
-        Check("catch_up_s", recording.notes["catch_up_s"], 180),
+        Check("catch_up_s", notes["catch_up_s"], notes["outage_s"] / MIN_DRAIN_SPEEDUP),
         Check("dropped records", recording.increases["catch_up_dropped_records_total"], 0),
         Check("replica_differences", recording.notes["replica_differences"], 0),
     ]

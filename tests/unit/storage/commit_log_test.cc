@@ -371,7 +371,8 @@ TEST_F(CommitLogTest, CursorStartsNearItsRecordAlsoInRecycledAndRepackedSegments
     return run_task([&]() -> Task<double> {
       const double initial_bytes = count_read_bytes();
       const auto cursor = store_->open_log_cursor(sequence);
-      const auto batch = co_await run_in_class(SchedulingClass::catch_up, cursor->read_next_batch());
+      const auto batch =
+          co_await run_in_class(SchedulingClass::catch_up, cursor->read_next_batch());
       EXPECT_LE(batch.value()->first_sequence, sequence);
       EXPECT_GT(batch.value()->get_end_sequence(), sequence);
       co_return count_read_bytes() - initial_bytes;
