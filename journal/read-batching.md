@@ -142,3 +142,11 @@ Not built:
 - **A plan for each batch instead of each read:** at most 0.13 us.
 
 The largest cost left in the process is `ResultBuilder::consume_block`, at 0.45 us, which follows the row headers to skip groups.
+
+## `IN` and large partitions: measured, not changed
+
+On six nodes of one core, with 40,000 cached keys a second and one run of 3 s on a busy machine, an `IN` over 40 users took 41 us of CPU for each key, against 54 us for a routed single
+read. It had 95 internode frames, but only 29 sends, since the frames to one peer already share a send. A verb that carries all keys of a peer would save only the frames and
+their rounds, an estimated 5%, and was not built. 3% of the busy samples were backtraces of the stall detector, probably because its timer stays armed in a short sleep.
+
+With partitions of 1 MB at 5,000 operations/s per core, the read class took 17 us of 92 us per operation, before and after the records. The kernel's sends and wake-ups are the largest costs at that rate.
