@@ -80,7 +80,8 @@ Allocation SlabAllocator::allocate_bytes(AllocationSource source, size_t size) {
     }
   }
   size = get_allocation_size(size);
-  return {new (::operator new(size)) SlotHeader() + 1, size - sizeof(SlotHeader)};
+  auto* const slot = new (::operator new(size)) SlotHeader();
+  return {slot + 1, size - sizeof(SlotHeader)};
 }
 
 void SlabAllocator::free_bytes(void* address) {
@@ -106,8 +107,8 @@ Allocation SlabAllocator::allocate_slot(SizeClass& size_class, uint32_t owner_id
   used_bytes_ += size_class.slot_bytes;
   set_free_slot_count(size_class, size_class.free_slot_count - 1);
   if (page.get_free_slot_count() == 0) size_class.partial_pages.pop_back();
-  const Allocation allocation{new (&page.get_slot(offset)) SlotHeader{offset, owner_id} + 1,
-                              size_class.slot_bytes - sizeof(SlotHeader)};
+  auto* const slot = new (&page.get_slot(offset)) SlotHeader{offset, owner_id};
+  const Allocation allocation{slot + 1, size_class.slot_bytes - sizeof(SlotHeader)};
   ASAN_UNPOISON_MEMORY_REGION(allocation.address, allocation.size);
   return allocation;
 }

@@ -224,9 +224,8 @@ TEST_F(NodeTest, UnderestimatedReadsWaitForOutputMemoryAndAllComplete) {
   static constexpr size_t kValueBytes = 600_KiB;
   start_nodes(2);
   run_client([&]() -> Task<> {
-    std::vector<Socket> sockets;
-    for (int count = 0; count < kConnectionCount; ++count)
-      sockets.push_back(co_await open_connection());
+    std::vector<Socket> sockets(kConnectionCount);
+    for (Socket& socket : sockets) socket = co_await open_connection();
     co_await create_table(sockets[0]);
     EXPECT_TRUE(co_await execute_query(sockets[0], "ALTER TABLE ks.t ADD v text"));
     EXPECT_TRUE(co_await execute_query(
