@@ -29,7 +29,7 @@ late reads, and the node's own detector probes its disk again after at most 320 
 from finishing the job. The new signal needs no probe: a coordinator sees its writes reach a quorum while its own
 sync is still pending. It also does not fire when all disks stall together. At 15,000 operations/s, late reads by
 second were 0.1, 0.1, 0.0, 0.1, 4.2, 3.6, 2.2, 1.9% without it, and 6.9, 0.0, 0.0, 0.2, 0.0, 0.0, 0.0, 0.0% with it.
-The first second's 6.9% did not recur (1.2% at 50,000), and is unexplained.
+The first second's 6.9% did not recur (1.2% at 50,000), and is unexplained. Both detectors were later replaced: see [replica-score.md](replica-score.md).
 
 ## A partition of 1 GB
 

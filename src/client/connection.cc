@@ -66,7 +66,8 @@ Task<Result<>> Connection::perform_handshake(const protocol::Credentials& creden
   co_return {};
 }
 
-void Connection::send_request(Bytes frame, PendingRequest& request) {
+void Connection::send_request(Bytes frame, PendingRequest& request,
+                              std::optional<RequestClass> request_class) {
   if (!is_open()) return request.complete(std::unexpected(socket_.get_error()));
   if (free_streams_.empty()) {
     if (streams_.size() == kStreamCount) {
@@ -79,7 +80,9 @@ void Connection::send_request(Bytes frame, PendingRequest& request) {
   request.connection_ = this;
   request.stream_ = free_streams_.back();
   free_streams_.pop_back();
-  streams_[request.stream_] = {true, &request};
+  LatencyTracker* latency = request_class ? &score_->get_latency(*request_class) : nullptr;
+  if (latency != nullptr) latency->record_request(get_cached_time());
+  streams_[request.stream_] = {true, &request, latency, get_cached_time()};
   if (in_flight_count_++ == 0) last_progress_time_ = get_cached_time();
   protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
 }
@@ -105,7 +108,13 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
   if (index >= streams_.size() || !streams_[index].is_in_use) {
     return make_error(ErrorCode::protocol_error, "response on unused stream {}", header.stream);
   }
-  PendingRequest* request = std::exchange(streams_[index], {}).request;
+  const Stream stream = std::exchange(streams_[index], {});
+  PendingRequest* request = stream.request;
+  if (stream.latency != nullptr && header.opcode == protocol::Opcode::error) {
+    stream.latency->record_failure(get_cached_time());
+  } else if (stream.latency != nullptr) {
+    stream.latency->record_response(stream.send_time, get_cached_time());
+  }
   free_streams_.push_back(header.stream);
   --in_flight_count_;
   if (request == nullptr) return {};
@@ -116,7 +125,7 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
       return !parts.custom_payload.empty() &&
              protocol::find_custom_payload_value(parts.custom_payload, key);
     };
-    if (has_hint(protocol::kBehindPayloadKey)) health_.record_behind_hint(get_cached_time());
+    if (has_hint(protocol::kBehindPayloadKey)) score_->record_behind_hint(get_cached_time());
     const bool is_partition_hot = has_hint(protocol::kHotKeyPayloadKey);
     request->complete(Response{header.opcode, ByteBuffer(parts.message), is_partition_hot});
   }
@@ -148,7 +157,9 @@ Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
                                   format_socket_address(connection->address_),
                                   status ? socket.get_error().message : status.error().message);
   socket.close();
+  connection->score_->record_disconnection(get_cached_time());
   for (Stream& stream : connection->streams_) {
+    if (stream.latency != nullptr) stream.latency->record_failure(get_cached_time());
     if (PendingRequest* request = std::exchange(stream, {}).request) request->complete(failure);
   }
 }

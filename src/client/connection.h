@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "client/connection_health.h"
+#include "client/core_score.h"
 #include "protocol/event.h"
 #include "protocol/frame.h"
 #include "protocol/handshake.h"
@@ -58,7 +58,12 @@ class Connection {
   bool is_open() const { return socket_.is_open(); }
   const SocketAddress& get_address() const { return address_; }
   const protocol::ShardingInfo& get_sharding() const { return sharding_; }
-  ConnectionHealth& get_health() { return health_; }
+  CoreScore& get_score() const { return *score_; }
+  // Call at most once, on an open connection that has no request with a class in flight.
+  void share_score(std::shared_ptr<CoreScore> score) {
+    score_ = std::move(score);
+    score_->record_connection(get_cached_time());
+  }
   // How long requests have been outstanding without any response arriving.
   Duration get_silence_duration(MonotonicTime now) const {
     return in_flight_count_ == 0 ? Duration() : now - last_progress_time_;
@@ -66,7 +71,9 @@ class Connection {
 
   // Sends a whole frame under a stream id of this connection.
   // Errors, through `request`: connection_failed; overloaded: all stream ids are in use.
-  void send_request(Bytes frame, PendingRequest& request);
+  // The score includes the request's latency if it has a class, also if it is abandoned.
+  void send_request(Bytes frame, PendingRequest& request,
+                    std::optional<RequestClass> request_class = std::nullopt);
   // The same, awaiting the outcome. Errors also include timeout.
   Task<Result<Response>> call(Bytes frame, MonotonicTime deadline);
   void set_event_handler(EventHandler handler) { event_handler_ = std::move(handler); }
@@ -78,6 +85,8 @@ class Connection {
   struct Stream {
     bool is_in_use = false;
     PendingRequest* request = nullptr;  // Null if abandoned.
+    LatencyTracker* latency = nullptr;
+    MonotonicTime send_time;
   };
 
   static Task<> receive_responses(std::shared_ptr<Connection> connection);
@@ -92,7 +101,7 @@ class Connection {
   std::vector<int16_t> free_streams_;
   size_t in_flight_count_ = 0;
   MonotonicTime last_progress_time_;
-  ConnectionHealth health_;
+  std::shared_ptr<CoreScore> score_ = std::make_shared<CoreScore>();
   EventHandler event_handler_;
 };
 

@@ -87,12 +87,14 @@ bool NodePool::add_connection(const std::shared_ptr<Connection>& connection) {
       if (slot) slot->close();
     }
   }
-  if (sharding_.shard >= sharding_.shard_count) return false;
+  if (sharding_.shard >= sharding_.shard_count || !connection->is_open()) return false;
   const auto core_slots =
       std::span(slots_).subspan(sharding_.shard * connections_per_core_, connections_per_core_);
   const auto free_slot = std::ranges::find_if_not(core_slots, is_open);
   if (free_slot == core_slots.end()) return false;
   *free_slot = connection;
+  while (scores_.size() <= sharding_.shard) scores_.push_back(std::make_shared<CoreScore>());
+  connection->share_score(scores_[sharding_.shard]);
   return true;
 }
 

@@ -39,6 +39,7 @@ class NodePool {
   protocol::ShardingInfo sharding_;
   // By core, then by connection. Empty until the node's core count is known.
   std::vector<std::shared_ptr<Connection>> slots_;
+  std::vector<std::shared_ptr<CoreScore>> scores_;  // By core.
   uint32_t request_count_ = 0;
   bool is_connecting_ = false;
   bool is_closed_ = false;

@@ -10,7 +10,13 @@ namespace {
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kRefreshInterval = 60s;
 constexpr size_t kMaxRouteSize = 3;
-constexpr Duration kUnavailableSilence = 50ms;
+// A write waits for a disk sync, and a duplicate costs more than that of a read.
+constexpr int kWriteHedgeFactor = 4;
+// A connection may fail while others to its core work. It often carries only one request, so its
+// time without a response counts this many times less than the core's.
+constexpr int kConnectionSilenceDivisor = 64;
+// A core that gets no requests has no measured latency.
+constexpr Duration kAvoidedSparePenalty = 50ms;
 
 constexpr Duration kSpreadDuration = 2s;
 constexpr size_t kMaxHotKeyCount = 16;
@@ -181,8 +187,8 @@ const Connection* Router::find_owner(std::string_view keyspace, Token token) con
   return connection == nullptr ? nullptr : connection->get();
 }
 
-Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
-                           Duration max_silence) {
+Route Router::select_route(std::string_view keyspace, Token token, RequestClass request_class) {
+  const bool is_read = request_class == RequestClass::partition_read;
   Route route;
   uint32_t core_offset = 0;
   size_t expected_size = 0;
@@ -213,32 +219,72 @@ Route Router::select_route(std::string_view keyspace, Token token, bool is_read,
       add_node((first + count) % pools_.size());
     }
   }
-  const MonotonicTime now = get_cached_time();
-  const auto is_unavailable = [&](const std::shared_ptr<Connection>& connection) {
-    const ConnectionHealth& health = connection->get_health();
-    return health.has_refused(now) || health.is_behind(now) ||
-           connection->get_silence_duration(now) >= std::max(max_silence, kUnavailableSilence);
-  };
-  const size_t unavailable_count = std::max(expected_size, route.size()) - route.size() +
-                                   std::ranges::count_if(route, is_unavailable);
-  const auto is_healthy = [&](const std::shared_ptr<Connection>& connection) {
-    // While another replica is unavailable, one that is slow or behind must keep its load.
-    const ConnectionHealth& health = connection->get_health();
-    const bool is_avoided = health.has_refused(now) ||
-                            (unavailable_count == 0 && health.is_avoided(now)) ||
-                            (unavailable_count == 1 && health.is_behind(now));
-    return connection->get_silence_duration(now) < max_silence &&
-           !(options_.min_hedge_delay && is_avoided);
-  };
-  auto first = std::ranges::find_if(route, is_healthy);
-  if (first == route.end()) {
-    // A slow node is better than a draining one, which may close its connection at any time.
-    first = std::ranges::find_if(
-        route, [&](const auto& connection) { return !connection->get_health().has_refused(now); });
+  if (options_.min_hedge_delay) {
+    move_avoided_connections_back(route, std::max(expected_size, route.size()) - route.size(),
+                                  token, request_class);
   }
-  std::ranges::rotate(route, first);
-  if (route.size() == kMaxRouteSize && !is_healthy(route[1])) std::swap(route[1], route[2]);
   return route;
+}
+
+void Router::move_avoided_connections_back(Route& route, size_t missing_count, Token token,
+                                           RequestClass request_class) const {
+  // In the order in which a request tries them. A slow node is better than a draining one, which
+  // may close its connection at any time.
+  enum class State : uint8_t { healthy, returning, slow, refusing };
+  const MonotonicTime now = get_cached_time();
+  const auto find_state = [&](const Connection& connection) {
+    CoreScore& score = connection.get_score();
+    if (score.has_refused(now)) return State::refusing;
+    if (is_slow(route, connection, RequestClass::partition_read) ||
+        (request_class == RequestClass::other && is_slow(route, connection, request_class))) {
+      return State::slow;
+    }
+    return score.is_behind(now) || score.get_ramp().excludes_key(token, now) ? State::returning
+                                                                             : State::healthy;
+  };
+  absl::InlinedVector<State, kMaxRouteSize> states;
+  for (const auto& connection : route) states.push_back(find_state(*connection));
+  const auto healthy_count = static_cast<size_t>(std::ranges::count(states, State::healthy));
+  if (healthy_count == route.size()) [[likely]]
+    return;
+  // One replica cannot take the load of two others.
+  if (missing_count + route.size() - healthy_count > 1) {
+    std::ranges::replace(states, State::returning, State::healthy);
+  }
+  Route sorted;
+  for (const State state : {State::healthy, State::returning, State::slow, State::refusing}) {
+    for (size_t index = 0; index < route.size(); ++index) {
+      if (states[index] == state) sorted.push_back(std::move(route[index]));
+    }
+  }
+  route = std::move(sorted);
+}
+
+Duration Router::get_min_hedge_delay(RequestClass request_class) const {
+  return options_.min_hedge_delay.value_or(24h) *
+         (request_class == RequestClass::partition_read ? 1 : kWriteHedgeFactor);
+}
+
+bool Router::is_slow(const Route& route, const Connection& connection,
+                     RequestClass request_class) const {
+  const MonotonicTime now = get_cached_time();
+  const Duration min_latency = get_min_hedge_delay(request_class);
+  CoreScore& score = connection.get_score();
+  const Duration silence = connection.get_silence_duration(now) / kConnectionSilenceDivisor;
+  if (std::max(silence, score.get_latency(request_class).estimate_latency(now)) < min_latency)
+      [[likely]] {
+    return false;
+  }
+  Duration spare_latency = Duration::max();
+  for (const auto& spare : route) {
+    if (spare.get() == &connection) continue;
+    CoreScore& spare_score = spare->get_score();
+    Duration latency = spare_score.get_latency(request_class).estimate_cold_latency(now);
+    if (spare_score.is_behind(now) || spare_score.has_refused(now)) latency += kAvoidedSparePenalty;
+    spare_latency = std::min(spare_latency, latency);
+  }
+  const Duration max_latency = std::max(min_latency, spare_latency);
+  return score.check_latency(request_class, max_latency, now) || silence >= max_latency;
 }
 
 }  // namespace widecore::client

@@ -21,8 +21,13 @@ class Router {
   Task<> close();
 
   // The replicas of `token` come first. `keyspace` is empty for a request without a known key.
-  // A connection that is avoided, or has been silent for `max_silence`, does not come first.
-  Route select_route(std::string_view keyspace, Token token, bool is_read, Duration max_silence);
+  // A connection that is avoided does not come first.
+  Route select_route(std::string_view keyspace, Token token, RequestClass request_class);
+  // Whether another connection of `route` is expected to be faster than `connection`, despite its
+  // cold cache. The keys of a core that is slow for reads return to it gradually.
+  bool is_slow(const Route& route, const Connection& connection, RequestClass request_class) const;
+  // A lower latency is never slow.
+  Duration get_min_hedge_delay(RequestClass request_class) const;
   // For a while, reads of `token` go to any core of any of its replicas.
   void spread_reads(Token token);
   // Returns a connection to the core that owns `token` on its preferred replica, or null.
@@ -40,6 +45,9 @@ class Router {
 
   // Returns 0 unless `token` is spread.
   uint32_t select_spread_destination(Token token);
+  // `missing_count` replicas have no connection.
+  void move_avoided_connections_back(Route& route, size_t missing_count, Token token,
+                                     RequestClass request_class) const;
   Task<Result<>> open_control_connection();
   // Makes the first of `candidates` that answers the control connection.
   Task<Result<>> register_for_events(std::vector<SocketAddress> candidates);

@@ -7,8 +7,6 @@ namespace {
 
 constexpr Duration kSchemaPollInterval = 50ms;
 constexpr Duration kNever = 24h;
-// A write waits for a disk sync, and a duplicate costs more than that of a read.
-constexpr int kWriteHedgeFactor = 4;
 // A node that has just restarted may not be connected yet when the next one drains.
 constexpr int kMaxRerouteCount = 5;
 constexpr Duration kRerouteDelay = 20ms;
@@ -73,10 +71,6 @@ Task<Result<std::unique_ptr<Session>>> Session::connect(SessionOptions options) 
   co_return session;
 }
 
-Duration Session::get_hedge_delay() const {
-  return std::max(options_.min_hedge_delay.value_or(kNever), 4 * median_latency_);
-}
-
 int64_t Session::get_timestamp(const RequestOptions& options) {
   if (options.timestamp) return *options.timestamp;
   return write_clock_.issue_timestamp(write_clock_.read_time());
@@ -112,15 +106,7 @@ Session::Request Session::create_request(const RequestOptions& options,
 }
 
 void Session::select_route(Request& request) {
-  request.route = router_.select_route(request.keyspace, request.token,
-                                       request.read_token.has_value(), get_hedge_delay());
-}
-
-void Session::record_success(const Request& request, const Response& response, Duration latency) {
-  if (!request.read_token) return;
-  request.route[0]->get_health().record_read(latency > get_hedge_delay(), get_cached_time());
-  median_latency_ += (latency > median_latency_ ? median_latency_ : -median_latency_) / 128;
-  if (response.is_partition_hot) router_.spread_reads(*request.read_token);
+  request.route = router_.select_route(request.keyspace, request.token, request.get_class());
 }
 
 // Keeps one attempt in flight, or two after a hedge. The first success wins.
@@ -137,7 +123,7 @@ Task<Result<Response>> Session::send_request(const Request& request) {
     do {
       connections[index] = request.route[next_route_index++].get();
     } while (!connections[index]->is_open() && next_route_index < request.route.size());
-    connections[index]->send_request(request.frame, attempts[index]);
+    connections[index]->send_request(request.frame, attempts[index], request.get_class());
   };
   start_attempt(0);
   int remaining_prepare_count = 3;
@@ -145,14 +131,16 @@ Task<Result<Response>> Session::send_request(const Request& request) {
   while (true) {
     const bool can_hedge = request.is_idempotent && connections[1] == nullptr &&
                            next_route_index < request.route.size();
-    const Duration hedge_delay = get_hedge_delay() * (request.read_token ? 1 : kWriteHedgeFactor);
+    // At a constant interval, the timers of queued requests would add to an overload.
+    const Duration hedge_delay = std::max(router_.get_min_hedge_delay(request.get_class()),
+                                          (get_cached_time() - start_time) / 4);
     const MonotonicTime hedge_time = get_cached_time() + (can_hedge ? hedge_delay : kNever);
     if (!co_await completion.wait_until(std::min(request.deadline, hedge_time))) {
       if (get_cached_time() >= request.deadline) {
         co_return make_error(ErrorCode::timeout, "no response from {} before the deadline",
                              format_socket_address(connections[0]->get_address()));
       }
-      if (can_hedge && connections[0]->get_silence_duration(get_cached_time()) >= hedge_delay) {
+      if (can_hedge && router_.is_slow(request.route, *connections[0], request.get_class())) {
         start_attempt(1);
       }
       continue;
@@ -162,11 +150,12 @@ Task<Result<Response>> Session::send_request(const Request& request) {
       std::optional<Result<Response>> outcome = attempts[index].take_outcome();
       if (!outcome) continue;
       if (outcome->has_value()) {
-        record_success(request, **outcome, get_cached_time() - start_time);
+        if (request.read_token && (*outcome)->is_partition_hot)
+          router_.spread_reads(*request.read_token);
         co_return std::move(*outcome);
       }
       const ErrorCode code = outcome->error().code;
-      if (is_refusal(code)) connections[index]->get_health().record_refusal(get_cached_time());
+      if (is_refusal(code)) connections[index]->get_score().record_refusal(get_cached_time());
       const bool is_applied_nowhere = is_refusal(code) || is_rejection(code);
       may_be_applied |= !is_applied_nowhere && !request.read_token;
       const bool can_retry =
@@ -175,7 +164,7 @@ Task<Result<Response>> Session::send_request(const Request& request) {
         Result<> prepared =
             co_await prepare_again(*connections[index], request.statements, request.deadline);
         if (prepared && connections[index]->is_open()) {
-          connections[index]->send_request(request.frame, attempts[index]);
+          connections[index]->send_request(request.frame, attempts[index], request.get_class());
         } else if ((prepared || is_refusal(prepared.error().code) ||
                     prepared.error().code == ErrorCode::connection_failed) &&
                    next_route_index < request.route.size()) {

@@ -69,6 +69,10 @@ class Session {
     std::optional<Token> read_token;  // Set for a read of a known partition.
     // Prepared again on a node that does not know them.
     absl::InlinedVector<const PreparedStatement*, 1> statements;
+
+    RequestClass get_class() const {
+      return read_token ? RequestClass::partition_read : RequestClass::other;
+    }
   };
 
   Request create_request(const RequestOptions& options,
@@ -78,16 +82,12 @@ class Session {
                                               const RequestOptions& options);
   int64_t get_timestamp(const RequestOptions& options);
   void select_route(Request& request);
-  Duration get_hedge_delay() const;
-  void record_success(const Request& request, const Response& response, Duration latency);
   Task<Result<Response>> send_request(const Request& request);
   Task<Result<ResultSet>> fetch_result(Request request);
 
   const SessionOptions options_;
   Router router_;
   WriteClock write_clock_;
-  // Of reads. Unlike a mean, it does not grow with the latency of one slow node.
-  Duration median_latency_ = 250us;
 };
 
 }  // namespace widecore::client

@@ -30,9 +30,9 @@ struct SessionOptions {
   Duration connect_timeout = 2s;
   // A connection with outstanding requests and no response for this long is replaced.
   Duration max_silence = 30s;
-  // An idempotent request is also sent to the next replica once its connection has been silent for
-  // this long, or for four times the median latency if that is longer; a write waits four times
-  // as long. Nothing disables hedging and the avoidance of slow connections.
+  // An idempotent request is also sent to the next replica after this long, if its core is much
+  // slower than that replica; a write waits four times as long. Nothing disables hedging and the
+  // avoidance of slow cores.
   std::optional<Duration> min_hedge_delay = 1ms;
 };
 

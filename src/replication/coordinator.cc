@@ -46,10 +46,11 @@ struct Coordinator::Components {
   ReplicationMetrics metrics;
 
   ReplicaDirectory directory{rpc, cluster};
-  ReplicaSelector selector{options};
+  LocalScore local_score{rpc, directory};
+  ReplicaSelector selector{options, local_score};
   RequestGate gate{cluster, directory};
   DeliveryTracker deliveries{rpc, store};
-  LocalReplica local_replica{rpc, store, directory, gate, deliveries, metrics};
+  LocalReplica local_replica{rpc, store, directory, gate, deliveries, local_score, metrics};
   TrackedReadRule tracked_read_rule{local_replica, deliveries};
   ReadHandler read_handler{rpc, local_replica, gate, tracked_read_rule, metrics};
   HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
@@ -150,7 +151,12 @@ bool Coordinator::is_hot_key(const PartitionKey& key) const {
   return components_->hot_keys.is_hot(key);
 }
 
-bool Coordinator::is_behind() const { return components_->local_replica.is_behind(); }
+// Clients then stay away for a second, which a short stall does not justify.
+bool Coordinator::is_behind() const {
+  constexpr Duration kMinAvoidanceDuration = 250ms;
+  return components_->local_replica.is_behind() &&
+         components_->local_score.get_read_ramp().get_ramp_duration() >= kMinAvoidanceDuration;
+}
 
 HotKeyMonitor& Coordinator::get_hot_key_monitor() { return components_->hot_keys; }
 

@@ -15,10 +15,9 @@ struct ReplicationOptions {
   // The requests per second from which a partition's reads are coalesced, and it may be
   // rate-limited.
   uint32_t hot_key_rate = 4000;
-  // A read that is still incomplete after the 97th percentile of recent replica latency, within
-  // these bounds, is also sent to a spare replica. The upper bound rises on a slower network.
+  // A read that is incomplete after this long, or after twice the tail latency of recent answers if
+  // that is more, is also sent to a spare replica.
   Duration min_hedge_delay = 400us;
-  Duration max_hedge_delay = 800us;
   // The long-term limit of hedges per read. Hedges around a silent replica are exempt.
   double max_hedge_ratio = 0.1;
   // Further writes wait while this many bytes of mutations await their replicas.

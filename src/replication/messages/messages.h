@@ -19,6 +19,7 @@ inline constexpr rpc::Verb kWatermarkVerb{68, rpc::Lane::foreground, SchedulingC
 inline constexpr rpc::Verb kReplayVerb{69, rpc::Lane::bulk, SchedulingClass::catch_up};
 inline constexpr rpc::Verb kCheckVerb{70, rpc::Lane::foreground, SchedulingClass::read};
 inline constexpr rpc::Verb kSchemaLeaseVerb{71, rpc::Lane::foreground, SchedulingClass::write};
+inline constexpr rpc::Verb kDiskLatencyVerb{75, rpc::Lane::foreground, SchedulingClass::read};
 
 inline uint64_t compute_digest(const ReadResult& result) {
   return compute_hash(result.partition,

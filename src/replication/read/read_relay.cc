@@ -46,7 +46,8 @@ bool ReadRelay::should_forward_read(const ReplicaMap& replica_map, const Partiti
   // that needs no peer must not wait for one, because the isolation may still last.
   if (local_replica_.is_rejoining() && required_count > 1)
     return connected_count >= required_count - 1;
-  return local_replica_.is_behind() && has_current_replica && connected_count >= required_count;
+  return local_replica_.get_score().get_read_ramp().excludes_key(token, get_cached_time()) &&
+         has_current_replica && connected_count >= required_count;
 }
 
 // Each read of a replica that is behind would wait for a read repair.

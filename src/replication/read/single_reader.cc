@@ -30,7 +30,7 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
   // A remote data replica needs one check for each other answer, and only this core's is at hand.
   if (plan.is_tracked && !is_cached && plan.quorum.get_missing_count(0) == 2) {
     if (const size_t index =
-            ReplicaSelector::choose_data_replica(read.replica_map, plan, key.token)) {
+            rounds_.get_selector().choose_data_replica(read.replica_map, plan, key.token)) {
       std::optional<ReadResult> result =
           co_await read_from_data_replica(read, plan.replicas[index]);
       if (result) {
@@ -60,7 +60,10 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
     // After a cache miss the peers get no digest, so that all disks are read concurrently.
     if (is_cached) round.add_cached_answer();
     if (!co_await round.run_round()) {
-      if (settings.data_replica_timeout) continue;
+      // The other replicas' disks would have to do more than the excess of this one.
+      if (settings.data_replica_timeout && !round.get_round().is_local_replica_overloaded()) {
+        continue;
+      }
       co_return round.get_round().report_failure();
     }
     CO_RETURN_IF_ERROR(round.decode_answers());

@@ -32,12 +32,13 @@ ByteBuffer move_to_buffer(Bytes& key, Bytes& ranges) {
 }  // namespace
 
 LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
-                           RequestGate& gate, DeliveryTracker& deliveries,
+                           RequestGate& gate, DeliveryTracker& deliveries, LocalScore& score,
                            ReplicationMetrics& metrics)
     : store_(store),
       directory_(directory),
       gate_(gate),
       deliveries_(deliveries),
+      score_(score),
       metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
 }
@@ -56,6 +57,7 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
   deliveries_.record_write(write.mutation.key, sequence);
   deliveries_.get_stored_writes().add_write(write, origin_id);
   if (!write.metadata.is_own) deliveries_.get_pending_writes().add_received_write(write, sequence);
+  score_.check_disk();
   return sequence;
 }
 
@@ -88,6 +90,7 @@ void LocalReplica::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& 
 }
 
 Task<Result<ReadResult>> LocalReplica::read_partition(const ReadRequest& request) {
+  score_.check_disk();
   Semaphore::Permit permit = uncached_request_slots_.try_acquire();
   if (!permit) return refuse_request<ReadResult>();
   ReadRequest copy = request;

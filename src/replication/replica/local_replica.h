@@ -7,6 +7,7 @@
 #include "replication/messages/messages.h"
 #include "replication/replica/request_gate.h"
 #include "replication/replication_metrics.h"
+#include "replication/routing/local_score.h"
 #include "rpc/rpc_service.h"
 #include "storage/store.h"
 
@@ -18,7 +19,8 @@ class LocalReplica final : private storage::WriteListener {
  public:
   // Registers the handler of replica writes.
   LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
-               RequestGate& gate, DeliveryTracker& deliveries, ReplicationMetrics& metrics);
+               RequestGate& gate, DeliveryTracker& deliveries, LocalScore& score,
+               ReplicationMetrics& metrics);
 
   // A scan reads from the instances of all cores.
   void connect_cores(std::vector<LocalReplica*> replicas_by_core) {
@@ -72,13 +74,18 @@ class LocalReplica final : private storage::WriteListener {
   Result<> validate_command(const ByteReader& reader, const ReadCommand& command) const;
   Result<> validate_ownership(Token token) const;
 
-  // While this core lacks many writes, or has not compacted them, other replicas serve its reads.
-  bool is_behind() const { return get_cached_time() < behind_until_; }
-  void mark_behind() { behind_until_ = get_cached_time() + 2s; }
+  const LocalScore& get_score() const { return score_; }
+  // While this core lacks many writes, has not compacted them, or syncs them slowly, other replicas
+  // serve its reads.
+  bool is_behind() const { return score_.get_read_ramp().excludes_all_keys(get_cached_time()); }
+  void mark_behind() { score_.record_lag(); }
   // From the loss of all peers until their first replayed writes have had time to arrive.
   bool is_rejoining() const { return get_cached_time() < rejoining_until_; }
   void mark_isolated() { rejoining_until_ = get_cached_time() + 2s; }
-  bool may_be_stale() const { return is_behind() || is_rejoining(); }
+  // If false, this core coordinates all its reads.
+  bool may_be_stale() const {
+    return score_.get_read_ramp().excludes_any_key(get_cached_time()) || is_rejoining();
+  }
 
  private:
   static constexpr size_t kMaxUncachedRequestCount = 4096;
@@ -97,6 +104,7 @@ class LocalReplica final : private storage::WriteListener {
   ReplicaDirectory& directory_;
   RequestGate& gate_;
   DeliveryTracker& deliveries_;
+  LocalScore& score_;
   ReplicationMetrics& metrics_;
   const RecoveryHooks default_recovery_hooks_;
   const PurgeHooks default_purge_hooks_;
@@ -107,7 +115,6 @@ class LocalReplica final : private storage::WriteListener {
   std::vector<LocalReplica*> replicas_by_core_;
   // The callers of the writes that await their sync, in log order. The store's queue bounds it.
   std::deque<rpc::Responder> write_responders_;
-  MonotonicTime behind_until_;
   MonotonicTime rejoining_until_;
   Semaphore uncached_request_slots_{kMaxUncachedRequestCount};
   Semaphore scan_slots_{kMaxConcurrentScanCount};

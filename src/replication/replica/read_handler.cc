@@ -61,6 +61,10 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
         local_replica_.try_read_cached(request.command, cached_result_)) {
       return send_result(responder, request, cached_result_);
     }
+    if (request.mode == ReadMode::tracked_data &&
+        local_replica_.get_score().get_miss_ramp().excludes_key(key.token, get_cached_time())) {
+      return responder.send_error({ErrorCode::not_ready, "the replica's disk is slow"});
+    }
   }
   spawn(kReadVerb.scheduling_class,
         respond_to_read(responder, request, local_replica_.read_partition(request)));

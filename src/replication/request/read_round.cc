@@ -1,6 +1,7 @@
 #include "replication/request/read_round.h"
 
 #include "base/assert.h"
+#include "replication/messages/messages.h"
 
 namespace widecore::replication {
 
@@ -20,6 +21,9 @@ ReadRound::ReadRound(ReadRoundFactory& factory, const ReplicaPlan& plan,
     attempts_[index].round = this;
     attempts_[index].target = &plan.replicas[index];
     attempts_[index].group = plan.replicas[index].group;
+  }
+  if (settings.verb.id == kCheckVerb.id || settings.data_replica_timeout) {
+    settings_.kind = RequestKind::check;
   }
   if (settings.data_replica_timeout)
     attempts_[0].group = quorum_.require_member(attempts_[0].group);
@@ -49,7 +53,7 @@ ReadRound::Attempt* ReadRound::find_best_spare(Quorum::GroupIndex group, Monoton
   Duration best_cost = Duration::max();
   for (Attempt& attempt : attempts_) {
     if (attempt.state != State::unused || attempt.group != group) continue;
-    if (const Duration cost = ReplicaSelector::estimate_cost(*attempt.target, now);
+    if (const Duration cost = factory_.selector_.estimate_cost(*attempt.target, now);
         cost < best_cost) {
       best = &attempt;
       best_cost = cost;
@@ -79,7 +83,7 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
   Replica& replica = *attempt.target->replica;
   attempt.state = State::in_flight;
   attempt.start_time = now;
-  ReplicaSelector::record_request(settings_.kind, replica, now);
+  if (!is_data_replica(attempt)) ReplicaSelector::record_request(settings_.kind, replica, now);
   if (replica.is_local()) return request_.call_local_replica(LocalCall(attempt));
   rpc::Peer& peer = settings_.verb.lane == replica.peer->get_lane()
                         ? *replica.peer
@@ -89,7 +93,7 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
   });
   if (status != rpc::SendStatus::queued)
     return record_failure(attempt, peer.describe_send_failure(status));
-  if (settings_.data_replica_timeout && &attempt == attempts_.data()) peer.send_ping();
+  if (is_data_replica(attempt)) peer.send_ping();
   if (settings_.is_expedited) peer.expedite_output();
 }
 
@@ -98,11 +102,9 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
   attempt.state = State::answered;
   attempt.response = std::move(response);
   awaited_replica_ = attempt.target->replica;
-  factory_.selector_.record_answer(settings_.kind, *attempt.target->replica,
-                                   now - attempt.start_time);
-  if (settings_.data_replica_timeout && &attempt == attempts_.data()) {
-    ReplicaSelector::record_storage_answer(*attempt.target->replica, has_data_replica_timed_out_,
-                                           now);
+  if (!is_data_replica(attempt)) {
+    factory_.selector_.record_answer(settings_.kind, *attempt.target->replica,
+                                     now - attempt.start_time, now);
   }
   has_unverified_answer_ |=
       !attempt.target->replica->is_local() &&
@@ -116,7 +118,7 @@ void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
   if (error.code == ErrorCode::connection_failed && attempt.target->is_live &&
       !std::exchange(attempt.has_lost_connection, true)) {
     attempt.state = State::unused;
-    ReplicaSelector::record_failure(settings_.kind, *attempt.target->replica);
+    lower_score(attempt);
   } else {
     factory_.gate_.follow_refusal(*attempt.target->replica, error);
     record_failure(attempt, error);
@@ -143,9 +145,20 @@ void ReadRound::abandon_down_replicas(const Error& error) {
 
 void ReadRound::record_failure(Attempt& attempt, const Error& error) {
   attempt.state = State::failed;
+  is_local_replica_overloaded_ |=
+      attempt.target->replica->is_local() && error.code == ErrorCode::overloaded;
   awaited_replica_ = attempt.target->replica;
-  ReplicaSelector::record_failure(settings_.kind, *attempt.target->replica);
+  lower_score(attempt);
   quorum_.record_failure(attempt.group, error);
+}
+
+void ReadRound::lower_score(const Attempt& attempt) {
+  Replica& replica = *attempt.target->replica;
+  if (is_data_replica(attempt)) {
+    ReplicaSelector::record_data_replica_failure(replica, {}, get_cached_time());
+  } else {
+    ReplicaSelector::record_failure(settings_.kind, replica);
+  }
 }
 
 void ReadRound::arm_hedge_timer(MonotonicTime now) {
@@ -158,8 +171,9 @@ void ReadRound::arm_hedge_timer(MonotonicTime now) {
         quorum_.get_missing_count(spare.group) <= 0) {
       continue;
     }
-    wake_time = std::min(wake_time,
-                         now + factory_.selector_.get_hedge_delay(settings_.kind, *spare.target));
+    // At a constant interval, the timers of queued reads would add to an overload.
+    const Duration delay = factory_.selector_.get_hedge_delay(settings_.kind, *spare.target, now);
+    wake_time = std::min(wake_time, now + std::max(delay, (now - start_time_) / 2));
   }
   timer_.arm_at(wake_time);
 }
@@ -173,8 +187,9 @@ void ReadRound::handle_timer() {
   }
   for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count() && !is_finished_; ++group) {
     Attempt* spare = quorum_.get_missing_count(group) > 0 ? find_best_spare(group, now) : nullptr;
-    if (spare == nullptr ||
-        !ReplicaSelector::should_hedge(get_progress(now), *spare->target, now)) {
+    if (spare == nullptr) continue;
+    if (!factory_.selector_.should_hedge(get_progress(now), *spare->target, now)) {
+      ping_awaited_replicas();
       continue;
     }
     if (!try_spend_hedge(now)) return;
@@ -184,14 +199,10 @@ void ReadRound::handle_timer() {
 }
 
 void ReadRound::handle_data_replica_timeout(MonotonicTime now) {
-  Replica& replica = *attempts_[0].target->replica;
-  if (!std::exchange(has_data_replica_timed_out_, true)) {
-    ReplicaSelector::record_storage_timeout(replica, now);
-  }
   const Duration elapsed = now - attempts_[0].start_time;
-  if (!ReplicaSelector::should_abandon_data_replica(replica, elapsed,
-                                                    *settings_.data_replica_timeout, now)) {
-    if (!replica.is_local()) replica.peer->send_ping();
+  if (!factory_.selector_.should_abandon_data_replica(*attempts_[0].target->replica, elapsed,
+                                                      now)) {
+    ping_awaited_replicas();
     return timer_.arm_at(std::min(settings_.deadline, now + elapsed));
   }
   if (try_spend_hedge(now)) finish_round(now);
@@ -203,15 +214,26 @@ bool ReadRound::try_spend_hedge(MonotonicTime now) {
     return true;
   }
   factory_.metrics_.deferred_hedges.increment();
+  ping_awaited_replicas();
   budget_retry_interval_ = ReplicaSelector::get_budget_retry_interval(budget_retry_interval_);
   timer_.arm_at(std::min(settings_.deadline, now + budget_retry_interval_));
   return false;
 }
 
+void ReadRound::ping_awaited_replicas() {
+  for (const Attempt& attempt : attempts_) {
+    rpc::Peer* peer = attempt.target->replica->peer;
+    if (attempt.state == State::in_flight && peer != nullptr &&
+        !peer->is_silent_for(Duration::max())) {
+      peer->send_ping();
+    }
+  }
+}
+
 RoundProgress ReadRound::get_progress(MonotonicTime now) const {
   const bool awaits_silent_replica = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
     return attempt.state == State::in_flight &&
-           ReplicaSelector::is_silent(*attempt.target->replica, now);
+           factory_.selector_.is_silent(*attempt.target->replica, now);
   });
   return {settings_.kind, start_time_, settings_.deadline, awaits_silent_replica};
 }
@@ -239,8 +261,12 @@ void ReadRound::finish_round(MonotonicTime now) {
     if (quorum_.get_missing_count(attempt.group) > 0) awaited_replica_ = attempt.target->replica;
     attempt.cancel_call();
     if (attempt.local_task_link != nullptr) *attempt.local_task_link = nullptr;
-    factory_.selector_.record_cancellation(settings_.kind, *attempt.target->replica,
-                                           now - attempt.start_time);
+    Replica& replica = *attempt.target->replica;
+    if (is_data_replica(attempt)) {
+      ReplicaSelector::record_data_replica_failure(replica, now - attempt.start_time, now);
+    } else {
+      ReplicaSelector::record_cancellation(settings_.kind, replica, now - attempt.start_time);
+    }
   }
   waiter_.wake();
 }

@@ -16,8 +16,8 @@ struct RoundSettings {
   rpc::Verb verb;
   RequestKind kind = RequestKind::read;
   MonotonicTime deadline = kNoDeadline;
-  // If set, the plan's first replica must be among those that answer. If it takes longer than
-  // this, and is silent or has a slow disk, the round fails as the hedge budget allows.
+  // If set, the plan's first replica must be among those that answer, and the others only check. If
+  // it takes longer than this, the round may fail: see should_abandon_data_replica().
   std::optional<Duration> data_replica_timeout;
   // If set, the requests do not wait to share a send with others.
   bool is_expedited = false;
@@ -68,6 +68,7 @@ class ReadRound {
   // True if an answer may be from a process that has lost writes which this node counts as
   // delivered: see PeerVerification. The round has then also waited for the local replica.
   bool has_unverified_answer() const { return has_unverified_answer_; }
+  bool is_local_replica_overloaded() const { return is_local_replica_overloaded_; }
   // Returns null unless the replica answered.
   const ByteBuffer* find_answer(size_t replica_index) const {
     const Attempt& attempt = attempts_[replica_index];
@@ -136,6 +137,10 @@ class ReadRound {
     attempt->round->handle_answer(*attempt, {});
   }
 
+  bool is_data_replica(const Attempt& attempt) const {
+    return settings_.data_replica_timeout && &attempt == attempts_.data();
+  }
+  void lower_score(const Attempt& attempt);
   Attempt* find_best_spare(Quorum::GroupIndex group, MonotonicTime now);
   void start_required_attempts(MonotonicTime now);
   void start_attempt(Attempt& attempt, MonotonicTime now);
@@ -148,13 +153,15 @@ class ReadRound {
   void handle_data_replica_timeout(MonotonicTime now);
   // Otherwise arms the timer for another try.
   bool try_spend_hedge(MonotonicTime now);
+  // A ping tells a frozen replica from one that waits for its disk.
+  void ping_awaited_replicas();
   RoundProgress get_progress(MonotonicTime now) const;
   // Requires a reached quorum.
   void finish_after_local_answer(MonotonicTime now);
   void finish_round(MonotonicTime now);
 
   ReadRoundFactory& factory_;
-  const RoundSettings settings_;
+  RoundSettings settings_;
   Request& request_;
   Quorum quorum_;
   absl::FixedArray<Attempt, 3> attempts_;
@@ -165,7 +172,7 @@ class ReadRound {
   // The replica that answered last, or in a failed round one that did not answer.
   const Replica* awaited_replica_ = nullptr;
   Waiter waiter_;
-  bool has_data_replica_timed_out_ = false;
+  bool is_local_replica_overloaded_ = false;
   bool has_unverified_answer_ = false;
   bool is_finished_ = false;
 };
@@ -182,6 +189,8 @@ class ReadRoundFactory {
                          ReadRound::Request& request) {
     return {*this, plan, settings, request};
   }
+
+  const ReplicaSelector& get_selector() const { return selector_; }
 
  private:
   friend class ReadRound;

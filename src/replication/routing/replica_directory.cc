@@ -221,6 +221,19 @@ std::vector<NodeId> ReplicaDirectory::list_remote_replicas(const PartitionKey& k
   return nodes;
 }
 
+std::vector<rpc::Endpoint> ReplicaDirectory::list_connected_peers() const {
+  std::vector<rpc::Endpoint> peers;
+  for (size_t node = 0; node < replica_index_.size(); ++node) {
+    for (const Replica* replica : replica_index_[node]) {
+      if (replica != nullptr && replica->peer->is_connected() &&
+          cluster_.get_metadata()->is_in_local_datacenter(static_cast<NodeId>(node))) {
+        peers.push_back(replica->peer->get_endpoint());
+      }
+    }
+  }
+  return peers;
+}
+
 NodeList ReplicaDirectory::list_gaining_replicas(const PartitionKey& key) {
   const auto& metadata = cluster_.get_metadata();
   if (metadata == nullptr || !metadata->get_topology().is_moving_data()) [[likely]]

@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "cluster/cluster_service.h"
+#include "model/read_ramp.h"
 #include "replication/messages/replicated_write.h"
 #include "replication/messages/sender_versions.h"
+#include "replication/replication_options.h"
 #include "replication/routing/latency.h"
 #include "replication/routing/quorum.h"
 #include "rpc/rpc_service.h"
@@ -25,7 +27,8 @@ struct Replica {
   // The foreground lane. Null for this core itself.
   rpc::Peer* peer = nullptr;
   LatencyEstimator read_latency;
-  SlowDiskDetector disk;
+  // The keys for which it is not asked to be the data replica, because it was slow or refused.
+  ReadRamp data_ramp;
   size_t unacknowledged_write_bytes = 0;
   MonotonicTime last_acknowledgement_time;
   // Set from a write that it refused as `overloaded` until its next acknowledgement.
@@ -97,6 +100,8 @@ class ReplicaDirectory {
   // The replicas that gain `key` in the running transition, if this node is one of its current
   // ones.
   NodeList list_gaining_replicas(const PartitionKey& key);
+  // The cores in the local datacenter that recent plans included, and that are connected.
+  std::vector<rpc::Endpoint> list_connected_peers() const;
   // `node_id` must be in the current metadata.
   Replica& get_remote_replica(NodeId node_id, CoreId core);
 

@@ -1,11 +1,13 @@
 #pragma once
 
-#include "replication/routing/replica_directory.h"
+#include "replication/routing/local_score.h"
 
 namespace widecore::replication {
 
 // The requests that go to only as many replicas as they need, and are hedged.
 enum class RequestKind : uint8_t {
+  // The replicas answer from memory.
+  check,
   read,
   forwarded_read,
   // The latencies of these say nothing about ordinary reads, so they are not recorded.
@@ -27,17 +29,17 @@ struct RoundProgress {
 // received. Its decisions affect only latency and load, never a result. One instance per core.
 class ReplicaSelector {
  public:
-  explicit ReplicaSelector(const ReplicationOptions& options)
-      : read_hedges_(options), forwarding_hedges_(options) {}
+  ReplicaSelector(const ReplicationOptions& options, LocalScore& local_score)
+      : options_(options), local_score_(local_score) {}
 
   // Ordering of replicas.
 
   // A round asks the replicas in ascending order of this value.
-  static Duration estimate_cost(const PlannedReplica& target, MonotonicTime now);
+  Duration estimate_cost(const PlannedReplica& target, MonotonicTime now) const;
   // For a tracked read that missed the local cache. Returns the index in `plan` of the remote
   // replica that should read its storage, or 0 for this core.
-  static size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
-                                    Token token);
+  size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
+                             Token token) const;
   // Whether `target` probably has the recent writes, so that an optional read of it is useful.
   static bool is_current(const PlannedReplica& target) { return !target.is_behind; }
   // Whether `target` coordinates reads better than a local replica that is catching up.
@@ -46,46 +48,50 @@ class ReplicaSelector {
   }
   // Whether a read that has no spare replica should depend on `replica`.
   static bool is_responsive(const Replica& replica, MonotonicTime now);
-  // Whether `replica` has answered nothing for much longer than its usual latency.
-  static bool is_silent(const Replica& replica, MonotonicTime now);
+  // Whether `replica` has not answered a ping for much longer than a check takes. This
+  // core is silent while its disk is slow. Hedges around a silent replica need no budget.
+  bool is_silent(const Replica& replica, MonotonicTime now) const;
 
   // Hedging.
 
   // The time after which an incomplete round considers sending its request to `spare`.
-  Duration get_hedge_delay(RequestKind kind, const PlannedReplica& spare) const;
+  Duration get_hedge_delay(RequestKind kind, const PlannedReplica& spare, MonotonicTime now) const;
   // If false, the round considers `spare` again after another hedge delay.
-  static bool should_hedge(const RoundProgress& round, const PlannedReplica& spare,
-                           MonotonicTime now);
+  bool should_hedge(const RoundProgress& round, const PlannedReplica& spare,
+                    MonotonicTime now) const;
   // If false, the round tries again after get_budget_retry_interval().
   bool try_spend_hedge(const RoundProgress& round);
   // `previous_interval` is zero for the first retry of a round.
   static Duration get_budget_retry_interval(Duration previous_interval);
   // The time after which a tracked read considers giving up its data replica.
-  static Duration get_data_replica_timeout();
-  // Call at and after `timeout`. If false, the round asks again when `elapsed` has doubled.
-  static bool should_abandon_data_replica(const Replica& replica, Duration elapsed,
-                                          Duration timeout, MonotonicTime now);
+  static Duration get_data_replica_timeout() { return LocalScore::kMinSlowLatency; }
+  // Call at and after that timeout. If false, the round asks again when `elapsed` has doubled.
+  bool should_abandon_data_replica(const Replica& replica, Duration elapsed, MonotonicTime now);
 
   // Recording. Each request is followed by one answer, failure or cancellation.
 
   void record_round(RequestKind kind);
   static void record_request(RequestKind kind, Replica& replica, MonotonicTime now);
-  void record_answer(RequestKind kind, Replica& replica, Duration latency);
+  void record_answer(RequestKind kind, Replica& replica, Duration latency, MonotonicTime now);
   static void record_failure(RequestKind kind, Replica& replica);
   // The round ended `elapsed` after the request, without its answer.
-  void record_cancellation(RequestKind kind, Replica& replica, Duration elapsed);
-  // These are called in addition for the data replica of a tracked read that missed the cache.
-  static void record_storage_answer(Replica& replica, bool has_timed_out, MonotonicTime now);
-  static void record_storage_timeout(Replica& replica, MonotonicTime now);
+  static void record_cancellation(RequestKind kind, Replica& replica, Duration elapsed);
+  // Of the request to a data replica, only a failure or a cancellation is recorded.
+  static void record_data_replica_failure(Replica& replica, Duration elapsed, MonotonicTime now);
 
  private:
   static bool is_adaptive(RequestKind kind) { return kind <= RequestKind::forwarded_read; }
-  auto& get_hedge_policy(this auto& self, RequestKind kind) {
-    return kind == RequestKind::read ? self.read_hedges_ : self.forwarding_hedges_;
-  }
+  bool is_ping_overdue(const Replica& replica, MonotonicTime now) const;
+  Duration get_min_hedge_delay(RequestKind kind, MonotonicTime now) const;
 
-  HedgePolicy read_hedges_;
-  HedgePolicy forwarding_hedges_;
+  static constexpr double kMaxHedgeBurst = 256;
+
+  const ReplicationOptions& options_;
+  LocalScore& local_score_;
+  // By adaptive kind. A request that loses to a hedge is no sample, so one slow replica does not
+  // raise them.
+  LatencyTracker answer_latencies_[std::to_underlying(RequestKind::forwarded_read) + 1];
+  double hedge_budget_ = kMaxHedgeBurst;
 };
 
 }  // namespace widecore::replication

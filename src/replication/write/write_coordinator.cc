@@ -85,13 +85,6 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     may_be_applied |= round->may_be_applied();
     if (round->has_succeeded()) {
       store_.record_acknowledgement(sequence);
-      const LogSequence timely_sequence = store_.is_sync_deferred()
-                                              ? deliveries_.get_last_submitted_sequence()
-                                              : store_.get_durable_sequence();
-      if (log_lag_.record_completed_write(sequence, timely_sequence, get_cached_time()))
-          [[unlikely]] {
-        local_replica_.mark_behind();
-      }
       continue;
     }
     Error failure = round->describe_failure();

@@ -2,7 +2,6 @@
 
 #include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/request/forwarder.h"
-#include "replication/write/log_lag_detector.h"
 #include "replication/write/schema_leases.h"
 #include "replication/write/write_round.h"
 
@@ -51,7 +50,6 @@ class WriteCoordinator {
   SchemaLeases& schema_leases_;
   WriteRoundFactory& rounds_;
   ReplicationMetrics& metrics_;
-  LogLagDetector log_lag_;
 };
 
 }  // namespace widecore::replication

@@ -31,6 +31,22 @@ double get_cost(size_t size_bytes) {
 
 Duration to_duration(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
 
+// Records its own lifetime as a request, unless `tracker` is null.
+class LatencySample {
+ public:
+  explicit LatencySample(LatencyTracker* tracker) : tracker_(tracker) {
+    if (tracker_ != nullptr) tracker_->record_request(start_time_);
+  }
+  LatencySample(const LatencySample&) = delete;
+  ~LatencySample() {
+    if (tracker_ != nullptr) tracker_->record_response(start_time_, get_cached_time());
+  }
+
+ private:
+  LatencyTracker* const tracker_;
+  const MonotonicTime start_time_ = get_cached_time();
+};
+
 }  // namespace
 
 DiskScheduler::DiskScheduler(const BacklogTable& backlogs)
@@ -60,14 +76,18 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
           std::lerp(unit_latency_seconds_, to_seconds(get_cached_time() - start_time), weight);
       add_cost_in_flight(scheduling_class, -cost);
     } else {
+      const bool is_awaited = scheduling_class != SchedulingClass::system;
+      const LatencySample queued_sample(is_awaited && is_read ? &latency_.queued_reads : nullptr);
       Semaphore::Permit permit;
       if (is_read) permit = co_await foreground_reads_.acquire_slot();
+      LatencyTracker& tracker = is_read ? latency_.reads : latency_.writes;
+      const LatencySample sample(is_awaited ? &tracker : nullptr);
       foreground_read_count_ += is_read;
       const MonotonicTime start_time = get_cached_time();
       count = co_await file.execute_request(unit);
       foreground_read_count_ -= is_read;
       // No client waits for the system class, and a large request is slow by itself.
-      if (scheduling_class != SchedulingClass::system && unit.size <= kUnitBytes) {
+      if (is_awaited && unit.size <= kUnitBytes) {
         record_foreground_latency(is_read, get_cached_time() - start_time);
       }
     }

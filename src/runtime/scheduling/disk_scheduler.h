@@ -7,6 +7,7 @@
 #include "runtime/metrics.h"
 #include "runtime/scheduling/backlog_table.h"
 #include "runtime/scheduling/device_budget.h"
+#include "runtime/scheduling/disk_latency.h"
 #include "runtime/scheduling/read_queue.h"
 
 namespace widecore {
@@ -29,6 +30,7 @@ class DiskScheduler {
   // See wait_for_disk_budget() and estimate_disk_time().
   Task<> wait_for_budget(SchedulingClass scheduling_class, uint64_t size_bytes);
   Duration estimate_time(uint64_t size_bytes) const;
+  const DiskLatency& get_latency() const { return latency_; }
 
  private:
   struct Admission : ListNode {
@@ -70,6 +72,8 @@ class DiskScheduler {
   size_t foreground_read_count_ = 0;  // In flight.
   // The least recent latency of foreground writes and reads.
   std::array<Duration, 2> base_latencies_{1s, 1s};
+
+  DiskLatency latency_;
 
   DiskReport report_;
   MonotonicTime next_report_time_;

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "model/read_ramp.h"
+#include "replication/routing/replica_directory.h"
+#include "runtime/scheduling/disk_latency.h"
+
+namespace widecore::replication {
+
+// Decides which reads this core leaves to other replicas, because it lacks writes or because its
+// disk is much slower than those of its peers. It asks the peers for their disk latencies only
+// while its own is high. One instance per core. See journal/replica-score.md.
+class LocalScore {
+ public:
+  // A disk read that takes less is not worth moving.
+  static constexpr Duration kMinSlowLatency = 1500us;
+  // A disk read that takes more is moved also if no faster disk is known.
+  static constexpr Duration kMinStalledLatency = 40ms;
+
+  // Registers the handler of kDiskLatencyVerb.
+  LocalScore(rpc::RpcService& rpc, ReplicaDirectory& directory);
+
+  // The reads that another replica should coordinate.
+  const ReadRamp& get_read_ramp() const { return read_ramp_; }
+  // The cache misses for which another replica should read its storage.
+  const ReadRamp& get_miss_ramp() const { return miss_ramp_; }
+  // What a storage read of a replica that does not prefer its key may take, if its disk is as busy
+  // as this one.
+  Duration estimate_cold_read_latency(MonotonicTime now) const {
+    return miss_ramp_.excludes_any_key(now) ? Duration()
+                                            : disk_.queued_reads.estimate_cold_latency(now);
+  }
+
+  // Call while this core lacks many writes.
+  void record_lag();
+  // Call when a request starts to use the disk, or has waited for it.
+  void check_disk() {
+    if (!is_comparing_ && is_disk_suspect()) [[unlikely]]
+      spawn(SchedulingClass::read, compare_disks());
+  }
+
+ private:
+  // What the disk adds to the latency of a read.
+  struct DiskDelays {
+    Duration miss{};
+    // A read of a partition with a recent write waits for its sync.
+    Duration any_read{};
+  };
+
+  DiskDelays estimate_local_delays() const;
+  bool is_disk_suspect() const;
+  Task<> compare_disks();
+  // These return the delays above which a read is better moved to the peers.
+  Task<DiskDelays> fetch_limits(MonotonicTime deadline);
+  Task<DiskDelays> fetch_peer_limits(rpc::Endpoint peer, MonotonicTime deadline);
+
+  rpc::RpcService& rpc_;
+  ReplicaDirectory& directory_;
+  const DiskLatency& disk_ = get_disk_latency();
+  ReadRamp read_ramp_;
+  ReadRamp miss_ramp_;
+  // Until `limits_expiry_time_`, lower delays need no new comparison.
+  DiskDelays limits_;
+  MonotonicTime limits_expiry_time_;
+  bool is_comparing_ = false;
+  Counter& slow_comparisons_ =
+      register_counter("widecore_replica_slow_disk_comparisons_total",
+                       "Comparisons in which the core's disk was much slower than its peers'.");
+};
+
+}  // namespace widecore::replication
