@@ -137,7 +137,8 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
       .replaced_address = options_.replaced_host_id ? SocketAddress() : options_.replaced_address,
       .supports_vectors = true,
       .has_configured_host_id = options_.host_id.has_value(),
-      .replaced_host_id = options_.replaced_host_id};
+      .replaced_host_id = options_.replaced_host_id,
+      .feature_level = kLatestFeatureLevel};
   for (const SocketAddress& voter : voters) {
     Result<MetadataState> state = co_await transport_.call({voter}, request, kJoinTimeout);
     if (state) co_return std::optional(std::move(*state));
@@ -165,7 +166,8 @@ MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
                    .nodes = {std::move(local_node)},
                    .replica_groupings = options_.replica_groupings}),
       .schema = std::make_shared<const Schema>(Schema{
-          .version = *identity_.cluster_id, .type_history = std::make_shared<TypeHistory>()}),
+          .version = *identity_.cluster_id, .type_history = std::make_shared<TypeHistory>(),
+          .feature_level = kLatestFeatureLevel}),
       .voters = {incarnation}};
 }
 

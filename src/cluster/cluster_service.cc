@@ -9,6 +9,8 @@ namespace {
 
 // The first version whose nodes can read all that an upgraded cluster writes.
 constexpr uint16_t kUpgradedProtocolVersion = 2;
+// The same, once it has Schema::feature_level 1.
+constexpr uint16_t kFeatureLevelProtocolVersion = 3;
 
 // Runs `function` on core 0 in the class of the cluster module's own tasks.
 template <typename Function>
@@ -127,7 +129,9 @@ void ClusterService::admit_peers() {
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   metadata_changed_.notify_all();
-  if (metadata_->get_schema().type_history != nullptr) {
+  if (metadata_->get_schema().feature_level >= 1) {
+    rpc_.set_min_protocol_version(kFeatureLevelProtocolVersion);
+  } else if (metadata_->get_schema().type_history != nullptr) {
     rpc_.set_min_protocol_version(kUpgradedProtocolVersion);
   }
   if (admits_peers_ && previous->get_topology().epoch != metadata_->get_topology().epoch) {

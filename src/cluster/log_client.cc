@@ -4,7 +4,7 @@ namespace widecore::cluster {
 namespace {
 
 constexpr Duration kLeaderRetryDelay = 50ms;
-constexpr Duration kTypeHistoryCheckInterval = 1s;
+constexpr Duration kUpgradeCheckInterval = 1s;
 
 std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
   return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
@@ -43,8 +43,13 @@ void LogClient::start() {
       [](rpc::Endpoint, TypeHistorySupportRequest) -> Task<Result<std::monostate>> {
         co_return std::monostate();
       });
+  transport_.register_call_handler<FeatureLevelRequest>(
+      [](rpc::Endpoint, FeatureLevelRequest) -> Task<Result<uint16_t>> {
+        co_return kLatestFeatureLevel;
+      });
   spawn(SchedulingClass::system, run_registration_loop());
   spawn(SchedulingClass::system, run_type_history_loop());
+  spawn(SchedulingClass::system, run_feature_level_loop());
 }
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
@@ -172,7 +177,7 @@ Task<> LogClient::run_registration_loop() {
 Task<> LogClient::run_type_history_loop() {
   const MetadataState& state = replica_.get_state();
   while (state.schema == nullptr || state.schema->type_history == nullptr) {
-    co_await sleep_for(kTypeHistoryCheckInterval);
+    co_await sleep_for(kUpgradeCheckInterval);
     co_await try_start_type_history(get_monotonic_time() + options_.metadata_timeout);
   }
 }
@@ -194,6 +199,34 @@ Task<> LogClient::try_start_type_history(MonotonicTime deadline) {
   const AdmissionCommand command{.type_history_change_count = state.schema->change_count};
   static_cast<void>(
       co_await call_leader(ProposalRequest{.command = encode_command(command)}, deadline));
+}
+
+Task<> LogClient::run_feature_level_loop() {
+  const MetadataState& state = replica_.get_state();
+  while (state.schema == nullptr || state.schema->feature_level < kLatestFeatureLevel) {
+    co_await sleep_for(kUpgradeCheckInterval);
+    co_await try_raise_feature_level();
+  }
+}
+
+Task<> LogClient::try_raise_feature_level() {
+  const MetadataState& state = replica_.get_state();
+  if (state.schema == nullptr || state.schema->type_history == nullptr ||
+      state.schema->feature_level >= kLatestFeatureLevel) {
+    co_return;
+  }
+  const std::shared_ptr<const Topology> topology = state.topology;
+  for (const NodeInfo& node : topology->nodes) {
+    if (!node.is_participant()) continue;
+    if (!failure_detector_.is_node_up(node.id)) co_return;
+    const Result<uint16_t> level =
+        co_await transport_.call(node.get_endpoint(), FeatureLevelRequest(), RaftDriver::kRequestTimeout);
+    if (level.value_or(0) < kLatestFeatureLevel) co_return;
+  }
+  const AdmissionCommand command{
+      .confirmed_feature_level = std::pair(topology->epoch, kLatestFeatureLevel)};
+  static_cast<void>(co_await call_leader(ProposalRequest{.command = encode_command(command)},
+                                         get_monotonic_time() + options_.metadata_timeout));
 }
 
 // Vectors and the type history are new in the same version. A history shows that the nodes which

@@ -47,6 +47,9 @@ class LogClient {
   // Starts the type history anew on all nodes, if the local node has none and all can record it.
   // The histories of all nodes are then equal, whatever changes an older version has applied.
   Task<> try_start_type_history(MonotonicTime deadline);
+  Task<> run_feature_level_loop();
+  // Raises Schema::feature_level to that of this version, if all nodes support it.
+  Task<> try_raise_feature_level();
   // Errors: invalid_argument: a node may run a version that cannot interpret a vector type.
   Task<Result<>> check_vector_support();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);

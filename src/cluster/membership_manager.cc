@@ -150,6 +150,9 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
   if (!request.supports_vectors && state.schema->type_history != nullptr) {
     return refuse_node("it runs version 0.1.0, and all nodes of the cluster have been upgraded");
   }
+  if (request.feature_level < state.schema->feature_level) {
+    return refuse_node("it runs an older version, and all nodes of the cluster have been upgraded");
+  }
   if (std::ranges::count(state.topology->nodes, node.incarnation, &NodeInfo::incarnation) != 0) {
     return refuse_node("it has been removed; start it with an empty data directory");
   }

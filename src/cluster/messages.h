@@ -127,6 +127,14 @@ struct TypeHistorySupportRequest {
   WIDECORE_FIELDS()
 };
 
+// To any member, which returns the greatest Schema::feature_level that it supports.
+struct FeatureLevelRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(22);
+  using Response = uint16_t;
+
+  WIDECORE_FIELDS()
+};
+
 // To the leader, which assigns the id and the tokens. The response includes the node.
 struct JoinRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(6);
@@ -138,8 +146,9 @@ struct JoinRequest {
   bool has_configured_host_id = false;  // See ClusterOptions::host_id.
   // Overrides `replaced_address`, which must be set too, so that an older leader refuses the node.
   std::optional<Uuid> replaced_host_id{};
+  uint16_t feature_level = 0;  // The greatest Schema::feature_level that the node supports.
   WIDECORE_FIELDS(node, replaced_address, supports_vectors, has_configured_host_id,
-                  replaced_host_id)
+                  replaced_host_id, feature_level)
 };
 
 struct AddressResponse {

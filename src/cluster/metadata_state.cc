@@ -31,6 +31,13 @@ void apply_command(MetadataState& state, const AdmissionCommand& command) {
     schema->type_history = std::make_shared<TypeHistory>();
     state.schema = std::move(schema);
   }
+  if (const auto& confirmed = command.confirmed_feature_level;
+      confirmed && confirmed->first == state.topology->epoch &&
+      confirmed->second > state.schema->feature_level) {
+    auto schema = std::make_shared<Schema>(*state.schema);
+    schema->feature_level = confirmed->second;
+    state.schema = std::move(schema);
+  }
   if (command.topology_epoch != state.topology->epoch) return;
   const Result<MetadataVersion> version = apply_admission(
       {state.schema, state.topology}, command.nodes, command.replaced_nodes, state.epoch);

@@ -30,7 +30,11 @@ struct AdmissionCommand {
   // If this equals Schema::change_count, the command starts an empty type history instead. An older
   // version sees an outdated admission, whereas a new alternative would stop its log.
   std::optional<uint64_t> type_history_change_count;
-  WIDECORE_FIELDS(topology_epoch, nodes, replaced_nodes, type_history_change_count)
+  // In the same way, this raises Schema::feature_level, unless the topology has changed since the
+  // given epoch, at which all nodes confirmed that level.
+  std::optional<std::pair<Epoch, uint16_t>> confirmed_feature_level{};
+  WIDECORE_FIELDS(topology_epoch, nodes, replaced_nodes, type_history_change_count,
+                  confirmed_feature_level)
 };
 
 // Gives `node` a new Raft server id, unless it no longer has `old_incarnation`.

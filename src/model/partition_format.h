@@ -78,6 +78,7 @@ class CellCursor {
     return true;
   }
 
+  size_t get_remaining_size() const { return end_ - next_; }
   // Tells whether any cell that was not read yet is live.
   bool has_live_cell(WallSeconds now) const {
     CellCursor cursor = *this;

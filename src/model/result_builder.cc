@@ -18,6 +18,11 @@ ResultBuilder::ResultBuilder(const ReadCommand& command, const PartitionHeader& 
   result.partition.clear();
   result.live_row_count = 0;
   append_header(result.partition, header);
+  // Each read repeats the header, so a large one must not reduce each read to a single row.
+  if (result.partition.size() > kDefaultByteLimit) [[unlikely]] {
+    byte_limit_ = std::min<size_t>(
+        result.partition.size() + std::max<size_t>(byte_limit_, kDefaultByteLimit), UINT32_MAX);
+  }
   if (slice_.ranges.empty()) ranges_.emplace_back();
   for (ByteReader reader(slice_.ranges); !reader.is_at_end();) {
     // A range from a peer may end beyond kMaxPosition.

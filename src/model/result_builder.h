@@ -47,7 +47,7 @@ class ResultBuilder {
   void finish_result(bool has_more);
 
   const Slice slice_;
-  const size_t byte_limit_;
+  size_t byte_limit_;
   const WallSeconds now_;
   const Tombstone partition_tombstone_;
   ReadResult& result_;

@@ -107,6 +107,9 @@ struct KeyspaceSchema {
   WIDECORE_FIELDS(name, replication, tables, user_types)
 };
 
+// Level 1 has SSTable format 3, placeholders in read results, and cell boundaries in repair.
+inline constexpr uint16_t kLatestFeatureLevel = 1;
+
 // All user keyspaces. The system keyspaces are in cql/system and are not part of it.
 struct Schema {
   NameMap<std::shared_ptr<const KeyspaceSchema>> keyspaces;
@@ -118,7 +121,10 @@ struct Schema {
   std::shared_ptr<const RoleMap> roles = std::make_shared<RoleMap>();
   // Null until every node of the cluster runs a version that records it.
   std::shared_ptr<const TypeHistory> type_history;
-  WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles, type_history)
+  // What every node of the cluster is known to support. It never decreases.
+  uint16_t feature_level = 0;
+  WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles, type_history,
+                  feature_level)
 
   // Each returns nullptr if the object does not exist.
   const Role* find_role(std::string_view name) const;

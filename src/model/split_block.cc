@@ -3,6 +3,8 @@
 namespace widecore {
 namespace {
 
+constexpr size_t kMaxSharedRowSize = 1_MiB;
+
 struct CutPoint {
   Bytes prefix;
   bool is_after_prefix = false;
@@ -33,13 +35,15 @@ CutPoint find_cut_point(Bytes entries, Bytes start, size_t target_size) {
     entry.advance();
     const size_t offset = entry.get_remaining().data() - entries.data();
     if (!entry.is_valid() || (offset > target_size && !best.remaining.empty())) break;
-    if (offset < target_size / 4 || (previous.is_row() && !entry.is_row())) continue;
+    // A reader of the small rows before a much larger one should not have to load it.
+    const bool precedes_large_row = entry.get_bytes().size() > kMaxSharedRowSize;
+    if ((offset < target_size / 4 && !precedes_large_row) || (previous.is_row() && !entry.is_row())) continue;
     size_t component_count = SIZE_MAX;
     const Bytes prefix = previous.is_row()
                              ? get_distinguishing_prefix(previous.get_position(),
                                                          entry.get_position(), component_count)
                              : previous.get_position();
-    if (component_count > best_component_count) continue;
+    if (component_count > best_component_count && !precedes_large_row) continue;
     best = {prefix, previous.is_row(), entry.get_remaining()};
     best_component_count = component_count;
   }

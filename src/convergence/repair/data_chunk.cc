@@ -1,5 +1,6 @@
 #include "convergence/repair/data_chunk.h"
 
+#include "convergence/repair/row_parts.h"
 #include "model/merge.h"
 #include "replication/messages/replica_hooks.h"
 #include "runtime/scheduler.h"
@@ -18,17 +19,18 @@ constexpr size_t kMaxPartitionBytes = 64_KiB;
 class ChunkLoader {
  public:
   ChunkLoader(storage::Store& store, const replication::PurgeHooks& purge_hooks,
-              const ChunkBounds& bounds, size_t byte_limit, LostSpanPolicy policy)
+              const ChunkBounds& bounds, size_t byte_limit, LostSpanPolicy policy, size_t row_part_bytes)
       : store_(store),
         purge_hooks_(purge_hooks),
         bounds_(bounds),
         byte_limit_(byte_limit),
         policy_(policy),
+        row_part_bytes_(row_part_bytes),
         cursor_(bounds.start) {}
 
   Task<Result<DataChunk>> load_chunk() {
     while (!is_at_end_ && (!bounds_.end || cursor_ < *bounds_.end)) {
-      if (chunk_.byte_count >= byte_limit_) {
+      if (chunk_.byte_count >= byte_limit_ || has_cut_row_) {
         chunk_.cut = cursor_;
         break;
       }
@@ -60,7 +62,8 @@ class ChunkLoader {
       }
       if (partition.result.has_more)
         CO_RETURN_IF_ERROR(co_await complete_partition(partition.result));
-      append_result(std::move(partition.result), kMaxPosition);
+      append_result(std::move(partition.result), {});
+      if (has_cut_row_) co_return {};
       co_await yield_if_needed();
     }
     is_at_end_ = !page.has_more;
@@ -72,6 +75,7 @@ class ChunkLoader {
     const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
                               .byte_limit = replication::get_atomic_repair_limit(store_),
                               .bypass_cache = true};
+    if (result.partition.size() > std::max<size_t>(command.byte_limit, row_part_bytes_)) co_return {};
     ReadResult whole;
     CO_RETURN_IF_ERROR(co_await store_.read_partition(command, whole, policy_));
     if (!whole.has_more) result = std::move(whole);
@@ -81,22 +85,28 @@ class ChunkLoader {
   Task<Result<>> continue_partition() {
     const bool is_last =
         bounds_.end && bounds_.end->token == cursor_.token && bounds_.end->key == cursor_.key;
-    const Bytes end_position = is_last ? bounds_.end->position : kMaxPosition;
+    const std::string start_position = cursor_.position;
+    const PositionRange range{start_position, is_last ? bounds_.end->position : kMaxPosition};
+    const auto [read_start, read_end] = widen_to_rows(range);
     ByteBuffer ranges;
-    append_range(ranges, {cursor_.position, end_position});
+    append_range(ranges, {read_start, read_end});
     const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
                               .slice = {.ranges = ranges},
                               .byte_limit = get_read_limit(),
                               .bypass_cache = true};
     ReadResult result;
     CO_RETURN_IF_ERROR(co_await store_.read_partition(command, result, policy_));
-    append_result(std::move(result), end_position);
+    append_result(std::move(result), range);
     co_return {};
   }
 
-  // Adds what was read of the cursor's partition, up to `end_position`, and advances the cursor.
-  void append_result(ReadResult result, Bytes end_position) {
-    cursor_.position = result.has_more ? result.resume_position.view() : end_position;
+  // Adds what was read of the cursor's partition within `range`, and advances the cursor.
+  void append_result(ReadResult result, PositionRange range) {
+    cursor_.position = std::min(result.has_more ? result.resume_position.view() : range.end, range.end);
+    if (auto cut = clip_to_cell_bounds(result.partition, range, row_part_bytes_)) {
+      cursor_.position = std::move(*cut);
+      has_cut_row_ = true;
+    }
     chunk_.byte_count += kPartitionOverheadBytes + cursor_.key.size() + result.partition.size();
     ByteBuffer data = std::move(result.partition);
     const WallSeconds horizon = purge_hooks_.get_purge_horizon(bounds_.table_id, cursor_.token);
@@ -113,8 +123,10 @@ class ChunkLoader {
   const ChunkBounds& bounds_;
   const size_t byte_limit_;
   const LostSpanPolicy policy_;
+  const size_t row_part_bytes_;
   DataBoundary cursor_;
   bool is_at_end_ = false;
+  bool has_cut_row_ = false;
   DataChunk chunk_;
 };
 
@@ -123,8 +135,8 @@ class ChunkLoader {
 Task<Result<DataChunk>> load_chunk(storage::Store& store,
                                    const replication::PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
-                                   LostSpanPolicy policy) {
-  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy);
+                                   LostSpanPolicy policy, size_t row_part_bytes) {
+  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy, row_part_bytes);
   co_return co_await loader.load_chunk();
 }
 

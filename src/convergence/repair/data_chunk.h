@@ -68,11 +68,12 @@ struct DataChunk {
 
 // Reads the data within `bounds`, until it has about `byte_limit` bytes. It cuts only a partition
 // above get_atomic_repair_limit(), and omits what lies below the purge horizon, in which replicas
-// may differ. Errors: those of Store::scan_partitions().
+// may differ. It cuts a row above `row_part_bytes` at a cell boundary: see row_parts.h.
+// Errors: those of Store::scan_partitions().
 Task<Result<DataChunk>> load_chunk(storage::Store& store,
                                    const replication::PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
-                                   storage::LostSpanPolicy policy);
+                                   storage::LostSpanPolicy policy, size_t row_part_bytes);
 
 // Sorts `data`, and merges the entries of each partition.
 Task<ChunkData> merge_equal_partitions(ChunkData data);

@@ -1,5 +1,6 @@
 #include "convergence/repair/repair_context.h"
 
+#include "cluster/cluster_service.h"
 #include "model/partition_format.h"
 
 namespace widecore::convergence {
@@ -8,6 +9,8 @@ namespace {
 // For the parts of a large partition. The foreground applies a mutation without yielding.
 constexpr size_t kTargetMutationBytes = 16_KiB;
 constexpr size_t kFragmentsPerBucket = 16;
+// Each part of a row costs a read of all of it, but those of several replicas must fit one message.
+constexpr size_t kChunksPerRowPart = 64;
 constexpr uint32_t kMaxByteLimit = 64_MiB;
 
 // A peer with another view of this node's cores must not take a partial answer for a whole one.
@@ -75,6 +78,12 @@ Task<Result<std::monostate>> serve_push(RepairContext& context, PushRequest requ
 
 }  // namespace
 
+size_t RepairContext::get_row_part_bytes() const {
+  const auto& metadata = cluster.get_metadata();
+  if (metadata == nullptr || metadata->get_schema().feature_level < 1) return SIZE_MAX;
+  return options.chunk_bytes * kChunksPerRowPart;
+}
+
 Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& selection) const {
   const BacklogReporter backlog_reporter(SchedulingClass::catch_up, selection.backlog);
   const ChunkBounds& bounds = selection.bounds;
@@ -94,7 +103,7 @@ Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& s
   const auto policy = selection.accepts_incomplete_data ? storage::LostSpanPolicy::ignore
                                                         : storage::LostSpanPolicy::fail;
   CO_ASSIGN_OR_RETURN(DataChunk chunk, co_await load_chunk(store, coordinator.get_purge_hooks(),
-                                                           bounds, selection.byte_limit, policy));
+                                                           bounds, selection.byte_limit, policy, get_row_part_bytes()));
   CO_RETURN_IF_ERROR(check_recovery_state());
   co_return chunk;
 }

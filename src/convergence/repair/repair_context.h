@@ -11,6 +11,7 @@ namespace widecore::convergence {
 // What the two sides of a repair share on one core.
 struct RepairContext {
   rpc::RpcService& rpc;
+  const cluster::ClusterService& cluster;
   storage::Store& store;
   replication::Coordinator& coordinator;
   const RepairOptions options;
@@ -28,6 +29,8 @@ struct RepairContext {
   Counter& differences = register_counter("widecore_repair_differences_total",
                                           "Rows and tombstones that one replica lacked.");
 
+  // Unlimited while a node may not understand cell boundaries.
+  size_t get_row_part_bytes() const;
   // Errors: not_ready: the replica's recovery state does not allow it to be a source.
   Task<Result<DataChunk>> load_source_chunk(const ChunkSelection& selection) const;
   // Errors: corruption: data from the network is malformed, or belongs to another core.

@@ -68,7 +68,7 @@ Task<Result<RepairSummary>> synchronize_table(RepairContext& context,
 RepairService::RepairService(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                              storage::Store& store, replication::Coordinator& coordinator,
                              RepairOptions options)
-    : cluster_(cluster), context_(new RepairContext{rpc, store, coordinator, options}) {
+    : cluster_(cluster), context_(new RepairContext{rpc, cluster, store, coordinator, options}) {
   context_->register_handlers();
 }
 

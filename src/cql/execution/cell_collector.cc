@@ -6,6 +6,7 @@
 #include "cql/value/number.h"
 #include "model/cell_merge.h"
 #include "model/cql_value.h"
+#include "model/omitted_cells.h"
 #include "model/key_codec.h"
 #include "runtime/clock.h"
 
@@ -107,6 +108,12 @@ Result<std::vector<Cell>> CellCollector::collect_list_elements(const ColumnSchem
   std::vector<Cell> elements;
   size_t cell_count = cells_.size();
   for (Cell cell; current_cells.read_next(cell); ++cell_count) {
+    if (cell.column_id == column.id && is_placeholder(cell)) {
+      return make_invalid_error(
+          "list {} is in a row above the limit of {} bytes, so it can only be appended to, "
+          "replaced or deleted as a whole",
+          column.name, kMaxResultBytes);
+    }
     if (cell.column_id == column.id && cell.is_live(now)) elements.push_back(cell);
   }
   RETURN_IF_ERROR(charge_work(context, cell_count * kWorkPerItem));

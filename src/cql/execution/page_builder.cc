@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cql/execution/row_description.h"
 #include "cql/execution/row_transcoder.h"
 #include "cql/value/value_limits.h"
+#include "model/omitted_cells.h"
 
 namespace widecore::cql {
 namespace {
@@ -114,19 +116,38 @@ bool PageBuilder::record_error(Error error) {
   return false;
 }
 
-bool PageBuilder::record_size_error(size_t limit_bytes) {
+std::optional<bool> PageBuilder::check_omissions(Bytes position) {
+  const RowDecoder::Omissions& omissions = decoder_.get_row_omissions();
+  std::vector<uint32_t> inputs = decoder_.get_static_omissions().input_indexes;
+  inputs.insert(inputs.end(), omissions.input_indexes.begin(), omissions.input_indexes.end());
+  if (inputs.empty() && !omissions.is_liveness_unknown) return std::nullopt;
+  if (!test_filter(inputs)) return status_.has_value();
+  const std::string row = describe_row(*plan_.table, key_, position);
+  if (inputs.empty()) {
+    return record_error(
+        make_invalid_error("{} exceeds the limit of {} bytes, and its replicas differ; delete the "
+                           "row or repair the table",
+                           row, kMaxResultBytes)
+            .error());
+  }
   return record_error(
-      make_invalid_error("a row or an unpaged result exceeds the limit of {} bytes", limit_bytes)
+      make_invalid_error("{} exceeds the limit of {} bytes, so its column {} cannot be read; select "
+                         "other columns, or delete from that column",
+                         row, kMaxResultBytes, plan_.layout.inputs[inputs[0]].column->name)
           .error());
 }
 
 // The stored columns are in memory anyway, so a row can always be read as it is.
-bool PageBuilder::check_row_size(size_t size_bytes) {
+bool PageBuilder::check_row_size(size_t size_bytes, Bytes position) {
   size_t stored_bytes = kMaxFixedSelectorBytes * plan_.outputs.size();
   for (const Value input : context_.inputs)
     stored_bytes += sizeof(int32_t) + input.get_bytes().size();
   const size_t limit_bytes = std::clamp(stored_bytes, get_max_computed_bytes(), kMaxRowBytes);
-  return size_bytes <= limit_bytes || record_size_error(limit_bytes);
+  if (size_bytes <= limit_bytes) return true;
+  // An aggregate of no rows has no key.
+  const std::string row = key_.empty() ? "a row" : describe_row(*plan_.table, key_, position);
+  return record_error(
+      make_invalid_error("the result of {} exceeds the limit of {} bytes", row, limit_bytes).error());
 }
 
 void PageBuilder::set_boundary_past(Bytes prefix) {
@@ -142,7 +163,7 @@ bool PageBuilder::append_computed_row(Bytes position) {
     if (!value) return record_error(std::move(value.error()));
     if (value->is_unset()) return record_error(make_invalid_error("a selector is unset").error());
     const size_t size = output_.size() - offset + sizeof(int32_t) + value->get_bytes().size();
-    if (size > kMinComputedBytesLimit && !check_row_size(size)) return false;
+    if (size > kMinComputedBytesLimit && !check_row_size(size, position)) return false;
     protocol::append_value(output_, *value);
     context_.arena.release_buffers(buffer_count);
   }
@@ -154,26 +175,26 @@ bool PageBuilder::append_computed_row(Bytes position) {
   return true;
 }
 
-[[gnu::always_inline]] inline bool PageBuilder::append_plain_row() {
+[[gnu::always_inline]] inline bool PageBuilder::append_plain_row(Bytes position) {
   const Value* const inputs = context_.inputs.data();
   const std::span<const uint32_t> indexes = plan_.plain_output_indexes;
   size_t size = indexes.size() * sizeof(int32_t);
   for (const uint32_t index : indexes) size += inputs[index].get_bytes().size();
-  if (size > kMinComputedBytesLimit && !check_row_size(size)) return false;
+  if (size > kMinComputedBytesLimit && !check_row_size(size, position)) return false;
   char* destination = output_.extend(size);
   for (const uint32_t index : indexes) destination = store_value(destination, inputs[index]);
   return true;
 }
 
 [[gnu::always_inline]] inline bool PageBuilder::emit_row(Bytes position) {
-  if (!(plan_.plain_output_indexes.empty() ? append_computed_row(position) : append_plain_row())) {
+  if (!(plan_.plain_output_indexes.empty() ? append_computed_row(position) : append_plain_row(position))) {
     return false;
   }
   if (++row_count_ < max_row_count_ && output_.size() < options_.byte_limit) [[likely]]
     return true;
   is_page_complete_ = true;
   if (row_count_ == max_row_count_ || options_.page_size != kNoRowLimit) return false;
-  return record_size_error(options_.byte_limit);
+  return record_error(make_invalid_error("a row or an unpaged result exceeds the limit of {} bytes", options_.byte_limit).error());
 }
 
 inline bool PageBuilder::count_partition_row() {
@@ -222,21 +243,24 @@ bool PageBuilder::aggregate_row(Bytes position) {
       return record_error(std::move(status.error()));
     }
     retained_bytes += accumulator.get_retained_bytes();
-    if (retained_bytes > kMinComputedBytesLimit && !check_row_size(retained_bytes)) return false;
+    if (retained_bytes > kMinComputedBytesLimit && !check_row_size(retained_bytes, position)) return false;
   }
   context_.arena.release_buffers(bound_buffer_count_);
   is_partition_finished_ |= plan_.reads_first_row_only;
   return !is_partition_finished_;
 }
 
-bool PageBuilder::test_filter() {
-  Result<bool> is_match = filter_.test_row(context_);
+bool PageBuilder::test_filter(std::span<const uint32_t> unknown_inputs) {
+  Result<bool> is_match = filter_.test_row(context_, unknown_inputs);
   context_.arena.release_buffers(bound_buffer_count_);
   return is_match ? *is_match : record_error(std::move(is_match.error()));
 }
 
 // `position` is empty for the static-only row.
 [[gnu::always_inline]] inline bool PageBuilder::consume_row(Bytes position) {
+  if (decoder_.may_have_omissions()) [[unlikely]] {
+    if (const std::optional<bool> may_continue = check_omissions(position)) return *may_continue;
+  }
   if (!filter_.is_empty() && !test_filter()) return status_.has_value();
   if (!plan_.aggregates.empty()) return aggregate_row(position);
   if (plan_.group_column_count && !plan_.pushes_down_groups) {
@@ -275,7 +299,10 @@ bool PageBuilder::test_filter() {
 void PageBuilder::transcode_rows(EntryCursor& entry, const ByteBuffer& source) {
   const uint32_t remaining_count =
       std::min(max_row_count_ - row_count_, remaining_partition_limit_);
-  if (plan_.layout.output_steps.empty() || !filter_.is_empty() || remaining_count == 0) return;
+  if (plan_.layout.output_steps.empty() || !filter_.is_empty() || remaining_count == 0 ||
+      decoder_.may_have_omissions()) {
+    return;
+  }
   const RowTranscoder transcoder{plan_.layout.output_steps, context_.inputs, source, now_};
   const uint32_t count = transcoder.append_rows(
       entry, remaining_count - 1, std::min(options_.byte_limit, kMaxRowBytes), output_);

@@ -74,15 +74,16 @@ class PageBuilder : public PoolAllocated {
   bool close_group();
   bool count_partition_row();
   bool emit_row(Bytes position);
-  bool append_plain_row();
+  bool append_plain_row(Bytes position);
   bool append_computed_row(Bytes position);
   bool record_error(Error error);
-  bool record_size_error(size_t limit_bytes);
-  bool check_row_size(size_t size_bytes);
+  bool check_row_size(size_t size_bytes, Bytes position);
+  // Returns nothing if the row is consumed as usual, and otherwise the result of consume_row().
+  std::optional<bool> check_omissions(Bytes position);
 
   // Emits the rows from `entry` on that RowTranscoder accepts and that reach no limit.
   void transcode_rows(EntryCursor& entry, const ByteBuffer& source);
-  bool test_filter();
+  bool test_filter(std::span<const uint32_t> unknown_inputs = {});
   void open_group(Bytes position, std::span<const Value> inputs);
   void finish_partition();
   void set_boundary_past(Bytes prefix);

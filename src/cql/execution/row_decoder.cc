@@ -5,6 +5,7 @@
 #include "cql/value/cell_path.h"
 #include "cql/value/exact_key.h"
 #include "model/cql_value.h"
+#include "model/omitted_cells.h"
 
 namespace widecore::cql {
 namespace {
@@ -83,12 +84,17 @@ void RowDecoder::decode_partition_key(Bytes key) {
   }
 }
 
-[[gnu::always_inline]] inline bool RowDecoder::decode_cells(CellCursor cursor,
-                                                            const RowLayout::CellInputs& targets) {
+[[gnu::always_inline]] inline bool RowDecoder::decode_cells(const Row& row,
+    const RowLayout::CellInputs& targets, Omissions& omissions) {
   Value* const inputs = inputs_.data();
   for (const uint32_t index : targets.value_indexes) inputs[index] = Value();
   bool has_live_cell = false;
+  CellCursor cursor = row.get_cells();
   for (Cell cell; cursor.read_next(cell);) {
+    if (is_placeholder(cell)) [[unlikely]] {
+      may_have_omissions_ = true;
+      continue;
+    }
     if (!cell.is_live(now_)) continue;
     // A greater id belongs to a column that was added after the statement was prepared.
     const auto target = cell.column_id < layout_.cell_targets.size()
@@ -102,11 +108,42 @@ void RowDecoder::decode_partition_key(Bytes key) {
     for (const uint32_t index : targets.derived_indexes) inputs[index] = derive_input(index);
     derivation_cells_.clear();
   }
+  if (may_have_omissions_) [[unlikely]]
+    return decode_omissions(row, omissions);
   return has_live_cell;
 }
 
+bool RowDecoder::decode_omissions(const Row& row, Omissions& omissions) {
+  using enum OmittedColumn::State;
+  const std::vector<OmittedColumn> columns = list_omitted_columns(row.get_cells(), now_);
+  const auto get_state = [&](ColumnId id) {
+    const auto column = std::ranges::find(columns, id, &OmittedColumn::column_id);
+    return column == columns.end() ? std::nullopt : std::optional(column->state);
+  };
+  omissions = {};
+  for (uint32_t index = 0; index < layout_.inputs.size(); ++index) {
+    if (get_state(layout_.inputs[index].column->id).value_or(is_null) != is_null) {
+      omissions.input_indexes.push_back(index);
+    }
+  }
+  bool is_live = false;
+  bool may_be_live = false;
+  CellCursor cursor = row.get_cells();
+  for (Cell cell; cursor.read_next(cell);) {
+    const ColumnId id = cell.column_id;
+    if (!cell.is_live(now_) ||
+        (id < layout_.cell_targets.size() && layout_.cell_targets[id].is_dropped)) {
+      continue;
+    }
+    may_be_live = true;
+    is_live |= get_state(id) != is_unknown;
+  }
+  omissions.is_liveness_unknown = may_be_live && !is_live && !row.marker.is_live(now_);
+  return may_be_live;
+}
+
 bool RowDecoder::decode_static_cells(Bytes cells) {
-  return decode_cells(CellCursor(cells), layout_.static_inputs);
+  return decode_cells({.cells = cells}, layout_.static_inputs, static_omissions_);
 }
 
 // Text, blobs and 8-byte integers are the usual clustering types, and are decoded without a loop
@@ -152,7 +189,7 @@ inline void RowDecoder::decode_clustering(Bytes position) {
 }
 
 bool RowDecoder::decode_row(Bytes position, const Row& row) {
-  if (!decode_cells(row.get_cells(), layout_.regular_inputs) && !row.marker.is_live(now_)) {
+  if (!decode_cells(row, layout_.regular_inputs, row_omissions_) && !row.marker.is_live(now_)) {
     return false;
   }
   decode_clustering(position);
@@ -160,6 +197,7 @@ bool RowDecoder::decode_row(Bytes position, const Row& row) {
 }
 
 void RowDecoder::clear_row() {
+  row_omissions_ = {.is_liveness_unknown = static_omissions_.is_liveness_unknown};
   for (size_t index = 0; index < inputs_.size(); ++index) {
     const ColumnKind kind = layout_.inputs[index].column->kind;
     if (kind == ColumnKind::clustering || kind == ColumnKind::regular) inputs_[index] = Value();

@@ -26,8 +26,21 @@ class RowDecoder {
   // Sets the clustering and regular inputs to null.
   void clear_row();
 
+  // What the placeholders of model/omitted_cells.h leave unknown.
+  struct Omissions {
+    std::vector<uint32_t> input_indexes;  // The values of these inputs are meaningless.
+    // The cells were reported as live, but may all be deleted.
+    bool is_liveness_unknown = false;
+  };
+  // False if the getters below would return nothing.
+  bool may_have_omissions() const { return may_have_omissions_; }
+  const Omissions& get_static_omissions() const { return static_omissions_; }
+  const Omissions& get_row_omissions() const { return row_omissions_; }
+
  private:
-  bool decode_cells(CellCursor cursor, const RowLayout::CellInputs& targets);
+  bool decode_cells(const Row& row, const RowLayout::CellInputs& targets, Omissions& omissions);
+  // Returns whether the cells may be live.
+  bool decode_omissions(const Row& row, Omissions& omissions);
   void decode_clustering(Bytes position);
   Bytes decode_component(const RowLayout::ClusteringComponent& component, Bytes& position);
   Value derive_input(uint32_t input_index);
@@ -39,6 +52,9 @@ class RowDecoder {
   absl::InlinedVector<Value, 8> inputs_;
   absl::InlinedVector<ByteBuffer, 4> buffers_;  // By input index, once one is needed.
   std::vector<Cell> derivation_cells_;          // The live cells that derived inputs need.
+  bool may_have_omissions_ = false;
+  Omissions static_omissions_;
+  Omissions row_omissions_;
 };
 
 }  // namespace widecore::cql

@@ -5,6 +5,15 @@
 #include "model/cql_value.h"
 
 namespace widecore::cql {
+namespace {
+
+bool uses_any_input(const Term& term, std::span<const uint32_t> input_indexes) {
+  if (term.kind == Term::Kind::input) return std::ranges::count(input_indexes, term.index) != 0;
+  return std::ranges::any_of(
+      term.operands, [&](const Term& operand) { return uses_any_input(operand, input_indexes); });
+}
+
+}  // namespace
 
 Result<> RowFilter::bind_values(const SelectPlan& plan, EvaluationContext& context) {
   for (size_t index = 0; index < plan.filter_subjects.size(); ++index) {
@@ -22,8 +31,9 @@ Result<> RowFilter::bind_values(const SelectPlan& plan, EvaluationContext& conte
   return {};
 }
 
-Result<bool> RowFilter::test_row(EvaluationContext& context) const {
+Result<bool> RowFilter::test_row(EvaluationContext& context, std::span<const uint32_t> unknown_inputs) const {
   for (const BoundCondition& bound : conditions_) {
+    if (!unknown_inputs.empty() && uses_any_input(*bound.subject, unknown_inputs)) continue;
     ASSIGN_OR_RETURN(const Value value, evaluate_term(*bound.subject, context));
     if (!value.has_bytes() || !bound.test_value(value.get_bytes())) return false;
   }

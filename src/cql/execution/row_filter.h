@@ -14,8 +14,9 @@ class RowFilter {
   Result<> bind_values(const SelectPlan& plan, EvaluationContext& context);
 
   bool is_empty() const { return conditions_.empty(); }
-  // Tests the row whose inputs are in `context`.
-  Result<bool> test_row(EvaluationContext& context) const;
+  // Tests the row whose inputs are in `context`. A condition on one of `unknown_inputs` passes.
+  Result<bool> test_row(EvaluationContext& context,
+                        std::span<const uint32_t> unknown_inputs = {}) const;
 
  private:
   struct BoundCondition {

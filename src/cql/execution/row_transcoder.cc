@@ -1,5 +1,7 @@
 #include "cql/execution/row_transcoder.h"
 
+#include "model/omitted_cells.h"
+
 namespace widecore::cql {
 namespace {
 
@@ -77,6 +79,8 @@ char* store_row(char* destination, const EntryCursor& entry, RowTranscoder trans
     if (step.kind == Kind::cell) [[likely]] {
       while (has_cell && cell.column_id < step.operand) has_cell = cells.read_next(cell);
       if (has_cell && cell.column_id == step.operand && cell.is_live(transcoder.now)) {
+        if (is_placeholder(cell)) [[unlikely]]
+          return nullptr;
         is_live = true;
         destination = store_cell_value(destination, cell.value);
       } else {

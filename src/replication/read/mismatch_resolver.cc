@@ -1,6 +1,7 @@
 #include "replication/read/mismatch_resolver.h"
 
 #include "model/merge.h"
+#include "model/omitted_cells.h"
 #include "model/result_builder.h"
 #include "replication/messages/repair_mutation.h"
 #include "replication/read/reconciliation.h"
@@ -212,8 +213,8 @@ Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconcil
 
 ByteBuffer MismatchResolver::get_required_data(Bytes partition) const {
   const PartitionKey& key = command_.key;
-  return repairer_.local_replica_.get_purge_hooks().normalize_result(key.table_id, key.token,
-                                                                     partition);
+  return remove_placeholders(repairer_.local_replica_.get_purge_hooks().normalize_result(
+      key.table_id, key.token, partition));
 }
 
 Task<MismatchResolver::Differences> MismatchResolver::compute_differences(

@@ -121,6 +121,7 @@ Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request,
   CO_RETURN_IF_ERROR(check_key());
   CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));
   CO_RETURN_IF_ERROR(check_key());
+  limit_result_size(result, request.command.now);
   co_return result;
 }
 
@@ -161,6 +162,10 @@ Task<Result<ScanResult>> LocalReplica::scan_store(const ScanRequest& request) {
   CO_RETURN_IF_ERROR(check_range());
   Result<ScanResult> result = co_await store_.scan_partitions(request);
   CO_RETURN_IF_ERROR(check_range());
+  // A page ends with the partition that exceeds its byte limit.
+  if (result && !result->partitions.empty()) {
+    limit_result_size(result->partitions.back().result, request.now);
+  }
   co_return result;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "model/omitted_cells.h"
 #include "replication/delivery/delivery_tracker.h"
 #include "replication/messages/messages.h"
 #include "replication/replica/request_gate.h"
@@ -46,7 +47,9 @@ class LocalReplica final : private storage::WriteListener {
     return store_.is_cache_hit_expected(command);
   }
   bool try_read_cached(const ReadCommand& command, ReadResult& result) {
-    return can_serve_reads(command.key) && store_.try_read_cached(command, result);
+    if (!can_serve_reads(command.key) || !store_.try_read_cached(command, result)) return false;
+    limit_result_size(result, command.now);
+    return true;
   }
   // Errors: those of RequestGate::check_read(). not_ready: the replica is recovering these tokens.
   Result<> check_readable(TableId table_id, Token first, Token last,
@@ -91,6 +94,11 @@ class LocalReplica final : private storage::WriteListener {
   static constexpr size_t kMaxUncachedRequestCount = 4096;
   static constexpr size_t kMaxConcurrentScanCount = 4;
 
+  void limit_result_size(ReadResult& result, WallSeconds now) const {
+    if (result.partition.size() > kMaxResultBytes && gate_.allows_placeholders()) [[unlikely]] {
+      result.partition = omit_largest_columns(result.partition, kMaxResultBytes, now);
+    }
+  }
   void handle_write(const rpc::Responder& responder, Bytes payload);
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
   // `request` points into `request_bytes`.

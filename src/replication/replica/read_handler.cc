@@ -5,7 +5,8 @@
 namespace widecore::replication {
 namespace {
 
-// A page ends with the partition that exceeds its byte limit.
+// For a cluster that cannot use placeholders yet. A page ends with the partition that exceeds its
+// byte limit.
 Error describe_oversized_scan(const ScanResult& page) {
   const ScannedPartition& partition = page.partitions.back();
   return make_error(ErrorCode::invalid_argument,

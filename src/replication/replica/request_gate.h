@@ -45,6 +45,11 @@ class RequestGate {
       fetch_metadata(*replica.get_remote_endpoint());
     }
   }
+  // Whether every coordinator understands the placeholders of model/omitted_cells.h.
+  bool allows_placeholders() const {
+    const auto& metadata = cluster_.get_metadata();
+    return metadata != nullptr && metadata->get_schema().feature_level >= 1;
+  }
 
  private:
   // The sender has then chosen the table and this replica from the same metadata.

@@ -22,6 +22,7 @@ constexpr size_t kRecordBytes = 128_KiB;
 constexpr size_t kIndexRecordEntryCount = 4096;
 // The read that discovers a corrupt block fails, and the store then quarantines it in the
 // background.
+constexpr size_t kRowPartBytes = 64_MiB;
 constexpr Duration kQuarantinePollInterval = 50ms;
 constexpr Duration kQuarantineTimeout = 30s;
 // An automatic snapshot waits until the disk has this multiple of its table's size available.
@@ -54,7 +55,7 @@ class CoreSnapshotWriter {
     const MonotonicTime deadline = get_monotonic_time() + kQuarantineTimeout;
     while (true) {
       auto chunk = co_await load_chunk(*services_.store, *services_.purge_gate, bounds,
-                                       kRecordBytes, policy_);
+                                       kRecordBytes, policy_, kRowPartBytes);
       if (chunk || chunk.error().code != ErrorCode::corruption || policy_ == LostSpanPolicy::fail ||
           get_monotonic_time() >= deadline) {
         co_return chunk;

@@ -14,6 +14,11 @@ constexpr uint64_t kMaxCoalescedGap = 16_KiB;
 // The bytes prefetched from each run: an estimate from the row limit, doubled in each later round.
 constexpr uint64_t kEstimatedRowSize = 160;
 constexpr uint64_t kMaxPrefetchSize = 256_KiB;
+// A larger block is one large row, and is read only once it is needed.
+constexpr uint64_t kMaxPrefetchedBlockSize = 1_MiB;
+// Readers of more than this take turns, so that their memory does not add up.
+constexpr uint64_t kMaxConcurrentReadSize = 32_MiB;
+constexpr Duration kLargeReadTimeout = 5s;
 // Bounds the index entries that one grouped prefetch examines.
 constexpr size_t kMaxPrefetchBlockCount = 128;
 // Bounds the index entries that one find_dead_range() examines in each run.
@@ -79,7 +84,7 @@ Task<Result<>> PartitionReader::open_partition(TableSnapshot snapshot, Partition
   }
   for (const SSTable* sstable : snapshot_->find_sstables(key.token)) plan_lookup(*sstable, key);
   if (extents_.empty() && sources_.empty()) co_return {};
-  CO_RETURN_IF_ERROR(co_await load_extents({extents_.data(), extents_.size()}));
+  CO_RETURN_IF_ERROR(co_await load_planned_extents());
   CO_RETURN_IF_ERROR(add_loaded_records(key));
   merge_source_headers();
   co_return {};
@@ -90,12 +95,39 @@ void PartitionReader::reset_partition(const Slice& slice) {
   // Unlike clear(), resize() keeps the allocation.
   sources_.resize(0);
   extents_.resize(0);
+  large_read_permit_.release();
   stored_size_ = 0;
   header_ = {};
   has_limited_range_ = false;
   dead_horizon_ = 0;
   const uint64_t row_size = slice.group_component_count == 0 ? kEstimatedRowSize : 8_KiB;
   prefetch_size_ = std::min(slice.row_limit * row_size, kMaxPrefetchSize);
+}
+
+Task<Result<>> PartitionReader::load_planned_extents() {
+  uint64_t size = 0;
+  for (const Extent& extent : extents_) size += extent.get_size();
+  if (size <= kMaxConcurrentReadSize) [[likely]] {
+    large_read_permit_.release();
+  } else if (!large_read_permit_) {
+    return load_large_extents();
+  }
+  return load_extents({extents_.data(), extents_.size()});
+}
+
+Task<Result<>> PartitionReader::load_large_extents() {
+  SSTableContext& context = extents_.front().get_sstable()->get_context();
+  if (is_background(get_scheduling_class())) {
+    large_read_permit_ = co_await context.background_large_read_slot.acquire();
+  } else {
+    large_read_permit_ = co_await context.foreground_large_read_slot.acquire(
+        1, get_monotonic_time() + kLargeReadTimeout);
+  }
+  if (!large_read_permit_) {
+    co_return make_error(ErrorCode::overloaded, "too many reads of rows above {} bytes are waiting",
+                         kMaxConcurrentReadSize);
+  }
+  co_return co_await load_extents({extents_.data(), extents_.size()});
 }
 
 void PartitionReader::add_source(const Source& source) {
@@ -263,8 +295,10 @@ void PartitionReader::plan_row_reads(const Source& source, PositionRange unread,
         first = find_next_group_block(index, *source.large, first, slice_.group_component_count);
         if (first > last) break;
       }
-      blocks.push_back(slice_.is_reversed ? last : first);
-      planned_size += index.get_size({blocks.back(), blocks.back() + 1});
+      const BlockIndex block = slice_.is_reversed ? last : first;
+      const uint64_t block_size = index.get_size({block, block + 1});
+      planned_size += block_size;
+      if (block_size <= kMaxPrefetchedBlockSize) blocks.push_back(block);
     }
   }
 
@@ -317,7 +351,7 @@ Task<Result<>> PartitionReader::load_current_blocks(bool omits_dead_blocks) {
                             BlockSpan{source.current_block, source.current_block + 1});
     }
   }
-  Result<> result = co_await load_extents({extents_.data(), extents_.size()});
+  Result<> result = co_await load_planned_extents();
   if (!result) {
     for (const Source& source : sources_) {
       if (source.large) remove_row_extents(source);

@@ -47,7 +47,7 @@ bool has_dead_block_at(const TableVersion& version, const PartitionKey& key, Byt
 //     builder.consume_block(block.entries, block.range);
 //   }
 //
-// Errors of all functions: corruption, io_error. Calls must not overlap. A reader may be reused.
+// Errors of all functions: corruption, io_error, overloaded (very large rows only). Calls must not overlap. A reader may be reused.
 class PartitionReader {
  public:
   // Reads, in one parallel round, the header and the blocks that `slice` probably needs. A
@@ -107,6 +107,8 @@ class PartitionReader {
   bool is_block_dead(const Source& source, BlockIndex block) const;
   PositionRange find_dead_blocks(const Source& source) const;
   Task<Result<>> load_current_blocks(bool omits_dead_blocks = false);
+  Task<Result<>> load_planned_extents();
+  Task<Result<>> load_large_extents();
   void limit_merge_size(PositionRange& range);
 
   TableSnapshot snapshot_;
@@ -116,6 +118,7 @@ class PartitionReader {
   PartitionHeader header_;
   ByteBuffer merged_header_;
   absl::InlinedVector<Extent, 8> extents_;
+  Semaphore::Permit large_read_permit_;  // Held while `extents_` are very large.
   uint64_t prefetch_size_ = 0;
   bool finds_dead_ranges_ = false;
   WallSeconds dead_horizon_ = 0;

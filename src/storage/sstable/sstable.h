@@ -6,6 +6,7 @@
 #include <span>
 
 #include "runtime/clock.h"
+#include "runtime/synchronization.h"
 #include "storage/sstable/cached_file.h"
 #include "storage/sstable/file_pool.h"
 #include "storage/sstable/resident_copy.h"
@@ -30,6 +31,10 @@ struct SSTableContext {
   };
   // While it is false, new SSTables have format version 1, which every release reads.
   std::function<bool()> may_write_latest_format = [] { return false; };
+  // One reader at a time holds a very large row. Background work has its own slot, so that it does
+  // not wait behind clients.
+  Semaphore foreground_large_read_slot{1};
+  Semaphore background_large_read_slot{1};
   MonotonicTime last_foreground_read_time = MonotonicTime::min();
   uint64_t unfinished_foreground_read_bytes = 0;
   Gauge& index_bytes;
@@ -107,6 +112,7 @@ class SSTable {
 
   const SSTableDescriptor& get_descriptor() const { return descriptor_; }
   const std::string& get_path() const { return file_.get_path(); }
+  SSTableContext& get_context() const { return context_; }
   const SSTableIndex& get_index() const { return index_; }
   CleanupRule get_cleanup_rule(Token token) const {
     return context_.get_cleanup_rule(index_.table_id, token);
@@ -142,6 +148,7 @@ class Extent {
 
   const SSTable* get_sstable() const { return sstable_; }
   BlockSpan get_blocks() const { return blocks_; }
+  uint64_t get_size() const { return sstable_->get_index().get_size(blocks_); }
   bool contains_block(const SSTable& sstable, BlockIndex block) const {
     return sstable_ == &sstable && blocks_.contains_block(block);
   }

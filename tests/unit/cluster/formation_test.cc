@@ -284,6 +284,19 @@ TEST(FormationTest, UpgradedClusterRejectsConnectionsOfAnOldVersion) {
   EXPECT_THAT(reply, testing::HasSubstr("upgrade widecore on this node"));
 }
 
+TEST(FormationTest, FeatureLevelRisesOnlyWithTheConfirmedTopology) {
+  MetadataState state{.topology = std::make_shared<const Topology>(Topology{.epoch = 7}),
+                      .schema = std::make_shared<const Schema>()};
+  const auto confirm_level = [&](Epoch topology_epoch, uint16_t level) {
+    const AdmissionCommand command{.confirmed_feature_level = std::pair(topology_epoch, level)};
+    EXPECT_OK(state.apply_entry({.index = state.epoch + 1, .command = encode_command(command)}));
+    return state.schema->feature_level;
+  };
+  EXPECT_EQ(confirm_level(6, 1), 0);
+  EXPECT_EQ(confirm_level(7, 1), 1);
+  EXPECT_EQ(confirm_level(7, 0), 1);
+}
+
 TEST(FormationTest, RefusesAnOldVersionOnceTheSchemaHasAVector) {
   TestCluster cluster(1, 1);
   ASSERT_TRUE(cluster.start_all_nodes());

@@ -1,0 +1,110 @@
+#include "convergence/repair/data_chunk.h"
+#include "model/merge.h"
+#include "unit/repair/repair_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+using convergence::RepairMode;
+using storage::Change;
+using storage::make_row_position;
+
+// The parts of a row have 1 MiB on these nodes.
+constexpr size_t kRowPartBytes = 1_MiB;
+constexpr int kElementCount = 450;
+constexpr size_t kElementSize = 10'000;
+
+class LargeRowRepairTest : public RepairFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  LargeRowRepairTest() : RepairFixture(GetParam()) {}
+
+  // The tombstones date from 1970, so none may become purgeable.
+  void SetUp() override {
+    configuration_.purge_margin_s = 24h * 365 * 100;
+    start_cluster();
+  }
+
+  // Writes to one node, and to each other one with `probability`.
+  void write_change(const Change& change, double probability) {
+    Random& random = simulation_.get_random();
+    const ByteBuffer partition = storage::encode_changes({change});
+    const size_t first_index = random.draw_below(nodes_.size());
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (index == first_index || random.draw_bool(probability)) {
+        write_to_store(index, "key", partition);
+      }
+    }
+    const ByteBuffer previous = std::exchange(expected_, {});
+    merge_partitions(std::array<Bytes, 2>{previous, partition}, expected_);
+  }
+
+  // Large static cells, and a large row between small ones. Tombstones cover some elements.
+  void write_divergent_partition() {
+    const double probability = simulation_.get_random().draw_fraction();
+    const std::string large_row = make_row_position(1, 5);
+    for (const std::string& position : {std::string(), large_row}) {
+      for (int index = 0; index < kElementCount; ++index) {
+        write_change({.position = position,
+                      .liveness = {100 + index},
+                      .column_id = static_cast<ColumnId>(1 + index % 2),
+                      .path = std::to_string(index),
+                      .value = std::string(kElementSize, 'v')},
+                     probability);
+      }
+      write_change({.position = position, .liveness = {200, 1}, .column_id = 2, .is_deleted = true},
+                   0);
+    }
+    for (uint16_t index = 0; index < 10; ++index) {
+      write_change({.position = make_row_position(1, index), .liveness = {1000}, .value = "v"}, 0);
+    }
+    write_change({.kind = Change::Kind::range_deletion,
+                  .position = storage::make_group_prefix(1),
+                  .end_position = storage::make_group_prefix(2),
+                  .liveness = {120, 1}},
+                 0);
+  }
+
+  ByteBuffer expected_;
+};
+
+TEST_P(LargeRowRepairTest, RepairMakesReplicasIdentical) {
+  write_divergent_partition();
+  EXPECT_GT(synchronize_ring(1, RepairMode::compare).value().difference_count, 0);
+  ASSERT_OK(synchronize_ring(GetParam() % nodes_.size()));
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    EXPECT_TRUE(read_from_store(index, "key") == expected_.view()) << "node " << index;
+  }
+  EXPECT_EQ(synchronize_ring(1, RepairMode::compare).value().difference_count, 0);
+  EXPECT_EQ(synchronize_ring(2).value().difference_count, 0);
+}
+
+TEST_P(LargeRowRepairTest, ChunksAreBoundedAndMergeToThePartition) {
+  write_divergent_partition();
+  constexpr size_t kSingleCoreNode = 2;
+  ByteBuffer merged;
+  size_t chunk_count = 0;
+  for (std::optional start = convergence::DataBoundary(); start; ++chunk_count) {
+    const convergence::ChunkBounds bounds{.table_id = table_id_, .start = *start};
+    const PurgeHooks hooks;
+    auto chunk = run_on_node(kSingleCoreNode, 0, [&](server::CoreServices& node) {
+      return load_chunk(*node.store, hooks, bounds, 16_KiB, storage::LostSpanPolicy::fail,
+                        kRowPartBytes / 4);
+    });
+    ASSERT_OK(chunk);
+    // A chunk may have one part of the static cells and one of a row.
+    EXPECT_LT(chunk->byte_count, 2 * (kRowPartBytes / 4) + 4 * kElementSize);
+    for (const convergence::ChunkPartition& part : chunk->partitions) {
+      ASSERT_OK(validate_partition(part.data));
+      const ByteBuffer previous = std::exchange(merged, {});
+      merge_partitions(std::array<Bytes, 2>{previous, part.data}, merged);
+    }
+    start = chunk->cut;
+  }
+  EXPECT_GT(chunk_count, 8);
+  EXPECT_TRUE(merged.view() == read_from_store(kSingleCoreNode, "key"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeRowRepairTest, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace widecore::replication
