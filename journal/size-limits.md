@@ -25,8 +25,24 @@ CPU time of one replica for each of 1,000 appends, in us; one run of a developme
 
 Appends and range deletions in a partition of 30,000 rows cost as much as an append to an empty list (135 to 165 us).
 
-A row above 128 MiB does not fit an internode message. Scans that do not select its columns would need a projection on the
-replica, or messages in fragments. Neither is built; the error names the partition.
+## Rows above the size of a message
+
+A row above 128 MiB did not fit an internode message, so every scan and every repair that reached it failed.
+
+| Option | Verdict |
+|---|---|
+| Send messages in fragments | Exact and small, but each scan would move the row from every replica into the coordinator's memory. Not built |
+| Project columns on the replica | Replicas know no schema, and liveness, digests and read repair need the other columns. Not built |
+| Store a row in parts | The only one that bounds memory whatever the row's size. It changes the merge, the cache and every reader. Not built |
+| Replace the largest columns of a result with placeholders that merge like cells | Chosen for reads |
+| Boundaries between cells | Chosen for repair and snapshots. Each part of 16 MiB reads the whole row, so the time is quadratic |
+
+The first placeholder had only the timestamp of the newest live element. A randomized comparison with the full merge found a wrong
+answer in trial 12,291: another replica's collection tombstone covered it, and one of that replica's elements, which the omitted cells
+had deleted, came back. Newer dead elements now have a placeholder of their own.
+
+Memory still follows the row. A core loads one such row at a time for clients and one for background work, no longer prefetches it,
+and gives it a block of its own.
 
 ## Many tables
 

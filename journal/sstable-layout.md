@@ -22,6 +22,7 @@ Commit 1eb7e37 has both alternatives, and 2bdf3e2 removes them. The setup is tha
 The disk is limited by requests, not by bytes, and no variant saves a request. LZ4 saves 24% of the
 space although the values are random, which was more than expected: positions, timestamps and expiry
 times repeat. It about doubles the CPU time of compaction, which the rolling merge pays on every pass.
+Compression came later, for data that gains more: [sstable-compression.md](sstable-compression.md).
 Larger blocks save memory that is not scarce: at 0.41%, 100 GB per core needs 410 MB. Partitions of
 one 100-byte row come closest to the limit of 1.5%, which a unit test checks.
 

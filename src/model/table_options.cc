@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/compression_option.h"
+
 namespace widecore {
 namespace {
 
-// It is stored and reported like the ignored options, but has an effect.
+// It and `compression` are stored and reported like the ignored options, but have an effect.
 constexpr std::string_view kAutoSnapshotOption = "allow_auto_snapshot";
 
 constexpr IgnoredOption kIgnoredOptions[] = {
@@ -15,7 +17,7 @@ constexpr IgnoredOption kIgnoredOptions[] = {
     {"bloom_filter_fp_chance", TypeKind::float64},
     {"caching", TypeKind::map},
     {"compaction", TypeKind::map},
-    {"compression", TypeKind::map},
+    {kCompressionOption, TypeKind::map},
     {"crc_check_chance", TypeKind::float64},
     {"dclocal_read_repair_chance", TypeKind::float64},
     {"incremental_backups", TypeKind::boolean},
@@ -123,7 +125,7 @@ const IgnoredOption* find_ignored_option(std::string_view name) {
 }
 
 bool is_option_without_effect(std::string_view name) {
-  if (name == kAutoSnapshotOption) return false;
+  if (name == kAutoSnapshotOption || name == kCompressionOption) return false;
   return find_ignored_option(name) != nullptr || name == "id" || name == "extensions";
 }
 

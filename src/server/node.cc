@@ -36,6 +36,7 @@
 #include "server/monitoring/node_inspector.h"
 #include "server/monitoring/table_metrics.h"
 #include "server/node_security.h"
+#include "server/sstable_formats.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
 
@@ -324,8 +325,7 @@ Task<Result<>> Node::create_replica_services() {
     storage::SSTableContext& sstables = services.store->get_tree().get_context();
     sstables.get_cleanup_rule =
         std::bind_front(&convergence::PurgeGate::get_cleanup_rule, services.purge_gate.get());
-    sstables.may_write_latest_format =
-        std::bind_front(&convergence::PurgeGate::is_cluster_upgraded, services.purge_gate.get());
+    sstables.select_format = SSTableFormatSelector(*services.cluster);
     services.recovery_gate = std::make_unique<convergence::RecoveryGate>(*services.purge_gate);
     services.coordinator = std::make_unique<replication::Coordinator>(
         *services.rpc, *services.cluster, *services.store,

@@ -1,6 +1,7 @@
 #include "storage/retired_store.h"
 
 #include "storage/flusher.h"
+#include "storage/lsm/lsm_tree.h"
 #include "storage/lsm/span_export.h"
 #include "storage/store_paths.h"
 
@@ -24,6 +25,10 @@ class RetiredTables {
   }
 
   Task<Result<std::vector<LostSpan>>> copy_tables(Store& store) {
+    // Without its compression, the copy might not fit the disk.
+    for (const auto& [table_id, format] : context_.stored_formats) {
+      store.get_tree().get_context().record_stored_format(table_id, format);
+    }
     std::vector<LostSpan> lost_spans;
     for (const auto& [table_id, snapshot] : versions_.get_tables()) {
       TableVersion version = *snapshot;

@@ -32,7 +32,7 @@ uint64_t get_partition_bytes(const TableVersion& version, Token token, Bytes key
   for (const SSTable* sstable : version.find_sstables(token)) {
     const SSTableIndex& index = sstable->get_index();
     if (const LargePartition* partition = index.find_large_partition(token, key)) {
-      bytes += index.get_size(partition->row_blocks);
+      bytes += index.estimate_uncompressed_size(partition->row_blocks);
     }
   }
   return bytes;
@@ -79,7 +79,7 @@ Task<std::vector<PartitionSize>> list_largest_partitions(Store& store, TableId t
       for (const LargePartition& part : index.large_partitions) {
         co_await yield_if_needed();
         // Some run has at least an equal share of each listed partition.
-        if (index.get_size(part.row_blocks) * snapshot->runs.size() < kMinListedBytes) continue;
+        if (index.estimate_uncompressed_size(part.row_blocks) * snapshot->runs.size() < kMinListedBytes) continue;
         const uint64_t bytes =
             get_partition_bytes(*snapshot, part.token, index.get_string(part.key_string));
         if (bytes >= kMinListedBytes) partitions.push_back({bytes, part.token});

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from faults.history import Kind
+from faults.client import TABLE
 from faults.injection import (
     IS_IN_USER_NAMESPACE,
     block_links,
@@ -45,6 +46,10 @@ SSTABLE_PATTERN = "*.sst"
 def test_node_that_lost_data_does_not_form_a_stale_quorum(scenario: Scenario, damage: str) -> None:
     """Only `holder` and `victim` have the last writes, and `victim` loses some of them."""
     holder, lagging, victim = scenario.nodes
+    if damage == "sstable":
+        # damage_files() searches the files for values.
+        scenario.cluster.open_session().execute(f"ALTER TABLE {TABLE} WITH compression = {{}}")
+        scenario.cluster.close_sessions()
     with scenario.workload, ThreadPoolExecutor() as executor:
         scenario.wait_for_progress()
         lagging.kill_process()

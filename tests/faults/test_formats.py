@@ -32,6 +32,7 @@ ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 # The metadata holds the node's address. In a private network namespace it is always free.
 NODE_ADDRESS = "127.0.18.11"
 MAX_TTL_S = 20 * 365 * 86400
+COMPRESSORS_BY_TABLE = {"lz4_texts": "LZ4Compressor", "zstd_texts": "ZstdCompressor"}
 CREATE_DROPPED_TABLE = "CREATE TABLE dropped (key int PRIMARY KEY, embedding vector<float, 2>)"
 
 
@@ -50,11 +51,28 @@ def write_large_partition(session: Session) -> None:
     """It spans several blocks. Only the last of its 100 rows has not expired."""
     session.execute(
         "CREATE TABLE events (key int, event int, value text, PRIMARY KEY (key, event))"
+        " WITH compression = {'enabled': false}"
     )
     insert = session.prepare("INSERT INTO events (key, event, value) VALUES (0, ?, ?) USING TTL ?")
     for event in range(100):
         session.execute(insert, (event, "x" * 4000, MAX_TTL_S if event == 99 else 1))
     time.sleep(3)
+
+
+def make_text(key: int) -> str:
+    return f"text of row {key}. " * 100
+
+
+def write_compressed_tables(session: Session) -> None:
+    """Each has a large partition, and small ones that share blocks."""
+    for name, compressor in COMPRESSORS_BY_TABLE.items():
+        session.execute(
+            f"CREATE TABLE {name} (key int, row int, value text, PRIMARY KEY (key, row))"
+            f" WITH compression = {{'class': '{compressor}'}}"
+        )
+        insert = session.prepare(f"INSERT INTO {name} (key, row, value) VALUES (?, ?, ?)")
+        for row in range(40):
+            session.execute(insert, (max(row - 20, 0), row, make_text(row)))
 
 
 def write_archive(path: Path) -> None:
@@ -78,6 +96,7 @@ def write_archive(path: Path) -> None:
         [snapshot] = node.data_directory.glob("snapshots/dropped-*")
         shutil.copytree(snapshot, snapshot.with_name("copy"))
         write_large_partition(session)
+        write_compressed_tables(session)
         node.run_admin_command("repair")
         node.run_admin_command("flush")
         node.run_admin_command("compact")
@@ -85,6 +104,7 @@ def write_archive(path: Path) -> None:
             lambda: node.sum_metric("widecore_lsm_data_bytes") < 200_000,
             "expired values are dropped",
         )
+        assert node.sum_metric("widecore_sstable_compression_saved_bytes_total") > 100_000
         write_records(session, range(50, 100))
         session.execute("DELETE FROM records WHERE key = 2")
         node.kill_process()
@@ -113,6 +133,9 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
             cluster.nodes[0].run_admin_command("restore", "--name=copy")
             rows = select_rows(session, "SELECT key, to_json(embedding) FROM dropped")
             assert rows == [(7, "[1.5, 2.5]")]
+        for name in COMPRESSORS_BY_TABLE if archive not in ARCHIVES[:2] else []:
+            rows = select_rows(session, f"SELECT row, value FROM {name}")
+            assert sorted(rows) == [(row, make_text(row)) for row in range(40)]
         assert "ERROR" not in cluster.nodes[0].read_log()
 
 

@@ -1,6 +1,7 @@
 #include "fuzz/damaged_store.h"
 
 #include "runtime/aligned_buffer.h"
+#include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
 #include "support/reference_partition.h"
 
@@ -45,6 +46,9 @@ DamagedStore::DamagedStore(std::string_view subdirectory) {
 
 Task<> DamagedStore::write_partitions() {
   Store& store = *(co_await open_store()).value().release();
+  store.get_tree().get_context().select_format = [](TableId) {
+    return SSTableFormat{SSTableIndex::kLatestFormatVersion, Compression::lz4};
+  };
   for (int index = 0; index < kPartitionCount; ++index) {
     // The first partition is large enough to have row blocks.
     const auto& [key, partition] =

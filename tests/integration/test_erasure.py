@@ -33,6 +33,7 @@ def test_erasure_leaves_no_deleted_value_and_loses_nothing(
     create_keyspace(session, "ks")
     session.execute(
         "CREATE TABLE users (id int, version int, value blob, PRIMARY KEY (id, version))"
+        " WITH compression = {'enabled': false}"  # It could hide the secret from the search.
     )
     insert = session.prepare("INSERT INTO users (id, version, value) VALUES (?, ?, ?)")
     for version in range(3):

@@ -148,6 +148,7 @@ def test_automatic_snapshot_of_corrupt_data_is_never_complete(
     cluster = start_cluster(ClusterOptions(node_count=1))
     [node] = cluster.nodes
     session = create_records_table(cluster.open_session(), replication_factor=1)
+    session.execute("ALTER TABLE records WITH compression = {}")  # The value is searched for.
     write_records(session, range(2000))
     node.run_admin_command("compact")
     cluster.close_sessions()

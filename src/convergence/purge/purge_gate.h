@@ -38,7 +38,6 @@ class PurgeGate final : public replication::PurgeHooks {
   WallSeconds get_purge_horizon(TableId table_id, Token token) const override;
   // It removes nothing until all nodes are upgraded: an earlier version would copy the data back.
   CleanupRule get_cleanup_rule(TableId table_id, Token token) const override;
-  bool is_cluster_upgraded() const { return is_cluster_upgraded_; }
 
   const PurgeState& get_state() const { return state_; }
   bool is_state_known() const { return is_state_known_; }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/compression_option.h"
 #include "model/table_options.h"
 
 namespace widecore::cql {
@@ -141,14 +142,20 @@ Result<std::optional<ReplicationSettings>> parse_keyspace_options(
   return settings;
 }
 
-void warn_of_ignored_options(const NameMap<OptionValue>& options, Warnings& warnings) {
-  std::vector<std::string_view> names;
+// The metadata log holds `compression` options from before they were checked, so it accepts any.
+Result<> check_table_options(const NameMap<OptionValue>& options, Warnings& warnings) {
+  std::vector<std::string> names;
   for (const auto& [name, value] : options) {
     if (is_option_without_effect(name)) names.push_back(name);
+    const auto* entries = std::get_if<NameMap<std::string>>(&value);
+    if (name != kCompressionOption || entries == nullptr) continue;
+    ASSIGN_OR_RETURN(const CompressionOption option, parse_compression_option(*entries));
+    for (const std::string& key : option.ignored_keys) names.push_back(name + "." + key);
   }
-  if (names.empty()) return;
+  if (names.empty()) return {};
   warnings.push_back(
       fmt::format("these table options have no effect in widecore: {}", fmt::join(names, ", ")));
+  return {};
 }
 
 template <typename Change>
@@ -189,17 +196,19 @@ Result<SchemaPlan> plan_schema_statement(SchemaStatement statement,
   if (std::holds_alternative<CreateKeyspace>(plan.change) && !replication) {
     return make_replication_error("CREATE KEYSPACE needs this option");
   }
+  Result<> option_status;
   const SchemaEvent event = std::visit(
       [&]<typename Change>(Change& change) {
         if constexpr (requires { change.target; }) change.target = target;
         if constexpr (requires { change.options; })
-          warn_of_ignored_options(change.options, warnings);
+          option_status = check_table_options(change.options, warnings);
         if constexpr (requires { change.replication; }) {
           if (replication) change.replication = *replication;
         }
         return make_event<Change>(target);
       },
       plan.change);
+  RETURN_IF_ERROR(std::move(option_status));
   if (!std::holds_alternative<TruncateTable>(plan.change)) plan.result.event = event;
   if (statement.is_conditional) {
     plan.ignored_error = event.change == SchemaEvent::Change::created ? ErrorCode::already_exists

@@ -136,7 +136,7 @@ TokenSpan get_file_window(const Run& target, TokenSpan span, Token first) {
 
 double get_garbage_ratio(const RunFile& file) {
   return static_cast<double>(file.sstable->get_garbage().bytes) /
-         file.sstable->get_index().data_size;
+         file.sstable->get_index().get_uncompressed_size();
 }
 
 double sum_garbage(const TableVersion& version) {

@@ -80,7 +80,7 @@ Task<Result<>> CompactionStep::stream_partition() {
   const PartitionView header{.header = reader.get_header()};
   merged_.clear();
   merge_headers({&header.header, 1}, merged_, purger_.find_purge_bound({&header, 1}));
-  writer_.reserve_space(reader.get_stored_size());
+  writer_.reserve_space(reader.get_row_block_bytes());
   writer_.begin_partition(scanner_.get_key(), clean_data(parse_partition(merged_)).header);
   for (PositionRange unread; !unread.is_empty();) {
     CO_ASSIGN_OR_RETURN(MergedBlock block, co_await reader.read_block(unread));

@@ -133,7 +133,15 @@ Task<Result<>> PartitionReader::load_large_extents() {
 void PartitionReader::add_source(const Source& source) {
   sources_.push_back(source);
   stored_size_ += source.record_partition.size();
-  if (source.large) stored_size_ += source.sstable->get_index().get_size(source.large->row_blocks);
+  if (source.large) { stored_size_ += source.sstable->get_index().estimate_uncompressed_size(source.large->row_blocks); }
+}
+
+uint64_t PartitionReader::get_row_block_bytes() const {
+  uint64_t size = 0;
+  for (const Source& source : sources_) {
+    if (source.large) size += source.sstable->get_index().get_size(source.large->row_blocks);
+  }
+  return size;
 }
 
 void PartitionReader::plan_lookup(const SSTable& sstable, const PartitionKey& key) {
@@ -200,7 +208,7 @@ void PartitionReader::omit_covered_versions(Tombstone tombstone) {
   for (Source& source : sources_) {
     // What remains is the record, which has only the header.
     if (source.large && source.sstable->get_index().is_covered(*source.large, tombstone)) {
-      stored_size_ -= source.sstable->get_index().get_size(source.large->row_blocks);
+      stored_size_ -= source.sstable->get_index().estimate_uncompressed_size(source.large->row_blocks);
       source.large = nullptr;
     }
   }

@@ -60,8 +60,10 @@ class PartitionReader {
   bool has_partition() const { return !sources_.empty(); }
   // Merged from all runs. Valid until the reader is closed or reopened.
   const PartitionHeader& get_header() const { return header_; }
-  // The total stored size of the partition's versions.
+  // The total size of the partition's versions, without compression. It may be an estimate.
   uint64_t get_stored_size() const { return stored_size_; }
+  // The bytes of its row blocks on disk.
+  uint64_t get_row_block_bytes() const;
   // If the partition is small enough to merge at once and already loaded, returns its encoded
   // versions, which merge_partitions() accepts. Valid until the next call of any other function.
   std::optional<std::span<const Bytes>> get_whole_versions();

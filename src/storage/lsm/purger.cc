@@ -90,6 +90,8 @@ uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& enviro
     sum += index.format_version == 1 &&
            (rule.dropped_columns || statistics.min_purge_time < rule.replicated_horizon);
   }
+  // The same makes it apply a changed `compression` option.
+  sum += index.compression != sstable.get_context().get_format(index.table_id).compression;
   return (sum + kSampleCount - 1) / kSampleCount;
 }
 

@@ -36,7 +36,20 @@ SSTableContext::SSTableContext(std::string directory, size_t resident_budget_byt
       background_read_bytes(register_counter("widecore_sstable_background_read_bytes_total",
                                              "SSTable bytes read by compaction and scans")),
       written_bytes(register_counter("widecore_sstable_written_bytes_total",
-                                     "SSTable bytes written by flush and compaction")) {}
+                                     "SSTable bytes written by flush and compaction")),
+      compression_input_bytes(register_counter("widecore_sstable_compression_input_bytes_total",
+                                     "SSTable bytes that flush and compaction tried to compress")),
+      compression_saved_bytes(register_counter("widecore_sstable_compression_saved_bytes_total",
+                                     "SSTable bytes that compression saved in flush and compaction")) {}
+
+SSTableFormat SSTableContext::get_format(TableId table_id) const {
+  const auto stored = stored_formats.find(table_id);
+  return select_format(table_id).value_or(stored == stored_formats.end() ? SSTableFormat() : stored->second);
+}
+
+void SSTableContext::record_stored_format(TableId table_id, SSTableFormat format) {
+  stored_formats[table_id] = std::max(stored_formats[table_id], format);
+}
 
 SSTable::SSTable(SSTableContext& context, SSTableDescriptor descriptor, File file,
                  SSTableIndex index, ResidentCopy resident_copy)
@@ -72,6 +85,7 @@ Task<Result<std::shared_ptr<SSTable>>> SSTable::open_at_path(SSTableContext& con
   }
   Result<SSTableIndex> index = SSTableIndex::decode_from(*encoded);
   if (!index) co_return make_error(index.error().code, "{}: {}", path, index.error().message);
+  context.record_stored_format(index->table_id, {index->format_version, index->compression});
   co_return std::make_shared<SSTable>(context, descriptor, std::move(file), std::move(*index),
                                       ResidentCopy(context.resident_budget));
 }
@@ -93,7 +107,7 @@ Task<Result<>> SSTable::verify_stored_data(BlockSpan blocks) const {
     const Result<> loaded = co_await extent.load_from_disk();
     if (!loaded && loaded.error().code != ErrorCode::corruption) co_return loaded;
     for (; blocks.first < extent.get_blocks().end; ++blocks.first) {
-      if (loaded) std::ignore = extent.get_payload(blocks.first);
+      if (loaded) std::ignore = extent.verify_block(blocks.first);
     }
   }
   const auto stored = co_await file_.read_at(descriptor_.index_offset, descriptor_.index_size);
@@ -125,7 +139,7 @@ Task<Result<ByteBuffer>> SSTable::read_verified_bytes(uint64_t offset, size_t si
     const BlockSpan blocks = extent.get_blocks();
     CO_RETURN_IF_ERROR(co_await extent.load_from_disk());
     for (BlockIndex block = blocks.first; block < blocks.end; ++block) {
-      CO_RETURN_IF_ERROR(extent.get_payload(block));
+      CO_RETURN_IF_ERROR(extent.verify_block(block));
     }
     bytes.append(extent.get_stored_bytes().substr(offset - index_.get_offset(blocks.first), size));
   }
@@ -173,6 +187,26 @@ Task<Result<>> Extent::load_from_disk() {
 }
 
 Result<Bytes> Extent::get_payload(BlockIndex block) const {
+  return sstable_->index_.has_flag(block, kIsCompressed) ? decompress_block(block)
+                                                         : verify_block(block);
+}
+
+Result<Bytes> Extent::decompress_block(BlockIndex block) const {
+  const SSTableIndex& index = sstable_->index_;
+  if (!decompressed_) decompressed_ = std::make_unique<std::array<DecompressedBlock, 2>>();
+  DecompressedBlock& last = (*decompressed_)[index.has_flag(block, kIsRowBlock) ? 1 : 0];
+  if (last.block != block) {
+    last.block.reset();
+    ASSIGN_OR_RETURN(const Bytes compressed, verify_block(block));
+    if (!sstable_->context_.codec.decompress_payload(index.compression, compressed, last.payload)) {
+      return report_corruption({block, block + 1}, "malformed compressed data");
+    }
+    last.block = block;
+  }
+  return last.payload.view();
+}
+
+Result<Bytes> Extent::verify_block(BlockIndex block) const {
   const SSTableIndex& index = sstable_->index_;
   const Bytes stored = data_.view().substr(index.get_size({blocks_.first, block}),
                                            index.get_size({block, block + 1}));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -7,6 +8,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/synchronization.h"
+#include "storage/sstable/block_codec.h"
 #include "storage/sstable/cached_file.h"
 #include "storage/sstable/file_pool.h"
 #include "storage/sstable/resident_copy.h"
@@ -16,9 +18,20 @@ namespace widecore::storage {
 
 class SSTable;
 
+// The default is what every release reads.
+struct SSTableFormat {
+  uint32_t version = 1;
+  Compression compression = Compression::none;  // Any other needs version 3.
+
+  auto operator<=>(const SSTableFormat&) const = default;
+};
+
 // What the SSTables of one core share. It must outlive them.
 struct SSTableContext {
   SSTableContext(std::string directory, size_t resident_budget_bytes);
+
+  SSTableFormat get_format(TableId table_id) const;
+  void record_stored_format(TableId table_id, SSTableFormat format);
 
   FilePool file_pool;
   DescriptorCache descriptors;
@@ -29,8 +42,13 @@ struct SSTableContext {
   std::function<CleanupRule(TableId, Token)> get_cleanup_rule = [](TableId, Token) {
     return CleanupRule();
   };
-  // While it is false, new SSTables have format version 1, which every release reads.
-  std::function<bool()> may_write_latest_format = [] { return false; };
+  // For new SSTables. It returns nothing while the node has no metadata.
+  std::function<std::optional<SSTableFormat>(TableId)> select_format = [](TableId) {
+    return std::nullopt;
+  };
+  // The newest format of each table's existing files, which applies until then.
+  std::map<TableId, SSTableFormat> stored_formats;
+  BlockCodec codec;
   // One reader at a time holds a very large row. Background work has its own slot, so that it does
   // not wait behind clients.
   Semaphore foreground_large_read_slot{1};
@@ -43,6 +61,8 @@ struct SSTableContext {
   Counter& foreground_read_bytes;
   Counter& background_read_bytes;
   Counter& written_bytes;
+  Counter& compression_input_bytes;
+  Counter& compression_saved_bytes;
 };
 
 // What the manifest stores to find and verify an SSTable.
@@ -157,17 +177,28 @@ class Extent {
   bool try_load_from_memory();
   // Errors: corruption: the file is truncated; io_error.
   Task<Result<>> load_from_disk();
-  // Verifies a block of a loaded extent and returns its payload. Errors: corruption.
+  // Verifies a block of a loaded extent and returns it as stored. Errors: corruption.
+  Result<Bytes> verify_block(BlockIndex block) const;
+  // Also decompresses it. The payload survives a move of the extent, but not a call for another
+  // block of the same kind: row block or record block.
   Result<Bytes> get_payload(BlockIndex block) const;
   // The blocks of a loaded extent with their checksums, unverified.
   Bytes get_stored_bytes() const { return data_.view(); }
 
  private:
+  struct DecompressedBlock {
+    std::optional<BlockIndex> block;
+    ByteBuffer payload;
+  };
+
+  Result<Bytes> decompress_block(BlockIndex block) const;
   std::unexpected<Error> report_corruption(BlockSpan blocks, std::string_view reason) const;
 
   const SSTable* sstable_ = nullptr;
   BlockSpan blocks_;
   AlignedBuffer data_;
+  // The last record block and the last row block. Null until a block is compressed.
+  mutable std::unique_ptr<std::array<DecompressedBlock, 2>> decompressed_;
 };
 
 // Loads those of `extents` that are not loaded yet, in one parallel round.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace widecore::storage {
 namespace {
@@ -85,6 +86,7 @@ bool is_consistent(const SSTableIndex& index) {
       (!index.string_ends.empty() && index.string_ends.back() > index.string_bytes.size())) {
     return false;
   }
+  if (index.compression > Compression::zstd) return false;
   if (index.format_version != 1 && (index.max_timestamps.size() != index.large_partitions.size() ||
                                     index.max_purge_times.size() != index.string_ends.size())) {
     return false;
@@ -222,6 +224,10 @@ absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) con
   append_little_endian(header, data_size);
   append_little_endian(header, purge_statistics.min_timestamp);
   append_little_endian(header, purge_statistics.min_purge_time);
+  if (format_version >= 3) {
+    append_little_endian(header, std::to_underlying(compression));
+    append_little_endian(header, saved_size);
+  }
   absl::InlinedVector<Bytes, 8> parts(1);
   visit_arrays(*this, [&](const auto& array) {
     append_little_endian<uint32_t>(header, array.size());
@@ -249,6 +255,10 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
   index.data_size = reader.read_little_endian<uint64_t>();
   index.purge_statistics.min_timestamp = reader.read_little_endian<Timestamp>();
   index.purge_statistics.min_purge_time = reader.read_little_endian<WallSeconds>();
+  if (index.format_version >= 3) {
+    index.compression = static_cast<Compression>(reader.read_little_endian<uint32_t>());
+    index.saved_size = reader.read_little_endian<uint64_t>();
+  }
   ByteReader counts = reader;
   visit_arrays(index, [&](auto&) { reader.read_little_endian<uint32_t>(); });
   visit_arrays(index, [&](auto& array) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "model/compression.h"
 #include "model/position.h"
 #include "storage/sstable/bloom_filter.h"
 #include "storage/sstable/purge_statistics.h"
@@ -28,6 +29,7 @@ enum BlockFlag : uint8_t {
   kIsRowBlock = 1,          // Entries of a large partition. Any other block holds records.
   kHasSeveralTokens = 2,    // The records have more than one token.
   kContinuesLastToken = 4,  // The previous block ends with this block's first token.
+  kIsCompressed = 8,        // With the codec of SSTableIndex::compression.
 };
 
 // A partition that is stored as one record with its header, followed by row blocks.
@@ -42,13 +44,16 @@ struct LargePartition {
 
 struct SSTableIndex {
   static constexpr int kFlagBits = 8;
-  static constexpr uint32_t kLatestFormatVersion = 2;
+  static constexpr uint32_t kLatestFormatVersion = 3;
 
   uint32_t format_version = kLatestFormatVersion;
   TableId table_id = 0;
   Token first_token = 0;  // Repeats first_tokens[0], which saves a lookup one cache miss.
   Token last_token = 0;
   uint64_t data_size = 0;
+  // The table's setting when the file was written, even if no block was worth compressing.
+  Compression compression = Compression::none;
+  uint64_t saved_size = 0;  // How much larger `data_size` would be without compression.
   BloomFilter filter;
   // Not stored. The token span is cut into equal slots, and this has, for each slot and for the
   // end, the first block that starts in or after it. A lookup thus searches about one cache line.
@@ -70,6 +75,11 @@ struct SSTableIndex {
   }
   uint64_t get_size(BlockSpan blocks) const {
     return get_offset(blocks.end) - get_offset(blocks.first);
+  }
+  uint64_t get_uncompressed_size() const { return data_size + saved_size; }
+  // Assumes that all blocks compress equally.
+  uint64_t estimate_uncompressed_size(BlockSpan blocks) const {
+    return get_size(blocks) * (static_cast<double>(get_uncompressed_size()) / data_size);
   }
   bool has_flag(BlockIndex block, BlockFlag flag) const { return offsets_and_flags[block] & flag; }
   TokenSpan get_token_span() const { return {first_token, last_token}; }

@@ -9,7 +9,8 @@
 namespace widecore::storage {
 namespace {
 
-// Records share a block up to these sizes. A resident block is copied and searched at each lookup.
+// Records share a block up to these sizes. A resident block is copied and searched at each lookup,
+// but would compress badly at the smaller size.
 constexpr size_t kRecordBlockSize = 4_KiB;
 constexpr size_t kResidentRecordBlockSize = 1_KiB;
 
@@ -167,8 +168,8 @@ void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
   const ItemBounds bounds = purge_statistics_.add_data({.entries = entries});
   index_.max_timestamps.back() = std::max(index_.max_timestamps.back(), bounds.max_timestamp);
   index_.max_purge_times.push_back(bounds.max_purge_time);
-  open_block(partition_.key.token, kIsRowBlock);
-  append_bytes(entries);
+  open_block(partition_.key.token, kIsRowBlock, entries.size());
+  append_payload(entries);
   close_block();
   index_.large_partitions.back().row_blocks.end = index_.get_block_count();
 }
@@ -179,31 +180,42 @@ void SSTableWriter::add_record(const PartitionKey& key, Bytes header, Bytes entr
   WIDECORE_ASSERT(is_empty() || (key.table_id == index_.table_id && key.token >= index_.last_token),
                   "table_id={} token={} follows table_id={} token={}", key.table_id, key.token,
                   index_.table_id, index_.last_token);
+  if (is_empty()) select_format(key.table_id);
   const size_t partition_size = header.size() + entries.size();
   record_prefix_.clear();
   append_little_endian(record_prefix_, key.token);
   append_sized_bytes(record_prefix_, key.bytes);
   append_varint(record_prefix_, partition_size << 1 | (is_large ? 1 : 0));
 
-  const size_t block_size = options_.is_resident ? kResidentRecordBlockSize : kRecordBlockSize;
+  const size_t record_size = record_prefix_.size() + partition_size;
+  const size_t block_size =
+      options_.is_resident && !is_block_buffered_ ? kResidentRecordBlockSize : kRecordBlockSize;
   if (!open_block_offset_ || is_large ||
-      size_ - *open_block_offset_ + record_prefix_.size() + partition_size > block_size) {
-    open_block(key.token, 0);
+      get_size() - *open_block_offset_ + record_size > block_size) {
+    open_block(key.token, 0, record_size);
   } else if (key.token != index_.last_token) {
     index_.offsets_and_flags.back() |= kHasSeveralTokens;
   }
   purge_statistics_.add_data(parse_partition(header));
   if (!entries.empty()) purge_statistics_.add_data({.entries = entries});
-  append_bytes(record_prefix_);
-  append_bytes(header);
-  append_bytes(entries);
+  append_payload(record_prefix_);
+  append_payload(header);
+  append_payload(entries);
   index_.table_id = key.table_id;
   index_.last_token = key.token;
   tokens_.push_back(key.token);
 }
 
-void SSTableWriter::open_block(Token token, uint8_t flags) {
+void SSTableWriter::select_format(TableId table_id) {
+  const SSTableFormat format = context_.get_format(table_id);
+  index_.format_version = format.version;
+  index_.compression = format.compression;
+  sampler_ = CompressionSampler(format.compression);
+}
+
+void SSTableWriter::open_block(Token token, uint8_t flags, size_t first_size) {
   close_block();
+  is_block_buffered_ = sampler_.should_try_block() && first_size <= kMaxCompressedPayloadSize;
   if (!is_empty() && token == index_.last_token) flags |= kContinuesLastToken;
   index_.first_tokens.push_back(token);
   index_.offsets_and_flags.push_back(size_ << SSTableIndex::kFlagBits | flags);
@@ -224,9 +236,39 @@ void SSTableWriter::update_checksum() {
   checksum_offset_ = size_;
 }
 
+void SSTableWriter::append_payload(Bytes bytes) {
+  if (is_block_buffered_) return block_payload_.append(bytes);
+  append_bytes(bytes);
+}
+
 void SSTableWriter::close_block() {
+  if (!open_block_offset_) return;
+  if (is_block_buffered_) {
+    append_compressed_block();
+  } else {
+    sampler_.record_skipped_block(size_ - *open_block_offset_);
+  }
+  append_checksum();
+}
+
+// Appends the payload as it is if compression saves too little.
+void SSTableWriter::append_compressed_block() {
+  const Bytes payload = block_payload_;
+  const Bytes compressed = context_.codec.compress_payload(
+      index_.compression, payload, CompressionSampler::get_max_useful_size(payload.size()));
+  if (!compressed.empty()) index_.offsets_and_flags.back() |= kIsCompressed;
+  const Bytes stored = compressed.empty() ? payload : compressed;
+  append_bytes(stored);
+  sampler_.record_tried_block(payload.size(), stored.size());
+  index_.saved_size += payload.size() - stored.size();
+  context_.compression_input_bytes.increment(payload.size());
+  context_.compression_saved_bytes.increment(payload.size() - stored.size());
+  block_payload_.clear();
+}
+
+void SSTableWriter::append_checksum() {
   update_checksum();
-  if (!std::exchange(open_block_offset_, std::nullopt)) return;
+  open_block_offset_.reset();
   char checksum[kChecksumSize];
   store_little_endian(checksum, checksum_);
   append_bytes({checksum, kChecksumSize});
@@ -251,7 +293,7 @@ bool SSTableWriter::is_full_before(const PartitionKey& key, uint64_t target_size
   if (key.table_id != index_.table_id) return true;
   // The margin is for the index and the last partition, so that a recycled file need not grow.
   return key.token != index_.last_token &&
-         (size_ >= target_size - target_size / 32 || tokens_.size() >= kMaxTokenCount);
+         (get_size() >= target_size - target_size / 32 || tokens_.size() >= kMaxTokenCount);
 }
 
 bool SSTableWriter::is_buffer_full() const { return full_chunks_.size() >= kChunksPerWriteRound; }
@@ -295,7 +337,7 @@ Task<Result<>> SSTableWriter::write_buffered() {
 Task<> SSTableWriter::build_filter() {
   index_.filter = BloomFilter::create_empty(
       tokens_.size(),
-      std::min(tokens_.size() * kMaxFilterBitsPerToken, size_ / kDataBytesPerFilterBit));
+      std::min(tokens_.size() * kMaxFilterBitsPerToken, index_.get_uncompressed_size() / kDataBytesPerFilterBit));
   for (; !tokens_.empty(); tokens_.pop_front()) {
     index_.filter.add_token(tokens_.front());
     if (tokens_.size() % 256 == 0) co_await yield_if_needed();
@@ -315,7 +357,7 @@ Task<Result<>> SSTableWriter::append_index() {
   co_await set_capacity(index_.string_bytes, index_.string_bytes.size());
   index_.max_timestamps.shrink_to_fit();
   co_await set_capacity(index_.max_purge_times, index_.max_purge_times.size());
-  if (!context_.may_write_latest_format()) index_.convert_to_version_1();
+  if (index_.format_version == 1) index_.convert_to_version_1();
 
   start_checksum();
   ByteBuffer header;
@@ -326,7 +368,7 @@ Task<Result<>> SSTableWriter::append_index() {
       if (is_buffer_full()) CO_RETURN_IF_ERROR(co_await write_buffered());
     }
   }
-  close_block();
+  append_checksum();
   co_return {};
 }
 

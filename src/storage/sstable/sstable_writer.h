@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "model/partition_writer.h"
+#include "storage/sstable/compression_sampler.h"
 #include "storage/sstable/sstable.h"
 
 namespace widecore::storage {
@@ -41,7 +42,7 @@ class SSTableWriter {
   void end_partition();
 
   bool is_empty() const { return index_.first_tokens.empty(); }
-  uint64_t get_size() const { return size_; }
+  uint64_t get_size() const { return size_ + block_payload_.size(); }
   // Tells whether a partition with `key` belongs in another file of `target_size` bytes. All
   // partitions of one token are in one file.
   bool is_full_before(const PartitionKey& key, uint64_t target_size) const;
@@ -72,8 +73,13 @@ class SSTableWriter {
   void add_record(const PartitionKey& key, Bytes header, Bytes entries, bool is_large);
   void add_row_block(Bytes entries, Bytes start);
   void split_pending(Bytes end, bool keeps_last_block);
-  void open_block(Token token, uint8_t flags);
+  void select_format(TableId table_id);
+  // `first_size` is that of the first record, or of all entries of a row block.
+  void open_block(Token token, uint8_t flags, size_t first_size);
+  void append_payload(Bytes bytes);
   void close_block();
+  void append_compressed_block();
+  void append_checksum();
   void start_checksum();
   void update_checksum();
   void append_bytes(Bytes bytes);
@@ -95,6 +101,10 @@ class SSTableWriter {
   ByteBuffer record_prefix_;
 
   uint64_t size_ = 0;
+  CompressionSampler sampler_;
+  // A block that is to be compressed collects in `block_payload_`, and any other in the chunks.
+  bool is_block_buffered_ = false;
+  ByteBuffer block_payload_;
   std::optional<uint64_t> open_block_offset_;
   uint32_t checksum_ = 0;  // Of the open block, up to checksum_offset_.
   uint64_t checksum_offset_ = 0;

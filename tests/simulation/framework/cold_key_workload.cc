@@ -57,9 +57,9 @@ bool ColdKeyWorkload::AcknowledgedKey::is_required_in(const cluster::Topology& t
          topology.transition->stage != cluster::TransitionStage::handover;
 }
 
-std::string ColdKeyWorkload::get_schema_statement() {
-  return fmt::format("CREATE TABLE IF NOT EXISTS {}.{} (id int PRIMARY KEY, padding text)",
-                     kKeyspace, kColdTable);
+std::string ColdKeyWorkload::get_schema_statement(const Settings& settings) {
+  return fmt::format("CREATE TABLE IF NOT EXISTS {}.{} (id int PRIMARY KEY, padding text){}",
+                     kKeyspace, kColdTable, settings.format_compression_clause("WITH"));
 }
 
 Task<bool> ColdKeyWorkload::write_initial_keys() {

@@ -18,7 +18,7 @@ class ColdKeyWorkload {
   ColdKeyWorkload(TestCluster& cluster, const Settings& settings)
       : cluster_(cluster), settings_(settings) {}
 
-  static std::string get_schema_statement();
+  static std::string get_schema_statement(const Settings& settings);
 
   // Writes some keys at ALL, which therefore no replica may ever lack. Later ones use QUORUM.
   Task<bool> write_initial_keys();

@@ -16,7 +16,7 @@ struct CoverageProbe {
   std::string_view protocol_label = {};
 };
 
-inline constexpr std::array<CoverageProbe, 13> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 14> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
@@ -29,6 +29,7 @@ inline constexpr std::array<CoverageProbe, 13> kCoverageProbes = {{
     {"purge rounds without repair", "widecore_purge_delivery_rounds_total"},
     {"rebuilt spans", "widecore_recovery_rebuilt_spans_total"},
     {"streamed bytes", "widecore_streaming_received_bytes_total"},
+    {"bytes saved by compression", "widecore_sstable_compression_saved_bytes_total"},
     {"address changes", "widecore_node_address_changes_total"},
 }};
 

@@ -83,6 +83,10 @@ bool Settings::has_disk_loss_faults() const {
   return std::ranges::any_of(fault_kinds, is_disk_loss);
 }
 
+std::string Settings::format_compression_clause(std::string_view keyword) const {
+  return compression.empty() ? "" : fmt::format(" {} compression = {}", keyword, compression);
+}
+
 bool Settings::has_address_faults() const {
   return std::ranges::any_of(fault_kinds, is_address_fault);
 }
@@ -153,6 +157,10 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   // The copy leaves the later draws of each seed as they are.
   Random ring_random = random;
   settings.replica_groupings = draw_element<uint32_t>(ring_random, {2, 2, 2, 2, 2, 0, 1, 3});
+  // The values compress to almost nothing, so the larger files come from the seeds without it.
+  settings.compression = draw_element<std::string_view>(
+      ring_random, {"", "{'class': 'LZ4Compressor'}", "{'class': 'ZstdCompressor'}",
+                    "{'enabled': false}", "{'enabled': false}"});
   return settings;
 }
 
@@ -163,12 +171,12 @@ std::string format_settings(const Settings& settings) {
   return fmt::format(
       "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} "
       "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} "
-      "disk_operations_per_second={} groupings={} faults:{}",
+      "disk_operations_per_second={} groupings={} compression={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
       settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches,
       to_microseconds(settings.task_cost), settings.disk_operations_per_second,
-      settings.replica_groupings, faults);
+      settings.replica_groupings, settings.compression, faults);
 }
 
 }  // namespace widecore::simulation

@@ -84,6 +84,7 @@ struct Settings {
   uint32_t gc_grace_seconds = 0;
 
   int partition_count = 1;
+  std::string_view compression;  // The table option. If empty, the tables have the default.
   bool has_descending_items = false;
   size_t max_value_bytes = 0;
   double quorum_fraction = 1;
@@ -100,6 +101,8 @@ struct Settings {
   bool has_fault(FaultKind kind) const;
   bool has_disk_loss_faults() const;
   bool has_address_faults() const;
+  // `keyword` is WITH or AND.
+  std::string format_compression_clause(std::string_view keyword) const;
   bool has_topology_changes() const {
     return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension) ||
            has_fault(FaultKind::address_reuse);

@@ -14,7 +14,9 @@ void PurgeFixture::SetUp() {
   write_to_all(
       "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
   write_to_all(
-      "CREATE TABLE t (k text, c int, v text, PRIMARY KEY (k, c)) WITH gc_grace_seconds = 0");
+      "CREATE TABLE t (k text, c int, v text, PRIMARY KEY (k, c)) WITH gc_grace_seconds = 0 "
+      // The tests measure the files, and search them for values.
+      "AND compression = {'enabled': false}");
 }
 
 Result<std::vector<std::string>> PurgeFixture::execute_query(size_t node, std::string_view text,

@@ -43,6 +43,8 @@ class RepairFixture : public testing::Test {
   Simulation simulation_;
   server::Configuration configuration_{.data_directory = "/data", .repair_interval_s = 0s};
   ReplicationSettings replication_{.replication_factor = 3};
+  // The table option. The tests repeat one byte in their values, and depend on the stored sizes.
+  NameMap<std::string> compression_ = {{"enabled", "false"}};
   // The datacenter and the rack, by node index. Further nodes have those of `configuration_`.
   std::vector<std::pair<std::string, std::string>> locations_;
   std::vector<SimulatedMachine*> machines_;

@@ -226,7 +226,9 @@ TEST_F(SchemaChangeTest, LoadsDumpsWithWarning) {
     const auto result =
         execute_statement(fmt::format("CREATE TABLE t (k int PRIMARY KEY,) WITH {};", options));
     ASSERT_OK(result);
-    EXPECT_THAT(result->warnings, ElementsAre(HasSubstr("compression")));
+    EXPECT_THAT(result->warnings,
+                ElementsAre(HasSubstr(options.starts_with("ID") ? "compression.chunk_length_in_kb"
+                                                                : "in widecore: dclocal_read")));
     execute_all({"DROP TABLE t"});
   }
 }

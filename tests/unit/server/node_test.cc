@@ -433,6 +433,7 @@ TEST_F(NodeTest, SnapshotOfDroppedTableNeedsNoSpaceSurvivesPowerLossAndExpires) 
     Socket socket = co_await open_connection();
     co_await create_table(socket);
     EXPECT_TRUE(co_await execute_query(socket, "ALTER TABLE ks.t ADD v text"));
+    EXPECT_TRUE(co_await execute_query(socket, "ALTER TABLE ks.t WITH compression = {}"));
     for (int key = 0; key < 100; ++key) {
       EXPECT_TRUE(co_await execute_query(
           socket, fmt::format("INSERT INTO ks.t (k, v) VALUES ({}, '{:10000}')", key, key)));

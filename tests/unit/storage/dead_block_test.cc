@@ -21,7 +21,10 @@ class DeadBlockModelTest : public StoreFixture, public testing::WithParamInterfa
     run_task([&] {
       SSTableContext& context = store_->get_tree().get_context();
       context.get_cleanup_rule = [](TableId, Token) { return CleanupRule{kHorizon}; };
-      context.may_write_latest_format = [this] { return random_.draw_bool(0.9); };
+      context.select_format = [this](TableId) {
+        if (random_.draw_bool(0.1)) return SSTableFormat();
+        return SSTableFormat{3, static_cast<Compression>(random_.draw_below(4))};
+      };
       // Compaction then drops expired values, and purges nothing.
       if (GetParam() % 3 == 0) store_->set_purge_horizon([](TableId, Token) { return 0; });
     });

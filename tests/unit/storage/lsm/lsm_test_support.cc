@@ -206,6 +206,7 @@ Result<> LsmTest::restart_tree() {
   if (machine_.is_running()) machine_.cut_power();
   ASSIGN_OR_RETURN(auto tree, run_task([&] { return LsmTree::open_tree(options_); }));
   tree_ = tree.release();
+  if (select_format_) tree_->get_context().select_format = select_format_;
   return {};
 }
 

@@ -75,6 +75,7 @@ class LsmTest : public testing::Test {
   SimulatedMachine& machine_ = simulation_.add_machine();
   SimulatedDisk& disk_ = machine_.get_disk();
   LsmOptions options_ = make_small_options();
+  std::function<SSTableFormat(TableId)> select_format_;  // If set, restart_tree() installs it.
   LsmTree* tree_ = nullptr;  // Abandoned with its process.
   PartitionMap model_;
 };

@@ -4,6 +4,9 @@
 namespace widecore::storage {
 namespace {
 
+// From this seed on, each file draws its compression.
+constexpr uint64_t kFirstCompressedSeed = 12;
+
 class LsmModelTest : public LsmTest, public testing::WithParamInterface<uint64_t> {
  protected:
   LsmModelTest() : LsmTest(GetParam()) {
@@ -12,6 +15,10 @@ class LsmModelTest : public LsmTest, public testing::WithParamInterface<uint64_t
     options_.min_file_size = 16_KiB << random_.draw_below(7);
     if (GetParam() % 3 == 0) options_.compaction_strategy = CompactionStrategy::tiered;
     options_.max_run_count = random_.draw_bool(0.5) ? 8 : 48;
+    if (GetParam() < kFirstCompressedSeed) return;
+    select_format_ = [this](TableId) {
+      return SSTableFormat{3, static_cast<Compression>(random_.draw_below(4))};
+    };
   }
 
   Task<> check_random_slice() {
@@ -53,6 +60,7 @@ class LsmModelTest : public LsmTest, public testing::WithParamInterface<uint64_t
     auto tree = co_await LsmTree::open_tree(options_);
     if (!tree) co_return;
     tree_ = tree->release();
+    if (select_format_) tree_->get_context().select_format = select_format_;
     const std::string& checkpoint = tree_->get_checkpoint();
     for (size_t index = checkpoint.empty() ? 0 : std::stoul(checkpoint);;) {
       if (index == batches_.size()) batches_.push_back(draw_batch(random_));
@@ -114,7 +122,7 @@ TEST_P(LsmModelTest, CrashesKeepExactlyTheCheckpointedFlushes) {
   EXPECT_GT(acknowledged_count_, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LsmModelTest, testing::Range<uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, LsmModelTest, testing::Range<uint64_t>(0, 18));
 
 TEST_F(LsmTest, FilesOfAFailedCommitAreNotRecycled) {
   const std::string partition = make_partition(1, 1);
