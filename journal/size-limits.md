@@ -41,8 +41,24 @@ The first placeholder had only the timestamp of the newest live element. A rando
 answer in trial 12,291: another replica's collection tombstone covered it, and one of that replica's elements, which the omitted cells
 had deleted, came back. Newer dead elements now have a placeholder of their own.
 
-Memory still follows the row. A core loads one such row at a time for clients and one for background work, no longer prefetches it,
+Memory still follows the row: on a core of 512 MiB, the peak resident size was 933 MiB with a row of 130 MiB and 2,226 MiB with one of
+400 MiB, both in compaction. Twelve concurrent reads did not raise it. A core loads one such row at a time for clients and one for background work, no longer prefetches it,
 and gives it a block of its own.
+
+## Keys, cells and columns
+
+One core of 512 MiB, a development build on a busy machine, one run each: load, compact, uncached lookups and `count(*)`.
+
+| Data | Result |
+|---|---|
+| 2,000 partition keys of 60 KB | Nothing unusual; the index has 0.05 MB |
+| 30 cells of 6 MB; 2,000 rows of 1,000 columns | Nothing unusual |
+| 20,000 clustering keys of 2 KB in one partition | The index has 4.6% of the data. Not changed |
+| 2,000 clustering keys of 60 KB | The index, which stays in memory, had 120 of the 121 MB: each row was a block, with its key as the boundary |
+| 5,000 rows beside a static value of 1 MB | The header alone reached the byte limit, so each read returned one row. A count took 0.30 s of CPU time, and now at most 0.02 s |
+
+A row block now has at least 16 times the size of its boundary, so a lookup among keys of 60 KB reads about 1 MB. Boundaries cut to the
+shortest distinguishing bytes would shrink the index further, but they reach paging states and range markers, which expect whole components.
 
 ## Many tables
 

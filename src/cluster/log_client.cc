@@ -219,12 +219,12 @@ Task<> LogClient::try_raise_feature_level() {
   for (const NodeInfo& node : topology->nodes) {
     if (!node.is_participant()) continue;
     if (!failure_detector_.is_node_up(node.id)) co_return;
-    const Result<uint16_t> level =
-        co_await transport_.call(node.get_endpoint(), FeatureLevelRequest(), RaftDriver::kRequestTimeout);
+    const Result<uint16_t> level = co_await transport_.call(
+        node.get_endpoint(), FeatureLevelRequest(), RaftDriver::kRequestTimeout);
     if (level.value_or(0) < kLatestFeatureLevel) co_return;
   }
-  const AdmissionCommand command{
-      .confirmed_feature_level = std::pair(topology->epoch, kLatestFeatureLevel)};
+  const AdmissionCommand command{.confirmed_feature_level =
+                                     std::pair(topology->epoch, kLatestFeatureLevel)};
   static_cast<void>(co_await call_leader(ProposalRequest{.command = encode_command(command)},
                                          get_monotonic_time() + options_.metadata_timeout));
 }

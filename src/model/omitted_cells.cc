@@ -39,8 +39,10 @@ struct StoredColumn {
 
   // They point into this object.
   void append_placeholders(std::vector<Cell>& cells) {
-    const auto append_cell = [&](Timestamp timestamp, WallSeconds expiry, Bytes path, bool is_deleted) {
-      cells.push_back({id, is_deleted, {timestamp, expiry == 0 ? kNoExpiry : expiry, kPlaceholderTtl}, path});
+    const auto append_cell = [&](Timestamp timestamp, WallSeconds expiry, Bytes path,
+                                 bool is_deleted) {
+      cells.push_back(
+          {id, is_deleted, {timestamp, expiry == 0 ? kNoExpiry : expiry, kPlaceholderTtl}, path});
     };
     if (single_cell_liveness) {
       append_cell(single_cell_liveness.timestamp, single_cell_liveness.expiry, {}, false);
@@ -152,8 +154,8 @@ ByteBuffer remove_placeholders(ByteBuffer partition) {
     needs_removal = entry.is_row() && has_placeholder(entry.get_row().get_cells());
   }
   if (!needs_removal) return partition;
-  return transform_partition(view, {[](Cell& cell) { return !is_placeholder(cell); },
-                                    std::identity(), std::identity()});
+  return transform_partition(
+      view, {[](Cell& cell) { return !is_placeholder(cell); }, std::identity(), std::identity()});
 }
 
 std::vector<OmittedColumn> list_omitted_columns(CellCursor cells, WallSeconds now) {
@@ -178,7 +180,9 @@ std::vector<OmittedColumn> list_omitted_columns(CellCursor cells, WallSeconds no
     }
     if (!is_omitted) continue;
     using enum OmittedColumn::State;
-    columns.push_back({column_id, !has_live_cell ? is_null : has_dead_cell ? is_unknown : has_value});
+    columns.push_back({column_id, !has_live_cell  ? is_null
+                                  : has_dead_cell ? is_unknown
+                                                  : has_value});
   }
   return columns;
 }

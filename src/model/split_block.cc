@@ -37,7 +37,8 @@ CutPoint find_cut_point(Bytes entries, Bytes start, size_t target_size) {
     if (!entry.is_valid() || (offset > target_size && !best.remaining.empty())) break;
     // A reader of the small rows before a much larger one should not have to load it.
     const bool precedes_large_row = entry.get_bytes().size() > kMaxSharedRowSize;
-    if ((offset < target_size / 4 && !precedes_large_row) || (previous.is_row() && !entry.is_row())) continue;
+    if ((offset < target_size / 4 && !precedes_large_row) || (previous.is_row() && !entry.is_row()))
+      continue;
     size_t component_count = SIZE_MAX;
     const Bytes prefix = previous.is_row()
                              ? get_distinguishing_prefix(previous.get_position(),

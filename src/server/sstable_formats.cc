@@ -19,7 +19,8 @@ std::optional<storage::SSTableFormat> SSTableFormatSelector::operator()(TableId 
     }
   }
   const auto table = compressions_.find(table_id);
-  return storage::SSTableFormat{3, table == compressions_.end() ? Compression::automatic : table->second};
+  return storage::SSTableFormat{
+      3, table == compressions_.end() ? Compression::automatic : table->second};
 }
 
 }  // namespace widecore::server

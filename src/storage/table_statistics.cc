@@ -79,7 +79,9 @@ Task<std::vector<PartitionSize>> list_largest_partitions(Store& store, TableId t
       for (const LargePartition& part : index.large_partitions) {
         co_await yield_if_needed();
         // Some run has at least an equal share of each listed partition.
-        if (index.estimate_uncompressed_size(part.row_blocks) * snapshot->runs.size() < kMinListedBytes) continue;
+        if (index.estimate_uncompressed_size(part.row_blocks) * snapshot->runs.size() <
+            kMinListedBytes)
+          continue;
         const uint64_t bytes =
             get_partition_bytes(*snapshot, part.token, index.get_string(part.key_string));
         if (bytes >= kMinListedBytes) partitions.push_back({bytes, part.token});

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from faults.history import Kind
 from faults.client import TABLE
+from faults.history import Kind
 from faults.injection import (
     IS_IN_USER_NAMESPACE,
     block_links,

@@ -4,7 +4,8 @@
 #include "storage/sstable/sstable_index.h"
 
 // An input that starts with the magic string of an SSTable index is one that has passed its
-// checksum, and so is a compressed block after kBlockPrefix. Any other is a list of edits to SSTables and their manifest.
+// checksum, and so is a compressed block after kBlockPrefix. Any other is a list of edits to
+// SSTables and their manifest.
 namespace widecore::storage {
 namespace {
 
@@ -81,7 +82,8 @@ void check_lookups(const SSTableIndex& index) {
 
 extern "C" int LLVMFuzzerInitialize(int* /*argument_count*/, char*** /*arguments*/) {
   widecore::write_seed(widecore::storage::encode_sample_index());
-  for (const char selector : {0, 1}) widecore::write_seed(widecore::storage::encode_sample_block(selector));
+  for (const char selector : {0, 1})
+    widecore::write_seed(widecore::storage::encode_sample_block(selector));
   widecore::write_seed(std::string(32, '\1'));
   return 0;
 }

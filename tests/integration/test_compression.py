@@ -67,7 +67,9 @@ def test_option_selects_the_codec_of_compacted_files(
     default_size = measure_compacted_size(node)
     sizes = {}
     for option in [DISABLED, ZSTD, "{'sstable_compression': ''}", LZ4, "{}"]:
-        assert not session.execute(f"ALTER TABLE t WITH compression = {option}").response_future.warnings
+        assert not session.execute(
+            f"ALTER TABLE t WITH compression = {option}"
+        ).response_future.warnings
         assert f"compression = {option}" in select_rows(session, "DESCRIBE TABLE t")[0][-1]
         sizes[option] = measure_compacted_size(node)
         check_texts(session)

@@ -26,7 +26,8 @@ def write_table(session: Session) -> None:
     create_keyspace(session, "ks", replication_factor=2)
     session.set_keyspace("ks")
     session.execute(
-        "CREATE TABLE t (k int, c int, v int, l list<blob>, s list<blob> STATIC, PRIMARY KEY (k, c))"
+        "CREATE TABLE t (k int, c int, v int, l list<blob>, s list<blob> STATIC,"
+        " PRIMARY KEY (k, c))"
     )
     for key in range(10):
         for row in range(3):
@@ -36,7 +37,9 @@ def write_table(session: Session) -> None:
 def grow_column(session: Session, column: str, consistency: int = ConsistencyLevel.ALL) -> None:
     """Appends to the row (4, 1), or to the static column of its partition."""
     condition = "k = 4 AND c = 1" if column == "l" else "k = 4"
-    append = session.prepare(f"UPDATE t USING TIMEOUT 60s SET {column} = {column} + ? WHERE {condition}")
+    append = session.prepare(
+        f"UPDATE t USING TIMEOUT 60s SET {column} = {column} + ? WHERE {condition}"
+    )
     append.consistency_level = consistency
     for _ in range(ELEMENT_COUNT):
         session.execute(append, ([ELEMENT],), timeout=60)
@@ -69,10 +72,14 @@ def test_only_a_query_that_selects_the_oversized_column_fails(
         with pytest.raises(InvalidRequest, match=error):
             select_all(session, text)
     with pytest.raises(InvalidRequest, match="list l is in a row above the limit"):
-        session.execute("UPDATE t USING TIMEOUT 60s SET l[0] = 0x02 WHERE k = 4 AND c = 1", timeout=60)
-    assert count_rows(session, f"WHERE token(k) < {token}") + count_rows(
-        session, f"WHERE token(k) > {token}"
-    ) == 27
+        session.execute(
+            "UPDATE t USING TIMEOUT 60s SET l[0] = 0x02 WHERE k = 4 AND c = 1", timeout=60
+        )
+    assert (
+        count_rows(session, f"WHERE token(k) < {token}")
+        + count_rows(session, f"WHERE token(k) > {token}")
+        == 27
+    )
 
     # The row has no marker, so only the omitted elements keep it alive.
     session.execute("DELETE v FROM t WHERE k = 4 AND c = 1")
@@ -99,7 +106,9 @@ def test_oversized_row_is_compacted_and_repaired(
 
     cluster.start_node(target)
     source.run_admin_command("repair")
-    assert target.sum_metric("widecore_repair_stored_bytes_total") > ELEMENT_COUNT * len(ELEMENT) / 2
+    assert (
+        target.sum_metric("widecore_repair_stored_bytes_total") > ELEMENT_COUNT * len(ELEMENT) / 2
+    )
     assert source.run_admin_command("compare-replicas")["difference_count"] == 0
 
     assert count_rows(session) == 30

@@ -19,7 +19,8 @@ constexpr size_t kMaxPartitionBytes = 64_KiB;
 class ChunkLoader {
  public:
   ChunkLoader(storage::Store& store, const replication::PurgeHooks& purge_hooks,
-              const ChunkBounds& bounds, size_t byte_limit, LostSpanPolicy policy, size_t row_part_bytes)
+              const ChunkBounds& bounds, size_t byte_limit, LostSpanPolicy policy,
+              size_t row_part_bytes)
       : store_(store),
         purge_hooks_(purge_hooks),
         bounds_(bounds),
@@ -75,7 +76,8 @@ class ChunkLoader {
     const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
                               .byte_limit = replication::get_atomic_repair_limit(store_),
                               .bypass_cache = true};
-    if (result.partition.size() > std::max<size_t>(command.byte_limit, row_part_bytes_)) co_return {};
+    if (result.partition.size() > std::max<size_t>(command.byte_limit, row_part_bytes_))
+      co_return {};
     ReadResult whole;
     CO_RETURN_IF_ERROR(co_await store_.read_partition(command, whole, policy_));
     if (!whole.has_more) result = std::move(whole);
@@ -102,7 +104,8 @@ class ChunkLoader {
 
   // Adds what was read of the cursor's partition within `range`, and advances the cursor.
   void append_result(ReadResult result, PositionRange range) {
-    cursor_.position = std::min(result.has_more ? result.resume_position.view() : range.end, range.end);
+    cursor_.position =
+        std::min(result.has_more ? result.resume_position.view() : range.end, range.end);
     if (auto cut = clip_to_cell_bounds(result.partition, range, row_part_bytes_)) {
       cursor_.position = std::move(*cut);
       has_cut_row_ = true;

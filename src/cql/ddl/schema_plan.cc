@@ -150,7 +150,8 @@ Result<> check_table_options(const NameMap<OptionValue>& options, Warnings& warn
     const auto* entries = std::get_if<NameMap<std::string>>(&value);
     if (name != kCompressionOption || entries == nullptr) continue;
     ASSIGN_OR_RETURN(const CompressionOption option, parse_compression_option(*entries));
-    for (const std::string& key : option.ignored_keys) names.push_back(name + "." + key);
+    for (const std::string& key : option.ignored_keys)
+      names.push_back(fmt::format("{}.{}", name, key));
   }
   if (names.empty()) return {};
   warnings.push_back(

@@ -6,8 +6,8 @@
 #include "cql/value/number.h"
 #include "model/cell_merge.h"
 #include "model/cql_value.h"
-#include "model/omitted_cells.h"
 #include "model/key_codec.h"
+#include "model/omitted_cells.h"
 #include "runtime/clock.h"
 
 namespace widecore::cql {

@@ -131,9 +131,10 @@ std::optional<bool> PageBuilder::check_omissions(Bytes position) {
             .error());
   }
   return record_error(
-      make_invalid_error("{} exceeds the limit of {} bytes, so its column {} cannot be read; select "
-                         "other columns, or delete from that column",
-                         row, kMaxResultBytes, plan_.layout.inputs[inputs[0]].column->name)
+      make_invalid_error(
+          "{} exceeds the limit of {} bytes, so its column {} cannot be read; select "
+          "other columns, or delete from that column",
+          row, kMaxResultBytes, plan_.layout.inputs[inputs[0]].column->name)
           .error());
 }
 
@@ -147,7 +148,8 @@ bool PageBuilder::check_row_size(size_t size_bytes, Bytes position) {
   // An aggregate of no rows has no key.
   const std::string row = key_.empty() ? "a row" : describe_row(*plan_.table, key_, position);
   return record_error(
-      make_invalid_error("the result of {} exceeds the limit of {} bytes", row, limit_bytes).error());
+      make_invalid_error("the result of {} exceeds the limit of {} bytes", row, limit_bytes)
+          .error());
 }
 
 void PageBuilder::set_boundary_past(Bytes prefix) {
@@ -187,14 +189,17 @@ bool PageBuilder::append_computed_row(Bytes position) {
 }
 
 [[gnu::always_inline]] inline bool PageBuilder::emit_row(Bytes position) {
-  if (!(plan_.plain_output_indexes.empty() ? append_computed_row(position) : append_plain_row(position))) {
+  if (!(plan_.plain_output_indexes.empty() ? append_computed_row(position)
+                                           : append_plain_row(position))) {
     return false;
   }
   if (++row_count_ < max_row_count_ && output_.size() < options_.byte_limit) [[likely]]
     return true;
   is_page_complete_ = true;
   if (row_count_ == max_row_count_ || options_.page_size != kNoRowLimit) return false;
-  return record_error(make_invalid_error("a row or an unpaged result exceeds the limit of {} bytes", options_.byte_limit).error());
+  return record_error(make_invalid_error("a row or an unpaged result exceeds the limit of {} bytes",
+                                         options_.byte_limit)
+                          .error());
 }
 
 inline bool PageBuilder::count_partition_row() {
@@ -243,7 +248,8 @@ bool PageBuilder::aggregate_row(Bytes position) {
       return record_error(std::move(status.error()));
     }
     retained_bytes += accumulator.get_retained_bytes();
-    if (retained_bytes > kMinComputedBytesLimit && !check_row_size(retained_bytes, position)) return false;
+    if (retained_bytes > kMinComputedBytesLimit && !check_row_size(retained_bytes, position))
+      return false;
   }
   context_.arena.release_buffers(bound_buffer_count_);
   is_partition_finished_ |= plan_.reads_first_row_only;

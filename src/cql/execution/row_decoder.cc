@@ -85,7 +85,8 @@ void RowDecoder::decode_partition_key(Bytes key) {
 }
 
 [[gnu::always_inline]] inline bool RowDecoder::decode_cells(const Row& row,
-    const RowLayout::CellInputs& targets, Omissions& omissions) {
+                                                            const RowLayout::CellInputs& targets,
+                                                            Omissions& omissions) {
   Value* const inputs = inputs_.data();
   for (const uint32_t index : targets.value_indexes) inputs[index] = Value();
   bool has_live_cell = false;

@@ -31,7 +31,8 @@ Result<> RowFilter::bind_values(const SelectPlan& plan, EvaluationContext& conte
   return {};
 }
 
-Result<bool> RowFilter::test_row(EvaluationContext& context, std::span<const uint32_t> unknown_inputs) const {
+Result<bool> RowFilter::test_row(EvaluationContext& context,
+                                 std::span<const uint32_t> unknown_inputs) const {
   for (const BoundCondition& bound : conditions_) {
     if (!unknown_inputs.empty() && uses_any_input(*bound.subject, unknown_inputs)) continue;
     ASSIGN_OR_RETURN(const Value value, evaluate_term(*bound.subject, context));

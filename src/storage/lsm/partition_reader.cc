@@ -133,7 +133,10 @@ Task<Result<>> PartitionReader::load_large_extents() {
 void PartitionReader::add_source(const Source& source) {
   sources_.push_back(source);
   stored_size_ += source.record_partition.size();
-  if (source.large) { stored_size_ += source.sstable->get_index().estimate_uncompressed_size(source.large->row_blocks); }
+  if (source.large) {
+    stored_size_ +=
+        source.sstable->get_index().estimate_uncompressed_size(source.large->row_blocks);
+  }
 }
 
 uint64_t PartitionReader::get_row_block_bytes() const {
@@ -208,7 +211,8 @@ void PartitionReader::omit_covered_versions(Tombstone tombstone) {
   for (Source& source : sources_) {
     // What remains is the record, which has only the header.
     if (source.large && source.sstable->get_index().is_covered(*source.large, tombstone)) {
-      stored_size_ -= source.sstable->get_index().estimate_uncompressed_size(source.large->row_blocks);
+      stored_size_ -=
+          source.sstable->get_index().estimate_uncompressed_size(source.large->row_blocks);
       source.large = nullptr;
     }
   }

@@ -47,7 +47,8 @@ bool has_dead_block_at(const TableVersion& version, const PartitionKey& key, Byt
 //     builder.consume_block(block.entries, block.range);
 //   }
 //
-// Errors of all functions: corruption, io_error, overloaded (very large rows only). Calls must not overlap. A reader may be reused.
+// Errors of all functions: corruption, io_error, overloaded (very large rows only). Calls must not
+// overlap. A reader may be reused.
 class PartitionReader {
  public:
   // Reads, in one parallel round, the header and the blocks that `slice` probably needs. A

@@ -31,8 +31,8 @@ Bytes BlockCodec::compress_payload(Compression compression, Bytes payload, size_
     if (ZSTD_isError(size)) return {};
   } else {
     const int capacity = LZ4_compressBound(payload.size());
-    size =
-        LZ4_compress_default(payload.data(), compressed_.extend(capacity), payload.size(), capacity);
+    size = LZ4_compress_default(payload.data(), compressed_.extend(capacity), payload.size(),
+                                capacity);
   }
   if (size == 0 || prefix_size + size > max_size) return {};
   return compressed_.view().substr(0, prefix_size + size);

@@ -37,14 +37,17 @@ SSTableContext::SSTableContext(std::string directory, size_t resident_budget_byt
                                              "SSTable bytes read by compaction and scans")),
       written_bytes(register_counter("widecore_sstable_written_bytes_total",
                                      "SSTable bytes written by flush and compaction")),
-      compression_input_bytes(register_counter("widecore_sstable_compression_input_bytes_total",
-                                     "SSTable bytes that flush and compaction tried to compress")),
-      compression_saved_bytes(register_counter("widecore_sstable_compression_saved_bytes_total",
-                                     "SSTable bytes that compression saved in flush and compaction")) {}
+      compression_input_bytes(
+          register_counter("widecore_sstable_compression_input_bytes_total",
+                           "SSTable bytes that flush and compaction tried to compress")),
+      compression_saved_bytes(
+          register_counter("widecore_sstable_compression_saved_bytes_total",
+                           "SSTable bytes that compression saved in flush and compaction")) {}
 
 SSTableFormat SSTableContext::get_format(TableId table_id) const {
   const auto stored = stored_formats.find(table_id);
-  return select_format(table_id).value_or(stored == stored_formats.end() ? SSTableFormat() : stored->second);
+  return select_format(table_id).value_or(stored == stored_formats.end() ? SSTableFormat()
+                                                                         : stored->second);
 }
 
 void SSTableContext::record_stored_format(TableId table_id, SSTableFormat format) {

@@ -18,6 +18,8 @@ constexpr size_t kResidentRecordBlockSize = 1_KiB;
 constexpr size_t kMinRowBlockSize = 4_KiB;
 constexpr size_t kMaxRowBlockSize = 64_KiB;
 constexpr size_t kRowBlockBytesPerBoundaryByte = 128;
+// For clustering keys of many KiB, this overrides the maximum. The index would else hold every key.
+constexpr size_t kMinRowBlockBytesPerBoundaryByte = 16;
 
 constexpr size_t kMaxFilterBitsPerToken = 12;
 constexpr size_t kDataBytesPerFilterBit = 12;  // The filter is at most 1.04% of the data.
@@ -156,6 +158,7 @@ void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
     index_.append_string(start);
     row_block_size_ = std::clamp(start.size() * kRowBlockBytesPerBoundaryByte, kMinRowBlockSize,
                                  kMaxRowBlockSize);
+    row_block_size_ = std::max(row_block_size_, start.size() * kMinRowBlockBytesPerBoundaryByte);
   } else {
     partition_.is_large = true;
     add_record(partition_.key, partition_.header, {}, true);
@@ -336,8 +339,8 @@ Task<Result<>> SSTableWriter::write_buffered() {
 
 Task<> SSTableWriter::build_filter() {
   index_.filter = BloomFilter::create_empty(
-      tokens_.size(),
-      std::min(tokens_.size() * kMaxFilterBitsPerToken, index_.get_uncompressed_size() / kDataBytesPerFilterBit));
+      tokens_.size(), std::min(tokens_.size() * kMaxFilterBitsPerToken,
+                               index_.get_uncompressed_size() / kDataBytesPerFilterBit));
   for (; !tokens_.empty(); tokens_.pop_front()) {
     index_.filter.add_token(tokens_.front());
     if (tokens_.size() % 256 == 0) co_await yield_if_needed();

@@ -28,8 +28,8 @@ Task<Result<>> Workload::set_up(std::vector<std::string> hosts) {
       CO_RETURN_IF_ERROR(co_await clients_.back().session->execute_query(text));
     }
   }
-  CO_RETURN_IF_ERROR(
-      co_await clients_.back().session->execute_query(ColdKeyWorkload::get_schema_statement(settings_)));
+  CO_RETURN_IF_ERROR(co_await clients_.back().session->execute_query(
+      ColdKeyWorkload::get_schema_statement(settings_)));
   co_return {};
 }
 

@@ -91,7 +91,9 @@ TEST(OmittedCellsTest, MergeWithAnotherReplicaIsRightOrUnknown) {
     }
     const ByteBuffer expected = merge_two(replicas[0], replicas[1]);
     const ByteBuffer omitted = omit_largest_columns(replicas[0], 0, kNow);
-    ByteBuffer actual = merge_two(omitted, trial % 2 == 0 ? omit_largest_columns(replicas[1], 0, kNow).view() : replicas[1].view());
+    ByteBuffer actual =
+        merge_two(omitted, trial % 2 == 0 ? omit_largest_columns(replicas[1], 0, kNow).view()
+                                          : replicas[1].view());
     std::array<bool, kSimpleColumn + 1> is_unknown{};
     for (const auto [column_id, state] : list_omitted_columns(get_cells(actual), kNow)) {
       is_unknown[column_id] = state == OmittedColumn::State::is_unknown;

@@ -48,7 +48,8 @@ class DiskUseTest : public PurgeFixture {
 TEST_F(DiskUseTest, TierMergesDoNotStarvePurgingOnASlowDisk) {
   write_to_all(
       "CREATE TABLE events (key int PRIMARY KEY, value text) "
-      "WITH default_time_to_live = 2 AND gc_grace_seconds = 0 AND compression = {'enabled': false}");
+      "WITH default_time_to_live = 2 AND gc_grace_seconds = 0 AND compression = {'enabled': "
+      "false}");
   write_rows(20);
   for (size_t node = 0; node < kNodeCount; ++node) {
     cluster.get_machine(node).get_disk().get_options().max_latency = 13ms;

@@ -14,9 +14,13 @@ void RepairFixture::start_cluster(std::vector<uint32_t> core_counts) {
   nodes_.resize(machines_.size());
   for (size_t index = 0; index < machines_.size(); ++index) start_node(index);
   wait_until_serving();
-  const SchemaChange changes[] = {
-      {CreateKeyspace{"ks", replication_}},
-      {CreateTable{{"ks", "rows"}, {{"key", CqlType(TypeKind::blob)}}, {"key"}, {}, {}, {{"compression", compression_}}}}};
+  const SchemaChange changes[] = {{CreateKeyspace{"ks", replication_}},
+                                  {CreateTable{{"ks", "rows"},
+                                               {{"key", CqlType(TypeKind::blob)}},
+                                               {"key"},
+                                               {},
+                                               {},
+                                               {{"compression", compression_}}}}};
   for (const SchemaChange& change : changes) {
     ASSERT_OK(
         run_on_node(0, 0, [&](CoreServices& node) { return node.cluster->change_schema(change); }));

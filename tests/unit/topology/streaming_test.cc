@@ -120,7 +120,8 @@ TEST_P(StreamingTest, CopySurvivesPowerLossesOfBothSides) {
 }
 
 TEST_P(StreamingTest, CompressedFilesAreStreamed) {
-  const NameMap<OptionValue> options = {{"compression", NameMap<std::string>{{"class", "ZstdCompressor"}}}};
+  const NameMap<OptionValue> options = {
+      {"compression", NameMap<std::string>{{"class", "ZstdCompressor"}}}};
   ASSERT_OK(run_on_node(0, 0, [&](server::CoreServices& node) {
     return node.cluster->change_schema({AlterTable{.target = {"ks", "rows"}, .options = options}});
   }));
@@ -129,7 +130,8 @@ TEST_P(StreamingTest, CompressedFilesAreStreamed) {
   for (int key = 0; key < kKeyCount; ++key) {
     std::string value(8_KiB, ' ');
     std::generate_n(value.begin(), 3_KiB, std::ref(simulation_.get_random()));
-    const ByteBuffer partition = storage::encode_changes({{.position = storage::make_row_position(0, 0), .liveness = {1}, .value = value}});
+    const ByteBuffer partition = storage::encode_changes(
+        {{.position = storage::make_row_position(0, 0), .liveness = {1}, .value = value}});
     const std::string name = fmt::format("compressed-{}", key);
     for (size_t index = 0; index < 2; ++index) write_to_store(index, name, partition);
     partitions[name] = partition.view();
@@ -141,7 +143,8 @@ TEST_P(StreamingTest, CompressedFilesAreStreamed) {
   EXPECT_LT(read_metric(2, kReceivedBytes), kKeyCount * 4_KiB);
   restart_node(2);
   expect_stored_keys(2, 2);
-  for (const auto& [name, partition] : partitions) EXPECT_TRUE(read_from_store(2, name) == partition);
+  for (const auto& [name, partition] : partitions)
+    EXPECT_TRUE(read_from_store(2, name) == partition);
 }
 
 INSTANTIATE_TEST_SUITE_P(CoreCounts, StreamingTest, testing::Values(2, 3));

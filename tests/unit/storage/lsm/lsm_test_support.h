@@ -76,7 +76,7 @@ class LsmTest : public testing::Test {
   SimulatedDisk& disk_ = machine_.get_disk();
   LsmOptions options_ = make_small_options();
   std::function<SSTableFormat(TableId)> select_format_;  // If set, restart_tree() installs it.
-  LsmTree* tree_ = nullptr;  // Abandoned with its process.
+  LsmTree* tree_ = nullptr;                              // Abandoned with its process.
   PartitionMap model_;
 };
 
