@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "replication/messages/messages.h"
 #include "storage/lsm/lsm_tree.h"
 #include "unit/replication/replica_cluster.h"
 
@@ -265,6 +266,23 @@ TEST_F(DegradedReplicaTest, ReplicaPassesItsReadsOnOnlyWhileItsLogLagsBehindTheP
   EXPECT_FALSE(is_reading_locally());
   for (const size_t node : {1, 2}) set_disk_latency(node, 20ms);
   EXPECT_TRUE(is_reading_locally());
+}
+
+TEST_F(DegradedReplicaTest, StalledDiskIsAvoidedBesideNodesThatReportNoDiskLatency) {
+  constexpr size_t kKeyCount = 2000;
+  EXPECT_THAT(write_keys(kKeyCount), testing::IsEmpty());
+  compact_stores();
+  for (const size_t node : {0, 1}) {
+    cluster.get_node(node).rpc_services[0]->replace_raw_handler(kDiskLatencyVerb, {});
+  }
+  set_disk_latency(2, 10s);  // Above the read timeout.
+  size_t delayed_count = 0;
+  for (size_t key = 0; key < kKeyCount; ++key) {
+    const Duration start_time = cluster.simulation.get_elapsed_time();
+    EXPECT_EQ(cluster.read_rows(2, std::to_string(key)).value().size(), 1);
+    delayed_count += cluster.simulation.get_elapsed_time() - start_time > 1500us;
+  }
+  EXPECT_THAT(delayed_count, testing::AllOf(testing::Gt(0), testing::Lt(kKeyCount / 50)));
 }
 
 TEST_F(DegradedReplicaTest, ShortDiskStallCausesNoReadsOnOtherReplicas) {
