@@ -112,7 +112,7 @@ def cluster(tmp_path: Path) -> Iterator[MovableCluster]:
             shutil.rmtree(directory / "data", ignore_errors=True)
 
 
-def start_with_records(cluster: MovableCluster, **driver_options: object) -> Session:
+def start_with_records(cluster: MovableCluster, **driver_options: Any) -> Session:
     cluster.start_nodes(*cluster.nodes)
     session = create_records_table(cluster.open_session(**driver_options))
     write_records(session, range(-200, 0))

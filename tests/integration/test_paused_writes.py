@@ -1,7 +1,9 @@
 """A write that waits in a socket, because of a pause or back-pressure, keeps its time."""
 
 import signal
+import socket
 import ssl
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -9,12 +11,34 @@ from pathlib import Path
 import pytest
 
 from harness.certificates import create_certificate, create_node_certificate
-from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, run_cluster, select_rows
-from harness.frames import Frame, Opcode, RawConnection, make_query_frame
+from harness.cluster import (
+    ClusterOptions,
+    LocalCluster,
+    Node,
+    create_keyspace,
+    run_cluster,
+    select_rows,
+    wait_until,
+)
+from harness.frames import CQL_PORT, Frame, Opcode, RawConnection, make_query_frame
 
 # Their responses exceed the socket buffers.
 READ_COUNT = 400
 WRITE_COUNT = 2
+
+
+def is_stopped(node: Node) -> bool:
+    paths = Path(f"/proc/{node.get_pid()}/task").glob("*/status")
+    return all("T (stopped)" in path.read_text() for path in paths)
+
+
+def count_unread_bytes(node: Node) -> int:
+    """In the sockets of the CQL port."""
+    local_address = (
+        f"{int.from_bytes(socket.inet_aton(node.address), sys.byteorder):08X}:{CQL_PORT:04X}"
+    )
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    return sum(int(row[4].split(":")[1], 16) for row in rows if row[1] == local_address)
 
 
 def test_copy_that_waited_at_a_paused_node_does_not_restart_its_ttl(
@@ -29,7 +53,11 @@ def test_copy_that_waited_at_a_paused_node_does_not_restart_its_ttl(
 
     paused_node.send_signal(signal.SIGSTOP)
     try:
-        copy = paused_session.execute_async("INSERT INTO ks.t (k, v) VALUES (1, 1) USING TTL 1000")
+        wait_until(lambda: is_stopped(paused_node), "all threads have stopped")
+        text = "INSERT INTO ks.t (k, v) VALUES (1, 1) USING TTL 1000"
+        copy = paused_session.execute_async(text)
+        # The driver sends from another thread.
+        wait_until(lambda: count_unread_bytes(paused_node) > len(text), "the write has arrived")
         time.sleep(5)
     finally:
         paused_node.send_signal(signal.SIGCONT)
