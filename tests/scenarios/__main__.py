@@ -41,6 +41,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a server setting")
     add("--server-cpus", default="0-5", help="one for each core")
     add("--client-cpus", default="8-15", help="one for each thread of the benchmark")
+    add("--connections", type=int, default=1, help="of each benchmark thread to each core")
+    add("--stock-routing", action="store_true", help="use a random replica, and never hedge")
     add("--users", type=int, default=2_200_000, help="users of bid-lookup")
     add("--rate", type=float, default=36_000, help="operations/s: half of the healthy maximum")
     add("--fill-s", type=int, default=30, help="seconds of traffic that fill the caches first")
@@ -127,6 +129,8 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
         f"--hosts={cluster.get_host_list()}",
         f"--users={arguments.users}",
         f"--cpus={arguments.client_cpus}",
+        f"--connections={arguments.connections}",
+        *(["--stock-routing"] if arguments.stock_routing else []),
     ]
     if arguments.scenarios == ["soak"]:
         bench_arguments += soak.DATASET_OPTIONS
