@@ -102,6 +102,32 @@ throttled the machine, and up to 68% of the reads were late before an event, so 
   times capacity is still below half of the peak. A limit on admitted work by its latency was not built.
 - **`WriteThrottle` stays.** A permit that is held until the slowest replica answers would also delay ordinary writes beside a slow disk.
 
+## Batches of a fixed size under overload
+
+Four times the normal interval is 3 ms, in which one of 130 connections sends two or three requests, and one of them is admitted. A
+successful request thus still paid for 0.7 sends and 1.1 receives. The interval of a shed connection is now the time in which
+it sends 8 to 16 requests, at most 20 ms, and pending rejections leave with its next result. It is drawn at random, since connections
+that are read together would be rejected after 2 ms and leave the core idle; a fixed interval was not tried.
+
+`bid-lookup` on 3 x 1 cores of 128 MiB and tmpfs, 130 connections per core, three times the preceding closed-loop peak. Alternating
+runs of 3 s, counted on the servers. The machine was busy, and the generator was behind its schedule in all of them, most in the new version's last two:
+
+| Interval | Successful operations/s, thousands | % of that run's peak | Sends; receives per success |
+|---|---|---|---|
+| Four times the normal one | 96, 89, 85 | 86, 104, 95 | 0.69 to 0.74; 1.1 |
+| **8 to 16 requests** | 143, 134, 127 | 133, 163, 174 | 0.36 to 0.47; 0.6 to 0.8 |
+| 4 to 8 requests, one run | 125 | 126 | 0.39; 0.54 |
+
+It exceeds the peak because a closed loop with two requests per connection batches less. The `overload` scenario, with events of 6 s, gave
+73% before and 115 and 148% after, with recovery in 3 s before and 1 and 2 s after. With 10 connections it gave 85% and 3 s, in one run.
+
+- **Rejections first waited for the send interval too,** and the failures' p99 reached 268 ms. Their timer now ends that interval, and it stayed below 200.
+- The cost is latency while a core sheds: a successful request waits for up to one interval.
+
+In the same series a viral key of 60,000 reads/s lost no read. Over 10 connections to one core 1.6% of its reads were late in both
+runs, and over 135 connections to three replicas 0.2 and 0.9%; the other keys had 0.3 to 1.1% before the event. Beside a key past
+capacity 2.0% (reads) and 3.7% (writes) of the other keys' reads were late, and none failed. The machine was too busy to attribute these.
+
 ## Memory
 
 Permits knew only a connection's past responses. They now use a statement's, times four, and a full page for a new statement. Unsent

@@ -9,9 +9,10 @@ namespace widecore::server {
 namespace {
 
 // A send or a receive costs more than the requests that a core rejects, so a rejection waits this
-// long for others, and a connection with requests that are overloaded batches more.
+// long for others. It is also the longest batching interval of a connection under overload.
 constexpr Duration kRejectionSendInterval = 20ms;
-constexpr int kOverloadedBatchingFactor = 4;
+// With this many requests in each, the sends and receives of an overloaded core take little of it.
+constexpr size_t kOverloadedBatchSize = 16;
 constexpr size_t kMaxRejectionBatchBytes = 16_KiB;
 // Smaller responses gain little from compression, and larger ones would exceed a time slice.
 constexpr size_t kMinCompressedSize = 1_KiB;
@@ -19,17 +20,21 @@ constexpr size_t kMaxCompressedSize = 64_KiB;
 
 }  // namespace
 
+Duration draw_overload_interval(Duration normal_interval, size_t response_count, Random& random) {
+  if (normal_interval == Duration::zero()) return normal_interval;
+  const Duration batch_time = kRejectionSendInterval * kOverloadedBatchSize /
+                              std::max(response_count, kOverloadedBatchSize);
+  return std::max(normal_interval,
+                  batch_time / 2 + Duration(random.draw_below(batch_time.count() / 2 + 1)));
+}
+
 ResponseWriter::ResponseWriter(Socket& socket, const protocol::StartupOptions& startup_options,
                                const CqlMetrics& metrics, Duration batching_interval)
     : socket_(socket),
       startup_options_(startup_options),
       metrics_(metrics),
       normal_batching_interval_(batching_interval),
-      rejection_timer_([this] {
-        if (rejections_.empty()) return set_batching_interval(normal_batching_interval_);
-        send_rejections();
-        rejection_timer_.arm_after(kRejectionSendInterval);
-      }) {
+      rejection_timer_([this] { end_rejection_interval(); }) {
   set_batching_interval(batching_interval);
 }
 
@@ -41,11 +46,13 @@ void ResponseWriter::set_batching_interval(Duration interval) {
 
 void ResponseWriter::send_result(int16_t stream, const cql::Response& response) {
   const size_t size = response.body.size();
+  ++response_count_;
   const bool has_warnings = !response.warnings.empty();
   const bool has_hint = (response.is_partition_hot || response.is_replica_behind) &&
                         startup_options_.accepts_hot_key_hint;
   const bool is_compressed = startup_options_.uses_lz4 && !has_warnings && !has_hint &&
                              size >= kMinCompressedSize && size <= kMaxCompressedSize;
+  send_rejections();
   ByteBuffer& output = socket_.get_output();
   const size_t offset = protocol::begin_response_frame(
       output, stream, protocol::Opcode::result,
@@ -83,17 +90,28 @@ void ResponseWriter::add_rejection(int16_t stream, Bytes rejection) {
   metrics_.request_errors.increment();
   protocol::append_frame_copy(rejections_, stream, rejection);
   if (rejections_.size() >= kMaxRejectionBatchBytes) send_rejections();
-  if (!rejection_timer_.is_armed()) rejection_timer_.arm_after(kRejectionSendInterval);
+  ++response_count_;
+  if (rejection_timer_.is_armed()) return;
+  response_count_ = 1;
+  rejection_timer_.arm_after(kRejectionSendInterval);
 }
 
 void ResponseWriter::send_rejections() {
   if (!rejections_.empty()) socket_.get_output().append(std::exchange(rejections_, {}));
 }
 
-void ResponseWriter::record_overload() {
-  if (batching_interval_ == normal_batching_interval_) {
-    set_batching_interval(kOverloadedBatchingFactor * normal_batching_interval_);
+void ResponseWriter::end_rejection_interval() {
+  const size_t response_count = std::exchange(response_count_, 0);
+  const bool was_overloaded = std::exchange(is_overloaded_, false);
+  set_batching_interval(was_overloaded ? draw_overload_interval(normal_batching_interval_,
+                                                                response_count, get_random())
+                                       : normal_batching_interval_);
+  if (!was_overloaded && rejections_.empty()) return;
+  if (!rejections_.empty()) {
+    send_rejections();
+    socket_.expedite_output();
   }
+  rejection_timer_.arm_after(kRejectionSendInterval);
 }
 
 }  // namespace widecore::server

@@ -1,11 +1,18 @@
 #pragma once
 
+#include "base/random.h"
 #include "cql/session.h"
 #include "protocol/handshake.h"
 #include "runtime/socket.h"
 #include "server/connection/cql_metrics.h"
 
 namespace widecore::server {
+
+// Returns the batching interval of a connection whose requests are shed, and which had
+// `response_count` responses in the last interval between sends of rejections. It is random,
+// because connections that were read together would exceed the target delay, and then leave the
+// core idle.
+Duration draw_overload_interval(Duration normal_interval, size_t response_count, Random& random);
 
 // Encodes the responses of one connection, and decides when they are sent.
 class ResponseWriter {
@@ -24,10 +31,11 @@ class ResponseWriter {
   bool has_unsent_rejections() const { return !rejections_.empty(); }
   void send_rejections();
   // Lengthens the batching intervals until rejections have ceased.
-  void record_overload();
+  void record_overload() { is_overloaded_ = true; }
 
  private:
   void set_batching_interval(Duration interval);
+  void end_rejection_interval();
 
   Socket& socket_;
   const protocol::StartupOptions& startup_options_;
@@ -36,6 +44,9 @@ class ResponseWriter {
   Duration batching_interval_{};
   ByteBuffer rejections_;  // Their frames.
   Timer rejection_timer_;
+  // In the current interval of that timer.
+  size_t response_count_ = 0;
+  bool is_overloaded_ = false;
 };
 
 }  // namespace widecore::server
