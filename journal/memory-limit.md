@@ -26,12 +26,15 @@ it. Pages have 256 KiB, the smallest size for which mimalloc's span is free for 
 cache then had 122 MiB of pages for 121 MiB of entries. With values that grow from 5 to 14 KB, of which every eighth stays, a node of 256 MiB
 peaked at 274 MiB instead of 398.
 
+All changes of this entry but the share for disk reads together cost nothing visible. Saturation of `bid-lookup` on 3 x 1 cores and tmpfs, alternating on a busy
+machine, in thousands of operations/s: 238, 199, 174, 154 before and 210, 209, 181, 155 after. That noise would hide several percent.
+
 ## Estimates that are wrong
 
 That change alone still reached 300 to 322 MiB in a longer overload (the limit is 301): in a disk stall, thousands of reads, the
 peers' among them, held 45 MiB of buffers. Permits are estimates, and the shares add up to more than the budget. The heap's
 measured size now closes the gap (`heap_pressure.h`): the cache shrinks first, and beyond that admission and storage reads wait.
-The same overload then peaked at 276 MiB, in one run of 50 s.
+A similar overload, with 200,000 users instead of 275,000, then peaked at 276 MiB, in one run of 50 s.
 
 Peaks in MiB on one core of 512 MiB with a full cache; the limit is 570. Single runs of `tests/integration/test_memory_limit.py`:
 
