@@ -84,6 +84,8 @@ class ReplayReceiver {
   // A replay outruns compaction. Lookups that read each of its runs would saturate the disk.
   Task<> extend_forwarding_until_compacted() {
     is_awaiting_compaction_ = true;
+    // This core has no lookups meanwhile, so its merges report little backlog of their own.
+    const BacklogReporter backlog_reporter(SchedulingClass::compaction, kAwaitedWorkBacklog);
     const MonotonicTime start_time = get_cached_time();
     while (context_.store.get_tree().has_compaction_backlog() &&
            get_cached_time() - last_large_batch_time_ <=

@@ -2,6 +2,7 @@
 
 #include "replication/messages/messages.h"
 #include "storage/lsm/lsm_tree.h"
+#include "support/foreground_reads.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {
@@ -184,6 +185,26 @@ TEST_F(DegradedReplicaTest, ReturningReplicaStaysBehindUntilItHasCompactedTheRep
   cluster.simulation.run_for(10s);
   EXPECT_FALSE(tree.has_compaction_backlog());
   EXPECT_EQ(cluster.read_metric(2, kIsBehind), 0);
+}
+
+// It has no lookups meanwhile, so its merges alone would use only spare capacity.
+TEST_F(DegradedReplicaTest, ReturningReplicaCompactsTheReplayOnABusyDisk) {
+  cut_off_third_node();
+  EXPECT_THAT(write_keys(60'000), testing::IsEmpty());
+  // The variation makes foreground requests late, which keeps the budget at its floor.
+  DiskOptions& disk = cluster.get_machine(2).get_disk().get_options();
+  disk.min_latency = 100us;
+  disk.max_latency = 10ms;
+  cluster.simulation.run_task(cluster.get_machine(2), start_foreground_reads);
+  cluster.simulation.run_for(5s);
+  cluster.simulation.heal_network();
+  const Duration start_time = cluster.simulation.get_elapsed_time();
+  while (cluster.read_metric(0, kReplayedWrites) < 60'000) cluster.simulation.run_for(10ms);
+  const Duration replay_duration = cluster.simulation.get_elapsed_time() - start_time;
+  const storage::LsmTree& tree = cluster.get_node(2).stores[0]->get_tree();
+  ASSERT_TRUE(tree.has_compaction_backlog());
+  EXPECT_TRUE(cluster.simulation.run_until([&] { return !tree.has_compaction_backlog(); },
+                                           replay_duration / 5));
 }
 
 TEST_F(DegradedReplicaTest, SlowPeerCausesNoHedgeToAReplicaThatIsFarBehind) {
