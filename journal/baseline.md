@@ -1,6 +1,6 @@
 # Baseline
 
-The baseline is commit `96ce262`, the first that was measured to run the whole main job
+The baseline is commit `96ce262`, the first that was measured to run the whole of `bid-lookup`
 within its first targets: 20,000 operations/s per core cached and 8,000 with data four times memory.
 Later versions are measured against it, alternately, with the newest `widecore bench`.
 

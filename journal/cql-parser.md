@@ -11,7 +11,7 @@ lexemes of lookahead does both in place, without backtracking.
 The first error moves the cursor to the end of the input, where nothing matches. So the grammar
 functions have no error checks, and need no exceptions.
 
-With clang 19 `-O2` on an AMD EPYC shared with compilers, the main job's SELECT and INSERT parse in
+With clang 19 `-O2` on an AMD EPYC shared with compilers, the benchmark's SELECT and INSERT parse in
 1.9 to 3.1 us, and a list literal of 10,000 integers in 1.3 to 1.9 ms. Parsing does not yield, so a
 large literal holds its core for that long; the limit of 300,000 lexemes bounds it. Bind markers
 avoid it.

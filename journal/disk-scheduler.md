@@ -47,7 +47,7 @@ were compiling. The new version also has compaction by read role and paced syncs
 | `join`, 3,000 | 0.36, 10.5*, 0.01% | 12.6*, 0.47, 2.2*% | Copy: 6.3, 6.8, 6.1 s; 5.3, 3.5, 5.4 s |
 
 In the runs marked * the control was as late as the event, so the join shows nothing about latency. Writes over 10 ms were 1.1 to 3.4% in the new
-version, against 0.1 to 2.6% in the old one's runs that were not disturbed; syncs that wait up to 6 ms are the probable cause. Full scale, the main job's
+version, against 0.1 to 2.6% in the old one's runs that were not disturbed; syncs that wait up to 6 ms are the probable cause. Full scale, the benchmark's
 maximum rate, and a disk with 32 real cores were not compared.
 
 ## What went wrong

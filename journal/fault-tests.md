@@ -53,7 +53,7 @@ run says nothing about missing syncs.
 
 ## Review of the tests that changed after `83755f4`
 
-A second reader went through every change to an existing test or checker. These are the ones that are not plainly
+A model that had not written them reviewed every change to an existing test or checker. These are the ones that are not plainly
 stricter. All were accepted.
 
 | Change | Reason |
@@ -79,7 +79,7 @@ The speed work that followed changed tests of policies that it replaced: the cho
 scheduler, admission, snapshots of dropped tables and compaction. No check of an answer was weakened. Three cost limits of `LsmCostTest` were: 1 read per lookup
 became 1.05 during appends, 3 recycled files per new one became 2, and 1.5 rewrites of an unread table became 2.5.
 
-A third reader, who wrote none of them, reviewed these changes again.
+Another model, which had written none of them, reviewed these changes again.
 
 | Change | Verdict |
 |---|---|

@@ -81,9 +81,9 @@ whose CPUs and disk other work kept saturated.
 | `e6dff67` | `purge_margin_s` of 4 or 8: 17 clusters, four of them upgrades and four with 40 keys | 4,034,925 | None |
 | `e6dff67` | 120,000 keys: `processes`, `disks`, `upgrade-topology` | 12,938,120 | None, but `disks` timed out and `upgrade-topology` was stopped after 17 minutes: finding 1 |
 | `94c04d9` | The retest of finding 1, and both upgrades | 1,555,551 | None |
-| `94c04d9` | The final runs, which `docs/guarantees.md` lists | 7,685,754 | None |
+| `94c04d9` | The final runs | 7,685,754 | None |
 
-By hand at `e6dff67`, through the Python driver, with no wrong result:
+Outside the audit, at `e6dff67`, through the Python driver, with no wrong result:
 
 - 2,650 reads of large partitions against a model, with TTLs, range deletions and backfills below the horizon, between random flushes
   and compactions. They were sliced, reversed, grouped and paged.
@@ -229,7 +229,7 @@ Each suite then passed all 12 runs at `5fa3334`, and all 6 at `1e8b1ba`.
 
 ### Changed tests
 
-Each was run against a server without its fix. The author had not named the test with warm-up writes, so both candidates were.
+Each was run against a server without its fix. It was not recorded which test had got warm-up writes, so both candidates were.
 
 | Test | Change after a failure | Fails without | Verdict |
 |---|---|---|---|

@@ -19,7 +19,7 @@ be one row, so they have one encoding. exact-keys.md says how the scale was rest
 
 ## Measurements
 
-A loop over the key of the main job (an 11-byte text ascending, a timestamp descending), clang 19
+A loop over the key of `bid-lookup` (an 11-byte text ascending, a timestamp descending), clang 19
 `-O2`, AMD EPYC shared with compilers, best of five batches, versions run alternately:
 
 | Decoder | ns per key, three runs |

@@ -78,3 +78,17 @@ the kernel had migrated 19,201 pages in 14 runs. Automatic NUMA balancing moves 
 which exempts them: 25 of 25 runs pass, and the kernel unmapped 57,000 pages for its sampling instead of 1.8 million. It still migrates other memory.
 
 With one NUMA node there is no bound heap, and `operator new` has one more branch. No machine with two NUMA nodes was available, so no gain is claimed.
+
+## Costs of the primitives
+
+Measured before 0.2.0: release build, two pinned cores of a shared AMD EPYC virtual machine.
+
+| Operation | Time |
+|---|---|
+| Call and await a coroutine | 11 ns |
+| `yield_if_needed()` that does not yield | 19 ns |
+| Suspend, queue and resume a task | 31 ns |
+| Arm and cancel a timer | 10 ns |
+| `run_on_core` round trip, polling / sleeping | p50 2.1 us / 80 us |
+| Loopback TCP round trip, polling / sleeping | p50 20 us / 96 us |
+| The same, polling, to a core that is full of background work | p50 21 us |

@@ -45,7 +45,7 @@ were always in the order none, client TLS, all TLS, on data that kept fragmentin
 cost a little.
 
 **A burst of logins.** 200 clients opened TLS connections to one node of two cores and logged in, in a
-loop, while 8 more sent wrong passwords, for 6 s during 60,000 operations/s of the main job.
+loop, while 8 more sent wrong passwords, for 6 s during 60,000 operations/s of `bid-lookup`.
 
 | Version | Logins in 6 s | Read p99 without the burst, ms | With it, ms | Stalls |
 |---|---|---|---|---|

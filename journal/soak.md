@@ -7,7 +7,7 @@ No test ran for more than minutes, so a slow leak, or garbage that compaction ne
 
 ## Design
 
-- **Every write is removed within the run.** With the main job's TTL of 30 days the data must grow for the whole
+- **Every write is removed within the run.** With the benchmark's TTL of 30 days the data must grow for the whole
   hour, and growth would prove nothing.
 - **Equal fault cycles are compared, not a slope.** A rebuild adds up to 15% of disk use and half as many descriptors
   again for a minute, which would dominate a regression. The median of a cycle ignores it.

@@ -7,7 +7,7 @@ A cached read and a replica write were expected to cost 1 us and 1.5 us. The fir
 over gigabytes costs 430 ns, because of nested paging. Instructions hardly matter. What counts is the
 length of each chain of dependent misses.
 
-`store_benchmark DIRECTORY 30000 800 1200000` runs one core's store under the main job's mix, while
+`store_benchmark DIRECTORY 30000 800 1200000` runs one core's store under the mix of `bid-lookup`, while
 each user gains 40 rows on average, and the busiest thousands. Nanoseconds, in the last of its three
 periods:
 

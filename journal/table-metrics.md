@@ -1,6 +1,6 @@
 # Metrics by table
 
-**Problem.** An operator could not tell which table was slow, failing or large, and the main job must not pay for the answer.
+**Problem.** An operator could not tell which table was slow, failing or large, and lookups must not pay for the answer.
 
 A request already has its latency and its table id when it ends, so it adds one hash lookup and one histogram update, and a replica
 read adds one lookup. In one profile of `bid-lookup-cached` (`-O1`, 5,000 operations/s per core, a busy machine) these functions had
