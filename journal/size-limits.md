@@ -57,7 +57,7 @@ One core of 512 MiB, a development build on a busy machine, one run each: load, 
 | 2,000 clustering keys of 60 KB | The index, which stays in memory, had 120 of the 121 MB: each row was a block, with its key as the boundary |
 | 5,000 rows beside a static value of 1 MB | The header alone reached the byte limit, so each read returned one row. A count took 0.30 s of CPU time, and now at most 0.02 s |
 
-A row block now has at least 16 times the size of its boundary, so a lookup among keys of 60 KB reads about 1 MB. Boundaries cut to the
+A row block now has at least 16 times the size of its boundary, which leaves an index of 8.1 MB. A lookup among keys of 60 KB then reads about 1 MB, and takes 2.6 ms of CPU time instead of 1.5. Boundaries cut to the
 shortest distinguishing bytes would shrink the index further, but they reach paging states and range markers, which expect whole components.
 
 ## Many tables

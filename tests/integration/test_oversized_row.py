@@ -8,7 +8,7 @@ from cassandra import ConsistencyLevel, InvalidRequest
 from cassandra.cluster import Session
 from cassandra.query import SimpleStatement
 
-from harness.cluster import ClusterOptions, LocalCluster, create_keyspace
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, wait_until
 
 ELEMENT_COUNT = 130
 ELEMENT = bytes(1 << 20)
@@ -105,6 +105,11 @@ def test_oversized_row_is_compacted_and_repaired(
     source.run_admin_command("compact")
 
     cluster.start_node(target)
+    wait_until(
+        lambda: not target.run_admin_command("status")["is_recovering"],
+        "the target has copied the row",
+        timeout_s=300,
+    )
     source.run_admin_command("repair")
     assert (
         target.sum_metric("widecore_repair_stored_bytes_total") > ELEMENT_COUNT * len(ELEMENT) / 2
