@@ -15,14 +15,13 @@ from pathlib import Path
 
 from cassandra import ConsistencyLevel
 
-from audit.context import Context, retry_admin_command
+from audit.context import MAX_NODE_COUNT, Context, retry_admin_command
 from audit.schedules import SCHEDULES
 from audit.statements import execute_statement
 from faults.history import Outcome
 from faults.injection import block_links, enter_private_namespaces, kill_nodes, list_links_between
 from harness.cluster import BINARY, ClusterOptions, LocalCluster, wait_until
 
-MAX_NODE_COUNT = 9
 CORES_PER_NODE = 2
 # Longer than any TTL of the recorder, and than the batch log needs to complete a batch.
 SETTLING_DELAY_S = 30
@@ -45,10 +44,10 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.concurrent:
         return arguments
-    if "topology" in arguments.schedules[:-1]:
-        parser.error("topology must be the last schedule, because it removes seeds")
-    if {"datacenters", "topology"} <= set(arguments.schedules):
-        parser.error("the schedules datacenters and topology cannot be combined")
+    if {"topology", "addresses"} & set(arguments.schedules[:-1]):
+        parser.error("topology or addresses must be the last schedule, because it changes seeds")
+    if "datacenters" in arguments.schedules and arguments.schedules[-1] in ("topology", "addresses"):
+        parser.error(f"the schedules datacenters and {arguments.schedules[-1]} cannot be combined")
     return arguments
 
 

@@ -14,6 +14,7 @@ from cassandra import ConsistencyLevel
 from faults.injection import block_links, list_links_between
 from harness.cluster import BINARY, LocalCluster, Node, run_widecore, wait_until
 
+MAX_NODE_COUNT = 9
 # After this time, peers have closed their connections to an isolated node.
 FAILURE_DETECTION_S = 5
 RECOVERY_TIMEOUT_S = 300

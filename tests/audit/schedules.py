@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+from audit.addresses import ADDRESS_FAULTS
 from audit.backlogs import BACKLOG_FAULTS
 from audit.context import FAILURE_DETECTION_S, Context, retry_admin_command, sleep_between
 from audit.full_disks import FULL_DISK_FAULTS
@@ -337,6 +338,7 @@ SCHEDULES: dict[str, list[Fault]] = {
     "schemas": MISSED_CHANGE_FAULTS * 2,
     "full-disks": FULL_DISK_FAULTS,
     "datacenters": [partition_datacenters],
+    "addresses": ADDRESS_FAULTS,
     "topology": [
         decommission_without_one_node,
         join_and_decommission,

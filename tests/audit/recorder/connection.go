@@ -27,6 +27,8 @@ const (
 	requestTimeout = 5 * time.Second
 )
 
+const warningFlag = 0x08 // In the frame header.
+
 type Encoder []byte
 
 func (body Encoder) addShort(value uint16) Encoder { return binary.BigEndian.AppendUint16(body, value) }
@@ -181,10 +183,16 @@ func (connection *Connection) receiveFrames() {
 		receiver := connection.pending[stream]
 		delete(connection.pending, stream)
 		connection.mutex.Unlock()
-		if receiver == nil || header[1] != 0 {
+		if receiver == nil || header[1]&^warningFlag != 0 {
 			exitOnError(fmt.Errorf("unexpected response header %x", header))
 		}
-		receiver <- Response{header[4], body}
+		response := Response{header[4], body}
+		if header[1] == warningFlag {
+			for range binary.BigEndian.Uint16(response.body.readRaw(2)) {
+				fmt.Println("warning:", response.body.readString())
+			}
+		}
+		receiver <- response
 	}
 }
 
