@@ -25,6 +25,8 @@ from harness.frames import CQL_PORT, Frame, Opcode, RawConnection, make_query_fr
 # Their responses exceed the socket buffers.
 READ_COUNT = 400
 WRITE_COUNT = 2
+# A node dates unread input kMaxKernelTickError later than the kernel, whose tick is up to 10 ms.
+MAX_ARRIVAL_ERROR_S = 0.11
 
 
 def is_stopped(node: Node) -> bool:
@@ -58,7 +60,7 @@ def test_copy_that_waited_at_a_paused_node_does_not_restart_its_ttl(
         copy = paused_session.execute_async(text)
         # The driver sends from another thread.
         wait_until(lambda: count_unread_bytes(paused_node) > len(text), "the write has arrived")
-        time.sleep(5)
+        time.sleep(5 + MAX_ARRIVAL_ERROR_S)
     finally:
         paused_node.send_signal(signal.SIGCONT)
     copy.result()
