@@ -46,7 +46,10 @@ def parse_arguments() -> argparse.Namespace:
         return arguments
     if {"topology", "addresses"} & set(arguments.schedules[:-1]):
         parser.error("topology or addresses must be the last schedule, because it changes seeds")
-    if "datacenters" in arguments.schedules and arguments.schedules[-1] in ("topology", "addresses"):
+    if "datacenters" in arguments.schedules and arguments.schedules[-1] in (
+        "topology",
+        "addresses",
+    ):
         parser.error(f"the schedules datacenters and {arguments.schedules[-1]} cannot be combined")
     return arguments
 
