@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from audit.context import MAX_NODE_COUNT, Context, sleep_between
@@ -105,7 +106,7 @@ def roll_back_across_a_move(context: Context) -> None:
     start_moved_node(context, set_address(context, moved, node.address))
 
 
-ADDRESS_FAULTS = [
+ADDRESS_FAULTS: list[Callable[[Context], None]] = [
     move_during_replay,
     swap_with_backlog,
     rotate_all_addresses,
