@@ -126,11 +126,8 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
              protocol::find_custom_payload_value(parts.custom_payload, key);
     };
     if (has_hint(protocol::kBehindPayloadKey)) score_->record_behind_hint(get_cached_time());
-    const ReadSpreading read_spreading =
-        has_hint(protocol::kHotKeyPayloadKey)    ? ReadSpreading::all_cores
-        : has_hint(protocol::kWarmKeyPayloadKey) ? ReadSpreading::all_replicas
-                                                 : ReadSpreading::none;
-    request->complete(Response{header.opcode, ByteBuffer(parts.message), read_spreading});
+    const bool is_partition_hot = has_hint(protocol::kHotKeyPayloadKey);
+    request->complete(Response{header.opcode, ByteBuffer(parts.message), is_partition_hot});
   }
   return {};
 }

@@ -13,13 +13,10 @@
 
 namespace widecore::client {
 
-// Where the reads of a partition go besides the core that owns it on its preferred replica.
-enum class ReadSpreading : uint8_t { none, all_replicas, all_cores };
-
 struct Response {
   protocol::Opcode opcode = protocol::Opcode::error;
   ByteBuffer message;
-  ReadSpreading read_spreading = ReadSpreading::none;
+  bool is_partition_hot = false;
 };
 
 class Connection;

@@ -19,9 +19,8 @@ constexpr int kConnectionSilenceDivisor = 64;
 constexpr Duration kAvoidedSparePenalty = 50ms;
 
 constexpr Duration kSpreadDuration = 2s;
-constexpr size_t kMaxSpreadKeyCount = 1024;
-// This many consecutive reads of a hot key go to one core, so that they can share a send and an
-// execution.
+constexpr size_t kMaxHotKeyCount = 16;
+// This many consecutive reads go to one core, so that they can share a send and an execution.
 constexpr uint32_t kSpreadRunLength = 32;
 
 }  // namespace
@@ -151,8 +150,7 @@ Task<> Router::maintain_connections() {
         (get_cached_time() >= next_refresh_time_ || !control_connection_->is_open())) {
       refresh.spawn(refresh_topology());
     }
-    absl::erase_if(spread_keys_,
-                   [](const auto& entry) { return entry.second.expiry_time < get_cached_time(); });
+    std::erase_if(hot_keys_, [](const HotKey& key) { return key.expiry_time < get_cached_time(); });
     for (const auto& pool : pools_) {
       if (pool) spawn(NodePool::restore_connections(pool, options_.max_silence));
     }
@@ -160,31 +158,23 @@ Task<> Router::maintain_connections() {
   co_await refresh.wait();
 }
 
-void Router::spread_reads(Token token, ReadSpreading spreading) {
+void Router::spread_reads(Token token) {
   if (!options_.spreads_hot_keys) return;
-  if (spread_keys_.size() == kMaxSpreadKeyCount && !spread_keys_.contains(token)) {
-    // Warm keys must not keep a hot one out.
-    if (spreading != ReadSpreading::all_cores) return;
-    spread_keys_.erase(std::ranges::min_element(
-        spread_keys_, {}, [](const auto& entry) { return entry.second.all_cores_expiry_time; }));
+  const MonotonicTime expiry_time = get_cached_time() + kSpreadDuration;
+  if (const auto key = std::ranges::find(hot_keys_, token, &HotKey::token);
+      key != hot_keys_.end()) {
+    key->expiry_time = expiry_time;
+  } else if (hot_keys_.size() < kMaxHotKeyCount) {
+    hot_keys_.push_back({token, expiry_time});
   }
-  SpreadKey& key = spread_keys_[token];
-  key.expiry_time = get_cached_time() + kSpreadDuration;
-  if (spreading == ReadSpreading::all_cores) key.all_cores_expiry_time = key.expiry_time;
 }
 
-std::optional<Router::Destination> Router::select_spread_destination(Token token,
-                                                                     size_t replica_count) {
-  const auto entry = spread_keys_.find(token);
-  if (entry == spread_keys_.end() || replica_count == 0) return std::nullopt;
-  SpreadKey& key = entry->second;
-  if (key.all_cores_expiry_time < get_cached_time()) {
-    return Destination{get_random().draw_below(replica_count)};
-  }
-  if (key.read_count++ % kSpreadRunLength == 0)
-    key.destination = static_cast<uint32_t>(get_random()());
-  return Destination{key.destination % replica_count,
-                     static_cast<uint32_t>(key.destination / replica_count)};
+uint32_t Router::select_spread_destination(Token token) {
+  const auto key = std::ranges::find(hot_keys_, token, &HotKey::token);
+  if (key == hot_keys_.end()) return 0;
+  if (key->read_count++ % kSpreadRunLength == 0)
+    key->destination = static_cast<uint32_t>(get_random()());
+  return key->destination;
 }
 
 const Connection* Router::find_owner(std::string_view keyspace, Token token) const {
@@ -212,10 +202,10 @@ Route Router::select_route(std::string_view keyspace, Token token, RequestClass 
     expected_size = std::min(replicas.size(), kMaxRouteSize);
     size_t index =
         options_.prefers_one_replica ? first_index : get_random().draw_below(replicas.size());
-    if (const auto destination =
-            is_read ? select_spread_destination(token, replicas.size()) : std::nullopt) {
-      index = destination->replica_index;
-      core_offset = destination->core_offset;
+    if (const uint32_t destination = is_read ? select_spread_destination(token) : 0;
+        destination != 0 && !replicas.empty()) {
+      index = destination % replicas.size();
+      core_offset = destination / replicas.size();
     }
     for (size_t count = 0; count < replicas.size() && route.size() < kMaxRouteSize; ++count) {
       add_node(replicas[index]);

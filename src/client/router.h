@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 
 #include "client/node_pool.h"
@@ -30,29 +28,23 @@ class Router {
   bool is_slow(const Route& route, const Connection& connection, RequestClass request_class) const;
   // A lower latency is never slow.
   Duration get_min_hedge_delay(RequestClass request_class) const;
-  // Applies `spreading` to the reads of `token` for a while.
-  void spread_reads(Token token, ReadSpreading spreading);
+  // For a while, reads of `token` go to any core of any of its replicas.
+  void spread_reads(Token token);
   // Returns a connection to the core that owns `token` on its preferred replica, or null.
   const Connection* find_owner(std::string_view keyspace, Token token) const;
   Task<Result<>> refresh_topology();
   const Topology& get_topology() const { return topology_; }
 
  private:
-  struct SpreadKey {
+  struct HotKey {
+    Token token = 0;
     MonotonicTime expiry_time;
-    // Until then, reads also go to the cores that do not own the key.
-    MonotonicTime all_cores_expiry_time;
     uint32_t read_count = 0;
     uint32_t destination = 0;  // Random; it selects the replica and the core.
   };
 
-  struct Destination {
-    size_t replica_index = 0;
-    uint32_t core_offset = 0;
-  };
-
-  // Returns nothing unless `token` is spread.
-  std::optional<Destination> select_spread_destination(Token token, size_t replica_count);
+  // Returns 0 unless `token` is spread.
+  uint32_t select_spread_destination(Token token);
   // `missing_count` replicas have no connection.
   void move_avoided_connections_back(Route& route, size_t missing_count, Token token,
                                      RequestClass request_class) const;
@@ -69,7 +61,7 @@ class Router {
   Topology topology_;
   std::vector<std::shared_ptr<NodePool>> pools_;  // By NodeId; null in other datacenters.
   std::shared_ptr<Connection> control_connection_;
-  absl::flat_hash_map<Token, SpreadKey> spread_keys_;
+  std::vector<HotKey> hot_keys_;
   Semaphore refresh_mutex_{1};
   MonotonicTime next_refresh_time_;
   Event is_closing_;

@@ -150,8 +150,8 @@ Task<Result<Response>> Session::send_request(const Request& request) {
       std::optional<Result<Response>> outcome = attempts[index].take_outcome();
       if (!outcome) continue;
       if (outcome->has_value()) {
-        if (request.read_token && (*outcome)->read_spreading != ReadSpreading::none)
-          router_.spread_reads(*request.read_token, (*outcome)->read_spreading);
+        if (request.read_token && (*outcome)->is_partition_hot)
+          router_.spread_reads(*request.read_token);
         co_return std::move(*outcome);
       }
       const ErrorCode code = outcome->error().code;

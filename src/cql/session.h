@@ -68,8 +68,6 @@ struct Response {
   std::vector<std::string> warnings;
   // The request read one partition, and this core receives many reads of it.
   bool is_partition_hot = false;
-  // The request read one partition, whose reads take a noticeable share of this core's time.
-  bool is_partition_warm = false;
   // The request read one partition, and this core forwards such reads to other replicas.
   bool is_replica_behind = false;
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.

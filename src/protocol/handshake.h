@@ -17,8 +17,6 @@ constexpr std::string_view kPartitionerName = "org.apache.cassandra.dht.Murmur3P
 constexpr std::string_view kHotKeyPayloadKey = "widecore.hot";
 // The key of another result from a core that is catching up. Requests should go to other replicas.
 constexpr std::string_view kBehindPayloadKey = "widecore.behind";
-// The key of another result whose partition should be read from the owning core of any replica.
-constexpr std::string_view kWarmKeyPayloadKey = "widecore.warm";
 
 struct ShardingInfo {
   uint32_t shard = 0;  // The core that serves this connection.
@@ -36,7 +34,7 @@ struct SupportedOptions {
 struct StartupOptions {
   bool uses_lz4 = false;
   bool accepts_rate_limit_error = false;
-  bool accepts_hot_key_hint = false;  // See the payload keys above.
+  bool accepts_hot_key_hint = false;  // See kHotKeyPayloadKey and kBehindPayloadKey.
   std::string driver_name;
 };
 

@@ -151,10 +151,6 @@ bool Coordinator::is_hot_key(const PartitionKey& key) const {
   return components_->hot_keys.is_hot(key);
 }
 
-bool Coordinator::is_warm_key(const PartitionKey& key) const {
-  return components_->hot_keys.is_warm(key.token);
-}
-
 // Clients then stay away for a second, which a short stall does not justify.
 bool Coordinator::is_behind() const {
   constexpr Duration kMinAvoidanceDuration = 250ms;

@@ -80,7 +80,6 @@ class Coordinator {
   // The partitions that this core has recently received most often, in descending order.
   std::vector<PartitionRate> list_top_partitions() const;
   bool is_hot_key(const PartitionKey& key) const;
-  bool is_warm_key(const PartitionKey& key) const;
   // Whether this core is catching up, so that other replicas serve its reads better.
   bool is_behind() const;
   HotKeyMonitor& get_hot_key_monitor();

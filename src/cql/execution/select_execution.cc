@@ -210,7 +210,6 @@ Task<Result<>> SelectExecution::await_single_partition(Task<Result<ReadResult>> 
 
 Result<> SelectExecution::consume_single_partition(const ReadResult& first_result) {
   response_.is_partition_hot = services_.coordinator.is_hot_key(command.key);
-  response_.is_partition_warm = services_.coordinator.is_warm_key(command.key);
   response_.is_replica_behind = services_.coordinator.is_behind();
   begin_page();
   page_->begin_partition(keys_[0]);

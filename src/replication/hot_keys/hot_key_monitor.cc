@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/idle_polling.h"
-#include "runtime/scheduler.h"
 
 namespace widecore::replication {
 namespace {
@@ -39,7 +38,6 @@ void HotKeyMonitor::sample_request(const PartitionKey& key, bool is_write) {
     window_timer_.arm_at(window_start_ + kWindow);
   }
   if (is_hot(key)) extend_idle_polling(get_cached_time() + kWindow);
-  if (!is_write) warm_keys_.record_sample(key.token, get_foreground_load());
   size_t index = 0;
   while (index < kCandidateCount && (tokens_[index] != key.token || weights_[index] == 0 ||
                                      candidates_[index].table_id != key.table_id)) {
@@ -110,7 +108,6 @@ void HotKeyMonitor::close_window() {
   hot_keys_ = std::move(hot_keys);
   has_heavy_key_ = std::ranges::any_of(hot_keys_, &HotKey::is_heavy);
   hot_key_count_.set_value(static_cast<int64_t>(hot_keys_.size()));
-  warm_key_count_.set_value(static_cast<int64_t>(warm_keys_.get_warm_key_count()));
 
   sample_count_ = 0;
   window_start_ = get_monotonic_time();

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "model/token.h"
-#include "replication/hot_keys/warm_key_tracker.h"
 #include "runtime/metrics.h"
 #include "runtime/timer.h"
 
@@ -41,7 +40,6 @@ class HotKeyMonitor {
   // Call instead of classify_request() for a request that was rejected because of its key.
   void record_rejection(const PartitionKey& key, bool is_write);
   bool is_hot(const PartitionKey& key) { return find_hot_key(key.table_id, key.token) != nullptr; }
-  bool is_warm(Token token) const { return warm_keys_.is_warm(token); }
 
   // A heavy key is a hot one with a large share of the core's requests.
   bool has_heavy_key() const { return has_heavy_key_; }
@@ -99,15 +97,12 @@ class HotKeyMonitor {
   std::vector<PartitionRate> top_partitions_;
   std::vector<HotKey> hot_keys_;
   bool has_heavy_key_ = false;
-  WarmKeyTracker warm_keys_;
 
   Counter& rejected_requests_ =
       register_counter("widecore_coordinator_rate_limited_requests_total",
                        "Requests rejected because their partition overloads its core.");
   Gauge& hot_key_count_ =
       register_gauge("widecore_coordinator_hot_keys", "Partitions whose reads are coalesced.");
-  Gauge& warm_key_count_ = register_gauge("widecore_coordinator_warm_keys",
-                                          "Partitions that clients should read from any replica.");
 };
 
 }  // namespace widecore::replication

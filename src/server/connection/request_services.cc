@@ -48,7 +48,6 @@ void RequestServices::release_request_state(std::unique_ptr<RequestState> state)
   }
   state->response.warnings.clear();
   state->response.is_partition_hot = false;
-  state->response.is_partition_warm = false;
   state->response.is_replica_behind = false;
   state->response.error_context.operation = protocol::OperationKind::other;
   free_request_states_.push_back(std::move(state));

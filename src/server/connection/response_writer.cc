@@ -48,9 +48,8 @@ void ResponseWriter::send_result(int16_t stream, const cql::Response& response) 
   const size_t size = response.body.size();
   ++response_count_;
   const bool has_warnings = !response.warnings.empty();
-  const bool has_hint =
-      (response.is_partition_hot || response.is_replica_behind || response.is_partition_warm) &&
-      startup_options_.accepts_hot_key_hint;
+  const bool has_hint = (response.is_partition_hot || response.is_replica_behind) &&
+                        startup_options_.accepts_hot_key_hint;
   const bool is_compressed = startup_options_.uses_lz4 && !has_warnings && !has_hint &&
                              size >= kMinCompressedSize && size <= kMaxCompressedSize;
   send_rejections();
@@ -61,11 +60,9 @@ void ResponseWriter::send_result(int16_t stream, const cql::Response& response) 
           (is_compressed ? protocol::kCompressedFlag : 0));
   if (has_warnings) protocol::append_string_list(output, response.warnings);
   if (has_hint) {
-    protocol::append_custom_payload(output,
-                                    response.is_partition_hot    ? protocol::kHotKeyPayloadKey
-                                    : response.is_replica_behind ? protocol::kBehindPayloadKey
-                                                                 : protocol::kWarmKeyPayloadKey,
-                                    "");
+    protocol::append_custom_payload(
+        output,
+        response.is_partition_hot ? protocol::kHotKeyPayloadKey : protocol::kBehindPayloadKey, "");
   }
   if (is_compressed) {
     protocol::compress_body(response.body, output);
