@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import Any
 
 HTTP_PORT = 9180
+SHARD_AWARE_PORT = 9043
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 SEED_COUNT = 3
 # The first rack, a tenth of the nodes, is restarted. One of its nodes freezes before that.
@@ -65,6 +66,8 @@ class ScaleNode:
             *(self.binary, "server", "--cores=1", "--stall-threshold-us=2000"),
             f"--listen-address={self.address}",
             f"--seeds={','.join(self.addresses[:SEED_COUNT])}",
+            # Some machines draw ephemeral ports from a range that includes the default.
+            f"--shard-aware-port={SHARD_AWARE_PORT}",
             f"--rack=rack{self.index % RACK_COUNT}",
             f"--data-directory={self.directory / 'data'}",
             f"--superuser-password-file={self.password_file}",

@@ -19,6 +19,7 @@ import json
 import os
 import shutil
 import signal
+import statistics
 import subprocess
 import time
 from collections import Counter, defaultdict
@@ -34,7 +35,7 @@ FIRST_PORT = 10000
 PORT_NAMES = ("cql", "shard-aware", "internode", "http")
 WAIT_TIMEOUT_S = 60
 # The clients connect, and warm up, in the first seconds of each step.
-SETUP_S = 2
+SETUP_S = 3
 WARMUP_S = 1
 # In seconds from the start of the step of the replace phase.
 FREEZE_TIME_S = 12
@@ -57,14 +58,19 @@ class Machine:
         self.layout = layout
         self.directory = options.directory / f"layout{layout.index}-node{options.index}"
         self.is_server = options.index < len(options.servers)
-        self.client_count = options.client_count // (len(options.servers) // layout.node_count)
-        cluster_index, self.rank = (
+        self.cluster_count = len(options.servers) // layout.node_count
+        self.client_count = options.client_count // self.cluster_count
+        self.cluster_index, self.rank = (
             divmod(options.index, layout.node_count)
             if self.is_server
             else divmod(options.index - len(options.servers), self.client_count)
         )
-        self.members = options.servers[cluster_index * layout.node_count :][: layout.node_count]
+        self.members = self.list_members(self.cluster_index)
         self.is_idle = len(self.members) < layout.node_count
+
+    def list_members(self, cluster_index: int) -> list[str]:
+        servers: list[str] = self.options.servers
+        return servers[cluster_index * self.layout.node_count :][: self.layout.node_count]
 
     def start_server(self) -> None:
         self.directory.mkdir(parents=True, exist_ok=True)
@@ -105,18 +111,20 @@ class Machine:
                     "widecore_nodes_serving", lambda count: count == len(self.members)
                 )
             case "load", False:
-                self.run_benchmark("--load-part", str(self.rank), str(self.client_count))
+                self.run_benchmark(
+                    self.cluster_index, "--load-part", str(self.rank), str(self.client_count)
+                )
             case "settle", True:
                 self.wait_for_metric("widecore_catch_up_pending_records", lambda count: count == 0)
                 self.wait_for_metric("widecore_compaction_backlog_ratio", lambda ratio: ratio <= 1)
             case "stop", True:
                 self.send_signal(signal.SIGKILL)
 
-    def run_benchmark(self, *flags: str) -> str:
+    def run_benchmark(self, cluster_index: int, *flags: str) -> str:
         command = [
             *(self.options.binary, "bench", "bid-lookup", "--json", "--threads=1"),
             *("--metrics-port=0", "--username=admin", "--read-budget-ms=20"),
-            f"--hosts={self.members[self.rank % SEED_COUNT]}",
+            f"--hosts={self.list_members(cluster_index)[self.rank % SEED_COUNT]}",
             f"--port={self.layout.get_port('cql')}",
             f"--password-file={self.options.password_file}",
             f"--users={self.options.users_per_node * len(self.members)}",
@@ -126,21 +134,37 @@ class Machine:
         with self.directory.with_suffix(".log").open("a") as log:
             return subprocess.check_output(command, stderr=log, text=True)
 
-    def run_client_step(self, rate_per_core: int) -> dict[str, Any]:
-        output = self.run_benchmark(
-            f"--rate={rate_per_core * len(self.members) // self.client_count}",
-            f"--warmup={WARMUP_S}",
-            f"--duration={self.options.duration}",
-        )
-        return {"run": json.loads(output)["runs"][0], "end_time": time.time()}
+    def run_client_step(self, rate_per_core: int, flags: list[str]) -> dict[str, Any]:
+        process_count = self.options.client_processes
+        options = {
+            "rate": rate_per_core * len(self.members) // (self.client_count * process_count),
+            # The servers of all layouts have the same number of client connections.
+            "connections": self.cluster_count,
+            "warmup": WARMUP_S,
+            "duration": self.options.duration,
+        }
+        overridden_names = {flag.partition("=")[0] for flag in flags}
+        flags = flags + [f"{name}={options[name]}" for name in options.keys() - overridden_names]
 
-    def run_server_step(self, start_time: float) -> dict[str, Any]:
-        """Returns the rates of all metrics, from a window in which every client is running."""
+        def run_process(index: int) -> Any:
+            cluster_index = (self.cluster_index + index) % self.cluster_count
+            output = self.run_benchmark(cluster_index, *(f"--{flag}" for flag in flags))
+            return json.loads(output)["runs"][0]
+
+        with ThreadPoolExecutor(process_count) as executor:
+            runs = list(executor.map(run_process, range(process_count)))
+        return {"runs": runs, "end_time": time.time()}
+
+    def read_counters(self) -> dict[str, float]:
+        return read_machine_counters() | (self.read_metrics() if self.is_server else {})
+
+    def measure_rates(self, start_time: float) -> dict[str, float]:
+        """Returns the rates of all counters, from a window in which every client is running."""
         sleep_until(start_time + SETUP_S + WARMUP_S)
-        first_time, first = time.time(), self.read_metrics()
+        first_time, first = time.time(), self.read_counters()
         sleep_until(start_time + WARMUP_S + self.options.duration)
-        seconds, last = time.time() - first_time, self.read_metrics()
-        return {"rates": {name: (last[name] - first.get(name, 0)) / seconds for name in last}}
+        seconds, last = time.time() - first_time, self.read_counters()
+        return {name: (last[name] - first.get(name, 0)) / seconds for name in last}
 
     def replace_server(self, start_time: float) -> dict[str, Any]:
         sleep_until(start_time + FREEZE_TIME_S)
@@ -160,30 +184,58 @@ class Machine:
         return {"copy": {"seconds": seconds, "bytes": streamed_bytes, "is_complete": is_complete}}
 
 
+def read_machine_counters() -> dict[str, float]:
+    """These include the work of the network stack, and of any tunnel on this machine."""
+    user, nice, system, _, _, irq, softirq, steal = map(
+        int, Path("/proc/stat").read_text().split()[1:9]
+    )
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split()[1:] for line in lines if line.startswith("Tcp:"))
+    tcp = dict(zip(names, map(int, values), strict=True))
+    return {
+        "cpu_seconds": (user + nice + system + irq + softirq + steal) / os.sysconf("SC_CLK_TCK"),
+        "segments": tcp["InSegs"] + tcp["OutSegs"],
+        "retransmissions": tcp["RetransSegs"],
+    }
+
+
 def run_steps(options: argparse.Namespace, machines: list[Machine]) -> None:
     if time.time() > options.start_time:
         raise ValueError(f"--start-time={options.start_time} has passed")
     for number, step in enumerate(options.steps):
-        layout_index, rate_per_core = map(int, step.split(":"))
-        machine = machines[layout_index]
+        layout_index, rate_per_core, *flags = step.split(":")
+        machine = machines[int(layout_index)]
         start_time = options.start_time + number * (SETUP_S + WARMUP_S + options.duration)
         sleep_until(start_time)
         if machine.is_idle:
             continue
         if not machine.is_server:
-            result = machine.run_client_step(rate_per_core)
+            with ThreadPoolExecutor() as executor:
+                rates = executor.submit(machine.measure_rates, start_time)
+                result = machine.run_client_step(int(rate_per_core), flags)
+            result["client_rates"] = rates.result()
         elif options.phase == "replace" and options.index == len(options.servers) - 1:
             result = machine.replace_server(start_time)
         else:
-            result = machine.run_server_step(start_time)
+            result = {"rates": machine.measure_rates(start_time)}
         path = options.output_directory / f"step-{start_time}-{options.index}.json"
         path.write_text(json.dumps({"start_time": start_time, "step": step, **result}))
 
 
+def describe_spread(machine_rates: list[dict[str, float]], name: str) -> list[float]:
+    """Returns the mean and the greatest rate of the counter `name`."""
+    values = [rates[name] for rates in machine_rates]
+    return [round(statistics.mean(values), 2), round(max(values), 2)]
+
+
 def summarize_step(results: list[dict[str, Any]]) -> dict[str, Any]:
-    runs = [result["run"] for result in results if "run" in result]
-    end_times = [result["end_time"] for result in results if "run" in result]
+    runs = [run for result in results for run in result.get("runs", [])]
+    end_times = [result["end_time"] for result in results if "runs" in result]
     server_rates = [result["rates"] for result in results if result.get("rates")]
+    client_rates = [result["client_rates"] for result in results if "runs" in result]
+    mean_requests, max_requests = describe_spread(
+        server_rates, "widecore_coordinator_requests_total"
+    )
     totals: Counter[str] = Counter()
     for rates in server_rates:
         totals.update(rates)
@@ -199,7 +251,15 @@ def summarize_step(results: list[dict[str, Any]]) -> dict[str, Any]:
         "wrong_answers": sum(run["wrong_answers"] for run in runs),
         "sends_per_operation": round(totals["widecore_network_sends_total"] / operation_rate, 2),
         "cpu_us_per_operation": round(1e6 * totals[busy] / operation_rate),
-        "max_core_load": round(max(rates[busy] for rates in server_rates), 2),
+        "hedges_per_operation": round(
+            totals["widecore_coordinator_hedges_total"] / operation_rate, 3
+        ),
+        "max_relative_requests": round(max_requests / mean_requests, 2),
+        "core_load": describe_spread(server_rates, busy),
+        "server_cpus": describe_spread(server_rates, "cpu_seconds"),
+        "client_cpus": describe_spread(client_rates, "cpu_seconds"),
+        "server_segments": describe_spread(server_rates, "segments"),
+        "client_segments": describe_spread(client_rates, "segments"),
         "client_skew_s": round(max(end_times) - min(end_times), 1),
         "copies": [result["copy"] for result in results if "copy" in result],
     }
@@ -224,6 +284,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--binary", default="build/release/bin/widecore")
     parser.add_argument("--servers", nargs="+", help="addresses")
     parser.add_argument("--client-count", type=int, help="a multiple of the number of clusters")
+    parser.add_argument(
+        "--client-processes",
+        type=int,
+        default=1,
+        help="on each client machine, for consecutive clusters; with one for each cluster, every "
+        "client machine sends to every server in all layouts",
+    )
     parser.add_argument("--index", type=int)
     parser.add_argument("--layouts", nargs="+", help="each is SIZE[,SETTING=VALUE...]")
     parser.add_argument("--settings", nargs="+", default=[], help="SETTING=VALUE, for all layouts")
@@ -231,7 +298,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="for the data and the logs")
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--password-file", help="also the cluster secret")
-    parser.add_argument("--steps", nargs="+", help="each is LAYOUT_INDEX:RATE_PER_CORE")
+    parser.add_argument(
+        "--steps", nargs="+", help="each is LAYOUT_INDEX:RATE_PER_CORE[:BENCH_FLAG...]"
+    )
     parser.add_argument("--duration", type=int, default=7, help="measured seconds of each step")
     parser.add_argument("--start-time", type=int, help="Unix time, equal on all machines")
     return parser.parse_args()
