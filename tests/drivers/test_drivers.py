@@ -57,13 +57,28 @@ def test_driver_pages_and_survives_changes(cluster: LocalCluster, name: str) -> 
         )
 
 
+@pytest.mark.parametrize(
+    ("node_count", "datacenter_count", "replication"),
+    [
+        (8, 1, "'class': 'NetworkTopologyStrategy', 'datacenter1': 3"),
+        (7, 1, "'class': 'SimpleStrategy', 'replication_factor': 5"),
+        (9, 2, "'class': 'NetworkTopologyStrategy', 'datacenter1': 2, 'datacenter2': 3"),
+    ],
+    ids=["three_racks", "five_replicas", "two_datacenters"],
+)
 def test_drivers_route_to_replica_groups(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
+    node_count: int,
+    datacenter_count: int,
+    replication: str,
 ) -> None:
-    cluster = start_cluster(ClusterOptions(node_count=8, cores_per_node=1, rack_count=3))
+    cluster = start_cluster(
+        ClusterOptions(node_count, 1, "128M", datacenter_count=datacenter_count, rack_count=3)
+    )
     session = cluster.open_session()
-    replication = "{'class': 'NetworkTopologyStrategy', 'datacenter1': 3}"
-    session.execute(f"CREATE KEYSPACE drivers WITH replication = {replication}")
+    # With the replicas of this keyspace, a driver would send requests to other nodes.
+    create_keyspace(session, "all_nodes", node_count // datacenter_count)
+    session.execute(f"CREATE KEYSPACE drivers WITH replication = {{{replication}}}")
     session.execute("CREATE TABLE drivers.rows (p int, c int, v text, PRIMARY KEY (p, c))")
     for name in CLIENTS:
         with run_client(name, cluster.nodes[0]) as client:

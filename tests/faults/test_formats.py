@@ -11,6 +11,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -20,9 +21,11 @@ from faults.injection import run_tool
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
+    Node,
     run_cluster,
     run_widecore,
     select_rows,
+    wait_for_transition,
     wait_until,
 )
 from harness.formats import replace_checksummed_bytes
@@ -137,6 +140,32 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
             rows = select_rows(session, f"SELECT row, value FROM {name}")
             assert sorted(rows) == [(row, make_text(row)) for row in range(40)]
         assert "ERROR" not in cluster.nodes[0].read_log()
+
+
+@pytest.mark.usefixtures("private_namespaces")
+def test_cluster_of_version_1_keeps_its_tokens_and_grows_without_groups(tmp_path: Path) -> None:
+    def list_tokens(node: Node) -> list[str]:
+        return sorted(
+            cluster.open_session(node).execute("SELECT tokens FROM system.local").one()[0]
+        )
+
+    with run_node(
+        tmp_path, lambda _: shutil.unpack_archive(ARCHIVES[0], tmp_path / "node1")
+    ) as cluster:
+        original_tokens = list_tokens(cluster.nodes[0])
+        for _ in range(3):
+            assert len(list_tokens(cluster.add_node())) == len(original_tokens) == 12
+            wait_for_transition(cluster.nodes)
+        assert list_tokens(cluster.nodes[0]) == original_tokens
+        session = cluster.open_session()
+        session.set_keyspace("ks")
+        assert find_wrong_keys(session, range(100)) == [1, 2]
+        ring = session.cluster.metadata.token_map
+        shares = dict.fromkeys((node.address for node in cluster.nodes), 0.0)
+        for previous, token in pairwise([ring.ring[-1], *ring.ring]):
+            width = (token.value - previous.value) % 2**64
+            shares[ring.token_to_host_owner[token].address] += width / 2**64
+        assert list(shares.values()) == pytest.approx([0.25] * 4, rel=0.1)
 
 
 @pytest.mark.usefixtures("private_namespaces")

@@ -257,6 +257,13 @@ def run_cluster(
                 shutil.rmtree(node.data_directory, ignore_errors=True)
 
 
+def wait_for_transition(nodes: list[Node]) -> None:
+    wait_until(
+        lambda: not any(node.run_admin_command("status").get("topology_change") for node in nodes),
+        "the topology change has ended",
+    )
+
+
 def create_keyspace(session: Session, name: str, replication_factor: int = 3) -> None:
     """Creates the keyspace and makes it the session's current one."""
     session.execute(

@@ -8,13 +8,20 @@ from cassandra.cluster import Session
 from cassandra.concurrent import execute_concurrent_with_args
 from cassandra.murmur3 import murmur3
 
-from harness.cluster import ClusterOptions, LocalCluster, Node, create_keyspace, wait_until
+from harness.cluster import (
+    ClusterOptions,
+    LocalCluster,
+    Node,
+    create_keyspace,
+    wait_for_transition,
+    wait_until,
+)
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
 
 MODULUS = 2**64
 FIRST_MULTIPLIER, SECOND_MULTIPLIER = 0x87C37B91114253D5, 0x4CF5AD432745937F
-REPLICATION_FACTORS = {"one": 1, "three": 3, "five": 5}
+REPLICATION_FACTORS = {"one": 1, "two": 2, "three": 3, "five": 5}
 
 
 def divide(value: int, divisor: int) -> int:
@@ -68,13 +75,6 @@ def check_rows(session: Session, tokens: list[int]) -> None:
             assert [row.key for row in session.execute(scan, (token - 1, token))] == [key]
 
 
-def wait_for_transition(nodes: list[Node]) -> None:
-    wait_until(
-        lambda: not any(node.run_admin_command("status").get("topology_change") for node in nodes),
-        "the topology change has ended",
-    )
-
-
 def test_keys_at_group_tokens_survive_joins_and_a_decommission(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(node_count=6, cores_per_node=2, memory_per_core="128M"))
     session = cluster.open_session()
@@ -102,6 +102,35 @@ def test_keys_at_group_tokens_survive_joins_and_a_decommission(start_cluster: St
     comparison = cluster.nodes[0].run_admin_command("compare-replicas")
     assert comparison["compared_bytes"] > 0
     assert comparison["difference_count"] == 0
+
+
+def test_replacement_takes_over_the_groups_of_its_predecessor(start_cluster: StartCluster) -> None:
+    def list_tokens(node: Node) -> set[str]:
+        return set(cluster.open_session(node).execute("SELECT tokens FROM system.local").one()[0])
+
+    cluster = start_cluster(ClusterOptions(node_count=6, cores_per_node=1, memory_per_core="128M"))
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    session.execute("CREATE TABLE keys (key blob PRIMARY KEY)")
+    tokens = list_boundary_tokens(session)
+    execute_for_tokens(session, "INSERT INTO keys (key) VALUES (?)", tokens)
+    expected_tokens = [list_tokens(node) for node in cluster.nodes]
+    cluster.close_sessions()
+    *survivors, dead_node = cluster.nodes
+    dead_node.kill_process()
+    wait_until(
+        lambda: all(node.sum_metric("widecore_nodes_down") == 1 for node in survivors),
+        "the node is marked down",
+    )
+    members = [*survivors, cluster.declare_node()]
+    cluster.start_node(members[-1], f"--set=replace_address={dead_node.address}")
+    wait_for_transition(members)
+    assert [list_tokens(node) for node in members] == expected_tokens
+    assert [node.run_admin_command("status")["peer_count"] for node in members] == [4] * 6
+    rows = execute_for_tokens(
+        cluster.open_session(), "SELECT key FROM ks.keys WHERE key = ?", tokens
+    )
+    assert rows == [[make_key(token)] for token in tokens]
 
 
 def test_driver_and_nodes_agree_on_the_replicas_of_group_tokens(

@@ -133,6 +133,25 @@ TEST(ReplicaGroupsTest, JoinsFillTheVacanciesOfDecommissionedNodes) {
   }
 }
 
+TEST(ReplicaGroupsTest, DecommissionOfCompleteGroupsAddsNoPeersAndJoinsRestoreTheBalance) {
+  for (const size_t rack_count : {1, 3}) {
+    Nodes original_nodes = form_cluster(24, rack_count);
+    while (original_nodes.size() < 42) add_nodes(original_nodes, 1, rack_count);
+    for (const size_t first_id : {24, 30, 36}) {
+      SCOPED_TRACE(first_id);
+      Nodes nodes = original_nodes;
+      nodes.erase(nodes.begin() + first_id, nodes.begin() + first_id + 6);
+      EXPECT_EQ(count_max_peers(nodes), 4);
+      // No token moves, so only the nodes that joined last can leave without a loss of balance.
+      for (const uint32_t factor : {1, 2, 3, 5}) {
+        EXPECT_LE(measure_imbalance(nodes, factor), first_id == 36 ? 0.1 : 0.25) << factor;
+      }
+      while (nodes.size() < 42) add_nodes(nodes, 1, rack_count);
+      expect_complete_groups(nodes);
+    }
+  }
+}
+
 TEST(ReplicaGroupsTest, DatacentersHaveTheirOwnGroupsAndDistinctTokens) {
   Nodes nodes = form_cluster(12, 3);
   for (size_t index = 0; index < 12; ++index) {
