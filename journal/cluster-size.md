@@ -106,7 +106,7 @@ Replica groups resolved that conflict: see [token allocation](token-allocation.m
 
 ## Forty nodes against six, with replica groups
 
-[docs/scale.md](../docs/scale.md#forty-nodes-against-six) has the set-up. Each figure is one run of 7 s.
+The set-up was that of [docs/scale.md](../docs/scale.md#forty-nodes-against-six), but a server of six had 3 client connections. Each figure is one run of 7 s.
 
 | Operations/s per core | 6 nodes: reads over 20 ms | 40 nodes | 40 nodes, `replica_groupings: 0` |
 |---|---|---|---|
@@ -120,6 +120,48 @@ Replica groups resolved that conflict: see [token allocation](token-allocation.m
 
 For 55 s, 42 nodes then served 3,000 operations/s per core. One node was frozen after 11 s, and started with an empty disk 12 s
 later. It streamed its 770 MB in 21 s. Of 7 million operations 16 failed, no answer was wrong, and 0.5% of the reads took over 20 ms.
+
+## Forty nodes against six, with equal connections
+
+The guess was that skew and the incomplete group limit 40 nodes. They do not on these machines: the busiest node has 1.1 to 1.6 times the
+mean of requests at either size (2.2 once, without skew, since clients avoid slow machines), and no core was over 67% busy. A server machine uses 2.2 CPUs, of which
+the node has 0.4. Hedges were 0.06 to 0.09 per operation at either size. Reads over 20 ms, by operations/s per core; each figure is one run of 7 s:
+
+| Series | 6 nodes | 40 nodes |
+|---|---|---|
+| 1. One machine used 3 CPUs for a third of the others' packets | 5,000: 1.4%, 2.2%. 6,500: 2.2%. 8,000: 1.9% | 4,000: 1.3%. 5,000: 3.0%, 2.5%. 6,500: 6.8% |
+| The same with 3 connections per server instead of 21 | 8,000: 0.6% | |
+| The same without skew, so with more cache misses | 6,500: 3.0% | 6,500: 14% |
+| 2. That machine replaced | 5,000: 0.5%. 6,500: 0.9%, 0.8%. 8,000: 1.6%. 10,000: 3.3% | 3,000: 0.8%. 4,000: 2.2%, 2.8%. 5,000: 3.9% |
+| 3. Seven processes on each client machine, which sends to every server; 147 connections per server | 3,000: 0.9%, 1.8%. Five more runs at 2,000 to 4,000: 9% to 12% | 2,000: 1.0%, 1.9%. 2,500: 2.8%. 3,000: 1.6%, 3.3%. 4,000: 3.4% |
+| 4. As 2, with both layouts on one virtual CPU | 5,000: 2.1%, 1.1%, 2.9%. 6,500: 3.4%, 2.0%, 4.8% | 3,000: 0.7%, 1.8%, 2.9%. 4,000: 2.3%, 3.2%, 3.4% |
+
+Series 3 halves the rate of six nodes without any change to the servers, so the clients' side and the network weigh more than the cluster's size.
+Its five bad runs are unexplained: each directly followed a run of 40 nodes. In the two that were examined, a client machine retransmitted over 100 segments a
+second instead of none, and no server's queue delay rose. The machines grew noisier from series to series, so only neighbouring runs compare.
+
+### Spreading warm keys
+
+With Zipf 0.8, the most read key of 40 nodes is 42% of a node's mean reads, far below `hot_key_rate`. `e8acf6a` counts 512 samples at a time, and
+tells the client to read a key from all of its replicas if it takes 2% of a core. `6329ffe` removes it again.
+
+| Alternating runs | With | Without |
+|---|---|---|
+| 40 machines at 4,000: reads over 20 ms | 2.3%, 3.2%, 3.4% | 2.5%, 3.6%, 4.8%, each later in a worsening series |
+| The same at 5,000 | 2.5%, 3.9% | 3.1%, 3.3% |
+| 6 local nodes, cached, Zipf 1.0, 15,000 per core: requests of the busiest over the mean | 1.17, 1.17 | 1.31, 1.32 |
+| The same: greatest core load, at a mean of 55% | 61%, 66% | 63%, 71% |
+| The same: read p99 | 1.28, 1.28 ms | 1.15, 0.98 ms |
+
+In a third local pair, 10% and 35% of the reads were late, with timeouts; the machine was shared, and the cause was not found. The hint evens out requests,
+but a warm key is cached and cheap, so the load moves less, and no run showed a higher rate. It may pay where cores saturate: that was not measured.
+
+## The scale check with replica groups
+
+[docs/scale.md](../docs/scale.md#up-to-1000-nodes) has the result. Forming the groups anew at each join was feared to be slow on real machines, but joins are admitted
+in batches: 1,000 nodes formed in 17 epochs. Idle frames were 97 a second, against 42 without groups and 39 for 100 local processes. The idle window began
+about 260 s after the first table was created. Of four nodes sampled later, two were advancing their purge horizons and used 1.2% of a core, and two were not and used 0.5%.
+Purge rounds are therefore the probable cause. One node had 790 connections; its role was not recorded, and the metadata leader is the guess.
 
 ## The scale check without replica groups
 

@@ -34,6 +34,9 @@ without a new token for an old node. One node added to 42 thus coordinates 2.84 
 first replica. Growth ignores racks beyond the third replica, since those of vacancies are unknown: five replicas in five racks
 reach 1.30. In two racks, a node that is the only one of its rack in both groups has 1.5 at two replicas.
 
+A decommission cannot rebalance either. When the first six of 18 added nodes leave a cluster of 42, ownership differs from the mean by up to 23% at
+one replica and 17% at three. Six further joins bring it back within 10%.
+
 **Wrong guess.** The one-token ranges were expected to be free. Repair spends round trips on each range, so a simulated
 repair of five nodes on a slow network took over 120 s with 150 ranges instead of 60. Such a range now joins the one before
 it if the replicas are the same, and only the core that owns its token compares it.
