@@ -231,3 +231,47 @@ second of the cut had 1.2%, 16% and 34% late reads in runs 3 to 5. Cold caches a
 
 Run 5 reported a negative backlog size, because the scenario measured the whole log, which was still deleting the segments
 of run 4. It now measures the retained segments.
+
+# Short outages on a busy machine
+
+Six single runs of the `outage` scenario: 3 nodes x 2 cores of 128 MiB, 200,000 users (275,000 in run 1), two client threads. Builds and tests shared the
+disk and the hyperthreads, at load averages of 20 to 90, so counters compare and latencies hardly do. The binaries also differ in other changes.
+
+| Run | Added | Operations/s, cut | Drain | Then behind | Late reads, %: control, event, worst second | Refused writes |
+|---|---|---|---|---|---|---|
+| 1 | Idempotent replay | 48,000, 60 s | 7.4 s | 3 s | 0.8, 0.4, 5.0 | 0 |
+| 2 | | 97,500, 45 s | 12.9 s | 88 s | 1.4, 23, 99 | 239,000 |
+| 3 | | 80,000, 30 s | 6.4 s | 2 s | 2.6, 1.8, 19 | 0 |
+| 4 | Early takeover, log seeks | 80,000, 30 s | 8.5 s | 30 s | 4.5, 5.2, 43 | 9,800 |
+| 5 | A backlog for the compaction | 80,000, 40 s | 5.3 s | 1 s | 0.1, 1.5, 22 | 4,700 |
+| 6 | Replica scores | 97,500, 40 s | 12.8 s | 7 s | 1.3, 3.9, 91 | 16,900 |
+
+Only run 1 met all targets. In every run the replicas were identical without a repair, no answer was wrong, and each missed write was replayed at most 1.01 times. The drain includes
+up to 2 s of polling. The heap was level except in seconds that refused requests.
+
+## The survivors' cursors stalled at the cut and at the heal
+
+In run 3, classic reads rose from 350/s to 6,100/s at the cut and to 11,000/s at the heal, where the survivors' disk reads rose from 25,000/s to 42,000/s. Writes from the third node
+were pending between the survivors until its watermark or a takeover, and all later writes waited behind them. At the heal its two links had returned half a second apart.
+
+| Option | Verdict |
+|---|---|
+| A shorter timeout for every stream | Not built: a peer with a slow disk would get duplicates of writes that it has queued |
+| Take over once the peer is known to have 128 later records, in two polls 25 ms apart | Chosen. It needs duplicates to be cheap |
+
+In the simulator, at 10,000 writes/s, the longest stall fell from 460 ms to 50 ms at the cut, and from over 990 ms to 50 ms with one link back. In run 4, classic reads stayed between 440 and 810/s at both events.
+
+The first test asserted that a slow disk causes no replay at all, and failed. The slow node's watermarks wait for its own syncs, so the others take its stream over
+for each other. That is useful, and the slow node gets no duplicate.
+
+A cursor also read its log segment from the start, which is 16 MiB of paced reads with 1 GiB per core. It now starts within 128 KiB of its record. That was not timed by itself.
+
+## The returning node did not finish compacting
+
+In run 4 its resident ratio stayed at 1.2 for 25 s, with 10 MB/s of compaction. A core that is behind has no lookups, so its rolling merge had the urgency of a standby merge, and the
+survivors kept all reads, at 28,000 disk reads/s instead of 18,000. The receiver now reports a backlog for compaction while it waits. On a simulated busy disk that shortens the wait from 11.4 s to 2.6 s.
+
+## What remains
+
+The replay's rate follows the device's latency: 350,000 writes/s in run 5, and 130,000 in run 6, where log syncs took 2 to 8 ms. In runs 4 to 6, requests were refused in bursts of one to three seconds. In those that were
+traced, the disk was late for all active nodes at once. How much of that was other users of the device is not known.
