@@ -34,7 +34,7 @@ machine, in thousands of operations/s: 238, 199, 174, 154 before and 210, 209, 1
 That change alone still reached 300 to 322 MiB in a longer overload (the limit is 301): in a disk stall, thousands of reads, the
 peers' among them, held 45 MiB of buffers. Permits are estimates, and the shares add up to more than the budget. The heap's
 measured size now closes the gap (`heap_pressure.h`): the cache shrinks first, and beyond that admission and storage reads wait.
-A similar overload, with 200,000 users instead of 275,000, then peaked at 276 MiB, in one run of 50 s.
+A similar overload, with 200,000 users instead of 275,000, then peaked at 276 MiB in 50 s, and at 291 MiB in 70 s with the larger batches of overloaded connections.
 
 Peaks in MiB on one core of 512 MiB with a full cache; the limit is 570. Single runs of `tests/integration/test_memory_limit.py`:
 
