@@ -181,14 +181,12 @@ double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options
 
 double get_tier_priority(const CompactionBacklog& backlog, const LsmOptions& options) {
   const double urgent_run_count = get_urgent_run_count(options);
-  // It reaches 1 before the lag ratio does.
   return normalize_value(backlog.max_run_count, 0.5 * urgent_run_count, 0.85 * urgent_run_count);
 }
 
 double get_run_count_urgency(const CompactionBacklog& backlog, const LsmOptions& options) {
   const double urgent_run_count = get_urgent_run_count(options);
-  return normalize_value(backlog.max_run_count, 0.85 * urgent_run_count,
-                         (urgent_run_count + options.max_run_count) / 2);
+  return normalize_value(backlog.max_run_count, 0.75 * urgent_run_count, 0.95 * urgent_run_count);
 }
 
 // Each tier up to that of the largest merge rewrites every flushed byte once.

@@ -28,7 +28,7 @@ CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& 
 double get_lag_ratio(const CompactionBacklog& backlog, const LsmOptions& options);
 // From 0 to 1: how much the number of runs favours the tier merges over the rolling merge.
 double get_tier_priority(const CompactionBacklog& backlog, const LsmOptions& options);
-// From 0 to 1. It rises once the tier merges lag, and reaches 1 before flushes wait.
+// From 0 to 1. It rises once the tier merges lag, and reaches 1 before the lag ratio does.
 double get_run_count_urgency(const CompactionBacklog& backlog, const LsmOptions& options);
 // Returns the bytes that a part's tier merges must merge for a flush of `flushed_bytes` into it,
 // while the largest of them has `input_bytes`.
