@@ -77,3 +77,21 @@ coordinator therefore refuses a batch that is older than the margin by its own c
 
 A round of 0.1.0 has no such remedy. Once it has purged tombstones that are newer than the batch, nothing tells whether
 a mutation would resurrect a row, and all replicas of a range may run that version.
+
+## A record on a superseded disk
+
+One of about 39,000 simulation seeds left two of a batch's three rows. The coordinator had stored the record only on its own disk when a
+copy of its data directory replaced it. Rounds read the batch logs from the copy and passed the batch in some ranges. Then the original
+returned, the record spread, and the replay discarded the mutations of those ranges only.
+
+Such a record never reached a quorum, so nothing of its batch is applied. These options were compared by reasoning:
+
+| Option | Outcome |
+|---|---|
+| A node that was rolled back drops its batch log and that part of its backlog | Closes the case, but the backlog may be sent before the rollback is known, and it may hold the last copy of a begun batch. Not built. |
+| Each settling writes a range tombstone to all buckets | 256 writes for each log, and a row's time may be later than its batch's. Not built. |
+| Drop a batch that any range has passed | A round of 0.1.0 passes batches that have begun and can be completed. Not built. |
+| Check the fences of all mutations first, and drop the batch if one would be discarded (chosen) | No new message. One replica of each range must answer, and none is asked unless the local write fence is past the batch. |
+
+`RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere` finds 342 rows of partial batches without the check, and none with it.
+A gap remains: a round that missed the record may raise a fence between the check and the last mutation. No seed has shown that.

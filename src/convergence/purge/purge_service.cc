@@ -177,6 +177,35 @@ Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
   co_return range_state;
 }
 
+Task<Result<PurgeState>> PurgeService::fetch_fences_after(WallSeconds time,
+                                                          std::span<const Token> tokens) {
+  PurgeState merged_state;
+  if (cores_[0].gate->is_state_known() && get_state().get_min_write_time() <= time) {
+    co_return merged_state;
+  }
+  const auto metadata = get_metadata();
+  std::map<NodeId, bool> has_answered;
+  for (const Token token : tokens) {
+    bool has_state = false;
+    for (const NodeId node : list_replicas(*metadata, metadata->get_schema(), token)) {
+      const auto [entry, is_new] = has_answered.emplace(node, false);
+      if (is_new && cores_[0].cluster->is_node_up(node)) {
+        if (const Result<PurgeState> state = co_await fetch_state(node)) {
+          merged_state.merge_from(*state);
+          entry->second = true;
+        }
+      }
+      has_state |= entry->second;
+    }
+    if (!has_state) {
+      co_return make_error(ErrorCode::unavailable,
+                           "no replica of token {} has supplied its purge state", token);
+    }
+    co_await yield_if_needed();
+  }
+  co_return merged_state;
+}
+
 Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
   CO_ASSIGN_OR_RETURN(PurgeState state, co_await fetch_state(node));
   co_return co_await merge_state(std::move(state));

@@ -81,6 +81,10 @@ class PurgeService {
                                          cluster::Epoch topology_epoch);
   // Returns the greatest state that a replica has of `token`. Errors: as learn_from_peer().
   Task<Result<RangePurgeState>> fetch_range_state(Token token);
+  // Merges the states of those replicas of `tokens` that answer. Returns an empty state if this
+  // node accepts writes of `time`: on a replica of a batch log, no round has then passed `time`.
+  // Errors: unavailable, if no replica of some token answers.
+  Task<Result<PurgeState>> fetch_fences_after(WallSeconds time, std::span<const Token> tokens);
 
   // Durably merges the state of `node` into this node's. A node that has lost data of a range, or
   // is new to it, calls this for each source before it pulls the range. If has_fenced_range() then

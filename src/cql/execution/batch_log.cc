@@ -213,6 +213,42 @@ Task<Result<>> BatchLog::delete_record(Record record) {
   co_return Result<>();
 }
 
+bool BatchLog::may_resurrect_rows(const convergence::RangePurgeState& state,
+                                  const TableSchema& table, WallSeconds creation_time,
+                                  TableId log_table_id) const {
+  // In an upgraded cluster, no further round passes the batch.
+  const bool has_only_earlier_purges =
+      convergence::are_all_nodes_upgraded(cluster_.get_metadata()->get_schema()) &&
+      (log_table_id >= state.horizon.table_id_limit ||
+       (int64_t{creation_time} - state.horizon.time) * 1s >= purge_margin_);
+  return !has_only_earlier_purges &&
+         int64_t{state.min_replay_time} - creation_time > table.options.gc_grace_seconds;
+}
+
+// A round completes every batch that has begun before it passes it. It cannot read a record that is
+// only in a superseded copy of a data directory, and that copy may return. No part of such a batch
+// has been applied, because its record never reached a quorum.
+Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, TableId log_table_id) {
+  const auto metadata = cluster_.get_metadata();
+  if (!convergence::are_all_nodes_upgraded(metadata->get_schema())) co_return false;
+  std::vector<Token> tokens;
+  tokens.reserve(batch.mutations.size());
+  for (const StoredMutation& stored : batch.mutations) tokens.push_back(compute_token(stored.key));
+  CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await run_on_core(0, [&] {
+                        return purge_->fetch_fences_after(batch.creation_time, tokens);
+                      }));
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    const StoredMutation& stored = batch.mutations[index];
+    const auto table = metadata->get_schema().find_table(stored.keyspace, stored.table);
+    if (table != nullptr && table->table_id == stored.table_id &&
+        may_resurrect_rows(state.get_range_state(tokens[index]), *table, batch.creation_time,
+                           log_table_id)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
                                          TableId log_table_id) {
   const auto metadata = cluster_.get_metadata();
@@ -237,13 +273,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
                         return purge_->fetch_range_state(mutation.key.token);
                       }));
   if (state.min_replay_time <= creation_time) co_return status;
-  // In an upgraded cluster, no further round passes the batch.
-  const bool has_only_earlier_purges =
-      convergence::are_all_nodes_upgraded(metadata->get_schema()) &&
-      (log_table_id >= state.horizon.table_id_limit ||
-       (int64_t{creation_time} - state.horizon.time) * 1s >= purge_margin_);
-  if (has_only_earlier_purges ||
-      int64_t{state.min_replay_time} - creation_time <= table->options.gc_grace_seconds) {
+  if (!may_resurrect_rows(state, *table, creation_time, log_table_id)) {
     options.deadline = get_monotonic_time() + write_timeout_;
     options.creation_time = state.min_replay_time;
     // The mutation's own tombstones already count as repaired.
@@ -258,6 +288,13 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
 
 Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch) {
   CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(encoded_batch));
+  CO_ASSIGN_OR_RETURN(const bool is_obsolete, co_await is_batch_obsolete(batch, row.table_id));
+  if (is_obsolete) {
+    log_warning("discarding a logged batch of time {} in keyspace {}: a purge round has passed it",
+                batch.creation_time, row.keyspace);
+    discarded_mutation_count_.increment(batch.mutations.size());
+    co_return co_await delete_record(Record(1, row));
+  }
   for (const StoredMutation& mutation : batch.mutations) {
     CO_RETURN_IF_ERROR(co_await replay_mutation(mutation, batch.creation_time, row.table_id));
   }

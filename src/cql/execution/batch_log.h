@@ -19,7 +19,8 @@ class ClusterService;
 }
 namespace widecore::convergence {
 class PurgeService;
-}
+struct RangePurgeState;
+}  // namespace widecore::convergence
 namespace widecore::replication {
 class Coordinator;
 }  // namespace widecore::replication
@@ -88,6 +89,12 @@ class BatchLog {
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
                                ConsistencyLevel read_consistency);
   Task<Result<>> replay_batch(RowKey row, Bytes encoded_batch);
+  // Whether a range with `state` may have purged tombstones of `table` that are newer than a batch
+  // of `creation_time` in the log `log_table_id`.
+  bool may_resurrect_rows(const convergence::RangePurgeState& state, const TableSchema& table,
+                          WallSeconds creation_time, TableId log_table_id) const;
+  // Whether a mutation of `batch` may resurrect rows, so that none must be replayed.
+  Task<Result<bool>> is_batch_obsolete(const StoredBatch& batch, TableId log_table_id);
   Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
                                  TableId log_table_id);
 

@@ -102,6 +102,30 @@ class BatchPurgeTest : public testing::Test {
     EXPECT_FALSE(batch_ids.empty());
     return batch_ids;
   }
+  // Stops node 4, whose disk then has the only copy of the records of some batches.
+  void store_records_on_stopped_node() {
+    // The reads that precede the records are answered, and nothing later is.
+    for (int index = 0; index < 4; ++index) {
+      simulation_.set_link_delay(*machines_[index], *machines_[4], 100ms);
+    }
+    for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+      machines_[4]->spawn_task([this, batch_id]() -> Task<> {
+        Session session;
+        Response response;
+        const std::string text = format_batch(batch_id);
+        const protocol::QueryRequest request{text, {.consistency = ConsistencyLevel::quorum}};
+        EXPECT_FALSE(co_await nodes_[4]->get_services().query_processor->execute_request(
+            session, request, response));
+      });
+    }
+    simulation_.run_for(50ms);
+    simulation_.isolate_machine(*machines_[4]);
+    for (int index = 0; index < 4; ++index)
+      simulation_.unblock_link(*machines_[index], *machines_[4]);
+    simulation_.run_for(20s);
+    machines_[4]->cut_power();
+    simulation_.heal_network();
+  }
   // Returns the partitions that have a quorum, and so were deleted.
   std::vector<int> delete_even_partitions() {
     std::vector<int> keys;
@@ -158,6 +182,13 @@ class BatchPurgeTest : public testing::Test {
   double get_metric(std::string_view name, int node = 0) {
     return simulation_.run_task(*machines_[node], [&] { return get_metric_value(name); });
   }
+  double count_discarded_mutations() {
+    double discarded_count = 0;
+    for (int node = 0; node < kNodeCount; ++node) {
+      discarded_count += get_metric("widecore_cql_discarded_batch_mutations_total", node);
+    }
+    return discarded_count;
+  }
   void expect_row_counts(const std::vector<int>& batch_ids, size_t expected_count,
                          std::string_view table = "k.t") {
     for (const int batch_id : batch_ids) {
@@ -184,27 +215,7 @@ TEST_F(BatchPurgeTest, BatchesCompleteAfterAnOutageAndResurrectNothing) {
 
 // The batches are applied nowhere when the ranges of the other nodes have their rounds.
 TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
-  // The reads that precede the records are answered, and nothing later is.
-  for (int index = 0; index < 4; ++index) {
-    simulation_.set_link_delay(*machines_[index], *machines_[4], 100ms);
-  }
-  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
-    machines_[4]->spawn_task([this, batch_id]() -> Task<> {
-      Session session;
-      Response response;
-      const std::string text = format_batch(batch_id);
-      const protocol::QueryRequest request{text, {.consistency = ConsistencyLevel::quorum}};
-      EXPECT_FALSE(co_await nodes_[4]->get_services().query_processor->execute_request(
-          session, request, response));
-    });
-  }
-  simulation_.run_for(50ms);
-  simulation_.isolate_machine(*machines_[4]);
-  for (int index = 0; index < 4; ++index)
-    simulation_.unblock_link(*machines_[index], *machines_[4]);
-  simulation_.run_for(20s);
-  machines_[4]->cut_power();
-  simulation_.heal_network();
+  store_records_on_stopped_node();
   const std::vector<int> deleted_keys = delete_even_partitions();
   EXPECT_FALSE(repair_and_compact());
   restart_stopped_nodes();
@@ -216,6 +227,30 @@ TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
   counts.erase(0);
   EXPECT_EQ(counts, std::set{kPartitionCount - deleted_keys.size()});
   for (const int key : deleted_keys) EXPECT_EQ(count_rows(fmt::format("p = {}", key)), 0);
+}
+
+// The rounds read the batch logs from a copy of the data directory that lacks the records.
+TEST_F(BatchPurgeTest, RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere) {
+  SimulatedMachine& machine = *machines_[4];
+  const auto disk_without_records = machine.get_disk().take_snapshot();
+  store_records_on_stopped_node();
+  const auto disk_with_records = machine.get_disk().take_snapshot();
+  machine.get_disk().restore_snapshot(disk_without_records);
+  // Only the rounds of nodes 0 and 4 pass the batches.
+  for (const int node : {1, 2, 3}) {
+    simulation_.run_task(*machines_[node], [&] {
+      nodes_[node]->get_services().purge->set_settle_function(
+          [](WallSeconds /*time*/) -> Task<Result<WallSeconds>> {
+            co_return make_error(ErrorCode::unavailable, "injected failure");
+          });
+    });
+  }
+  restart_stopped_nodes();
+  machine.cut_power();
+  machine.get_disk().restore_snapshot(disk_with_records);
+  restart_stopped_nodes();
+  EXPECT_EQ(count_rows("b > 0"), 0);
+  EXPECT_GE(count_discarded_mutations(), kPartitionCount);
 }
 
 TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
@@ -274,11 +309,7 @@ TEST_F(BatchPurgeTest, BatchThatAnEarlierReleasePurgedPastResurrectsNothing) {
   EXPECT_FALSE(repair_and_compact());
   restart_stopped_nodes();
   for (const int key : deleted_keys) EXPECT_EQ(count_rows(fmt::format("p = {}", key)), 0);
-  double discarded_count = 0;
-  for (int node = 0; node < kNodeCount; ++node) {
-    discarded_count += get_metric("widecore_cql_discarded_batch_mutations_total", node);
-  }
-  EXPECT_GT(discarded_count, 0);
+  EXPECT_GT(count_discarded_mutations(), 0);
 }
 
 TEST_F(BatchPurgeTest, WriteThatWaitedAtAPausedNodePastThePurgeResurrectsNothing) {
