@@ -11,6 +11,7 @@ namespace {
 
 // A node that no leader has contacted needs ticks only to retry its registration.
 constexpr int kNonMemberTickFactor = 5;
+constexpr std::string_view kRollbackReason = "its Raft state is older than what it has sent";
 
 std::unique_ptr<raft::RaftServer> make_server(const RaftRecord& record) {
   return std::make_unique<raft::RaftServer>(record.incarnation, record.state, raft::RaftOptions(),
@@ -99,15 +100,36 @@ Task<> RaftDriver::run_tick_loop() {
   }
 }
 
+Task<bool> RaftDriver::is_record_outdated() {
+  const uint64_t witnessed_version = co_await fetch_witnessed_version(
+      record_.incarnation, transport_, replica_, failure_detector_, heard_witnesses_);
+  co_return !is_incarnation_new_ && witnessed_version > record_.version;
+}
+
+// Otherwise only the next restart would expose a rollback, perhaps while another voter has lost its
+// disk, and the group would then have no quorum.
+Task<> RaftDriver::query_late_witnesses() {
+  while (!is_incarnation_new_ && co_await wait_for_unheard_voter(
+                                     transport_, replica_, failure_detector_, heard_witnesses_)) {
+    if (co_await is_record_outdated()) {
+      has_late_rollback_evidence_ = true;
+      signal_activity();
+      co_return;
+    }
+  }
+}
+
 Task<> RaftDriver::run_output_loop() {
-  if (!is_incarnation_new_ &&
-      co_await fetch_witnessed_version(record_.incarnation, transport_, replica_,
-                                       failure_detector_) > record_.version) {
-    co_await replace_incarnation("its Raft state is older than what it has sent");
+  if (!is_incarnation_new_ && co_await is_record_outdated()) {
+    co_await replace_incarnation(kRollbackReason);
   }
   is_active_ = true;
   spawn(run_tick_loop());
+  spawn(query_late_witnesses());
   while (true) {
+    if (!is_incarnation_new_ && has_late_rollback_evidence_) {
+      co_await replace_incarnation(kRollbackReason);
+    }
     if (!is_incarnation_new_ && !is_registered()) {
       co_await replace_incarnation("the cluster knows it by another id");
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/failure_detector.h"
 #include "cluster/metadata_replica.h"
@@ -47,6 +48,10 @@ class RaftDriver {
   static constexpr uint64_t kMaxLogEntryCount = 32;
 
   Task<> run_tick_loop();
+  // Asks the voters that are up and have not answered yet.
+  Task<bool> is_record_outdated();
+  // Asks the voters that were down at the start, as they return.
+  Task<> query_late_witnesses();
   Task<> run_output_loop();
   Task<> replace_incarnation(std::string_view reason);
   Task<> save_record();
@@ -65,6 +70,8 @@ class RaftDriver {
   bool is_incarnation_new_ = false;
   bool is_active_ = false;
   bool has_unsaved_witness_ = false;
+  bool has_late_rollback_evidence_ = false;
+  std::set<NodeId> heard_witnesses_;
   Duration tick_period_;
   Transport& transport_;
   NodeStorage& storage_;

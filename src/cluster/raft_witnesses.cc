@@ -1,7 +1,5 @@
 #include "cluster/raft_witnesses.h"
 
-#include <set>
-
 namespace widecore::cluster {
 namespace {
 
@@ -22,9 +20,9 @@ std::vector<NodeId> list_other_voters(const MetadataState& state, const Transpor
 
 Task<uint64_t> fetch_witnessed_version(raft::ServerId server, Transport& transport,
                                        MetadataReplica& replica,
-                                       const FailureDetector& failure_detector) {
+                                       const FailureDetector& failure_detector,
+                                       std::set<NodeId>& heard_nodes) {
   uint64_t version = 0;
-  std::set<NodeId> heard_nodes;
   std::set<NodeId> asked_nodes;
   // The list of voters may be as old as the Raft state, so it is brought up to each witness's.
   const auto ask_witness = [&](NodeId id) -> Task<> {
@@ -54,6 +52,20 @@ Task<uint64_t> fetch_witnessed_version(raft::ServerId server, Transport& transpo
     WaitGroup requests;
     for (const NodeId id : witnesses) requests.spawn(ask_witness(id));
     co_await requests.wait();
+  }
+}
+
+Task<bool> wait_for_unheard_voter(const Transport& transport, const MetadataReplica& replica,
+                                  const FailureDetector& failure_detector,
+                                  const std::set<NodeId>& heard_nodes) {
+  while (true) {
+    std::vector<NodeId> voters = list_other_voters(replica.get_state(), transport);
+    std::erase_if(voters, [&](NodeId id) { return heard_nodes.contains(id); });
+    if (voters.empty()) co_return false;
+    if (std::ranges::any_of(voters, [&](NodeId id) { return failure_detector.is_node_up(id); })) {
+      co_return true;
+    }
+    co_await sleep_for(kRetryDelay);
   }
 }
 

@@ -241,6 +241,30 @@ TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
   EXPECT_NE(node.get_metadata().get_schema().find_keyspace("features"), nullptr);
 }
 
+// Only the leader, node 0, has received the later messages of node 1.
+TEST(FormationTest, VoterWithAnOldDiskTakesANewIdWhenItsWitnessReturns) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& node = cluster.nodes[1];
+  cluster.simulation.run_for(5s);
+  const uint64_t incarnation = get_incarnation(node);
+  const auto old_disk = node.machine->get_disk().take_snapshot();
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_OK(cluster.change_schema(node, make_keyspace(fmt::format("keyspace{}", index))));
+  }
+  cluster.nodes[0].machine->cut_power();
+  node.machine->cut_power();
+  node.machine->get_disk().restore_snapshot(old_disk);
+  TestCluster::start_node(node);
+  ASSERT_OK(cluster.wait_for_start(node));
+  cluster.simulation.run_for(10s);
+  ASSERT_EQ(get_incarnation(node), incarnation);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.simulation.run_for(10s);
+  EXPECT_NE(get_incarnation(node), incarnation);
+  expect_node_votes(cluster, node);
+}
+
 // Sends node 0 the JoinRequest of version 0.1.0.
 Result<MetadataState> request_join_as_old_version(TestCluster& cluster) {
   const TestNode& old_node = cluster.add_node(1);
