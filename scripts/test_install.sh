@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Debian package on a minimal Debian 12, boots that in QEMU with Debian's kernel and
-# systemd, and runs the main job against the service. It needs root, and about five minutes.
+# systemd, and runs bid-lookup against the service. It needs root, and about five minutes.
 # usage: scripts/test_install.sh [PACKAGE]     (default: build it)
 package=${1:+$(realpath "$1")}
 source "$(dirname "$0")/common.sh"

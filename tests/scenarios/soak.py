@@ -1,4 +1,4 @@
-"""The main job with TTLs, deletes and recurring faults, for long enough to expose growth.
+"""bid-lookup with TTLs, deletes and recurring faults, for long enough to expose growth.
 
 Disk use can level off only if every write is removed and purged within the run. So all writes
 either expire or are deleted, and purge rounds run every two minutes instead of once a day.

@@ -1,9 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "client/result_set.h"
+#include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
-#include "simulation/framework/test_cluster.h"
-#include "simulation/framework/workload.h"
 #include "support/coroutine_test.h"
 
 // Writes through node 0, which misses a TRUNCATE or a DROP.
@@ -17,7 +16,7 @@ constexpr std::string_view kInsertRow =
 constexpr std::string_view kSelectRow =
     "SELECT id FROM simulation.t WHERE id = 1 AND kept = 2 AND value = 3 ALLOW FILTERING";
 
-class MissedRemovalTest : public testing::Test {
+class MissedRemovalTest : public testing::Test, protected ClusterFixture {
  protected:
   void SetUp() override {
     cluster.start_all_nodes();
@@ -60,17 +59,6 @@ class MissedRemovalTest : public testing::Test {
     return client::ResultSet::decode(execute_query(1, query, ConsistencyLevel::all).value())
         ->get_row_count();
   }
-
-  Simulation simulation{1};
-  const Settings settings{.core_counts = {1, 1, 1},
-                          .storage_memory_percent = 2,
-                          .max_disk_latency = 100us,
-                          .request_timeout = 500ms,
-                          .max_value_bytes = 16};
-  History history{{}};
-  TestCluster cluster{simulation, settings};
-  SimulatedMachine& client = cluster.get_client_machine();
-  Workload& workload = *new Workload(settings, history);  // Abandoned with the client process.
 };
 
 class MissedRemovalLevelTest : public MissedRemovalTest,

@@ -1,8 +1,8 @@
 #include "client/result_set.h"
+#include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "simulation/framework/replica_divergence.h"
 #include "simulation/framework/replica_inspector.h"
-#include "simulation/framework/workload.h"
 #include "storage/store.h"
 #include "support/coroutine_test.h"
 
@@ -10,7 +10,7 @@
 namespace widecore::simulation {
 namespace {
 
-class RegressionTest : public testing::Test {
+class RegressionTest : public testing::Test, protected ClusterFixture {
  protected:
   void SetUp() override {
     cluster.start_all_nodes();
@@ -54,17 +54,6 @@ class RegressionTest : public testing::Test {
                                          values, {.consistency = ConsistencyLevel::one}));
     }
   }
-
-  Simulation simulation{1};
-  const Settings settings{.core_counts = {1, 1, 1},
-                          .storage_memory_percent = 2,
-                          .max_disk_latency = 100us,
-                          .request_timeout = 500ms,
-                          .max_value_bytes = 16};
-  History history{{}};
-  TestCluster cluster{simulation, settings};
-  SimulatedMachine& client = cluster.get_client_machine();
-  Workload& workload = *new Workload(settings, history);  // Abandoned with the client process.
 };
 
 TEST_F(RegressionTest, ShortRollbackIsRepairedAlthoughTheWitnessDroppedItsBacklog) {

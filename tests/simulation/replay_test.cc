@@ -1,5 +1,4 @@
-#include "simulation/framework/test_cluster.h"
-#include "simulation/framework/workload.h"
+#include "simulation/cluster_fixture.h"
 #include "storage/store.h"
 #include "support/coroutine_test.h"
 
@@ -7,24 +6,15 @@ namespace widecore::simulation {
 namespace {
 
 // The parameter is the number of nodes, all of which are replicas.
-class RepeatedRestartTest : public testing::TestWithParam<int> {
+class RepeatedRestartTest : public testing::TestWithParam<int>, protected ClusterFixture {
  protected:
+  RepeatedRestartTest() : ClusterFixture(GetParam()) {}
+
   uint64_t count_log_records(size_t node) {
     return cluster.get_first_core(node).store->get_durable_sequence();
   }
 
   const size_t node_count = GetParam();
-  Simulation simulation{1};
-  const Settings settings{.core_counts = std::vector<uint32_t>(node_count, 1),
-                          .replication_factor = GetParam(),
-                          .storage_memory_percent = 2,
-                          .max_disk_latency = 100us,
-                          .request_timeout = 500ms,
-                          .max_value_bytes = 16};
-  History history{{}};
-  TestCluster cluster{simulation, settings};
-  SimulatedMachine& client = cluster.get_client_machine();
-  Workload& workload = *new Workload(settings, history);  // Abandoned with the client process.
 };
 
 TEST_P(RepeatedRestartTest, EachReplicaStoresAWriteOnceAndSendsItAtMostTwicePerPeerAndRestart) {

@@ -79,7 +79,7 @@ func bindCondition(operation *Operation) (string, []any) {
 	return sliceCondition, values
 }
 
-// computeValue starts with `timestamp`, so that a read can select plain columns like the main job.
+// computeValue starts with `timestamp`, so that a read can select plain columns like bid-lookup.
 func computeValue(key int64, rowIndex int32, timestamp int64) []byte {
 	generator := rand.NewPCG(uint64(key*wideRowCount)+uint64(rowIndex), uint64(timestamp))
 	size := 16 + int(generator.Uint64()%400)

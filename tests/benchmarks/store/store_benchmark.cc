@@ -1,4 +1,4 @@
-// Measures the CPU time of one core's Store under the main job's traffic, on a real disk. A core is
+// Measures the CPU time of one core's Store under bid-lookup's traffic, on a real disk. A core is
 // one of three replicas, so it gets three writes for each five reads. Partitions grow throughout.
 
 #include <array>
