@@ -249,3 +249,30 @@ draws of 3 to 5 kinds, of which at least two were among the losses, topology cha
 `run_planted_bugs.py` caught 50 bugs with their listed fault kinds, the latest at seed 833. It had not caught `no_short_read_protection`
 after 6 minutes on eight cores with the default mixture, which caught it at `94c04d9`; why is not known. With only `rotating_partition`,
 5 of 262 seeds catch it, so the list now names that kind.
+
+## Sweeps after address changes, idempotent replay and compression
+
+Each biased combination has 3 to 5 kinds, at least two of them among the losses, address changes, disk clones, topology changes, pauses,
+isolation, divergence, table changes and disk exhaustion.
+
+| Source | Default seeds | Failed | Biased seeds | Failed |
+|---|---|---|---|---|
+| `6a29170` | About 33,000 | 1 | About 5,700 | 0 |
+| `3290fea` | 100,000 | 0 | 19,410 | 1 |
+| `bd97e8c` | 100,000 | 0 | 16,000 | 0 |
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 4319 | The record of a logged batch was only on a disk that a copy replaced. It returned after some ranges had been purged past the batch, and only the other mutations were replayed. | The batch is [dropped whole](logged-batches.md#a-record-on-a-superseded-disk). |
+| 313058 of `concurrent_disk_losses,disk_rollback,table_change` | A voter was rolled back while the leader, its only witness, was down. Its next restart exposed that while another voter had an empty disk, so the metadata quorum was lost. | A node [asks the other voters as they return](metadata-log.md). |
+
+All 63 planted bugs are caught at `bd97e8c`. The 59 that need seeds were built with `--build-only`, and searched on several machines with the
+script's `find_failure`; the unchanged program passes each failing seed. 54 fail within 202 seeds. The others fail at these seeds:
+
+| Bug | Seed |
+|---|---:|
+| `no_short_read_protection_in_groups` | 512 |
+| `pending_set_forgets_flushed_writes_at_restart` | 682 |
+| `lower_replication_factor_copies_nothing` | 994 |
+| `last_copies_are_discarded` | 1,035 |
+| `replanned_write_is_denied` | 2,699 |
