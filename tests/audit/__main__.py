@@ -106,6 +106,15 @@ def wait_for_catch_up(context: Context) -> None:
     )
 
 
+def rebuild_corrupt_blocks(context: Context) -> None:
+    """A node that finds one only while it is isolated must refuse to read it."""
+    numbers = {node.number for node in context.corrupted_nodes}
+    for node in context.members:
+        if node.number in numbers:
+            retry_admin_command(node, "scrub")
+            context.wait_until_recovered(node)
+
+
 def run_on_members(context: Context, *arguments: str) -> None:
     with ThreadPoolExecutor() as executor:
         list(executor.map(lambda node: retry_admin_command(node, *arguments), context.members))
@@ -143,6 +152,7 @@ def run_audit(arguments: argparse.Namespace, first_cpu_index: int = 0) -> int:
         assert traffic.returncode == 0, f"the recorder exited with status {traffic.returncode}"
         print(time.strftime("%T"), "the traffic has stopped", flush=True)
         time.sleep(SETTLING_DELAY_S)
+        rebuild_corrupt_blocks(context)
         wait_for_catch_up(context)
         print(time.strftime("%T"), "catch-up has ended", flush=True)
         replicas = context.members + context.remote_nodes

@@ -34,6 +34,8 @@ class Context:
     upgrade_time_us: int = 0
     # Found by the checks that are not the recorder's.
     violations: list[str] = field(default_factory=list)
+    # They may have corrupt blocks that no request has read yet.
+    corrupted_nodes: list[Node] = field(default_factory=list)
     next_cold_key: int = 1 << 32
 
     def run_recorder(self, step: str, nodes: Sequence[Node], *flags: str) -> None:

@@ -116,6 +116,7 @@ def corrupt_files(context: Context) -> None:
                 file.write(random.randbytes(8))
 
     damage_one_of_two_copies(context, nodes, overwrite_bytes)
+    context.corrupted_nodes.append(nodes[0])
 
 
 def roll_back_disk(context: Context) -> None:
