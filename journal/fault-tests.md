@@ -90,3 +90,8 @@ Another model, which had written none of them, reviewed these changes again.
 | A failed logged batch on one partition need not complete once a read has seen it | Accepted. It has no record, so it promises what an `INSERT` does; an acknowledged or refused one is still checked. The exemption also covers the table whose columns never change. The audit checks that such a batch is visible as a whole. |
 | `Workload::change_schema` accepts the error "a `DROP` or `TRUNCATE` is committed" | Accepted. It does so only for a `DROP`, and then requires that no node has the table. |
 | The simulation floods a hot partition with prepared writes on slow disks | Accepted. Only the workload changed, so that it reaches the rate limit again. |
+
+## Review of the tests that changed after `60c2c90`
+
+The verdicts are in [the eighth check](independent-check.md#the-eighth-check). All changes were accepted, except for the accidental deletion of
+three planted bugs, which are restored. One narrows a checker: the exemption of reads at `ONE` beside a superseded copy of a data directory.

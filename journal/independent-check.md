@@ -6,6 +6,56 @@ The fault tests and the simulation were written beside the server, and share its
 below was made by a model that wrote none of them, with its own client, recorder and checker, and by
 reading the changed code. The newest comes first, and its tools are in `tests/audit`.
 
+## The eighth check
+
+Since `60c2c90` the read path was rewritten, and origin ids, host ids, the cache's slab allocator, the replica score, SSTable compression and
+placeholders for oversized rows were added. The promises are those of `docs/guarantees.md` and `docs/addresses.md`. Reading those changes found no
+wrong answer and no lost write, and neither did these runs. All used the `dev` build, at load averages of 30 to 100 on 32 CPUs.
+
+| Commit | Audit clusters | Operations | Violations |
+|---|---:|---:|---|
+| `9817c5c` to `e7d68f6`, and compression before it landed | 24 | 6,122,683 | None |
+| `b483714` | 18 | 4,002,332 | None, but `disks` aborted: finding 3 |
+| `bd97e8c` | 19 | 4,123,560 | None |
+
+The schedule `addresses` is new. The last two rows include a temporary one, with six quick restarts of all nodes, and moves during a join and a
+decommission. Temporary scripts also compared reads through the Python driver with a model, at both of those commits, and found no difference:
+
+| Case | Reads |
+|---|---:|
+| Compressible values of 8 bytes to 1.1 MB through each codec, flushes, compaction, corrupt blocks, a new core count, a join, and the restore of a snapshot and of a dropped table | 5,291 |
+| Two new nodes beside each older release, whose disk is emptied and rebuilt. Nothing is compressed until the last node is upgraded | 1,924 each |
+| Cached partitions whose size changes five times, which makes the allocator's pages sparse. Evacuations were not counted | 50,000 |
+| A map of 132 MiB: filters, aggregates, JSON and a restore. Queries that need the map are refused | 14 |
+| Clustering keys of up to 65 KB beside a static value of 400 KB, paged in both directions | 36 |
+
+Not checked: separate machines, clock skew, two running copies of a data directory, the C++ client's routing, and that syncs are issued.
+
+### Findings
+
+1. **Three planted bugs were deleted by mistake** in `070b84c`, which rewrote their neighbours. `--check-patterns` cannot notice a missing entry. Restored in `e241ecd`.
+2. **The test of a TTL at a paused node failed whenever its write was sent in the last tenth of a second.** Load was blamed, and `f41d6d5` added two waits.
+   The cause is that a node dates unread input 100 ms late on purpose: 97 to 103 ms in 40 pauses. With that phase forced, the test failed three times in three.
+   `8f736da` lengthens the pause by that margin, and the test still fails on `83755f4`.
+3. **The audit could abort on its own corruption.** Two blocks that `disks` had overwritten were first read in the final comparison, where the isolated node
+   correctly refused them. The audit now scrubs that node after the traffic has stopped. The reads of cold keys just after the fault can still meet such a block.
+
+### Changed tests
+
+Every change to an existing test from `60c2c90` to `bd97e8c` was read. Only finding 1 was objected to.
+
+| Change | Verdict |
+|---|---|
+| `History::find_lower_bound` exempts reads at `ONE` beside a superseded copy | Accepted, but **less strict**: a seed failed and the promise was narrowed. It covers all nodes' reads at `ONE`, though only during that takeover, which is a new fault |
+| `3fbf218`: restarts keep delivery rounds out of a purge test | As strict: its tombstone bypasses replication, and it asserts that no such round ran |
+| `5137cd1`: the restart test with five replicas moved | Stricter: 2 instead of 5 sends per pair, exact counts of stored copies, and 3 and 7 replicas too |
+| `aa24e76`: the drain test that expects a refusal uses the C++ client's option | Accepted: stock drivers are now served until they are idle, and a new test covers their refusal |
+| `a546ec4`: the memory tests read the budget from a metric | Accepted; they have more cases |
+| `f343bd3`: the client no longer avoids a core with a quarter of slow reads, and its test allows 4.5 s instead of 1.5 s for a recovery | Accepted as a deliberate change of routing; no guarantee depends on it |
+| `d549f44`: tests that measure or search files disable compression | As strict. Erasure and the purge fixture therefore see only uncompressed files |
+| `8f1aa18`: a scan that does not need an oversized column must succeed | Stricter |
+| `b2f48ab`: the outage scenario's drain limit scales with its length | The same at 900 s, and stricter below |
+
 ## The seventh check
 
 It had two rounds. The first aimed new workloads at the promises that the sixth check had left out, on `8929cd8`. The second followed
@@ -35,7 +85,7 @@ The workloads outside `tests/audit` were temporary scripts, and are not in the r
 
 ### Second round
 
-The audit ran on 18 clusters, which `docs/guarantees.md` lists: 5,545,074 operations and no violation. It used the `dev` build,
+The audit ran on 18 clusters, with all schedules, both older releases, a backup and fast purging: 5,545,074 operations and no violation. It used the `dev` build,
 with a load average of up to 200 on 32 CPUs. These workloads aimed at the new fixes:
 
 | Workload | At `60c2c90` | At `8929cd8` |
