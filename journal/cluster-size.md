@@ -196,13 +196,15 @@ Several seeds ended with no metadata leader. In the one examined, the fault inje
 0.2 s after the first had lost its Raft state and recovered its *data*. Replacing a vote needs a leader, and an election
 takes 1 to 2 s. No quorum survives that, so the injector now waits for the vote, and operators have a metric for it.
 
-## An unexplained collapse of twelve nodes
+## The collapse of twelve nodes
 
 On `2cb554c`, `bid-lookup` with `--fleet` at 24,000 operations/s per core had a read p99 of 4.7 ms in its first 120 s, and
 33% and 43% errors in the next two runs. The compaction backlog grew from 2.4 to 6.6 GB, and memory reached 122% of its
 budget. The host withheld the processors for 28 s, against at most 0.5 s in other series, and `83755f4` did not run beside
-it, so neither the host nor a regression is ruled out.
+it, so the host and a regression were both suspected.
 
 Wrong guess: that a run of 7 s, which had passed at this rate, predicts a long one. It ends before compaction falls behind.
-The next measurement should alternate both commits for 120 s each and record `widecore_disk_allowance`, since the disk
-scheduler has starved rebuilds on a shared disk before.
+
+It was neither: both versions collapse on a quiet host. Once the shared disk saturated, reads left their preferred replicas for cold ones
+([replica scores](replica-score.md)), and the deep queue lowered the device's throughput ([read depth](disk-scheduler.md#the-depth-of-foreground-reads)).
+On `bd97e8c` the disk still saturates at 24,000, but the cluster recovers: see [docs/performance.md](../docs/performance.md#rates).
