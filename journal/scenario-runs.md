@@ -205,3 +205,15 @@ Two shorter runs used the same data, before and after that one. Neither refused 
 |---|---|---|
 | Default | 33.5% | timeout |
 | One speculative execution after 1 ms | 0% | 4.1 ms |
+
+## Misses of `6cdced7`
+
+[docs/failure-scenarios.md](../docs/failure-scenarios.md#last-results) has the run, at 126,000 operations/s. Late reads in percent, for each second from the start of the event:
+
+| Scenario | Seconds |
+|---|---|
+| `killed-node` | 36, 2, then 0 for the other 13 |
+| `rolling-restart` | 37, 0, 0, 1, 0, 7, 55, 0, 0, 0, 0, 1, 1, then 0 for the other 6 |
+
+Both begin in the second in which a node stops. The guess, not checked, is that the survivors read its spans with cold caches and from several runs.
+A frozen node, which followed the killed one and was the same node, had 0.9% in its worst second.
