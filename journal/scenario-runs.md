@@ -217,3 +217,17 @@ Two shorter runs used the same data, before and after that one. Neither refused 
 
 Both begin in the second in which a node stops. The guess, not checked, is that the survivors read its spans with cold caches and from several runs.
 A frozen node, which followed the killed one and was the same node, had 0.9% in its worst second.
+
+## Are the misses of a kill and a restart new?
+
+Both held on `5fa3334` at half of today's rate, so the replica score and the new drain were suspected. One run each, in this order, at a
+quarter of the data and 126,000 operations/s, each version with its own client:
+
+| Late reads; worst second; refused requests | `8929cd8`, before both changes | `bd97e8c` |
+|---|---|---|
+| `killed-node` | 16.5%; 62%; 6,804 | 1.6%; 19%; 0 |
+| `rolling-restart` | 49%; 100%; 219,704 | 41%; 99%; 121,807 |
+
+So those two changes are not the cause. The older version's control seconds were already 2 to 4% late, and the newer version missed by
+far less on another machine (5.4%). The untested guess is the shared disk: the survivors read a third of all keys from a cold cache and from
+standby spans. A planned stop could hand its reads over gradually.
