@@ -119,3 +119,6 @@ overloading nodes, another request waits under 2 ms instead of about 4.6 (calcul
 - **Additive increase and multiplicative decrease** ratcheted back to 3.8 ms. The core with the lowest target was starved, took the
   queue for the device's own latency, and then starved the next. Adding one in every period gives each core a stable depth.
 - **A base latency that only drifts upward** left a device that had become 60 times slower at 886 of 4,000 reads/s. It is now reset at the least depth.
+
+Wrong guess: that the depth alone would end the collapse. With it, but without the [replica score](replica-score.md), twelve real nodes
+still did not recover from a burst (59% and 90% late reads). Its gain by itself on a real device has not been measured.
