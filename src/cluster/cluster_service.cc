@@ -1,5 +1,7 @@
 #include "cluster/cluster_service.h"
 
+#include <array>
+
 #include "base/assert.h"
 #include "base/checksum.h"
 #include "cluster/cluster_controller.h"
@@ -7,10 +9,8 @@
 namespace widecore::cluster {
 namespace {
 
-// The first version whose nodes can read all that an upgraded cluster writes.
-constexpr uint16_t kUpgradedProtocolVersion = 2;
-// The same, once it has Schema::feature_level 1.
-constexpr uint16_t kFeatureLevelProtocolVersion = 3;
+// The first version whose nodes can read all that an upgraded cluster writes, by feature level.
+constexpr std::array<uint16_t, kLatestFeatureLevel + 1> kMinProtocolVersions = {2, 3, 4};
 
 // Runs `function` on core 0 in the class of the cluster module's own tasks.
 template <typename Function>
@@ -129,10 +129,10 @@ void ClusterService::admit_peers() {
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   metadata_changed_.notify_all();
-  if (metadata_->get_schema().feature_level >= 1) {
-    rpc_.set_min_protocol_version(kFeatureLevelProtocolVersion);
-  } else if (metadata_->get_schema().type_history != nullptr) {
-    rpc_.set_min_protocol_version(kUpgradedProtocolVersion);
+  if (const Schema& schema = metadata_->get_schema();
+      schema.feature_level > 0 || schema.type_history != nullptr) {
+    rpc_.set_min_protocol_version(
+        kMinProtocolVersions[std::min(schema.feature_level, kLatestFeatureLevel)]);
   }
   if (admits_peers_ && previous->get_topology().epoch != metadata_->get_topology().epoch) {
     admit_peers();
