@@ -18,8 +18,6 @@ namespace {
 
 using protocol::OperationKind;
 
-Task<Result<>> make_failed_task(Error error) { co_return std::unexpected(std::move(error)); }
-
 void begin_response(Response& response, ConsistencyLevel consistency, Bytes statement = {},
                     bool is_prepared = false) {
   response.statement = statement;

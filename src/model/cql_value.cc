@@ -90,7 +90,7 @@ Result<void> validate_elements(const CqlType& type, Bytes value) {
     const std::optional<Bytes> element = read_element(reader);
     if (reader.has_failed()) break;
     if (element) {
-      RETURN_IF_ERROR(validate_value(type.parameters[index % type.parameters.size()], *element));
+      RETURN_IF_ERROR(validate_value(get_element_type(type, index), *element));
     } else if (type.is_collection()) {
       return make_value_error(type, value, "a collection cannot contain null");
     }
@@ -148,6 +148,23 @@ Result<void> validate_value(const CqlType& type, Bytes value) {
   const Defect defect = check_native_value(type.kind, value);
   if (!defect.empty()) return make_value_error(type, value, defect);
   return {};
+}
+
+const CqlType& get_element_type(const CqlType& type, size_t index) {
+  static const CqlType unknown_field_type{TypeKind::blob};
+  if (!type.is_collection() && index >= type.parameters.size()) return unknown_field_type;
+  return type.parameters[index % type.parameters.size()];
+}
+
+bool has_unknown_field(const CqlType& type, Bytes value) {
+  if (type.is_native() || type.kind == TypeKind::vector) return false;
+  size_t element_count = 0;
+  bool is_found = false;
+  visit_elements(type, value, [&](const CqlType& element_type, std::optional<Bytes> element) {
+    ++element_count;
+    is_found = is_found || (element && has_unknown_field(element_type, *element));
+  });
+  return is_found || (!type.is_collection() && element_count > type.parameters.size());
 }
 
 std::weak_ordering compare_values(const CqlType& type, Bytes left, Bytes right) {

@@ -19,6 +19,10 @@ constexpr int64_t kNanosecondsPerDay = 86'400'000'000'000;
 // Errors: invalid_argument: the message names the type and the defect.
 Result<void> validate_value(const CqlType& type, Bytes value);
 
+// Whether `value`, which is valid for `type` or for a later form of its user types, has a field
+// that `type` lacks.
+bool has_unknown_field(const CqlType& type, Bytes value);
+
 // Compares two valid values in the order of `type`. The empty value sorts first.
 std::weak_ordering compare_values(const CqlType& type, Bytes left, Bytes right);
 
@@ -39,6 +43,10 @@ inline std::optional<Bytes> read_element(ByteReader& reader) {
   return reader.read_bytes(size);
 }
 
+// Returns the type of the element or field at `index`. A stored value may have fields that were
+// added to a user type after `type` was copied; they are blobs.
+const CqlType& get_element_type(const CqlType& type, size_t index);
+
 // Calls `visit_element(element_type, element)` for each element of a collection, alternating keys
 // and values for a map, or for each present field of a tuple or user type. `value` must be valid.
 template <typename Visitor>
@@ -46,7 +54,7 @@ void visit_elements(const CqlType& type, Bytes value, Visitor visit_element) {
   ByteReader reader(value);
   if (type.is_collection()) reader.read_big_endian<int32_t>();
   for (size_t index = 0; !reader.is_at_end(); ++index) {
-    visit_element(type.parameters[index % type.parameters.size()], read_element(reader));
+    visit_element(get_element_type(type, index), read_element(reader));
   }
 }
 

@@ -152,7 +152,9 @@ void restore_composite(ByteBuffer& output, const CqlType& type, Bytes ordered) {
     append_element_with(output, [&] { decode_key_component(output, element_type, ordered); });
   };
   if (!type.is_collection()) {
-    for (const CqlType& field : type.parameters) restore_element(field);
+    for (size_t index = 0; index < type.parameters.size() || !ordered.empty(); ++index) {
+      restore_element(get_element_type(type, index));
+    }
     return;
   }
   const size_t count_offset = output.size();

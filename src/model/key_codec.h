@@ -47,7 +47,8 @@ constexpr KeyOrder get_key_order(TypeKind kind) {
 void append_key_component(ByteBuffer& output, const CqlType& type, bool is_descending, Bytes value);
 
 // Removes the first component from `input` and appends its value in wire form, without a size.
-// The component must have been encoded with the same `type`, or with a user type's earlier form.
+// The component must have been encoded with the same `type`, or with another form of a user type.
+// Fields that `type` lacks keep their ordered form, so has_unknown_field() finds them.
 void decode_key_component(ByteBuffer& output, const CqlType& type, Bytes& input);
 
 // Appends the partition key that has the values `components`: the bytes that drivers hash.

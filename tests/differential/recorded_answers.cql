@@ -183,6 +183,22 @@ SELECT (timestamp)'2024-01-01 10:00 PST' AS a, (timestamp)'2024-01-01 10:00 PDT'
 SELECT (timestamp)'2024-07-01 10:00 PST' AS a, (timestamp)'2024-07-01 10:00 PDT' AS a, (timestamp)'2024-07-01 10:00 MST' AS a, (timestamp)'2024-07-01 10:00 MDT' AS a, (timestamp)'2024-07-01 10:00 CST' AS a, (timestamp)'2024-07-01 10:00 CDT' AS a, (timestamp)'2024-07-01 10:00 EST' AS a, (timestamp)'2024-07-01 10:00 EDT' AS a, (timestamp)'2024-07-01 10:00 CET' AS a, (timestamp)'2024-07-01 10:00 CEST' AS a, (timestamp)'2024-07-01 10:00 EET' AS a, (timestamp)'2024-07-01 10:00 EEST' AS a, (timestamp)'2024-07-01 10:00 JST' AS a, (timestamp)'2024-07-01 10:00 KST' AS a, (timestamp)'2024-07-01 10:00 AEST' AS a, (timestamp)'2024-07-01 10:00 AEDT' AS a, (timestamp)'2024-07-01 10:00 NZST' AS a, (timestamp)'2024-07-01 10:00 Zulu' AS a, (timestamp)'2024-07-01 10:00 US/Pacific' AS a FROM features WHERE p = 1 -- a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b, a b; 0x000001906f3d3280 0x000001906f3d3280 0x000001906f064400 0x000001906f064400 0x000001906ecf5580 0x000001906ecf5580 0x000001906e986700 0x000001906e986700 0x000001906d4ed000 0x000001906d4ed000 0x000001906d17e180 0x000001906d17e180 0x000001906bce4a80 0x000001906bce4a80 0x000001906b975c00 0x000001906b975c00 0x000001906b297f00 0x000001906dbcad00 0x000001906f3d3280
 SELECT (timestamp)'2024-01-01 Europe/../UTC' AS a FROM features -- error 0x2200
 SELECT (timestamp)'2024-01-01 Europe' AS a FROM features -- error 0x2200
+CREATE TABLE hints (k varint PRIMARY KEY, v int, created timestamp, body text) -- ok
+INSERT INTO hints (k, v, created, body) VALUES (5, 5, 1000, 'a') USING TIMESTAMP 1 -- ok
+SELECT (blob)(body + '.') AS a, (blob)(v + 1) AS b, (bigint)(created + 1d) AS c, (blob)to_date(created) AS d, (blob)collection_min([v, -v]) AS e FROM hints -- a 3, b 3, c 2, d 3, e 3; 0x612e 0x00000006 0x0000000005265fe8 0x80000000 0xfffffffb
+SELECT CAST((varint)to_unix_timestamp(created) AS text) AS a FROM hints -- a d; 0x31303030
+SELECT v FROM hints WHERE k = (bigint)5 -- v 9; 0x00000005
+DELETE FROM hints WHERE k = (int)5 -- ok
+SELECT v FROM hints -- v 9
+UPDATE hints SET created = '26-01-15' WHERE k = 1 -- error 0x2200
+UPDATE hints SET created = '2026-01-15 10:00+100' WHERE k = 1 -- error 0x2200
+UPDATE hints SET created = '2026-01-15 10:00+01:0' WHERE k = 1 -- error 0x2200
+INSERT INTO hints JSON '{"k": 1, "created": "26-01-15"}' -- error 0x2200
+SELECT (date)'026-01-15' AS a FROM features WHERE p = 1 -- error 0x2200
+SELECT (date)'0026-01-15' AS a, (date)'-0026-01-15' AS b, (timestamp)'2026-01-15 10:00+01' AS c FROM features WHERE p = 1 -- a 11, b 11, c b; 0x7ff52a7f 0x7ff4e04e 0x0000019bc0e21280
+CREATE TABLE events (k int, id timeuuid, v int, PRIMARY KEY (k, id)) -- ok
+BEGIN BATCH INSERT INTO events (k, id, v) VALUES (1, now(), 0); INSERT INTO events (k, id, v) VALUES (1, now(), 1); INSERT INTO events (k, id, v) VALUES (1, now(), 2); INSERT INTO events (k, id, v) VALUES (1, now(), 3); INSERT INTO events (k, id, v) VALUES (1, now(), 4); INSERT INTO events (k, id, v) VALUES (1, now(), 5); APPLY BATCH -- ok
+SELECT v FROM events -- v 9; 0x00000000; 0x00000001; 0x00000002; 0x00000003; 0x00000004; 0x00000005
 CREATE KEYSPACE "Quoted" WITH replication = {'class': 'NetworkTopologyStrategy'} -- ok
 USE "Quoted" -- ok
 CREATE TABLE "MyTable" (p int PRIMARY KEY) -- ok

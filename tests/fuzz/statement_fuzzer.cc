@@ -5,6 +5,7 @@
 #include "cql/parser/parser.h"
 #include "cql/plan/statement_plan.h"
 #include "cql/system/system_tables.h"
+#include "cql/value/uuid_generator.h"
 #include "model/cql_value.h"
 #include "model/merge.h"
 #include "model/result_builder.h"
@@ -13,19 +14,30 @@
 // Parses, compiles and executes a statement on one partition in memory. The input is the text,
 // optionally followed by a zero byte and the bound values in wire form. Every mutation must be a
 // valid partition, and every value that a SELECT returns must be valid for its type.
+// The statement runs a second time beside a row that was written after ALTER TYPE ... ADD.
 namespace widecore::cql {
 namespace {
 
 constexpr int64_t kNowMicroseconds = 1'800'000'000'000'000;
 constexpr WallSeconds kNowSeconds = kNowMicroseconds / 1'000'000;
 constexpr std::string_view kSchemaTexts[] = {
-    "CREATE TYPE k.point (x int, y text)",
+    "CREATE TYPE k.point (x int, y text)", "CREATE TYPE k.money (amount decimal)",
+    "CREATE TYPE k.embedding (weights vector<float, 2>)",
     "CREATE TABLE k.t (p int, a text, b decimal, c frozen<tuple<int, uuid>>, z varint STATIC, "
     "l list<double>, s set<date>, m map<timestamp, frozen<set<inet>>>, u point, d duration, "
-    "v blob, n bigint, PRIMARY KEY (p, a, b, c)) WITH CLUSTERING ORDER BY (a ASC, b DESC)"};
+    "v blob, n bigint, ts timestamp, f frozen<money>, fl list<frozen<embedding>>, "
+    "fs set<frozen<money>>, PRIMARY KEY (p, a, b, c)) WITH CLUSTERING ORDER BY (a ASC, b DESC)"};
 constexpr std::string_view kInsertText =
-    "INSERT INTO t (p, a, b, c, z, l, s, m, u, d, v, n) VALUES (1, 'a', 1.5, (1, null), -7, "
-    "[1, 2], {'2020-01-01'}, {5: {'::1'}}, {x: 1}, 1h, 0x00, 3) USING TTL 100";
+    "INSERT INTO t (p, a, b, c, z, l, s, m, u, d, v, n, ts, f, fl, fs) "
+    "VALUES (1, 'a', 1.5, (1, null), -7, "
+    "[1, 2], {'2020-01-01'}, {5: {'::1'}}, {x: 1}, 1h, 0x00, 3, 1000, {amount: 2}, "
+    "[{weights: [1, 2]}], {{amount: 2}}) USING TTL 100";
+constexpr std::string_view kTypeChangeTexts[] = {"ALTER TYPE k.point ADD label text",
+                                                 "ALTER TYPE k.money ADD label text",
+                                                 "ALTER TYPE k.embedding ADD label text"};
+constexpr std::string_view kNewerInsertText =
+    "INSERT INTO t (p, a, b, c, u, f, fl, fs) VALUES (1, 'b', 1.5, (1, null), {label: 'x'}, "
+    "{amount: 1, label: 'x'}, [{label: 'x'}], {{amount: 1, label: 'x'}})";
 
 Result<Schema> apply_schema_text(const Schema& schema, std::string_view text) {
   ASSIGN_OR_RETURN(const ParsedStatement parsed, parse_statement(text));
@@ -39,6 +51,13 @@ class StatementRunner {
     schema_ = apply_schema_change({}, CreateKeyspace{"k", {.replication_factor = 1}}).value();
     for (const std::string_view text : kSchemaTexts)
       schema_ = apply_schema_text(schema_, text).value();
+    WIDECORE_ASSERT(run_statement(schema_, kInsertText, {}));
+    current_partition_.assign(partition_);
+    newer_schema_ = schema_;
+    for (const std::string_view text : kTypeChangeTexts)
+      newer_schema_ = apply_schema_text(newer_schema_, text).value();
+    WIDECORE_ASSERT(run_statement(newer_schema_, kNewerInsertText, {}));
+    newer_partition_.assign(partition_);
   }
 
   void run_input(Bytes input) {
@@ -49,18 +68,21 @@ class StatementRunner {
       values.push_back(protocol::read_value(reader));
     }
     std::ignore = apply_schema_text(schema_, text);
-    partition_.clear();
-    WIDECORE_ASSERT(run_statement(kInsertText, {}));
-    if (run_statement(text, values)) WIDECORE_ASSERT(run_statement("SELECT JSON * FROM t", {}));
+    for (const Bytes partition : {current_partition_.view(), newer_partition_.view()}) {
+      partition_.assign(partition);
+      if (!run_statement(schema_, text, values)) continue;
+      WIDECORE_ASSERT(run_statement(newer_schema_, "SELECT JSON * FROM t", {}));
+    }
   }
 
  private:
-  Result<> run_statement(std::string_view text, std::span<const Value> values) {
+  Result<> run_statement(const Schema& schema, std::string_view text,
+                         std::span<const Value> values) {
     ASSIGN_OR_RETURN(const StatementPlan plan,
-                     compile_statement(text, "k", schema_, system_schema_));
+                     compile_statement(text, "k", schema, system_schema_));
     std::ignore = describe_plan(plan, "id");
     ValueArena arena;
-    EvaluationContext context{arena, kNowMicroseconds};
+    EvaluationContext context{arena, kNowMicroseconds, &uuid_generator_};
     BoundValues bound_values;
     RETURN_IF_ERROR(bound_values.bind_values(plan.markers, values, {}, context));
     if (const auto* write = std::get_if<ModificationPlan>(&plan.body)) {
@@ -110,7 +132,11 @@ class StatementRunner {
 
   const Schema system_schema_ = build_system_schema();
   Schema schema_;
+  Schema newer_schema_;
   WriteClock clock_;
+  UuidGenerator uuid_generator_{"key"};
+  ByteBuffer current_partition_;
+  ByteBuffer newer_partition_;
   ByteBuffer partition_;
 };
 
@@ -118,7 +144,7 @@ class StatementRunner {
 }  // namespace widecore::cql
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  // The simulation supplies the random numbers of uuid() and of list paths.
+  // The simulation supplies the random numbers of now() and of list paths.
   static widecore::Simulation simulation(1);
   static widecore::SimulatedMachine& machine = simulation.add_machine();
   static widecore::cql::StatementRunner runner;

@@ -20,3 +20,10 @@ ALTER TYPE k.point RENAME x TO w
 CREATE KEYSPACE x WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}
 DESCRIBE TABLE k.t WITH INTERNALS
 SELECT m[1..9], s[..'2021-01-01'], ttl(m[5]), writetime(u.x), map_keys(m), collection_avg(l), collection_count(s) FROM t
+SELECT (blob)(a + 'a text of over eight bytes' + '.'), (blob)(n + 1), (bigint)(ts + 1d), (timestamp)(n * 2), (varint)(n - 1) FROM t
+SELECT (varint)to_unix_timestamp(ts), (blob)current_date(), (blob)cast(n AS smallint), (uuid)now(), (blob)(b / 3) FROM t
+SELECT (blob)m[1..9], (blob)map_keys(m), (blob)collection_min(l), (frozen<set<date>>)s[..1], (blob)[n, n], (blob)max(ttl(l)) FROM t
+UPDATE t SET z = (int)(1 + 2), v = (blob)(text)('a' + ?), n = (timestamp)'2020-01-01' - 1h WHERE p = (int)1 AND a = 'a' AND b = 1 AND c = (1)
+SELECT max(f), min(fl), collection_max(fs), fs[{amount: 1}], fs[{amount: 0}..], {f}, {f: u.x}, to_json(fl) FROM t
+SELECT f.amount + 1 FROM t WHERE f >= {amount: 1} AND fl CONTAINS {weights: [1, 2]} AND fs CONTAINS {amount: 2} ALLOW FILTERING
+UPDATE t SET fl = fl - [{weights: [1, 2]}], fs = fs - {{amount: 1}} WHERE p = 1 AND a IN ('a', 'b') AND b = 1.5 AND c = (1, null)

@@ -6,6 +6,7 @@
 #include "cql/execution/pause_detector.h"
 #include "cql/execution/write_time_estimator.h"
 #include "cql/query_options.h"
+#include "cql/value/uuid_generator.h"
 #include "model/schema.h"
 
 namespace widecore::cql {
@@ -17,6 +18,7 @@ struct ExecutionServices {
   const QueryOptions options;
   const Schema system_schema;
   WriteClock write_clock;
+  UuidGenerator uuid_generator;
   PauseDetector pause_detector;
   WriteTimeEstimator write_times{write_clock, pause_detector, options.write_timeout};
   LongJobRunner long_jobs;
@@ -31,6 +33,8 @@ struct ExecutionServices {
 inline WallSeconds get_statement_time(const EvaluationContext& context) {
   return context.now_microseconds / 1'000'000;
 }
+
+inline Task<Result<>> make_failed_task(Error error) { co_return std::unexpected(std::move(error)); }
 
 // Sets `timeout` to the value of USING TIMEOUT, if that is given. Errors: invalid_argument.
 Result<> evaluate_timeout(const std::optional<Term>& term, EvaluationContext& context,

@@ -6,6 +6,7 @@
 #include "cql/execution/row_description.h"
 #include "cql/execution/row_transcoder.h"
 #include "cql/value/value_limits.h"
+#include "model/cql_value.h"
 #include "model/omitted_cells.h"
 
 namespace widecore::cql {
@@ -138,6 +139,19 @@ std::optional<bool> PageBuilder::check_omissions(Bytes position) {
           .error());
 }
 
+bool PageBuilder::check_user_types() {
+  for (const uint32_t index : plan_.layout.user_type_indexes) {
+    const ColumnSchema& column = *plan_.layout.inputs[index].column;
+    if (!has_unknown_field(column.type, context_.inputs[index].get_bytes())) continue;
+    return record_error(make_error(ErrorCode::stale_metadata,
+                                   "a value of column {} has a field that is newer than the schema "
+                                   "of this request",
+                                   column.name)
+                            .error());
+  }
+  return true;
+}
+
 // The stored columns are in memory anyway, so a row can always be read as it is.
 bool PageBuilder::check_row_size(size_t size_bytes, Bytes position) {
   size_t stored_bytes = kMaxFixedSelectorBytes * plan_.outputs.size();
@@ -267,6 +281,7 @@ bool PageBuilder::test_filter(std::span<const uint32_t> unknown_inputs) {
   if (decoder_.may_have_omissions()) [[unlikely]] {
     if (const std::optional<bool> may_continue = check_omissions(position)) return *may_continue;
   }
+  if (!plan_.layout.user_type_indexes.empty() && !check_user_types()) return false;
   if (!filter_.is_empty() && !test_filter()) return status_.has_value();
   if (!plan_.aggregates.empty()) return aggregate_row(position);
   if (plan_.group_column_count && !plan_.pushes_down_groups) {

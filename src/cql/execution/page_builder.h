@@ -28,6 +28,7 @@ struct PageOptions {
 //   finish_page()
 //
 // Errors of all functions: invalid_argument: a selector failed, or the result is too large.
+//                          stale_metadata: a stored value has a newer type than the plan.
 class PageBuilder : public PoolAllocated {
  public:
   // All arguments must outlive the builder. The Rows body replaces the content of `output`.
@@ -77,6 +78,7 @@ class PageBuilder : public PoolAllocated {
   bool append_plain_row(Bytes position);
   bool append_computed_row(Bytes position);
   bool record_error(Error error);
+  bool check_user_types();
   bool check_row_size(size_t size_bytes, Bytes position);
   // Returns nothing if the row is consumed as usual, and otherwise the result of consume_row().
   std::optional<bool> check_omissions(Bytes position);

@@ -43,7 +43,7 @@ SelectExecution::SelectExecution(ExecutionServices& services, StatementPointer s
       statement_(std::move(statement)),
       plan_(std::get<SelectPlan>(statement_->plan->body)),
       response_(response),
-      context_{arena_, get_wall_microseconds()} {
+      context_{arena_, get_wall_microseconds(), &services.uuid_generator} {
   replica_map = statement_->replica_maps[0].get();
   options.schema_epoch = statement_->metadata_epoch;
 }
@@ -188,7 +188,8 @@ void SelectExecution::prepare_single_read() {
 
 void SelectExecution::handle_result(ReadResult& result) {
   if (const Result<> status = consume_single_partition(result); !status) [[unlikely]] {
-    return listener_->finish_request(status);
+    // Only a request that ends as a task is planned again after stale_metadata.
+    return listener_->continue_request(make_failed_task(status.error()));
   }
   if (page_->needs_partition_rows()) return listener_->continue_request(finish_single_partition());
   listener_->finish_request(finish_page());

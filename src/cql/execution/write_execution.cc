@@ -19,7 +19,7 @@ class WriteSet {
            Response& response)
       : services_(services),
         time_(services.write_times.estimate_time(arrival, default_timestamp, client)),
-        context_{arena_, time_.latest},
+        context_{arena_, time_.latest, &services.uuid_generator},
         consistency_(consistency),
         start_time_(get_cached_time()),
         mutations_(services, arena_, response.trace, response.error_context.operation),
@@ -122,9 +122,13 @@ Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
                                        const ReplicaMap& replica_map) {
   BoundModification modification(plan, context_, services_.write_clock);
   RETURN_IF_ERROR(bind_modification(plan, modification));
-  ASSIGN_OR_RETURN(const Bytes partition,
+  ASSIGN_OR_RETURN(Bytes partition,
                    modification.encode_partition(mutations_.get_remaining_bytes()));
-  for (const Bytes key : modification.get_partition_keys()) {
+  const std::span<const Bytes> keys = modification.get_partition_keys();
+  for (const Bytes& key : keys) {
+    if (plan.generates_uuids && &key != keys.data()) {
+      ASSIGN_OR_RETURN(partition, modification.encode_partition(mutations_.get_remaining_bytes()));
+    }
     RETURN_IF_ERROR(mutations_.add_mutation(
         {plan.table, &replica_map, {make_partition_key(plan, key), partition}}));
   }

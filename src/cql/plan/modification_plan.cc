@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cql/term/expression_rules.h"
+#include "cql/term/functions.h"
 #include "cql/value/cell_path.h"
 #include "cql/value/exact_key.h"
 
@@ -14,6 +15,7 @@ using Scope = ModificationPlan::Scope;
 
 void add_operation(ModificationPlan& plan, ColumnOperation operation) {
   plan.needs_current_lists = plan.needs_current_lists || operation.needs_current_list();
+  plan.generates_uuids |= generates_uuid(operation.value) || generates_uuid(operation.key);
   const bool is_static = operation.column->kind == ColumnKind::static_column;
   (is_static ? plan.static_operations : plan.regular_operations).push_back(std::move(operation));
 }

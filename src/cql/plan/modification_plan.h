@@ -55,6 +55,7 @@ struct ModificationPlan {
   bool writes_row_marker = false;
   bool may_have_exact_keys = false;  // In clustering columns; see cql/value/exact_key.h.
   bool needs_current_lists = false;
+  bool generates_uuids = false;  // In an operation, so each partition gets another change.
   // The document of INSERT JSON. The other terms are then inputs, by index in `table->columns`.
   std::optional<Term> json;
   bool is_default_unset = false;

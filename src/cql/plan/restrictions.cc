@@ -51,7 +51,8 @@ Result<> compile_values(Condition& condition, const Expression& right, const Cql
     condition.has_list_value = true;
     ASSIGN_OR_RETURN(condition.values.emplace_back(),
                      compiler.compile_term(right, make_list_type(type, /*is_frozen=*/true),
-                                           fmt::format("in({})", name)));
+                                           condition.is_tuple ? fmt::format("in{}", name)
+                                                              : fmt::format("in({})", name)));
     return {};
   }
   for (const Expression& value : is_in ? std::span(right.operands) : std::span(&right, 1)) {

@@ -11,6 +11,10 @@ RowLayout::RowLayout(const TableSchema& table, std::span<const RowInput> row_inp
     cell_targets[column.id].is_dropped = column.is_primary_key();
   for (uint32_t index = 0; index < inputs.size(); ++index) {
     const ColumnSchema& column = *inputs[index].column;
+    if (inputs[index].attribute == RowInput::Attribute::value &&
+        column.type.contains_kind(TypeKind::user_type)) {
+      user_type_indexes.push_back(index);
+    }
     if (column.kind == ColumnKind::partition_key) {
       partition_key_indexes.resize(table.partition_key_count, kNoInput);
       partition_key_indexes[column.key_index] = index;
@@ -37,7 +41,7 @@ RowLayout::RowLayout(const TableSchema& table, std::span<const RowInput> row_inp
 
 void RowLayout::plan_output_steps(std::span<const uint32_t> input_indexes) {
   using Kind = OutputStep::Kind;
-  if (!regular_inputs.derived_indexes.empty()) return;
+  if (!regular_inputs.derived_indexes.empty() || !user_type_indexes.empty()) return;
   std::vector<OutputStep> steps;
   size_t next_key_index = 0;
   uint32_t next_column_id = 0;

@@ -51,6 +51,8 @@ struct RowLayout {
   void plan_output_steps(std::span<const uint32_t> input_indexes);
 
   std::vector<RowInput> inputs;
+  // The inputs whose stored values may have more fields than their types, after an ALTER TYPE.
+  std::vector<uint32_t> user_type_indexes;
   // The input index of each partition key column. Empty if none is an input.
   std::vector<uint32_t> partition_key_indexes;
   // The clustering columns up to the last one that is an input.

@@ -2,16 +2,16 @@
 
 #include <algorithm>
 
-#include "base/uuid.h"
 #include "cql/value/json.h"
 #include "cql/value/native_text.h"
 #include "cql/value/number.h"
 #include "cql/value/temporal.h"
+#include "cql/value/uuid_generator.h"
 #include "cql/value/value_limits.h"
+#include "model/big_integer.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
 #include "model/token.h"
-#include "runtime/clock.h"
 
 namespace widecore::cql {
 namespace {
@@ -42,14 +42,11 @@ Result<Value> get_current_time(const Term& call, Arguments, EvaluationContext& c
 }
 
 Result<Value> generate_random_uuid(const Term&, Arguments, EvaluationContext& context) {
-  return store_value(context, ByteBuffer(generate_uuid(get_random()).view()));
+  return store_value(context, context.uuid_generator->generate_random_uuid());
 }
 
 Result<Value> generate_timeuuid(const Term&, Arguments, EvaluationContext& context) {
-  constexpr uint64_t kVariantBits = uint64_t{1} << 63;
-  ByteBuffer output;
-  append_timeuuid(output, context.now_microseconds * 10, get_random()() >> 2 | kVariantBits);
-  return store_value(context, std::move(output));
+  return store_value(context, context.uuid_generator->generate_timeuuid(context.now_microseconds));
 }
 
 template <bool kIsMaximum>
@@ -74,6 +71,12 @@ Result<Value> convert_time(const Term& call, Arguments arguments, EvaluationCont
 Result<Value> reinterpret_value(const Term& call, Arguments arguments, EvaluationContext&) {
   RETURN_IF_ERROR(validate_value(call.type, arguments[0].get_bytes()));
   return arguments[0];
+}
+
+// A partition key is compared by its bytes, so a varint must get the form that its literal has.
+Result<Value> convert_assignable_value(const Term& call, Arguments arguments, EvaluationContext&) {
+  const bool is_widened = call.type.kind == TypeKind::varint;
+  return is_widened ? Value(trim_big_integer(arguments[0].get_bytes())) : arguments[0];
 }
 
 Result<Value> cast_number(const Term& call, Arguments arguments, EvaluationContext& context) {
@@ -149,6 +152,19 @@ FunctionBody find_cast_function(TypeKind source, TypeKind target) {
   }
   const bool is_instant = source == timeuuid || source == timestamp || source == date;
   return is_instant && (target == timestamp || target == date) ? convert_time : nullptr;
+}
+
+// The type of a call selects what its body computes, so it must never be replaced.
+Term convert_term(Term term, const CqlType& type) {
+  if (term.type == type) return term;
+  Term call = make_call_term(convert_assignable_value, type, {std::move(term)});
+  call.propagates_unset = true;
+  return call;
+}
+
+bool generates_uuid(const Term& term) {
+  return term.body == generate_random_uuid || term.body == generate_timeuuid ||
+         std::ranges::any_of(term.operands, generates_uuid);
 }
 
 Result<Value> build_composite_value(const Term& call, Arguments arguments,

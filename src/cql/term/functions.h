@@ -25,6 +25,12 @@ std::vector<NativeFunction> find_native_functions(std::string_view name);
 // Returns the body of CAST(source AS target), or nullptr if there is no such conversion.
 FunctionBody find_cast_function(TypeKind source, TypeKind target);
 
+// Returns a term of `type` with the value of `term`, whose type must be assignable to it.
+Term convert_term(Term term, const CqlType& type);
+
+// Whether `term` calls uuid() or now(), so that each evaluation gives another value.
+bool generates_uuid(const Term& term);
+
 // The following are FunctionBody values for calls whose types depend on the statement.
 
 // Builds the collection, vector, tuple or user type `call.type` from its elements or fields.

@@ -22,6 +22,7 @@ Result<Value> evaluate_call(const Term& call, EvaluationContext& context) {
       RETURN_IF_ERROR(check_value_size(computed_argument_bytes));
     }
     if (argument.is_unset()) {
+      if (call.propagates_unset) return argument;
       return make_invalid_error("invalid unset value in an expression of type {}",
                                 format_type(call.type));
     }

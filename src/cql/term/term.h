@@ -41,9 +41,12 @@ class ValueArena {
   absl::InlinedVector<ByteBuffer, 2> buffers_;
 };
 
+class UuidGenerator;
+
 struct EvaluationContext {
   ValueArena& arena;
   int64_t now_microseconds = 0;
+  UuidGenerator* uuid_generator = nullptr;   // Required by uuid() and now().
   std::span<const Value> bound_values;       // Valid and normalized; by marker index.
   std::span<const Value> inputs;             // Of the current row; by RowInput index.
   std::span<const Value> aggregate_results;  // Of the current group; by Aggregate index.
@@ -81,6 +84,8 @@ struct Term {
   Kind kind = Kind::null;
   // For `call`: a null argument makes the result null without calling `body`.
   bool propagates_null = true;
+  // For `call`: an unset argument makes the result unset, instead of being an error.
+  bool propagates_unset = false;
   // For `marker`, `input` and `aggregate`, the index in the context. For `call`, `body` defines it.
   uint32_t index = 0;
   FunctionBody body = nullptr;
@@ -102,8 +107,8 @@ Result<Value> evaluate_call(const Term& call, EvaluationContext& context);
 std::unexpected<Error> make_call_failure(std::string_view name, const Term& call,
                                          const Error& cause);
 
-// The result is valid for `term.type` and normalized. Only a marker can be unset.
-// Errors: invalid_argument, function_failure.
+// The result is valid for `term.type` and normalized. Only a marker can be unset, also under a type
+// hint. Errors: invalid_argument, function_failure.
 inline Result<Value> evaluate_term(const Term& term, EvaluationContext& context) {
   switch (term.kind) {
     case Term::Kind::marker:

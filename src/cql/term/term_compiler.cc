@@ -102,17 +102,20 @@ Result<Term> TermCompiler::compile_term(const Expression& expression, const CqlT
     return compile_composite(expression, type, receiver_name);
   }
   if (is_json_decoding(expression)) {
-    ASSIGN_OR_RETURN(Term text,
-                     compile_term(expression.operands[0], {TypeKind::text}, "arg0(from_json)"));
+    ASSIGN_OR_RETURN(
+        Term text, compile_term(expression.operands[0], {TypeKind::text}, "arg0(system.fromjson)"));
     return make_call_term(decode_json_value, type, {std::move(text)});
   }
   if (has_intrinsic_type(expression)) {
-    ASSIGN_OR_RETURN(Term term, expression.kind == ExpressionKind::operation
+    const bool is_hint = expression.kind == ExpressionKind::type_hint;
+    ASSIGN_OR_RETURN(Term term, is_hint ? compile_type_hint(expression, receiver_name)
+                                : expression.kind == ExpressionKind::operation
                                     ? compile_operation(expression, type.kind)
                                     : compile_selector(expression));
     if (!is_assignable(term.type, type)) {
       return make_mismatch_error(expression, type, receiver_name);
     }
+    if (is_hint && type.kind == TypeKind::varint) return convert_term(std::move(term), type);
     return term;
   }
   if (!is_literal_assignable(expression.kind, type.kind)) {
@@ -179,6 +182,13 @@ Result<Term> TermCompiler::compile_user_type(const Expression& expression, const
   return make_composite(type, std::move(fields));
 }
 
+Result<Term> TermCompiler::compile_type_hint(const Expression& expression,
+                                             std::string_view receiver_name) {
+  ASSIGN_OR_RETURN(const CqlType type, resolve_type(keyspace_, *expression.type));
+  ASSIGN_OR_RETURN(Term term, compile_term(expression.operands[0], type, receiver_name));
+  return convert_term(std::move(term), type);
+}
+
 Result<Term> TermCompiler::infer_composite(const Expression& expression) {
   std::vector<Term> operands;
   CqlType type{.is_frozen = true};
@@ -216,12 +226,8 @@ Result<Term> TermCompiler::compile_uncounted_selector(const Expression& expressi
       ASSIGN_OR_RETURN(const ColumnSchema* schema, find_column(expression.text));
       return compile_column(*schema);
     }
-    case type_hint: {
-      ASSIGN_OR_RETURN(const CqlType type, resolve_type(keyspace_, *expression.type));
-      ASSIGN_OR_RETURN(Term term, compile_term(expression.operands[0], type, "[selection]"));
-      term.type = type;
-      return term;
-    }
+    case type_hint:
+      return compile_type_hint(expression, "[selection]");
     case operation:
       return compile_operation(expression, std::nullopt);
     case cast:

@@ -70,6 +70,7 @@ class TermCompiler {
                                  std::string_view receiver_name);
   Result<Term> compile_user_type(const Expression& expression, const CqlType& type,
                                  std::string_view receiver_name);
+  Result<Term> compile_type_hint(const Expression& expression, std::string_view receiver_name);
   Result<Term> infer_composite(const Expression& expression);
   // `expected_kind` is the receiver's type, if there is one.
   Result<Term> compile_operation(const Expression& expression,

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/assert.h"
 #include "base/encoding.h"
 
 namespace widecore::cql {
@@ -74,6 +75,7 @@ int64_t decode_integer(Bytes value) {
 
 void append_integer(ByteBuffer& output, int64_t value, size_t size) {
   char bytes[sizeof(value)];
+  WIDECORE_ASSERT(size <= sizeof(bytes), "size={}", size);
   store_big_endian(bytes, value);
   output.append({bytes + sizeof(value) - size, size});
 }

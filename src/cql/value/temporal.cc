@@ -46,8 +46,8 @@ class TextScanner {
     if (is_match) remaining_.remove_prefix(text.size());
     return is_match;
   }
-  int64_t read_number(int max_digit_count, int64_t max_value) {
-    require_condition(is_at_digit());
+  int64_t read_number(int max_digit_count, int64_t max_value, int min_digit_count = 1) {
+    for (int offset = 0; offset < min_digit_count; ++offset) require_condition(is_at_digit(offset));
     uint64_t value = 0;
     for (int count = 0; count < max_digit_count && is_at_digit(); ++count) {
       value = value * 10 + (remaining_[0] - '0');
@@ -92,7 +92,8 @@ int64_t convert_to_days(const CivilDate& date) {
 
 int64_t read_date(TextScanner& scanner) {
   const bool is_negative = !scanner.skip_text("+") && scanner.skip_text("-");
-  CivilDate date{.year = scanner.read_number(8, 99'999'999) * (is_negative ? -1 : 1)};
+  CivilDate date{.year = scanner.read_number(8, 99'999'999, /*min_digit_count=*/4) *
+                         (is_negative ? -1 : 1)};
   scanner.require_text("-");
   date.month = scanner.read_number(2, 12);
   scanner.require_text("-");
@@ -128,7 +129,9 @@ int64_t read_zone_offset_minutes(TextScanner& scanner) {
   const bool is_negative = scanner.skip_text("-");
   if (!is_negative && !scanner.skip_text("+")) return 0;
   int64_t minutes = scanner.read_number(2, 18) * 60;
-  if (scanner.skip_text(":") || scanner.is_at_digit()) minutes += scanner.read_number(2, 59);
+  if (scanner.skip_text(":") || scanner.is_at_digit()) {
+    minutes += scanner.read_number(2, 59, /*min_digit_count=*/2);
+  }
   scanner.require_condition(minutes <= kMaxZoneOffsetMinutes);
   return is_negative ? -minutes : minutes;
 }

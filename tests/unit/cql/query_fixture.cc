@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
+#include "cluster/cluster_service.h"
 #include "cql/execution/select_execution.h"
 #include "cql/term/term.h"
 #include "cql/value/json.h"
+#include "replication/coordinator.h"
 
 namespace widecore::cql {
 namespace {
@@ -167,6 +170,31 @@ void QueryTest::expect_invalid(std::initializer_list<std::string_view> statement
   for (const std::string_view statement : statements) {
     EXPECT_EQ(get_error_code(send_query(statement)), ErrorCode::invalid_argument) << statement;
   }
+}
+
+void QueryTest::copy_partition(std::string_view source_table, Bytes source_key,
+                               std::string_view target_table, Bytes target_key) {
+  simulation_.run_task(machine_, [&]() -> Task<> {
+    const server::CoreServices& services = node_->get_services();
+    const auto metadata = services.cluster->get_metadata();
+    const auto replica_map = metadata->find_replica_map("test");
+    const auto make_key = [&](std::string_view table, Bytes key) {
+      return PartitionKey{metadata->get_schema().find_table("test", table)->table_id,
+                          compute_token(key), key};
+    };
+    const replication::RequestOptions options{ConsistencyLevel::one, get_monotonic_time() + 1s};
+    const ReadCommand command{.key = make_key(source_table, source_key)};
+    CO_ASSERT_OK_AND_ASSIGN(const ReadResult result,
+                            co_await services.coordinator->read(*replica_map, command, options));
+    CO_ASSERT_OK(co_await services.coordinator->write(
+        *replica_map, {make_key(target_table, target_key), result.partition}, options));
+  });
+}
+
+double QueryTest::read_metric(std::string_view name) {
+  const std::vector<double> values = simulation_.run_task(
+      machine_, [&] { return run_on_all_cores([&] { return get_metric_value(name); }); });
+  return std::reduce(values.begin(), values.end());
 }
 
 }  // namespace widecore::cql

@@ -65,6 +65,13 @@ class QueryTest : public testing::Test {
   // Checks that each statement fails with invalid_argument.
   void expect_invalid(std::initializer_list<std::string_view> statements);
 
+  // Copies the cells of a partition without CQL's checks. The tables must have equal column ids.
+  void copy_partition(std::string_view source_table, Bytes source_key,
+                      std::string_view target_table, Bytes target_key);
+  // The sum over all cores.
+  double read_metric(std::string_view name);
+  QueryProcessor& get_processor(CoreId core) { return *processors_[core]; }
+
   Simulation simulation_{1};
   SimulatedMachine& machine_ = simulation_.add_machine({.core_count = kCoreCount});
   Session session_;
