@@ -32,6 +32,14 @@ bool is_short_read(const ReadCommand& command, const ReadResult& result) {
          result.partition.size() < command.byte_limit;
 }
 
+// Whether a version has reached the byte limit of `command` only with data that another has deleted
+// or replaced, and some version is complete.
+bool may_shrink_by_repair(const ReadCommand& command, std::span<const ReadResult* const> versions) {
+  const auto partial_count = std::ranges::count_if(versions, &ReadResult::has_more);
+  return partial_count != 0 && partial_count != std::ssize(versions) &&
+         is_short_read(command, reconcile_results(command, command.slice, versions));
+}
+
 }  // namespace
 
 Task<Result<ReadResult>> ReadRepairer::resolve_mismatch(const PartitionRead& read, ReadStart start,
@@ -45,7 +53,13 @@ Task<Result<ReadResult>> MismatchResolver::resolve_answers(const PartitionRound&
   ReplicaResults results = copy_results(first_round);
   while (true) {
     CO_ASSIGN_OR_RETURN(Attempt attempt, co_await complete_short_read(std::move(results)));
-    if (!options_.has_blocking_read_repair) {
+    // A replica has filled its byte limit with outdated data. Only the whole partition gives the
+    // caller one state of it.
+    bool is_repaired = false;
+    if (is_short_read(command_, attempt.reconciled)) {
+      is_repaired = (co_await repair_whole_partition(attempt.reconciled)).value_or(false);
+    }
+    if (!is_repaired && !options_.has_blocking_read_repair) {
       ReadResult reconciled = copy_result(attempt.reconciled);
       if (Semaphore::Permit permit = repairer_.background_repair_slots_.try_acquire()) {
         ByteBuffer encoded_command;
@@ -55,7 +69,10 @@ Task<Result<ReadResult>> MismatchResolver::resolve_answers(const PartitionRound&
       }
       co_return reconciled;
     }
-    CO_RETURN_IF_ERROR(co_await repair_result(attempt.reconciled, attempt.results, attempt.slice));
+    if (!is_repaired) {
+      CO_RETURN_IF_ERROR(
+          co_await repair_result(attempt.reconciled, attempt.results, attempt.slice));
+    }
     // A replica that was counted may have lost its copy since.
     const uint64_t fence_count = repairer_.write_rounds_.get_fence_count();
     if (std::exchange(start_.fence_count, fence_count) == fence_count) {
@@ -195,20 +212,32 @@ Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconcil
                             .byte_limit = get_atomic_repair_limit(repairer_.store_),
                             .now = command_.now,
                             .bypass_cache = command_.bypass_cache};
-  CO_ASSIGN_OR_RETURN(const ReplicaResults results,
+  CO_ASSIGN_OR_RETURN(ReplicaResults results,
                       co_await read_replicas({command}, RequestKind::repair_read));
-  const std::vector<const ReadResult*> versions = list_versions(results);
-  if (!has_whole_partition(command.slice, versions)) co_return false;
-  std::vector<Bytes> partitions(versions.size());
-  std::ranges::transform(versions, partitions.begin(), &ReadResult::partition);
+  if (may_shrink_by_repair(command, list_versions(results))) {
+    CO_RETURN_IF_ERROR(co_await repair_complete_versions(results));
+    // The repair may have reached its quorum before the large replica has synced it.
+    const ReadRequest request{.command = command, .mode = ReadMode::after_sync};
+    CO_ASSIGN_OR_RETURN(results, co_await read_replicas(request, RequestKind::repair_read));
+  }
+  if (!has_whole_partition(command.slice, list_versions(results))) co_return false;
+  CO_ASSIGN_OR_RETURN(const ByteBuffer merged, co_await repair_complete_versions(results));
+  select_from_partition(command_, merged, reconciled);
+  co_return true;
+}
+
+Task<Result<ByteBuffer>> MismatchResolver::repair_complete_versions(const ReplicaResults& results) {
+  std::vector<Bytes> partitions;
+  for (const ReadResult* version : list_versions(results)) {
+    if (!version->has_more) partitions.push_back(version->partition);
+  }
   ByteBuffer merged;
   merge_partitions(partitions, merged);
   co_await yield_if_needed();
-  select_from_partition(command_, merged, reconciled);
   const ByteBuffer required = get_required_data(merged);
   const Differences differences = co_await compute_differences(required, results);
   CO_RETURN_IF_ERROR(co_await repair_replicas(required, results, differences));
-  co_return true;
+  co_return merged;
 }
 
 ByteBuffer MismatchResolver::get_required_data(Bytes partition) const {

@@ -51,6 +51,8 @@ class MismatchResolver {
                                   const Differences& differences);
   // Returns false if the partition is too large.
   Task<Result<bool>> repair_whole_partition(ReadResult& reconciled);
+  // Gives the replicas the merge of those `results` that are whole partitions, and returns it.
+  Task<Result<ByteBuffer>> repair_complete_versions(const ReplicaResults& results);
   // Without what may be purged.
   ByteBuffer get_required_data(Bytes partition) const;
   static Task<Differences> compute_differences(Bytes required, const ReplicaResults& results);

@@ -122,6 +122,41 @@ TEST_F(ReadTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
   }
 }
 
+// Node 1 has missed the batch that replaced its 400 KiB by a first and a last row.
+class ShrunkPartitionTest : public ReadTest {
+ protected:
+  void SetUp() override { cluster.get_machine(2).kill_process(); }
+
+  void write_versions(Bytes key) {
+    for (uint32_t row = 0; row < 40; ++row) {
+      cluster.write_to_store(1, key, make_row_write(2, row, 1, std::string(10_KiB, 'x')));
+    }
+    cluster.write_to_store(
+        0, key,
+        merge_changes({build_partition([](EntryWriter&) {}, {2, kNow}),
+                       make_row_write(1, 1, 3, "first"), make_row_write(3, 1, 3, "last")}));
+  }
+};
+
+TEST_F(ShrunkPartitionTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
+  write_versions(kKey);
+  ByteBuffer ranges;
+  append_range(ranges, {make_prefix({3}), kMaxPosition});
+  EXPECT_THAT(cluster.read_rows(0, kKey, quorum, {.ranges = ranges}).value(), ElementsAre("last"));
+  EXPECT_THAT(cluster.read_from_store(1, kKey), ElementsAre("first", "last"));
+}
+
+TEST_F(ShrunkPartitionTest, OneResultHasAllRows) {
+  for (const bool is_blocking : {false, true}) {
+    const std::string key = std::to_string(is_blocking);
+    write_versions(key);
+    const ReadCommand command{.key = make_partition_key(key), .now = kNow};
+    const ReadResult result = cluster.read_page(0, command, quorum, is_blocking).value();
+    EXPECT_FALSE(result.has_more);
+    EXPECT_THAT(list_row_values(command.slice, result), ElementsAre("first", "last"));
+  }
+}
+
 TEST_F(ReadTest, RowDeletedOnOneReplicaDoesNotSplitTheResult) {
   cluster.get_machine(2).kill_process();
   int key_index = 0;
