@@ -35,6 +35,11 @@ uint32_t get_max_row_count(const SelectPlan& plan, const PageOptions& options) {
   return plan.sort_column_count != 0 ? kNoRowLimit : std::min(options.page_size, options.limit);
 }
 
+std::unexpected<Error> make_result_size_error(const PageOptions& options) {
+  return make_invalid_error("a row or an unpaged result exceeds the limit of {} bytes",
+                            options.byte_limit);
+}
+
 // Whether each live row that a replica returns becomes a row of the page.
 bool emits_each_row(const SelectPlan& plan, const RowFilter& filter) {
   return filter.is_empty() && plan.aggregates.empty() &&
@@ -209,11 +214,15 @@ bool PageBuilder::append_computed_row(Bytes position) {
   }
   if (++row_count_ < max_row_count_ && output_.size() < options_.byte_limit) [[likely]]
     return true;
+  if (plan_.sort_column_count != 0 && row_count_ > options_.limit) {
+    // Only the rows within LIMIT count. The margin bounds the number of sorts.
+    if (output_.size() < options_.byte_limit + options_.byte_limit / 2) return true;
+    sort_rows();
+    if (output_.size() < options_.byte_limit) return true;
+  }
   is_page_complete_ = true;
   if (row_count_ == max_row_count_ || options_.page_size != kNoRowLimit) return false;
-  return record_error(make_invalid_error("a row or an unpaged result exceeds the limit of {} bytes",
-                                         options_.byte_limit)
-                          .error());
+  return record_error(make_result_size_error(options_).error());
 }
 
 inline bool PageBuilder::count_partition_row() {
@@ -284,7 +293,7 @@ bool PageBuilder::test_filter(std::span<const uint32_t> unknown_inputs) {
   if (!plan_.layout.user_type_indexes.empty() && !check_user_types()) return false;
   if (!filter_.is_empty() && !test_filter()) return status_.has_value();
   if (!plan_.aggregates.empty()) return aggregate_row(position);
-  if (plan_.group_column_count && !plan_.pushes_down_groups) {
+  if (plan_.group_column_count && !is_result_grouped_) {
     emitted_group_prefix_ = get_prefix(position, *plan_.group_column_count);
   }
   const bool has_space = emit_row(position);
@@ -310,9 +319,8 @@ bool PageBuilder::test_filter(std::span<const uint32_t> unknown_inputs) {
     return consume_row(position);
   }
   ++dead_row_count_;
-  if (!plan_.pushes_down_groups || !Row(row).is_live(now_)) return true;
-  // Only a dropped column or an exact key keeps the row live, so a replica may have skipped the
-  // rest of its group.
+  if (!is_result_grouped_ || !Row(row).is_live(now_)) return true;
+  // The row is residual, so a replica may have skipped the rest of its group.
   set_boundary_past(get_row_prefix(position));
   return false;
 }
@@ -321,7 +329,7 @@ void PageBuilder::transcode_rows(EntryCursor& entry, const ByteBuffer& source) {
   const uint32_t remaining_count =
       std::min(max_row_count_ - row_count_, remaining_partition_limit_);
   if (plan_.layout.output_steps.empty() || !filter_.is_empty() || remaining_count == 0 ||
-      decoder_.may_have_omissions()) {
+      decoder_.may_have_omissions() || plan_.pushes_down_groups != is_result_grouped_) {
     return;
   }
   const RowTranscoder transcoder{plan_.layout.output_steps, context_.inputs, source, now_};
@@ -332,7 +340,8 @@ void PageBuilder::transcode_rows(EntryCursor& entry, const ByteBuffer& source) {
   has_partition_rows_ |= count != 0;
 }
 
-Result<> PageBuilder::consume_result(const ReadResult& result) {
+Result<> PageBuilder::consume_result(const ReadResult& result, bool is_widened) {
+  is_result_grouped_ = plan_.pushes_down_groups && !is_widened;
   context_.work_bytes = 0;
   const PartitionView partition = parse_partition(result.partition);
   has_static_values_ = decoder_.decode_static_cells(partition.header.static_cells);
@@ -391,8 +400,9 @@ void PageBuilder::sort_rows() {
   });
   row_count_ = std::min(row_count_, options_.limit);
   ByteBuffer sorted(output_.view().substr(0, rows_offset_));
-  for (const SortEntry& entry : std::span(sort_entries_).first(row_count_)) {
-    sorted.append(output_.view().substr(entry.offset, entry.size));
+  sort_entries_.resize(row_count_);
+  for (SortEntry& entry : sort_entries_) {
+    sorted.append(output_.view().substr(std::exchange(entry.offset, sorted.size()), entry.size));
   }
   output_.swap(sorted);
 }
@@ -405,7 +415,10 @@ Result<> PageBuilder::finish_page(bool has_more_partitions) {
     RETURN_IF_ERROR(std::move(status_));
     is_page_complete_ = false;
   }
-  if (plan_.sort_column_count != 0) sort_rows();
+  if (plan_.sort_column_count != 0) {
+    sort_rows();
+    if (output_.size() >= options_.byte_limit) return make_result_size_error(options_);
+  }
   store_big_endian(output_.data() + rows_offset_ - sizeof(int32_t), row_count_);
   if (!is_page_complete_ || row_count_ == options_.limit ||
       (is_partition_finished_ && !has_more_partitions)) {

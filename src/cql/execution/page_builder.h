@@ -38,7 +38,8 @@ class PageBuilder : public PoolAllocated {
   // `key` must stay valid until the next partition begins or the page is finished.
   void begin_partition(Bytes key);
   void resume_partition(const PagingState& state);
-  Result<> consume_result(const ReadResult& result);
+  // With `is_widened`, `result` answers get_slice() without its groups and with a higher row limit.
+  Result<> consume_result(const ReadResult& result, bool is_widened = false);
 
   size_t get_output_size() const { return output_.size(); }
   bool is_page_complete() const { return is_page_complete_; }
@@ -112,7 +113,9 @@ class PageBuilder : public PoolAllocated {
   bool is_partition_finished_ = true;
   bool has_partition_rows_ = false;
   bool has_static_values_ = false;
-  // Without aggregates and push-down: the group that has had its row, within the read result.
+  // The read result has only the first row of each group that is live to a replica.
+  bool is_result_grouped_ = false;
+  // Without aggregates and such a result: the group that has had its row, within the read result.
   Bytes emitted_group_prefix_;
 
   // The open group of a query with aggregates.

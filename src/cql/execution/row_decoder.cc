@@ -97,10 +97,7 @@ void RowDecoder::decode_partition_key(Bytes key) {
       continue;
     }
     if (!cell.is_live(now_)) continue;
-    // A greater id belongs to a column that was added after the statement was prepared.
-    const auto target = cell.column_id < layout_.cell_targets.size()
-                            ? layout_.cell_targets[cell.column_id]
-                            : RowLayout::CellTarget();
+    const RowLayout::CellTarget target = layout_.get_cell_target(cell.column_id);
     has_live_cell |= !target.is_dropped;
     if (target.input_index != RowLayout::kNoInput) inputs[target.input_index] = cell.value;
     if (target.has_derived_input) derivation_cells_.push_back(Cell(cell));
@@ -132,10 +129,7 @@ bool RowDecoder::decode_omissions(const Row& row, Omissions& omissions) {
   CellCursor cursor = row.get_cells();
   for (Cell cell; cursor.read_next(cell);) {
     const ColumnId id = cell.column_id;
-    if (!cell.is_live(now_) ||
-        (id < layout_.cell_targets.size() && layout_.cell_targets[id].is_dropped)) {
-      continue;
-    }
+    if (!cell.is_live(now_) || layout_.get_cell_target(id).is_dropped) continue;
     may_be_live = true;
     is_live |= get_state(id) != is_unknown;
   }

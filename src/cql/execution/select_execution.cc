@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "cql/execution/execution_services.h"
+#include "cql/execution/row_liveness.h"
 #include "cql/value/value_limits.h"
 #include "replication/coordinator.h"
+#include "replication/read/reconciliation.h"
 #include "runtime/heap_pressure.h"
 #include "runtime/synchronization.h"
 #include "runtime/unix_time.h"
@@ -19,6 +21,8 @@ constexpr size_t kMaxConcurrentReads = 256;
 // Each step of a long read then takes about one time slice, here and on the replicas.
 constexpr uint32_t kContinuationByteLimit = 64_KiB;
 constexpr uint32_t kScanByteLimit = 128_KiB;
+// The row limits of a scan's next step after one that has met residual rows.
+constexpr uint32_t kMinResidualScanRowLimit = 1024;
 // More rows of a system table are encoded on the auxiliary thread.
 constexpr size_t kMaxInlineSystemRowCount = 100;
 
@@ -187,7 +191,11 @@ void SelectExecution::prepare_single_read() {
 }
 
 void SelectExecution::handle_result(ReadResult& result) {
-  if (const Result<> status = consume_single_partition(result); !status) [[unlikely]] {
+  if (is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[unlikely]] {
+    return continue_read(make_ready_task(std::move(result)));
+  }
+  begin_single_partition();
+  if (const Result<> status = page_->consume_result(result); !status) [[unlikely]] {
     // Only a request that ends as a task is planned again after stale_metadata.
     return listener_->continue_request(make_failed_task(status.error()));
   }
@@ -203,18 +211,18 @@ Task<Result<>> SelectExecution::await_single_partition(Task<Result<ReadResult>> 
   {
     const Result<ReadResult> result = co_await first_read;
     if (!result) co_return std::unexpected(result.error());
-    CO_RETURN_IF_ERROR(consume_single_partition(*result));
+    begin_single_partition();
+    CO_RETURN_IF_ERROR(co_await consume_result(*result));
   }
   if (page_->needs_partition_rows()) co_return co_await finish_single_partition();
   co_return finish_page();
 }
 
-Result<> SelectExecution::consume_single_partition(const ReadResult& first_result) {
+void SelectExecution::begin_single_partition() {
   response_.is_partition_hot = services_.coordinator.is_hot_key(command.key);
   response_.is_replica_behind = services_.coordinator.is_behind();
   begin_page();
   page_->begin_partition(keys_[0]);
-  return page_->consume_result(first_result);
 }
 
 Task<Result<>> SelectExecution::finish_single_partition() {
@@ -253,6 +261,30 @@ Task<Result<>> SelectExecution::wait_for_memory() {
                        services_.options.page_bytes);
 }
 
+// Continuing after residual rows would combine two states of the partition, and could show a part
+// of a batch. So the read is repeated from its start, until the query's own count reaches the
+// limit.
+Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
+  if (!is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[likely]] {
+    co_return page_->consume_result(result);
+  }
+  ReadCommand widened = command;
+  ReadResult latest;
+  const ReadResult* longest = &result;
+  while (replication::widen_slice(widened.slice, {&longest, 1})) {
+    CO_ASSIGN_OR_RETURN(latest, co_await read_partition(widened, response_.trace));
+    longest = &latest;
+    const RowCounts counts = count_rows(plan_.layout, command.slice, latest, command.now);
+    if (!latest.has_more || counts.live_count >= command.slice.row_limit) break;
+    // The byte limit came before any residual row, so the first result reaches further.
+    if (latest.live_row_count < widened.slice.row_limit && counts.residual_count == 0) {
+      longest = &result;
+      break;
+    }
+  }
+  co_return page_->consume_result(*longest, /*is_widened=*/longest != &result);
+}
+
 Task<Result<>> SelectExecution::continue_partition() {
   ByteBuffer unread_ranges;
   while (page_->needs_partition_rows()) {
@@ -262,7 +294,7 @@ Task<Result<>> SelectExecution::continue_partition() {
     command = make_command(command.key.bytes, page_->get_slice(unread_ranges));
     command.byte_limit = kContinuationByteLimit;
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command, response_.trace));
-    CO_RETURN_IF_ERROR(page_->consume_result(result));
+    CO_RETURN_IF_ERROR(co_await consume_result(result));
     end_page_if_slow();
     if (must_wait_for_memory()) [[unlikely]]
       CO_RETURN_IF_ERROR(co_await wait_for_memory());
@@ -273,9 +305,9 @@ Task<Result<>> SelectExecution::continue_partition() {
 
 // `result` is the first read of the partition.
 Task<Result<>> SelectExecution::consume_partition(Bytes key, const ReadResult& result) {
-  command.key.bytes = key;
   page_->begin_partition(key);
-  CO_RETURN_IF_ERROR(page_->consume_result(result));
+  command = make_command(key, page_->get_slice(ranges_));
+  CO_RETURN_IF_ERROR(co_await consume_result(result));
   if (page_->needs_partition_rows()) CO_RETURN_IF_ERROR(co_await continue_partition());
   end_page_if_slow();
   if (must_wait_for_memory()) [[unlikely]]
@@ -322,6 +354,16 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
   co_return Result<>();
 }
 
+bool SelectExecution::has_residual_rows(const ScanCommand& scan_command,
+                                        const ScanResult& result) const {
+  return plan_.layout.may_have_residual_rows &&
+         std::ranges::any_of(result.partitions, [&](const ScannedPartition& partition) {
+           const RowCounts counts =
+               count_rows(plan_.layout, scan_command.slice, partition.result, scan_command.now);
+           return counts.residual_count != 0 || counts.has_residual_static_row;
+         });
+}
+
 Task<Result<>> SelectExecution::scan_token_range() {
   ScanCommand scan_command{.table_id = plan_.table->table_id,
                            .first_token = token_range_.first,
@@ -337,6 +379,11 @@ Task<Result<>> SelectExecution::scan_token_range() {
   while (has_more_partitions_ && !page_->is_page_complete()) {
     scan_command.slice = page_->get_slice(ranges_);
     scan_command.row_limit = page_->get_row_demand();
+    if (scan_command.slice.row_limit < kMinResidualScanRowLimit &&
+        has_residual_rows(scan_command, result)) {
+      scan_command.slice.row_limit = kMinResidualScanRowLimit;
+      scan_command.row_limit = std::max(scan_command.row_limit, kMinResidualScanRowLimit);
+    }
     CO_ASSIGN_OR_RETURN(result, co_await scan_partitions(scan_command));
     has_more_partitions_ = result.has_more;
     for (const ScannedPartition& partition : result.partitions) {

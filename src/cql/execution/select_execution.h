@@ -51,15 +51,18 @@ class SelectExecution final : private replication::BatchedRead {
   void handle_result(ReadResult& result) override;
   void continue_read(Task<Result<ReadResult>> remainder) override;
   Task<Result<>> await_single_partition(Task<Result<ReadResult>> first_read);
-  Result<> consume_single_partition(const ReadResult& first_result);
+  void begin_single_partition();
   Task<Result<>> finish_single_partition();
 
   void begin_page();
   Result<> finish_page();
   Task<Result<>> read_all_partitions();
+  // Adds `result`, which answers `command`, to the page.
+  Task<Result<>> consume_result(const ReadResult& result);
   Task<Result<>> continue_partition();
   Task<Result<>> consume_partition(Bytes key, const ReadResult& result);
   Task<Result<>> read_listed_partitions();
+  bool has_residual_rows(const ScanCommand& scan_command, const ScanResult& result) const;
   Task<Result<>> scan_token_range();
   bool must_wait_for_memory() const;
   Task<Result<>> wait_for_memory();

@@ -113,11 +113,6 @@ std::unexpected<Error> make_missing_key_error(const ColumnSchema& column) {
 }
 
 // Compiles the WHERE and USING clauses of an UPDATE or DELETE whose operations are in `plan`.
-bool may_have_exact_keys(const TableSchema& table) {
-  return std::ranges::any_of(table.get_clustering_columns(), may_have_exact_key,
-                             &ColumnSchema::type);
-}
-
 template <typename Statement>
 Result<ModificationPlan> finish_plan(ModificationPlan plan, const Statement& statement,
                                      TermCompiler& compiler) {

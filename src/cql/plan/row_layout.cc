@@ -6,7 +6,9 @@ namespace widecore::cql {
 
 RowLayout::RowLayout(const TableSchema& table, std::span<const RowInput> row_inputs)
     : inputs(row_inputs.begin(), row_inputs.end()),
-      cell_targets(table.next_column_id, {.is_dropped = true}) {
+      cell_targets(table.next_column_id, {.is_dropped = true}),
+      may_have_residual_rows(table.next_column_id != table.columns.size() ||
+                             may_have_exact_keys(table)) {
   for (const ColumnSchema& column : table.columns)
     cell_targets[column.id].is_dropped = column.is_primary_key();
   for (uint32_t index = 0; index < inputs.size(); ++index) {

@@ -47,6 +47,11 @@ struct RowLayout {
   RowLayout() = default;
   RowLayout(const TableSchema& table, std::span<const RowInput> row_inputs);
 
+  // An id beyond `cell_targets` belongs to a column that was added after the statement was
+  // prepared.
+  CellTarget get_cell_target(ColumnId id) const {
+    return id < cell_targets.size() ? cell_targets[id] : CellTarget();
+  }
   // Sets `output_steps`, if one pass over a stored row yields these inputs in this order.
   void plan_output_steps(std::span<const uint32_t> input_indexes);
 
@@ -61,6 +66,7 @@ struct RowLayout {
   CellInputs static_inputs;
   CellInputs regular_inputs;
   std::vector<OutputStep> output_steps;
+  bool may_have_residual_rows = false;  // See cql/execution/row_liveness.h.
 };
 
 }  // namespace widecore::cql

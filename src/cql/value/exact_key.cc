@@ -13,6 +13,11 @@ bool may_have_exact_key(const CqlType& type) {
          std::ranges::any_of(type.parameters, may_have_exact_key);
 }
 
+bool may_have_exact_keys(const TableSchema& table) {
+  return std::ranges::any_of(table.get_clustering_columns(), may_have_exact_key,
+                             &ColumnSchema::type);
+}
+
 bool needs_exact_key(const CqlType& type, Bytes key) {
   ByteBuffer component;
   append_key_component(component, type, /*is_descending=*/false, key);

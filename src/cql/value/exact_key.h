@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "model/cql_type.h"
+#include "model/schema.h"
 
 // Equal values have equal key components, so a component loses the scale of a decimal: 1.50 decodes
 // as 1.5. The *exact key* is the wire form as it was written. A cell keeps it if it differs from
@@ -10,6 +10,8 @@ namespace widecore::cql {
 
 // Whether keys of `type` may need an exact key. Any user type may gain a decimal field later.
 bool may_have_exact_key(const CqlType& type);
+// The same for any clustering column of `table`.
+bool may_have_exact_keys(const TableSchema& table);
 
 // Whether the component of `key` decodes to other bytes than `key`.
 bool needs_exact_key(const CqlType& type, Bytes key);

@@ -148,8 +148,13 @@ class ScanCoordinator::RangeScan {
     };
     const ByteBuffer expected =
         normalize_result(is_on_all_replicas ? first.result.partition : Bytes());
+    // A row that has only dropped columns is removed too, but a replica has omitted the rest of its
+    // group.
+    const size_t live_row_count = list_live_positions(expected, command_.now).size();
     return std::ranges::all_of(versions, [&](const ScannedPartition* version) {
       return !version->result.has_more &&
+             (command_.slice.group_component_count == 0 ||
+              version->result.live_row_count == live_row_count) &&
              normalize_result(version->result.partition).view() == expected.view();
     });
   }

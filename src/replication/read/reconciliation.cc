@@ -22,16 +22,6 @@ bool is_grouped(const Slice& slice) {
 
 std::string make_boundary_after(Bytes prefix) { return std::string(prefix) + kAfterSuffix; }
 
-std::vector<Bytes> list_live_positions(const ReadResult& result, WallSeconds now) {
-  std::vector<Bytes> positions;
-  positions.reserve(result.live_row_count);
-  for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
-       entry.advance()) {
-    if (entry.is_row() && entry.get_row().is_live(now)) positions.push_back(entry.get_position());
-  }
-  return positions;
-}
-
 // Returns the first boundary, in the direction of the read, at which a version stopped.
 std::optional<std::string> find_earliest_stop(const Slice& slice,
                                               std::span<const ReadResult* const> versions) {
@@ -51,10 +41,10 @@ std::optional<std::string> find_earliest_stop(const Slice& slice,
 std::optional<std::string> find_unresolved_group(const ReadCommand& command,
                                                  const ReadResult& selected,
                                                  std::span<const ReadResult* const> versions) {
-  const std::vector<Bytes> selected_rows = list_live_positions(selected, command.now);
+  const std::vector<Bytes> selected_rows = list_live_positions(selected.partition, command.now);
   std::optional<Bytes> first_deleted_row;
   for (const ReadResult* version : versions) {
-    for (const Bytes row : list_live_positions(*version, command.now)) {
+    for (const Bytes row : list_live_positions(version->partition, command.now)) {
       if (selected.has_more && row > selected.resume_position.view()) break;
       const auto group_row = std::ranges::lower_bound(
           selected_rows, get_prefix(row, command.slice.group_component_count));
@@ -84,7 +74,7 @@ ReadResult select_until(ReadCommand command, Bytes merged, const std::optional<s
   std::string resume_position = *stop;
   if (is_grouped(command.slice) && result.live_row_count != 0) {
     // The last group has its row, so the next read must not start within it.
-    const Bytes last_row = list_live_positions(result, command.now).back();
+    const Bytes last_row = list_live_positions(result.partition, command.now).back();
     resume_position = std::max(
         *stop, make_boundary_after(get_prefix(last_row, command.slice.group_component_count)));
   }
@@ -94,6 +84,14 @@ ReadResult select_until(ReadCommand command, Bytes merged, const std::optional<s
 }
 
 }  // namespace
+
+std::vector<Bytes> list_live_positions(Bytes partition, WallSeconds now) {
+  std::vector<Bytes> positions;
+  for (EntryCursor entry(parse_partition(partition).entries); entry.is_valid(); entry.advance()) {
+    if (entry.is_row() && entry.get_row().is_live(now)) positions.push_back(entry.get_position());
+  }
+  return positions;
+}
 
 ReadResult copy_result(const ReadResult& result) {
   return {ByteBuffer(result.partition.view()), result.live_row_count, result.has_more,

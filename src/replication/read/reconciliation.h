@@ -7,6 +7,8 @@
 // Combines the differing results that replicas returned for one partition.
 namespace widecore::replication {
 
+std::vector<Bytes> list_live_positions(Bytes partition, WallSeconds now);
+
 ReadResult copy_result(const ReadResult& result);
 bool are_results_equal(const ReadResult& left, const ReadResult& right);
 

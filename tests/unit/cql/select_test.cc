@@ -267,5 +267,23 @@ TEST_F(SelectTest, ReadsSystemTables) {
             ErrorCode::unauthorized);
 }
 
+TEST_F(SelectTest, SortedPartitionsNeedMemoryOnlyForTheLimit) {
+  execute_statements({"CREATE TABLE events (k int, c int, padding text, PRIMARY KEY (k, c))"});
+  std::string keys = "0";
+  for (int key = 1; key <= 40; ++key) {
+    keys += fmt::format(", {}", key);
+    execute_statements(
+        {fmt::format("UPDATE events SET padding = '{}' WHERE k = {} AND c IN (0, {})",
+                     std::string(1_KiB, 'x'), key, key % 20)});
+  }
+  restart_processors({.max_unpaged_result_bytes = 16_KiB});
+  const std::string query =
+      fmt::format("SELECT k, c, padding FROM events WHERE k IN ({}) ORDER BY c DESC", keys);
+  std::vector<std::string> rows = fetch_page(query + " LIMIT 3", {}).rows;
+  for (std::string& row : rows) row.resize(row.find(" '"));
+  EXPECT_EQ(rows, (std::vector<std::string>{"19 19", "39 19", "18 18"}));
+  expect_invalid({query, query + " LIMIT 16"});
+}
+
 }  // namespace
 }  // namespace widecore::cql

@@ -94,5 +94,42 @@ TEST_F(ScanTest, CompletesWithPausedReplicaInShortPages) {
   EXPECT_EQ(scan_table(cluster, 0, command), compute_expected_rows(command));
 }
 
+struct DroppedColumnHooks : PurgeHooks {
+  static constexpr ColumnId kDroppedColumn = 1;
+
+  CleanupRule get_cleanup_rule(TableId, Token) const override {
+    return {.dropped_columns = std::make_shared<std::vector<ColumnId>>(1, kDroppedColumn)};
+  }
+};
+
+// The query layer reads on only if it sees the row that made a replica omit the rest of its group.
+TEST(GroupedScanTest, GroupHeadWithOnlyADroppedColumnDiffersFromAnEmptyGroup) {
+  const DroppedColumnHooks hooks;
+  ReplicaCluster cluster{
+      {{1}, {1}, {1}}, {.replication_factor = 3}, 1, {.uses_tracked_reads = false}};
+  cluster.get_node(0).coordinators[0]->set_purge_hooks(hooks);
+  const std::string missed_rows =
+      merge_changes({make_row_write(2, 1, 10, "dropped", DroppedColumnHooks::kDroppedColumn),
+                     make_row_write(2, 2, 10, "omitted")});
+  for (size_t stale_node = 0; stale_node < 3; ++stale_node) {
+    for (int index = 0; index < 10; ++index) {
+      const std::string key = fmt::format("key{}-{}", stale_node, index);
+      for (size_t node = 0; node < 3; ++node) {
+        cluster.write_to_store(node, key, make_row_write(1, 1, 10, "common"));
+        if (node != stale_node) cluster.write_to_store(node, key, missed_rows);
+      }
+    }
+  }
+  const ScanCommand command{
+      .table_id = kTableId, .slice = {.group_component_count = 1}, .now = kNow};
+  const ScanResult page = cluster.scan_page(0, command, ConsistencyLevel::all).value();
+  ASSERT_EQ(page.partitions.size(), 30);
+  for (const ScannedPartition& partition : page.partitions) {
+    EXPECT_THAT(list_row_values(command.slice, partition.result),
+                testing::ElementsAre("common", "dropped"))
+        << partition.key;
+  }
+}
+
 }  // namespace
 }  // namespace widecore::replication

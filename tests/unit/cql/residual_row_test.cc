@@ -1,0 +1,122 @@
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "runtime/synchronization.h"
+#include "unit/cql/query_fixture.h"
+
+namespace widecore::cql {
+namespace {
+
+// Each statement leaves rows that are live to a replica, but have no value: the cell of a dropped
+// column remains, or the exact key of the decimal 1.50.
+enum class Removal : uint8_t { drop_column, delete_cells };
+
+class ResidualRowTest : public QueryTest, public testing::WithParamInterface<Removal> {
+ protected:
+  void SetUp() override {
+    QueryTest::SetUp();
+    execute_statements(
+        {"CREATE TABLE t (k int, f int, n int, d decimal, old int, v int, padding text, "
+         "PRIMARY KEY (k, f, n, d))"});
+  }
+
+  static std::string format_sequence(int count) {
+    return fmt::format("({})", fmt::join(std::views::iota(0, count), ", "));
+  }
+
+  void create_residual_rows(std::string_view condition) {
+    execute_statements({fmt::format("UPDATE t SET old = 1 WHERE {} AND d = 1.50", condition),
+                        GetParam() == Removal::drop_column
+                            ? "ALTER TABLE t DROP old"
+                            : fmt::format("DELETE old FROM t WHERE {} AND d = 1.50", condition)});
+  }
+
+  double count_reads(std::string_view query, std::string_view expected_rows) {
+    constexpr std::string_view kMetric = "widecore_coordinator_reads_total";
+    const double initial_count = read_metric(kMetric);
+    EXPECT_EQ(fetch_all_pages(query, 0), expected_rows) << query;
+    return read_metric(kMetric) - initial_count;
+  }
+
+  Task<Page> run_query(std::string text) {
+    Response response;
+    const protocol::QueryRequest request{text};
+    EXPECT_OK(co_await get_processor(get_core_id()).execute_request(session_, request, response));
+    co_return text.starts_with("SELECT") ? decode_page(response.body) : Page();
+  }
+
+  // Gives the rows of f = 1 and f = 2 equal values in each write.
+  Task<> write_equal_values() {
+    for (int value = 0; value < 50; ++value) {
+      co_await run_query(fmt::format(
+          "UPDATE t SET v = {} WHERE k = 1 AND f IN (1, 2) AND n = 5 AND d = 1", value));
+    }
+  }
+
+  Task<int> count_torn_reads(std::string query) {
+    WaitGroup writer;
+    writer.spawn(write_equal_values());
+    int torn_count = 0;
+    while (writer.get_pending_count() != 0) {
+      const Page page = co_await run_query(query);
+      torn_count += page.rows.size() != 2 || page.rows[0] != page.rows[1];
+      co_await sleep_for(10us);
+    }
+    co_await writer.wait();
+    co_return torn_count;
+  }
+};
+
+TEST_P(ResidualRowTest, LimitsAndGroupsShowAWriteAsAWhole) {
+  execute_statements({"UPDATE t SET v = 0 WHERE k = 1 AND f IN (1, 2) AND n = 5 AND d = 1"});
+  create_residual_rows("k = 1 AND f = 2 AND n = 0");
+  for (const char* clauses : {"k = 1 LIMIT 2", "k = 1 GROUP BY f", "k = 1 ORDER BY f DESC LIMIT 2",
+                              "k IN (1, 2) PER PARTITION LIMIT 2", "k IN (1, 2) GROUP BY k, f"}) {
+    const std::string query = fmt::format("SELECT v FROM t WHERE {}", clauses);
+    for (CoreId core = 0; core < kCoreCount; ++core) {
+      const int torn_count = simulation_.run_task(
+          machine_, [&] { return run_on_core(core, [&] { return count_torn_reads(query); }); });
+      EXPECT_EQ(torn_count, 0) << query;
+    }
+  }
+}
+
+TEST_P(ResidualRowTest, LookupSkipsManyRowsWithFewReads) {
+  execute_statements({"UPDATE t SET v = 7 WHERE k = 1 AND f = 2 AND n IN (0, 1) AND d = 1"});
+  create_residual_rows("k = 1 AND f = 1 AND n IN " + format_sequence(10'000));
+  for (const char* clause : {"LIMIT 1", "GROUP BY f"}) {
+    const double read_count =
+        count_reads(fmt::format("SELECT f, v FROM t WHERE k = 1 {}", clause), "2 7");
+    EXPECT_GT(read_count, 0) << clause;
+    EXPECT_LT(read_count, 100) << clause;
+  }
+}
+
+TEST_P(ResidualRowTest, ScanSkipsManyPartitionsWithFewReads) {
+  create_residual_rows("f = 1 AND n = 1 AND k IN " + format_sequence(1000));
+  EXPECT_LT(count_reads("SELECT v FROM t LIMIT 1", ""), 100);
+}
+
+TEST_P(ResidualRowTest, GroupedReadOfALargePartitionStillSkipsOldVersions) {
+  for (int feature = 0; feature < 20; ++feature) {
+    execute_statements(
+        {fmt::format("UPDATE t SET v = 1, padding = '{}' WHERE k = 1 AND f = {} AND d = 1 "
+                     "AND n IN {}",
+                     std::string(1_KiB, 'x'), feature, format_sequence(100))});
+  }
+  create_residual_rows("k = 1 AND f = 19 AND n = -1");
+  const std::string expected = fmt::format("{}", fmt::join(std::vector<int>(20, 0), "; "));
+  EXPECT_LT(count_reads("SELECT n FROM t WHERE k = 1 GROUP BY f", expected), 5);
+  EXPECT_EQ(select_rows("SELECT n FROM t WHERE k = 1 GROUP BY f"), expected);
+  EXPECT_EQ(select_rows("SELECT n FROM t GROUP BY k, f"), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Removals, ResidualRowTest,
+                         testing::Values(Removal::drop_column, Removal::delete_cells),
+                         [](const auto& test) {
+                           return test.param == Removal::drop_column ? "DropColumn" : "DeleteCells";
+                         });
+
+}  // namespace
+}  // namespace widecore::cql
