@@ -11,6 +11,7 @@ namespace widecore {
 
 struct RecordFormat {
   Bytes magic;
+  // The one that is written. Each only appends members, so all earlier ones can be read too.
   uint32_t version = 0;
 };
 
@@ -38,7 +39,8 @@ Result<T> unseal_record(RecordFormat format, Bytes contents, std::string_view pa
     return make_error(ErrorCode::corruption, "{}: truncated, or checksum mismatch", path);
   }
   reader = ByteReader(checked.substr(format.magic.size()));
-  if (const auto version = reader.read_little_endian<uint32_t>(); version != format.version) {
+  const auto version = reader.read_little_endian<uint32_t>();
+  if (version == 0 || version > format.version) {
     return make_error(ErrorCode::unsupported_version, "{}: format version {}, expected {}", path,
                       version, format.version);
   }

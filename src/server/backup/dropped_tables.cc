@@ -68,10 +68,7 @@ size_t DroppedTableService::count_pending_snapshots() const {
 }
 
 Task<Result<>> DroppedTableService::start_service() {
-  const Result<ByteBuffer> contents = co_await read_whole_file(get_state_path());
-  Result<State> state =
-      contents ? unseal_extended_record<State>(kStateFormat, *contents, get_state_path())
-               : std::unexpected(contents.error());
+  Result<State> state = co_await load_record_file<State>(kStateFormat, get_state_path());
   if (state) {
     state_ = std::move(*state);
   } else if (state.error().code == ErrorCode::corruption) {

@@ -65,7 +65,7 @@ Task<Result<Snapshot>> load_snapshot(std::string data_directory, std::string nam
   }
   if (!contents) co_return std::unexpected(contents.error());
   CO_ASSIGN_OR_RETURN(snapshot.manifest,
-                      unseal_extended_record<SnapshotManifest>(kManifestFormat, *contents, path));
+                      unseal_record<SnapshotManifest>(kManifestFormat, *contents, path));
   co_return snapshot;
 }
 
@@ -149,8 +149,7 @@ Task<Result<Record>> SnapshotFile<Record>::read_next_record() {
   CO_ASSIGN_OR_RETURN(const AlignedBuffer sealed,
                       co_await file_.read_at(offset_ + sizeof(uint32_t), size));
   offset_ += get_padded_size(size);
-  CO_ASSIGN_OR_RETURN(Record record,
-                      unseal_extended_record<Record>(Record::kFormat, sealed.view(), path));
+  CO_ASSIGN_OR_RETURN(Record record, unseal_record<Record>(Record::kFormat, sealed.view(), path));
   if (record.file_id == file_id_) co_return record;
   co_return make_error(ErrorCode::corruption,
                        "{} belongs to another snapshot or core than its manifest expects", path);

@@ -61,18 +61,6 @@ struct SnapshotIndexRecord {
   WIDECORE_FIELDS(table_id, partition_hashes, file_id)
 };
 
-// Also accepts earlier format versions, if later versions only appended members.
-template <typename T>
-Result<T> unseal_extended_record(RecordFormat format, Bytes contents, std::string_view path) {
-  Result<T> value = unseal_record<T>(format, contents, path);
-  if (value || value.error().code != ErrorCode::unsupported_version || format.version == 1) {
-    return value;
-  }
-  Result<T> old_value =
-      unseal_extended_record<T>({format.magic, format.version - 1}, contents, path);
-  return old_value ? std::move(old_value) : std::move(value);
-}
-
 std::string get_snapshots_directory(const std::string& data_directory);
 // Errors: invalid_argument: `name` is not 1 to 200 letters, digits, dashes and underscores.
 Result<std::string> get_snapshot_directory(const std::string& data_directory,
