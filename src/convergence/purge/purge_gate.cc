@@ -59,7 +59,7 @@ const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {
 WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
   const Table* table = find_table(table_id);
   if (table == nullptr) return 0;
-  return state_.get_range_state(token).horizon.get_table_horizon(table_id, table->gc_grace_seconds);
+  return state_.get_purge_horizon(table_id, token, table->gc_grace_seconds);
 }
 
 CleanupRule PurgeGate::get_cleanup_rule(TableId table_id, Token token) const {

@@ -45,7 +45,10 @@ struct PurgeStateRequest {
   // Absent if the node has lost its state.
   using Response = std::optional<PurgeState>;
 
-  WIDECORE_FIELDS()
+  // The receiver first starts a durable hold of these tables. An earlier release ignores them,
+  // which its response shows.
+  std::vector<TableId> held_table_ids;
+  WIDECORE_FIELDS(held_table_ids)
 };
 
 }  // namespace widecore::convergence

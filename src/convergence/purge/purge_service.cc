@@ -12,7 +12,7 @@
 namespace widecore::convergence {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCPURGES", 1};
+constexpr RecordFormat kStateFormat{"WCPURGES", 2};
 constexpr Duration kCallTimeout = 10s;
 // The time for older read repairs to finish before a fence would refuse them. Safety does not
 // depend on it.
@@ -33,6 +33,24 @@ std::set<NodeId> list_replicas(const cluster::ClusterMetadata& metadata, const S
     const std::span<const NodeId> replicas = replica_map->get_replicas(token);
     nodes.insert(replicas.begin(), replicas.end());
   }
+  return nodes;
+}
+
+// Returns the running nodes that replicate a part of the tables, in this placement or the next.
+std::set<NodeId> list_table_replicas(const cluster::ClusterMetadata& metadata,
+                                     std::span<const TableId> table_ids) {
+  const auto is_listed = [&](const auto& entry) {
+    return std::ranges::count(table_ids, entry.second->table_id) != 0;
+  };
+  std::set<NodeId> nodes;
+  for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    if (std::ranges::none_of(keyspace->tables, is_listed)) continue;
+    const auto replica_map = metadata.find_replica_map(name);
+    for (const Token token : replica_map->get_ring().get_tokens()) {
+      std::ranges::copy(replica_map->list_joint_replicas(token), std::inserter(nodes, nodes.end()));
+    }
+  }
+  std::erase_if(nodes, [&](NodeId node) { return !metadata.get_node(node).is_participant(); });
   return nodes;
 }
 
@@ -167,6 +185,27 @@ Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, Wal
   co_return time;
 }
 
+// A node that becomes a replica later learns the holds from the sources of its ranges.
+Task<Result<WallSeconds>> PurgeService::hold_tables(std::vector<TableId> table_ids) {
+  const PurgeStateRequest request{table_ids};
+  while (true) {
+    const auto metadata = get_metadata();
+    const std::set<NodeId> nodes = list_table_replicas(*metadata, table_ids);
+    bool are_all_held = true;
+    for (const NodeId node : nodes) {
+      CO_ASSIGN_OR_RETURN(const std::optional<PurgeState> state, co_await call_node(node, request));
+      if (!state) {
+        co_return make_error(ErrorCode::not_ready, "node {} is recovering its purge state", node);
+      }
+      are_all_held &= state->has_hold_time(table_ids.front());
+    }
+    const cluster::Epoch epoch = metadata->get_topology().epoch;
+    if (epoch != get_metadata()->get_topology().epoch) continue;
+    if (are_all_held) co_return 0;
+    co_return co_await fence_writes(nodes, clock_.get_seconds(), epoch);
+  }
+}
+
 Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
   const auto metadata = get_metadata();
   RangePurgeState range_state;
@@ -254,9 +293,15 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
   co_return std::monostate();
 }
 
-Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(
-    PurgeStateRequest /*request*/) {
-  co_return cores_[0].gate->is_state_known() ? std::optional(get_state()) : std::nullopt;
+Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateRequest request) {
+  if (!cores_[0].gate->is_state_known()) co_return std::nullopt;
+  if (!request.held_table_ids.empty()) {
+    PurgeState addition;
+    for (const TableId id : request.held_table_ids)
+      addition.raise_hold_time(id, clock_.get_seconds());
+    CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));
+  }
+  co_return std::optional(get_state());
 }
 
 Task<Result<PurgeService::Probes>> PurgeService::probe_nodes(std::set<NodeId> nodes,

@@ -79,6 +79,12 @@ class PurgeService {
   //         Those of a call.
   Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
                                          cluster::Epoch topology_epoch);
+  // Prepares writes of data that may have died before the horizon, and must still hide older data
+  // that is written later. It starts a hold of the tables on all of their replicas, and returns 0.
+  // If a replica's release has no holds, it returns a time that is past by the clocks of all of
+  // them and after all horizons, to which the caller must raise earlier expiry times. Errors: those
+  // of fence_writes() and of a replica's filesystem.
+  Task<Result<WallSeconds>> hold_tables(std::vector<TableId> table_ids);
   // Returns the greatest state that a replica has of `token`. Errors: as learn_from_peer().
   Task<Result<RangePurgeState>> fetch_range_state(Token token);
   // Merges the states of those replicas of `tokens` that answer. Returns an empty state if this

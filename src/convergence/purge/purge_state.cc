@@ -17,6 +17,16 @@ const RangePurgeState& PurgeState::get_range_state(Token token) const {
   return next == ranges_.begin() ? kInitialState : std::prev(next)->second;
 }
 
+WallSeconds PurgeState::get_purge_horizon(TableId table_id, Token token,
+                                          WallSeconds gc_grace_seconds) const {
+  const PurgeHorizon& horizon = get_range_state(token).horizon;
+  const auto hold = hold_times_.find(table_id);
+  const WallSeconds hold_seconds = std::max(gc_grace_seconds, kMinHoldSeconds);
+  const bool is_held = hold != hold_times_.end() &&
+                       horizon.get_table_horizon(table_id, hold_seconds) <= hold->second;
+  return is_held ? 0 : horizon.get_table_horizon(table_id, gc_grace_seconds);
+}
+
 uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
   uint64_t epoch = get_range_state(first).epoch;
   for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;
@@ -66,7 +76,13 @@ void PurgeState::raise_range_state(Token first, Token last, const RangePurgeStat
   }
 }
 
+void PurgeState::raise_hold_time(TableId table_id, WallSeconds time) {
+  WallSeconds& hold_time = hold_times_[table_id];
+  hold_time = std::max(hold_time, time);
+}
+
 void PurgeState::merge_from(const PurgeState& other) {
+  for (const auto& [table_id, time] : other.hold_times_) raise_hold_time(table_id, time);
   raise_min_write_time(other.min_write_time_);
   for (auto entry = other.ranges_.begin(); entry != other.ranges_.end(); ++entry) {
     const auto next = std::next(entry);

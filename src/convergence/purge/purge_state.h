@@ -44,9 +44,15 @@ struct RangePurgeState {
 
 class PurgeState {
  public:
+  // A hold lasts for the table's gc_grace_seconds, and at least this long.
+  static constexpr WallSeconds kMinHoldSeconds = 24 * 3600;
+
   // Client writes made before this time are refused, for all tokens.
   WallSeconds get_min_write_time() const { return min_write_time_; }
   const RangePurgeState& get_range_state(Token token) const;
+  // PurgeHorizon::get_table_horizon() of the token's range, or 0 while the table has a hold.
+  WallSeconds get_purge_horizon(TableId table_id, Token token, WallSeconds gc_grace_seconds) const;
+  bool has_hold_time(TableId table_id) const { return hold_times_.contains(table_id); }
   // The greatest epoch of the tokens from `first` through `last`.
   uint64_t get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.
@@ -60,6 +66,8 @@ class PurgeState {
   void raise_min_write_time(WallSeconds time);
   // Raises the state of the tokens from `first` through `last`.
   void raise_range_state(Token first, Token last, const RangePurgeState& state);
+  // Starts a hold: nothing of the table is purged that could not be if it had died at `time`.
+  void raise_hold_time(TableId table_id, WallSeconds time);
   void merge_from(const PurgeState& other);
 
   bool operator==(const PurgeState&) const = default;
@@ -69,9 +77,10 @@ class PurgeState {
   // Keyed by the first token of a range, which extends to the next key. Ranges are independent of
   // the ring, so they stay valid when it changes.
   std::map<Token, RangePurgeState> ranges_;
+  std::map<TableId, WallSeconds> hold_times_;  // From format version 2 on.
 
  public:
-  WIDECORE_FIELDS(min_write_time_, ranges_)
+  WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_)
 };
 
 }  // namespace widecore::convergence

@@ -332,7 +332,7 @@ Task<Result<>> SliceSynchronizer::apply_greatest_horizon(Step& step) {
     for (const PurgeState& state : peer_states) {
       const PurgeHorizon& peer_horizon = state.get_range_state(token).horizon;
       horizon =
-          std::max(horizon, peer_horizon.get_table_horizon(job_.table_id, job_.gc_grace_seconds));
+          std::max(horizon, state.get_purge_horizon(job_.table_id, token, job_.gc_grace_seconds));
       rule.replicated_horizon =
           std::max(rule.replicated_horizon, peer_horizon.get_table_horizon(job_.table_id, 0));
     }

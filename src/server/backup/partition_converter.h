@@ -11,17 +11,19 @@ namespace widecore::server {
 // other ids.
 class PartitionConverter {
  public:
-  // Matches columns by name. If `is_same_table`, it omits the columns that have been dropped, and
-  // with `skips_missing_columns`, any other that `target` lacks.
-  // Errors: invalid_argument: the primary keys differ, or `target` lacks a column of `source`.
+  // Matches columns by name. If `is_same_table`, it matches those that still exist by id, and omits
+  // the dropped ones that have no match. With `skips_missing_columns`, it omits any without a
+  // match. Errors: invalid_argument: the primary keys differ, or `target` lacks a column of
+  // `source`.
   static Result<PartitionConverter> create(const TableSchema& source, const TableSchema& target,
                                            bool is_same_table, bool skips_missing_columns);
 
   const std::vector<std::string>& get_skipped_columns() const { return skipped_columns_; }
 
-  // `partition` must be valid. Deletions and past expiries get the deletion time `now`: otherwise
-  // one could be purged before the data that it covers arrives from another node's snapshot.
-  ByteBuffer convert_partition(Bytes partition, WallSeconds now) const;
+  // `partition` must be valid. Tombstones get the deletion time `now`. Expiry times are part of the
+  // order of a cell's versions, and stay unless they precede `min_expiry`, a result of
+  // PurgeService::hold_tables().
+  ByteBuffer convert_partition(Bytes partition, WallSeconds now, WallSeconds min_expiry) const;
 
  private:
   std::map<ColumnId, ColumnId> target_ids_;  // By source id. Dropped columns are absent.

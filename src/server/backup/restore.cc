@@ -1,6 +1,7 @@
 #include "server/backup/restore.h"
 
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_service.h"
 #include "replication/coordinator.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
@@ -139,11 +140,34 @@ Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory
   co_return chain;
 }
 
+bool should_retry(const Error& error, MonotonicTime start_time) {
+  const bool is_busy = error.code == ErrorCode::overloaded ||
+                       error.code == ErrorCode::rate_limited || error.code == ErrorCode::timeout;
+  return get_monotonic_time() - start_time < (is_busy ? kBusyRetryTimeout : kFailureRetryTimeout);
+}
+
+// An expired cell must not be purged before the versions that it hides arrive from another node's
+// snapshot. Returns the result of PurgeService::hold_tables().
+Task<Result<WallSeconds>> hold_purging(CoreServices& services, const TableList& tables) {
+  std::vector<TableId> table_ids;
+  for (const auto& table : tables) table_ids.push_back(table->table_id);
+  for (const MonotonicTime start_time = get_monotonic_time();;) {
+    const Result<WallSeconds> min_expiry = co_await services.purge->hold_tables(table_ids);
+    if (min_expiry) co_return min_expiry;
+    if (!should_retry(min_expiry.error(), start_time)) {
+      co_return make_error(min_expiry.error().code, "a restore needs all replicas: {}",
+                           min_expiry.error().message);
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
 // Restores data files on the current core.
 class FileRestorer {
  public:
-  FileRestorer(CoreServices& services, const RestoreTargets& targets, ProgressCounter& progress)
-      : services_(services), targets_(targets), progress_(progress) {}
+  FileRestorer(CoreServices& services, const RestoreTargets& targets, WallSeconds min_expiry,
+               ProgressCounter& progress)
+      : services_(services), targets_(targets), min_expiry_(min_expiry), progress_(progress) {}
 
   // Of a base, it restores only what the index of `chain[0]` lists. The rest has been overwritten
   // or deleted, possibly by a tombstone that has since been purged.
@@ -222,11 +246,7 @@ class FileRestorer {
       co_await yield_if_needed();
       const Result<> result = co_await attempt_write(target, key, partition);
       if (result) co_return result;
-      const ErrorCode code = result.error().code;
-      const bool is_busy = code == ErrorCode::overloaded || code == ErrorCode::rate_limited ||
-                           code == ErrorCode::timeout;
-      if (get_monotonic_time() - start_time <
-          (is_busy ? kBusyRetryTimeout : kFailureRetryTimeout)) {
+      if (should_retry(result.error(), start_time)) {
         co_await sleep_for(kRetryDelay);
       } else if (status_) {
         status_ = check_target_is_unchanged(services_, *target.table);
@@ -241,7 +261,7 @@ class FileRestorer {
         services_.cluster->get_metadata()->find_replica_map(target.table->keyspace);
     if (replica_map == nullptr) co_return check_target_is_unchanged(services_, *target.table);
     const WallSeconds now = get_wall_seconds();
-    const ByteBuffer converted = target.converter.convert_partition(partition, now);
+    const ByteBuffer converted = target.converter.convert_partition(partition, now, min_expiry_);
     co_return co_await services_.coordinator->write(
         *replica_map, {key, converted},
         {.consistency = ConsistencyLevel::all,
@@ -251,6 +271,7 @@ class FileRestorer {
 
   CoreServices& services_;
   const RestoreTargets& targets_;
+  const WallSeconds min_expiry_;
   ProgressCounter& progress_;
   Semaphore in_flight_bytes_{kMaxInFlightBytes};
   Result<> status_;
@@ -284,11 +305,13 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
 
   RestoreLedger& ledger = node.get_restore_ledger();
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));
+  CO_ASSIGN_OR_RETURN(const WallSeconds min_expiry,
+                      co_await hold_purging(node.get_services(), summary.targets));
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
   for (const Result<bool>& is_intact : co_await run_on_all_cores([&]() -> Task<Result<bool>> {
          const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
-         FileRestorer restorer(node.get_services(), targets, progress);
+         FileRestorer restorer(node.get_services(), targets, min_expiry, progress);
          for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
               index += get_core_count()) {
            CO_RETURN_IF_ERROR(co_await restorer.restore_files(chain, index));
