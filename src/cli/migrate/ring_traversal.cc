@@ -33,12 +33,12 @@ bool is_transient(ErrorCode code) {
 Task<Result<>> RingTraversal::load_checkpoint() {
   const std::string& path = options_.checkpoint_path;
   Result<Checkpoint> saved = co_await load_record_file<Checkpoint>(kCheckpointFormat, path);
-  if (!saved && saved.error().code == ErrorCode::not_found) {
-    for (size_t index = 0; index < kRangeCount; ++index) {
-      checkpoint_.completed_tokens.push_back(get_range_bound(index));
-    }
-    co_return {};
+  std::vector<Token> last_tokens;
+  for (size_t index = 0; index < kRangeCount; ++index) {
+    checkpoint_.completed_tokens.push_back(get_range_bound(index));
+    last_tokens.push_back(get_range_bound(index + 1));
   }
+  if (!saved && saved.error().code == ErrorCode::not_found) co_return {};
   if (!saved || saved->identity != checkpoint_.identity ||
       saved->completed_tokens.size() != kRangeCount) {
     co_return make_error(
@@ -47,6 +47,8 @@ Task<Result<>> RingTraversal::load_checkpoint() {
         "--checkpoint",
         saved ? path + " belongs to another command or other tables" : saved.error().message);
   }
+  // A crash has left the file of a finished run. Resuming would succeed without reading a row.
+  if (saved->completed_tokens == last_tokens) co_return {};
   checkpoint_ = std::move(*saved);
   fmt::print(stderr, "Resuming at {:.1f}% from {}\n", compute_completed_percent(), path);
   co_return {};
@@ -118,7 +120,10 @@ Task<Result<>> RingTraversal::process_ranges(RangeFunction process_range) {
                                  seconds * (100 - percent) / (percent - initial_percent))
                    : "");
   }
-  if (status_) co_return co_await remove_file(path);
+  if (status_) {
+    CO_RETURN_IF_ERROR(co_await remove_file(path));
+    co_return co_await sync_directory(get_parent_directory(path));
+  }
   co_return make_error(status_.error().code, "{}. The command resumes from {}",
                        status_.error().message, path);
 }
