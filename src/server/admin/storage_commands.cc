@@ -1,6 +1,7 @@
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
 #include "server/node.h"
+#include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
 
 namespace widecore::server {
@@ -13,8 +14,14 @@ Task<Result<storage::StoreStatistics>> run_on_store(AdminCall& call, CoreId core
                                                     StoreOperation operation) {
   auto statistics = co_await run_on_core(core, [&]() -> Task<Result<storage::StoreStatistics>> {
     Store& store = *call.node.get_services().store;
+    const uint64_t initial_lost_count = store.get_statistics().lost_span_count;
+    const uint64_t initial_corruption_count = store.get_tree().get_corruption_count();
     CO_RETURN_IF_ERROR(co_await (store.*operation)());
-    co_return store.get_statistics();
+    storage::StoreStatistics result = store.get_statistics();
+    // Recovery may already have replaced the spans that the operation found.
+    result.lost_span_count =
+        initial_lost_count + store.get_tree().get_corruption_count() - initial_corruption_count;
+    co_return result;
   });
   if (statistics) call.report_progress(fmt::format("Core {} is done", core));
   co_return statistics;

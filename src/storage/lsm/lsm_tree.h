@@ -75,6 +75,8 @@ class LsmTree {
   // Verifies all SSTables on disk, and returns when what is corrupt is recorded as lost.
   // Errors: io_error.
   Task<Result<>> scrub_sstables();
+  // The spans that became lost since the tree was opened, including those that are cleared.
+  uint64_t get_corruption_count() const { return corruption_count_.get_value(); }
   std::vector<LostSpan> list_lost_spans() const;
   // `listener` is called for each span that is lost from now on, once that is durable.
   void set_loss_listener(LossListener listener) { loss_listener_ = std::move(listener); }
