@@ -6,6 +6,7 @@
 #include "runtime/file.h"
 #include "storage/lsm/span_export.h"
 #include "storage/retired_store.h"
+#include "storage/store_paths.h"
 
 namespace widecore::server {
 namespace {
@@ -64,16 +65,38 @@ Task<Result<std::map<CoreId, uint64_t>>> measure_stores(std::string generation,
   co_return sizes;
 }
 
+Task<Result<>> record_store_loss(std::string data_directory, std::string generation, CoreId core,
+                                 std::string reason) {
+  log_error("{} has lost writes: {}", get_store_directory(generation, core), reason);
+  co_return co_await convergence::record_retired_losses(get_recovery_state_path(data_directory),
+                                                        {{.core = core, .is_damaged = true}});
+}
+
+// A missing store would be created empty. Its log position does not reveal that if it was 0, as
+// after an import of SSTables. The recovery state is saved only after all stores were opened.
+Task<Result<>> record_missing_stores(std::string data_directory, uint32_t core_count) {
+  const auto state =
+      co_await convergence::load_recovery_state(get_recovery_state_path(data_directory));
+  // Recovery handles an unusable state.
+  if (!state || state->boots.empty() || state->boots.back().log_positions.size() != core_count) {
+    co_return {};
+  }
+  for (CoreId core = 0; core < core_count; ++core) {
+    CO_ASSIGN_OR_RETURN(const bool has_files, co_await storage::check_store_has_files(
+                                                  get_store_directory(data_directory, core)));
+    if (has_files) continue;
+    CO_RETURN_IF_ERROR(
+        co_await record_store_loss(data_directory, data_directory, core, "it has no files"));
+  }
+  co_return {};
+}
+
 // Records a damaged log in the recovery state.
 Task<Result<storage::RetiredLogBounds>> inspect_store(std::string data_directory,
                                                       std::string generation, CoreId core) {
-  const std::string directory = get_store_directory(generation, core);
-  const auto record_loss = [&](std::string reason) {
-    log_error("{} has lost writes: {}", directory, reason);
-    return convergence::record_retired_losses(get_recovery_state_path(data_directory),
-                                              {{.core = core, .is_damaged = true}});
-  };
-  co_return co_await storage::inspect_retired_store(directory, record_loss);
+  const auto record_loss = std::bind_front(record_store_loss, data_directory, generation, core);
+  co_return co_await storage::inspect_retired_store(get_store_directory(generation, core),
+                                                    record_loss);
 }
 
 Task<Result<bool>> has_stores(std::string generation) {
@@ -143,6 +166,13 @@ class GenerationImporter {
   // Stores are imported together as far as half of the free space allows.
   Task<Result<>> import_stores() {
     CO_ASSIGN_OR_RETURN(auto sizes, co_await measure_stores(generation_, core_count_));
+    // Imported stores are removed in ascending order.
+    for (CoreId core = sizes.empty() ? core_count_ : sizes.begin()->first; core < core_count_;
+         ++core) {
+      if (sizes.contains(core)) continue;
+      CO_RETURN_IF_ERROR(
+          co_await record_store_loss(data_directory_, generation_, core, "it is missing"));
+    }
     while (!sizes.empty()) {
       log_info("moving data from {} cores to {}: {} stores are left", core_count_, stores_.size(),
                sizes.size());
@@ -248,6 +278,8 @@ Task<Result<>> retire_outdated_stores(std::string data_directory, ShardingLayout
     if (retired) CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *retired, layout));
   }
   const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);
+  if (stored)
+    CO_RETURN_IF_ERROR(co_await record_missing_stores(data_directory, stored->core_count));
   if (!stored || *stored == layout) co_return {};
   CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *stored, layout));
   convergence::LogPositions positions;

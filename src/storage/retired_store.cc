@@ -12,14 +12,15 @@ namespace {
 class RetiredTables {
  public:
   explicit RetiredTables(const std::string& store_directory)
-      : directory_(get_sstable_directory(store_directory)) {}
+      : store_directory_(store_directory), directory_(get_sstable_directory(store_directory)) {}
 
   Task<Result<Checkpoint>> open_tables() {
     // A merge reads one file of each run.
     context_.descriptors.set_capacity(LsmOptions().max_run_count);
     CO_RETURN_IF_ERROR(co_await create_directories(directory_));
+    CO_ASSIGN_OR_RETURN(const bool was_created, co_await check_log_has_files(store_directory_));
     CO_RETURN_IF_ERROR(co_await versions_.recover_tables(
-        std::string(serialize(Checkpoint{.has_lost_data = true}).view())));
+        was_created, std::string(serialize(Checkpoint{.has_lost_data = true}).view())));
     if (versions_.get_checkpoint().empty()) co_return Checkpoint();
     co_return deserialize<Checkpoint>(versions_.get_checkpoint());
   }
@@ -70,6 +71,7 @@ class RetiredTables {
     }
   }
 
+  const std::string store_directory_;
   const std::string directory_;
   SSTableContext context_{directory_, 0};
   VersionSet versions_{context_, directory_};

@@ -363,6 +363,7 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
                          .resident_budget_bytes = Budget(options).resident_run_bytes,
                          .compaction_strategy = options.compaction_strategy};
   lsm_options.max_open_sstable_count = options.max_open_sstable_count;
+  CO_ASSIGN_OR_RETURN(lsm_options.was_created, co_await check_log_has_files(options.directory));
   lsm_options.checkpoint_after_loss = serialize(Checkpoint{.has_lost_data = true}).view();
   lsm_options.min_file_size = std::min(lsm_options.min_file_size, options.memory_bytes / 16);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<LsmTree> tree, co_await LsmTree::open_tree(lsm_options));
@@ -645,7 +646,8 @@ Task<Result<std::vector<Token>>> list_stored_tokens(std::string directory) {
     }
   }
   CO_ASSIGN_OR_RETURN(std::unique_ptr<LsmTree> tree,
-                      co_await LsmTree::open_tree({.directory = get_sstable_directory(directory)}));
+                      co_await LsmTree::open_tree(
+                          {.directory = get_sstable_directory(directory), .was_created = true}));
   const TableMap tables = tree.release()->get_tables();
   for (const auto& [table_id, snapshot] : tables) {
     for (TableScanner scanner(snapshot, {}, {}, LostSpanPolicy::ignore);;) {

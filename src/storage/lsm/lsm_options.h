@@ -34,6 +34,8 @@ struct LsmOptions {
   // be at least 8.
   size_t max_run_count = 48;
   size_t max_open_sstable_count = SIZE_MAX;
+  // The tree was opened before, so an empty directory means that its manifest is lost.
+  bool was_created = false;
   // If set, a tree whose manifest is lost opens empty, with this checkpoint, instead of failing.
   std::optional<std::string> checkpoint_after_loss;
 };

@@ -30,7 +30,8 @@ Task<Result<std::unique_ptr<LsmTree>>> LsmTree::open_tree(LsmOptions options) {
   std::unique_ptr<LsmTree> owner(new LsmTree(std::move(options)));
   LsmTree& tree = *owner;
   tree.context_.descriptors.set_capacity(tree.options_.max_open_sstable_count);
-  CO_RETURN_IF_ERROR(co_await tree.versions_.recover_tables(tree.options_.checkpoint_after_loss));
+  CO_RETURN_IF_ERROR(co_await tree.versions_.recover_tables(tree.options_.was_created,
+                                                            tree.options_.checkpoint_after_loss));
   tree.versions_.set_commit_listener([&tree] {
     tree.compactor_->handle_version_change();
     tree.has_committed_.set();

@@ -25,11 +25,12 @@ TableVersion& VersionEdit::edit_table(TableId table_id) {
 VersionSet::VersionSet(SSTableContext& context, std::string directory)
     : context_(context), manifest_(std::move(directory)) {}
 
-Task<Result<>> VersionSet::recover_tables(std::optional<std::string> checkpoint_after_loss) {
+Task<Result<>> VersionSet::recover_tables(bool was_created,
+                                          std::optional<std::string> checkpoint_after_loss) {
   CO_ASSIGN_OR_RETURN(const auto file_numbers, co_await context_.file_pool.list_files());
-  CO_ASSIGN_OR_RETURN(
-      const ManifestContents contents,
-      co_await manifest_.recover_contents(file_numbers.empty(), std::move(checkpoint_after_loss)));
+  CO_ASSIGN_OR_RETURN(const ManifestContents contents,
+                      co_await manifest_.recover_contents(!was_created && file_numbers.empty(),
+                                                          std::move(checkpoint_after_loss)));
   checkpoint_ = contents.checkpoint;
   std::set<uint64_t> used_numbers;
   for (const ManifestTable& table : contents.tables) {

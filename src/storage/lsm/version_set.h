@@ -31,8 +31,8 @@ class VersionSet {
   VersionSet(SSTableContext& context, std::string directory);
 
   // Opens the SSTables of the manifest. One that is missing or has a corrupt index becomes a lost
-  // span. Errors: those of Manifest::recover_contents().
-  Task<Result<>> recover_tables(std::optional<std::string> checkpoint_after_loss);
+  // span. See LsmOptions for the arguments. Errors: those of Manifest::recover_contents().
+  Task<Result<>> recover_tables(bool was_created, std::optional<std::string> checkpoint_after_loss);
 
   const TableMap& get_tables() const { return tables_; }
   const TableSnapshot& get_snapshot(TableId table_id) const;
