@@ -13,7 +13,8 @@ Task<Result<Json>> execute_snapshot(AdminCall& call) {
   // The default is the current Unix time, so that each call makes a new snapshot.
   SnapshotRequest request{find_argument(call, "name").value_or(std::to_string(get_wall_seconds())),
                           get_table_selection(call), find_argument(call, "base"),
-                          make_progress_listener(call)};
+                          make_progress_listener(call),
+                          call.arguments.contains("allow_stale_schema")};
   CO_ASSIGN_OR_RETURN(const SnapshotSummary summary,
                       co_await create_snapshot(call.node, std::move(request)));
   co_return Json{{"directory", summary.directory}, {"byte_count", summary.byte_count}};
@@ -83,7 +84,10 @@ AdminCommand make_snapshot_command() {
       .parameters = {{"name", "Use one name on all nodes. Default: the current Unix time"},
                      get_keyspace_parameter(),
                      get_table_parameter(),
-                     {"base", "Write only the partitions that differ from this earlier snapshot"}},
+                     {"base", "Write only the partitions that differ from this earlier snapshot"},
+                     {"allow_stale_schema",
+                      "Proceed without the metadata quorum; dropped data may be included",
+                      AdminParameter::Kind::flag}},
       .execute = execute_snapshot,
       .format_result = format_summary};
 }

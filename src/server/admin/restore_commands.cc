@@ -35,7 +35,8 @@ Task<Result<Json>> describe_coverage(Node& node, const TableList& tables) {
                          {"missing_ranges", describe_ranges(coverage.missing_ranges)},
                          {"partial_ranges", describe_ranges(coverage.partial_ranges)},
                          {"missing_nodes", coverage.missing_nodes},
-                         {"damaged_nodes", coverage.damaged_nodes}});
+                         {"damaged_nodes", coverage.damaged_nodes},
+                         {"partial_columns", coverage.partial_columns}});
     }
   }
   co_return Json{{"is_complete", is_complete},
@@ -91,8 +92,12 @@ std::string format_table_coverage(const Json& entry) {
          format_names(fmt::format("  Restore the snapshot '{}' of these nodes",
                                   entry.at("backup_name").get<std::string>()),
                       entry.at("missing_nodes")) +
-         format_names("  These nodes were recovering or moving data at their snapshot",
-                      entry.at("damaged_nodes"));
+         format_names(
+             "  The snapshots of these nodes are corrupt, or were taken during a recovery, a move "
+             "of data or a lack of the metadata quorum",
+             entry.at("damaged_nodes")) +
+         format_names("  Restored in part, because they were dropped before some of the snapshots",
+                      entry.value("partial_columns", Json::array()));
 }
 
 std::string format_coverage(const Json& result) {

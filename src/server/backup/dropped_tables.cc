@@ -59,7 +59,9 @@ std::string DroppedTableService::get_state_path() const {
 }
 
 WallSeconds DroppedTableService::get_expiry_time(const DroppedTable& table) const {
-  return table.drop_time + node_.get_configuration().dropped_table_retention_s.count();
+  return std::min<int64_t>(
+      table.drop_time + node_.get_configuration().dropped_table_retention_s.count(),
+      std::numeric_limits<WallSeconds>::max());
 }
 
 size_t DroppedTableService::count_pending_snapshots() const {
@@ -80,6 +82,7 @@ Task<Result<>> DroppedTableService::start_service() {
   apply_metadata(*cluster.get_metadata());
   convergence::RecoveryContext& recovery = node_.get_services().recovery->get_context();
   if (recovery.has_total_loss()) record_data_loss(convergence::Loss::kAllTables);
+  for (const convergence::Loss& loss : recovery.state.losses) record_data_loss(loss.table_id);
   recovery.loss_listener = [this](const convergence::Loss& loss) {
     record_data_loss(loss.table_id);
   };
@@ -123,6 +126,7 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
 }
 
 void DroppedTableService::record_data_loss(TableId table_id) {
+  ++loss_count_;
   for (DroppedTable& table : state_.tables) {
     if (table_id != table.table_id && table_id != convergence::Loss::kAllTables) continue;
     if (std::exchange(table.intact_placement_epoch, std::nullopt)) has_unpublished_change_.set();
@@ -159,7 +163,7 @@ Task<> DroppedTableService::run_snapshot_loop() {
       const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
       if (get_expiry_time(table) <= clock_.get_seconds()) {
-        result = co_await delete_snapshot(table.snapshot_name);
+        result = co_await delete_expired_snapshot(table);
       } else if (table.schema) {
         result = co_await write_pending_snapshot(table.table_id);
       }
@@ -190,6 +194,13 @@ Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id) {
   find_table()->schema.reset();
   has_unpublished_change_.set();
   co_return Result<>();
+}
+
+Task<Result<>> DroppedTableService::delete_expired_snapshot(const DroppedTable& table) {
+  Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
+  CO_RETURN_IF_ERROR(co_await rename_foreign_snapshot(node_, table));
+  permit.release();
+  co_return co_await delete_snapshot(table.snapshot_name);
 }
 
 Task<Result<>> DroppedTableService::check_is_no_base(std::string name) {

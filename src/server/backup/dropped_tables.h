@@ -41,6 +41,8 @@ class DroppedTableService {
 
   const std::vector<DroppedTable>& get_tables() const { return state_.tables; }
   size_t count_pending_snapshots() const;
+  // The losses of data that recovery has recorded since the service started.
+  uint64_t get_loss_count() const { return loss_count_; }
   WallSeconds get_expiry_time(const DroppedTable& table) const;
   // Deletes any snapshot. For a dropped table whose snapshot is not written yet, it discards the
   // data. Errors: conflict: it is the base of another. invalid_argument, not_found, io_error.
@@ -63,11 +65,13 @@ class DroppedTableService {
   Task<> run_publication_loop();
   Task<> run_snapshot_loop();
   Task<Result<>> write_pending_snapshot(TableId table_id);
+  Task<Result<>> delete_expired_snapshot(const DroppedTable& table);
   std::string get_state_path() const;
 
   Node& node_;
   ConfirmedClock clock_;
   State state_;
+  uint64_t loss_count_ = 0;
   Event has_unpublished_change_;
   Event has_new_tables_;
 };

@@ -19,6 +19,7 @@ class PartitionConverter {
                                            bool is_same_table, bool skips_missing_columns);
 
   const std::vector<std::string>& get_skipped_columns() const { return skipped_columns_; }
+  bool is_column_restored(ColumnId source_id) const { return target_ids_.contains(source_id); }
 
   // `partition` must be valid. Tombstones get the deletion time `now`. Expiry times are part of the
   // order of a cell's versions, and stay unless they precede `min_expiry`, a result of

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
+#include "model/partition_transform.h"
 #include "replication/coordinator.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
@@ -28,8 +29,9 @@ constexpr Duration kFailureRetryTimeout = 5s;
 
 struct RestoreTarget {
   std::shared_ptr<const TableSchema> table;
-  std::string source_keyspace;
+  std::shared_ptr<const TableSchema> source;
   PartitionConverter converter;
+  const SnapshotOrigin* origin = nullptr;  // Null for format version 1.
 };
 using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
 
@@ -86,7 +88,8 @@ Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
       summary.skipped_columns.push_back(fmt::format("{}.{}", format_table_name(*target), column));
     }
     summary.targets.push_back(target);
-    targets[source->table_id] = {target, source->keyspace, std::move(converter)};
+    targets[source->table_id] = {target, source, std::move(converter),
+                                 manifest.origin ? &*manifest.origin : nullptr};
   }
   if (!summary.skipped_tables.empty() &&
       (targets.empty() || request.selection.tables || !is_same_cluster)) {
@@ -98,20 +101,9 @@ Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
   return targets;
 }
 
-// Rows that were written to a table id or a column id that has since been replaced are gone.
 Result<> check_target_is_unchanged(CoreServices& services, const TableSchema& target) {
-  const auto current =
-      services.cluster->get_metadata()->get_schema().find_table(target.keyspace, target.name);
-  const auto has_column = [&](const ColumnSchema& column) {
-    return std::ranges::count(current->columns, column.id, &ColumnSchema::id) != 0;
-  };
-  if (current != nullptr && current->table_id == target.table_id &&
-      std::ranges::all_of(target.columns, has_column)) {
-    return {};
-  }
-  return make_error(ErrorCode::conflict,
-                    "table {} was dropped or truncated, or lost a column, during the restore",
-                    format_table_name(target));
+  return check_table_is_unchanged(services.cluster->get_metadata()->get_schema(), target,
+                                  "the restore");
 }
 
 // Returns `snapshot`, followed by its base, the base of that, and so on.
@@ -138,6 +130,15 @@ Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory
     candidates.erase(base);
   }
   co_return chain;
+}
+
+// Returns either the cells of `partition`, or its tombstones and row markers.
+ByteBuffer select_items(Bytes partition, bool selects_cells) {
+  return transform_partition(
+      parse_partition(partition),
+      {[&](Cell& /*cell*/) { return selects_cells; },
+       [&](Tombstone tombstone) { return selects_cells ? Tombstone() : tombstone; },
+       [&](Liveness marker) { return selects_cells ? Liveness() : marker; }});
 }
 
 bool should_retry(const Error& error, MonotonicTime start_time) {
@@ -221,6 +222,9 @@ class FileRestorer {
     co_return is_intact;
   }
 
+  // A mutation that is too large does not keep the others from being written.
+  const Result<>& get_size_error() const { return size_error_; }
+
  private:
   Task<Result<>> write_partitions(const RestoreTarget& target,
                                   const convergence::ChunkData& partitions) {
@@ -228,6 +232,9 @@ class FileRestorer {
     for (const convergence::ChunkPartition& partition : partitions) {
       CO_RETURN_IF_ERROR(validate_partition(partition.data));
       const PartitionKey key{target.table->table_id, compute_token(partition.key), partition.key};
+      if (target.origin && target.origin->is_foreign_token(target.source->keyspace, key.token)) {
+        continue;
+      }
       for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
         writes.push_back(write_mutation(target, key, std::move(part)));
       }
@@ -236,16 +243,40 @@ class FileRestorer {
     co_return co_await when_all_succeed(std::move(writes));
   }
 
-  // After one write has failed for good, the waiting ones fail with its error.
   Task<Result<>> write_mutation(const RestoreTarget& target, PartitionKey key,
                                 ByteBuffer partition) {
     const Semaphore::Permit permit = co_await in_flight_bytes_.acquire(std::clamp(
         partition.size(), kMaxInFlightBytes / kMaxInFlightWriteCount, kMaxInFlightBytes));
+    const auto is_too_large = [](const Result<>& result) {
+      return !result && result.error().code == ErrorCode::invalid_argument;
+    };
+    Result<> result = co_await write_with_retries(target, key, partition);
+    if (!is_too_large(result)) co_return result;
+    // A cell may have been written without the marker and the tombstones of its row.
+    for (const bool selects_cells : {false, true}) {
+      const ByteBuffer part = select_items(partition, selects_cells);
+      if (parse_partition(part).is_empty()) continue;
+      result = co_await write_with_retries(target, key, part);
+      if (!is_too_large(result)) {
+        CO_RETURN_IF_ERROR(result);
+      } else {
+        size_error_ = make_error(
+            ErrorCode::invalid_argument,
+            "all was restored but the data that is too large, such as in table {} at token {}: {}",
+            format_table_name(*target.table), key.token, result.error().message);
+      }
+    }
+    co_return Result<>();
+  }
+
+  // After one write has failed for good, the waiting ones fail with its error.
+  Task<Result<>> write_with_retries(const RestoreTarget& target, PartitionKey key,
+                                    Bytes partition) {
     const MonotonicTime start_time = get_monotonic_time();
     while (status_) {
       co_await yield_if_needed();
       const Result<> result = co_await attempt_write(target, key, partition);
-      if (result) co_return result;
+      if (result || result.error().code == ErrorCode::invalid_argument) co_return result;
       if (should_retry(result.error(), start_time)) {
         co_await sleep_for(kRetryDelay);
       } else if (status_) {
@@ -275,17 +306,27 @@ class FileRestorer {
   ProgressCounter& progress_;
   Semaphore in_flight_bytes_{kMaxInFlightBytes};
   Result<> status_;
+  Result<> size_error_;
 };
 
 RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTargets& targets,
                             bool is_finished) {
   RestoreReceipt receipt{manifest.origin};
   for (const auto& [source_id, target] : targets) {
-    std::vector<std::string> absent_columns = target.converter.get_skipped_columns();
-    std::erase_if(absent_columns,
-                  [&](const auto& name) { return target.table->find_column(name); });
-    receipt.tables.push_back({target.source_keyspace, source_id, target.table->table_id,
-                              std::move(absent_columns), is_finished});
+    RestoredTable& table = receipt.tables.emplace_back(
+        RestoredTable{.source_keyspace = target.source->keyspace,
+                      .source_id = source_id,
+                      .target_id = target.table->table_id,
+                      .is_finished = is_finished,
+                      .next_source_column_id = target.source->next_column_id});
+    for (const ColumnSchema& column : target.source->columns) {
+      if (column.is_primary_key()) continue;
+      const ColumnSchema* target_column = target.table->find_column(column.name);
+      if (target_column == nullptr) table.absent_columns.push_back(column.name);
+      table.source_columns[column.id] = {
+          column.name, target_column ? std::optional(target_column->id) : std::nullopt,
+          target.converter.is_column_restored(column.id)};
+    }
   }
   return receipt;
 }
@@ -323,6 +364,7 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
                                co_await restorer.restore_archive(chain[0], index));
            are_archives_intact &= is_archive_intact;
          }
+         CO_RETURN_IF_ERROR(restorer.get_size_error());
          co_return are_archives_intact;
        })) {
     CO_RETURN_IF_ERROR(is_intact);

@@ -31,9 +31,8 @@ struct RestoreSummary {
 // Writes the snapshot's rows to all of their replicas in this cluster, with their timestamps, and
 // records that in the node's RestoreLedger. It may be repeated. It runs on core 0 of a node that
 // serves, and uses all cores.
-// Errors: invalid_argument, not_found: a table or a file is missing or differs; nothing was
-// written.
-//         conflict: a table was changed meanwhile. Those of the files and of the coordinator.
+// Errors: invalid_argument, not_found: a table or a file is missing or differs, or a value is too
+//         large. conflict: a table was changed meanwhile. Those of the files and the coordinator.
 Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request);
 
 }  // namespace widecore::server

@@ -15,6 +15,7 @@ using storage::TokenSpan;
 struct Contribution {
   const SnapshotOrigin* origin;
   const KeyspacePlacement* placement;
+  const RestoredTable* table;
   bool is_restored;
 };
 
@@ -65,16 +66,12 @@ State assess_range(const std::vector<Holder>& holders) {
   State state = State::incomplete;
   for (const Holder& viewpoint : holders) {
     const std::vector<NodeId>& replicas = viewpoint.range->replicas;
-    size_t restored_count = 0;
-    size_t intact_count = 0;
-    for (const Holder& holder : holders) {
-      if (std::ranges::count(replicas, holder.origin->node_id) == 0) continue;
-      ++restored_count;
-      if (holder.origin->is_intact) ++intact_count;
-    }
+    const size_t intact_count = std::ranges::count_if(holders, [&](const Holder& holder) {
+      return holder.origin->is_intact && std::ranges::count(replicas, holder.origin->node_id) != 0;
+    });
     const size_t majority = replicas.size() / 2 + 1;
     if (intact_count + majority <= replicas.size()) continue;
-    state = std::max(state, restored_count == replicas.size() ? State::complete : State::quorum);
+    state = std::max(state, intact_count == replicas.size() ? State::complete : State::quorum);
   }
   return state;
 }
@@ -87,7 +84,39 @@ void append_range(std::vector<TokenSpan>& ranges, TokenSpan span) {
   }
 }
 
-Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributions) {
+// A column that `target` has gained since the restore, also after a DROP, needs another one.
+bool has_gained_column(const TableSchema& target, const RestoredTable& restored) {
+  const auto is_gained = [&](const std::string& name, std::optional<ColumnId> earlier_id = {}) {
+    const ColumnSchema* column = target.find_column(name);
+    return column != nullptr && column->id != earlier_id;
+  };
+  return std::ranges::any_of(restored.absent_columns, is_gained) ||
+         std::ranges::any_of(restored.source_columns, [&](const auto& entry) {
+           return is_gained(entry.second.name, entry.second.target_id);
+         });
+}
+
+std::vector<std::string> list_partial_columns(const std::map<NodeId, Contribution>& restored,
+                                              const TableSchema& target) {
+  std::map<ColumnId, std::string> names_by_source_id;
+  for (const auto& [node_id, contribution] : restored) {
+    for (const auto& [id, column] : contribution.table->source_columns) {
+      if (column.is_restored) names_by_source_id.try_emplace(id, column.name);
+    }
+  }
+  std::set<std::string> names;
+  for (const auto& [id, name] : names_by_source_id) {
+    const auto was_dropped = [&](const auto& entry) {
+      const RestoredTable& table = *entry.second.table;
+      return id < table.next_source_column_id && !table.source_columns.contains(id);
+    };
+    if (target.find_column(name) && std::ranges::any_of(restored, was_dropped)) names.insert(name);
+  }
+  return {names.begin(), names.end()};
+}
+
+Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributions,
+                                           const TableSchema& target) {
   std::ranges::sort(contributions, {},
                     [](const auto& each) { return each.origin->start_microseconds; });
   const Contribution latest = contributions.back();
@@ -118,6 +147,8 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
   }
   std::ranges::sort(coverage.missing_nodes);
   std::ranges::sort(coverage.damaged_nodes);
+  coverage.partial_columns = list_partial_columns(restored, target);
+  if (!coverage.partial_columns.empty()) coverage.state = State::incomplete;
   const HoldersByFirstToken parts = co_await divide_ring(restored);
   for (auto part = parts.begin(); part != parts.end(); ++part) {
     const auto next = std::next(part);
@@ -136,9 +167,6 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
 
 Task<std::vector<RestoreCoverage>> compute_coverage(std::span<const RestoreReceipt> receipts,
                                                     const TableSchema& target) {
-  const auto has_column = [&](const std::string& name) {
-    return target.find_column(name) != nullptr;
-  };
   std::map<std::pair<Uuid, TableId>, std::vector<Contribution>> contributions_by_source;
   bool has_unknown_source = false;
   for (const RestoreReceipt& receipt : receipts) {
@@ -149,16 +177,15 @@ Task<std::vector<RestoreCoverage>> compute_coverage(std::span<const RestoreRecei
         has_unknown_source = true;
         continue;
       }
-      // A column that has been added since needs another restore.
       contributions_by_source[{origin->cluster_id, table.source_id}].push_back(
-          {&*origin, &origin->placements.at(table.source_keyspace),
-           table.is_finished && std::ranges::none_of(table.absent_columns, has_column)});
+          {&*origin, &origin->placements.at(table.source_keyspace), &table,
+           table.is_finished && !has_gained_column(target, table)});
     }
     co_await yield_if_needed();
   }
   std::vector<RestoreCoverage> coverages(has_unknown_source ? 1 : 0);
   for (auto& [source, contributions] : contributions_by_source) {
-    coverages.push_back(co_await assess_latest_backup(std::move(contributions)));
+    coverages.push_back(co_await assess_latest_backup(std::move(contributions), target));
   }
   co_return coverages;
 }

@@ -10,9 +10,9 @@ namespace widecore::server {
 struct RestoreCoverage {
   enum class State : uint8_t {
     unknown,     // The snapshots have format version 1, which records no ranges.
-    incomplete,  // There are missing or partial ranges.
+    incomplete,  // There are missing or partial ranges, or partial columns.
     quorum,      // Every write that a majority of its replicas had is restored.
-    complete,    // Every range is restored from all of its replicas.
+    complete,    // Every range is restored from intact snapshots of all of its replicas.
   };
 
   State state = State::unknown;
@@ -21,6 +21,8 @@ struct RestoreCoverage {
   std::vector<storage::TokenSpan> partial_ranges;
   std::vector<std::string> missing_nodes;  // Source nodes whose snapshot is not restored.
   std::vector<std::string> damaged_nodes;  // Those whose snapshot is restored, but not intact.
+  // Restored from some snapshots, although they were dropped before others were taken.
+  std::vector<std::string> partial_columns;
   std::string backup_name;
   // The state refers to the writes before this time, at which the first snapshot started.
   int64_t backup_microseconds = 0;

@@ -11,13 +11,26 @@ namespace widecore::server {
 
 class Node;
 
+// A column of a snapshot's table, outside the primary key.
+struct SourceColumn {
+  std::string name;
+  // Of the target's column with that name, at the restore. The type of that column may not match.
+  std::optional<ColumnId> target_id;
+  bool is_restored = false;
+  WIDECORE_FIELDS(name, target_id, is_restored)
+};
+
 struct RestoredTable {
   std::string source_keyspace;
   TableId source_id = 0;
   TableId target_id = 0;  // A DROP or TRUNCATE of the target therefore voids the entry.
   std::vector<std::string> absent_columns;  // Not restored, as the target had no such name.
   bool is_finished = false;
-  WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished)
+  // Format version 1 has none of the following.
+  std::map<ColumnId, SourceColumn> source_columns;
+  ColumnId next_source_column_id = 0;
+  WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished,
+                  source_columns, next_source_column_id)
 };
 
 // The tables that a node has begun to restore from one snapshot.

@@ -20,13 +20,14 @@ using storage::LostSpanPolicy;
 
 constexpr size_t kRecordBytes = 128_KiB;
 constexpr size_t kIndexRecordEntryCount = 4096;
+constexpr size_t kRowPartBytes = 64_MiB;
 // The read that discovers a corrupt block fails, and the store then quarantines it in the
 // background.
-constexpr size_t kRowPartBytes = 64_MiB;
 constexpr Duration kQuarantinePollInterval = 50ms;
 constexpr Duration kQuarantineTimeout = 30s;
 // An automatic snapshot waits until the disk has this multiple of its table's size available.
 constexpr uint64_t kRequiredSpaceFactor = 3;
+constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 
 // Writes the data file and the index file of the current core.
 class CoreSnapshotWriter {
@@ -36,15 +37,16 @@ class CoreSnapshotWriter {
 
   // Returns the sizes of the two files. `base` may be null.
   Task<Result<std::pair<uint64_t, uint64_t>>> write_files(const Snapshot& snapshot,
-                                                          const Snapshot* base,
-                                                          const std::vector<TableId>& table_ids) {
+                                                          const Snapshot* base) {
     const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
     CO_ASSIGN_OR_RETURN(data_file_, co_await data_file_.create(snapshot, get_core_id()));
     CO_ASSIGN_OR_RETURN(index_file_, co_await index_file_.create(snapshot, get_core_id()));
     if (base != nullptr) {
       CO_ASSIGN_OR_RETURN(base_index_, co_await SnapshotIndexCursor::open(*base, get_core_id()));
     }
-    for (const TableId table_id : table_ids) CO_RETURN_IF_ERROR(co_await write_table(table_id));
+    for (const auto& table : list_tables(snapshot.manifest.schema)) {
+      CO_RETURN_IF_ERROR(co_await write_table(*table, *snapshot.manifest.origin));
+    }
     CO_RETURN_IF_ERROR(co_await data_file_.sync_data());
     CO_RETURN_IF_ERROR(co_await index_file_.sync_data());
     co_return std::pair(data_file_.get_offset(), index_file_.get_offset());
@@ -64,7 +66,8 @@ class CoreSnapshotWriter {
     }
   }
 
-  Task<Result<>> write_table(TableId table_id) {
+  Task<Result<>> write_table(const TableSchema& table, const SnapshotOrigin& origin) {
+    const TableId table_id = table.table_id;
     SnapshotIndexRecord index{table_id};
     SnapshotRecord record{table_id};
     size_t record_bytes = 0;
@@ -73,6 +76,9 @@ class CoreSnapshotWriter {
       CO_ASSIGN_OR_RETURN(convergence::DataChunk chunk,
                           co_await read_chunk({.table_id = table_id, .start = *start}));
       start = std::move(chunk.cut);
+      std::erase_if(chunk.partitions, [&](const convergence::ChunkPartition& partition) {
+        return origin.is_foreign_token(table.keyspace, partition.token);
+      });
       for (const convergence::ChunkPartition& partition : chunk.partitions) {
         index.partition_hashes.emplace_back(partition.token, compute_partition_hash(partition));
       }
@@ -118,39 +124,55 @@ Task<Result<>> write_schema_script(const Snapshot& snapshot) {
   co_return co_await replace_file(snapshot.directory + "/schema.cql", script);
 }
 
-// A table that is dropped or truncated, or a range that moves or is lost, leaves holes in the
-// files.
-Result<> check_data_was_stable(CoreServices& services, const cluster::ClusterMetadata& original,
-                               const Schema& selected_schema) {
-  const cluster::ClusterMetadata& current = *services.cluster->get_metadata();
-  if (services.recovery->get_status().is_recovering()) {
-    return make_error(ErrorCode::not_ready, "the node is recovering data");
-  }
-  if (current.get_topology().epoch != original.get_topology().epoch) {
-    return make_error(ErrorCode::conflict, "the ring changed during the snapshot");
-  }
+// A dropped table or column leaves holes in the files, and a value with a new field does not fit
+// the snapshot's schema.
+Result<> check_schema_was_stable(const Schema& current_schema, const Schema& selected_schema) {
   for (const auto& table : list_tables(selected_schema)) {
-    const auto current_table = current.get_schema().find_table(table->keyspace, table->name);
-    if (current_table != nullptr && current_table->table_id == table->table_id) continue;
-    return make_error(ErrorCode::conflict, "table {} was dropped or truncated during the snapshot",
-                      format_table_name(*table));
+    RETURN_IF_ERROR(check_table_is_unchanged(current_schema, *table, "the snapshot"));
+    const auto current = current_schema.find_table(table->keyspace, table->name);
+    for (const ColumnSchema& column : table->columns) {
+      if (std::ranges::find(current->columns, column.id, &ColumnSchema::id)->type != column.type) {
+        return make_error(ErrorCode::conflict,
+                          "the type of column {}.{} changed during the snapshot",
+                          format_table_name(*table), column.name);
+      }
+    }
   }
   return {};
+}
+
+// A range that moves or is lost leaves holes too, even if it has been recovered since.
+Task<Result<>> check_data_was_stable(Node& node, const cluster::ClusterMetadata& original,
+                                     uint64_t original_loss_count, const Schema& selected_schema) {
+  CoreServices& services = node.get_services();
+  if (services.recovery->get_status().is_recovering() ||
+      node.get_dropped_tables().get_loss_count() != original_loss_count) {
+    co_return make_error(ErrorCode::not_ready, "the node is recovering data");
+  }
+  if (services.cluster->get_metadata()->get_topology().epoch != original.get_topology().epoch) {
+    co_return make_error(ErrorCode::conflict, "the ring changed during the snapshot");
+  }
+  // Each core omits the columns that are dropped in its own metadata.
+  for (const Result<>& result : co_await run_on_all_cores([&] {
+         return check_schema_was_stable(node.get_services().cluster->get_metadata()->get_schema(),
+                                        selected_schema);
+       })) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  co_return Result<>();
 }
 
 // Writes everything but the manifest, and sets its file sizes.
 Task<Result<>> write_content_files(Node& node, Snapshot& snapshot, const Snapshot* base,
                                    LostSpanPolicy policy, ProgressCounter& progress) {
   SnapshotManifest& manifest = snapshot.manifest;
-  std::vector<TableId> table_ids;
-  for (const auto& table : list_tables(manifest.schema)) table_ids.push_back(table->table_id);
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot.directory));
   manifest.data_file_sizes.clear();
   manifest.index_file_sizes.clear();
   for (const auto& sizes :
        co_await run_on_all_cores([&]() -> Task<Result<std::pair<uint64_t, uint64_t>>> {
          CoreSnapshotWriter writer(node.get_services(), policy, progress);
-         co_return co_await writer.write_files(snapshot, base, table_ids);
+         co_return co_await writer.write_files(snapshot, base);
        })) {
     CO_RETURN_IF_ERROR(sizes);
     manifest.data_file_sizes.push_back(sizes->first);
@@ -235,6 +257,19 @@ Task<Result<>> copy_table_rows(Node& node, Snapshot& snapshot, TableId table_id)
   co_return co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
 }
 
+// A snapshot by command may have any name, but does not start in the last microsecond of a second.
+bool is_automatic_snapshot(const SnapshotManifest& manifest, const DroppedTable& table,
+                           const cluster::ClusterMetadata& metadata) {
+  const std::optional<SnapshotOrigin>& origin = manifest.origin;
+  const TableList tables = list_tables(manifest.schema);
+  if (tables.size() != 1 || tables[0]->table_id != table.table_id) return false;
+  // Format version 1 has no origin.
+  if (!origin) return table.schema == nullptr;
+  return origin->cluster_id == metadata.get_topology().cluster_id &&
+         origin->node_id == metadata.get_local_node_id() && origin->name == table.snapshot_name &&
+         (origin->start_microseconds + 1) % kMicrosecondsPerSecond == 0;
+}
+
 }  // namespace
 
 Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request) {
@@ -245,14 +280,24 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
   if (is_present) co_return make_error(ErrorCode::already_exists, "{} already exists", directory);
   CoreServices& services = node.get_services();
+  // A node that has missed a DROP would save the dropped data.
+  const Result<> caught_up = co_await services.cluster->catch_up_with_log();
+  if (!caught_up && !request.allows_stale_schema) {
+    co_return make_error(caught_up.error().code,
+                         "this node cannot confirm that its schema is current: {}; "
+                         "--allow-stale-schema saves its data anyway",
+                         caught_up.error().message);
+  }
+  const uint64_t loss_count = node.get_dropped_tables().get_loss_count();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
   Snapshot snapshot{directory};
   SnapshotManifest& manifest = snapshot.manifest;
   CO_ASSIGN_OR_RETURN(manifest.schema,
                       select_tables(metadata->get_schema(), request.selection, "the cluster"));
-  CO_RETURN_IF_ERROR(check_data_was_stable(services, *metadata, manifest.schema));
-  const SnapshotOrigin& origin = manifest.origin.emplace(
+  CO_RETURN_IF_ERROR(co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema));
+  SnapshotOrigin& origin = manifest.origin.emplace(
       co_await describe_origin(*metadata, manifest.schema, request.name, get_wall_microseconds()));
+  origin.is_intact &= caught_up.has_value();
   std::optional<Snapshot> base;
   if (request.base_name) {
     CO_ASSIGN_OR_RETURN(base, co_await attach_base(node, *request.base_name, origin, manifest));
@@ -261,10 +306,32 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
   ProgressCounter progress(request.report_progress);
   Result<> result = co_await write_content_files(node, snapshot, base ? &*base : nullptr,
                                                  LostSpanPolicy::fail, progress);
-  if (result) result = check_data_was_stable(services, *metadata, manifest.schema);
+  if (result) result = co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema);
   if (result) result = co_await write_snapshot_manifest(snapshot);
   CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));
   co_return SnapshotSummary{directory, progress.get_byte_count()};
+}
+
+Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table) {
+  const std::string& data_directory = node.get_configuration().data_directory;
+  const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, table.snapshot_name);
+  if (snapshot ? is_automatic_snapshot(snapshot->manifest, table,
+                                       *node.get_services().cluster->get_metadata())
+               : snapshot.error().code == ErrorCode::not_found) {
+    co_return true;
+  }
+  if (!snapshot && snapshot.error().code == ErrorCode::io_error) {
+    co_return std::unexpected(snapshot.error());
+  }
+  const std::string root = get_snapshots_directory(data_directory);
+  const std::string new_name = fmt::format(
+      "renamed-{:08x}-{:.180}", static_cast<uint32_t>(get_random()()), table.snapshot_name);
+  CO_RETURN_IF_ERROR(co_await rename_file(root + "/" + table.snapshot_name, root + "/" + new_name));
+  CO_RETURN_IF_ERROR(co_await sync_directory(root));
+  log_warning(
+      "renamed snapshot {} to {}, because it is not this node's snapshot of the dropped table",
+      table.snapshot_name, new_name);
+  co_return snapshot.has_value();
 }
 
 Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table) {
@@ -272,28 +339,33 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
       const std::string directory,
       get_snapshot_directory(node.get_configuration().data_directory, table.snapshot_name));
   // After a crash, the stores may have discarded the data of a complete snapshot.
+  CO_ASSIGN_OR_RETURN(const bool is_data_retained, co_await rename_foreign_snapshot(node, table));
   CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
   if (is_complete) co_return Result<>();
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
   CoreServices& services = node.get_services();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
   // The end of that second, so that it is later than every other snapshot of the table.
-  const int64_t drop_microseconds = (int64_t{table.drop_time} + 1) * 1'000'000 - 1;
+  const int64_t drop_microseconds = (int64_t{table.drop_time} + 1) * kMicrosecondsPerSecond - 1;
   Snapshot snapshot{directory, {*table.schema}};
   SnapshotOrigin& origin = snapshot.manifest.origin.emplace(
       co_await describe_origin(*metadata, *table.schema, table.snapshot_name, drop_microseconds));
+  // `table` is a copy, which a loss during the writing does not update.
+  const auto check_ranges_are_intact = [&] {
+    const std::optional<uint64_t> intact_epoch =
+        std::ranges::find(node.get_dropped_tables().get_tables(), table.table_id,
+                          &DroppedTable::table_id)
+            ->intact_placement_epoch;
+    return intact_epoch && intact_epoch == find_intact_placement_epoch(node);
+  };
+  origin.is_intact &= is_data_retained && check_ranges_are_intact();
 
   Result<> result = co_await link_table_files(node, snapshot, table.table_id);
   if (!result && result.error().code != ErrorCode::disk_full) {
     log_info("snapshot {} is written as a copy: {}", table.snapshot_name, result.error().message);
     result = co_await copy_table_rows(node, snapshot, table.table_id);
   }
-  // `table` is a copy from before any loss during the writing.
-  const std::optional<uint64_t> intact_epoch =
-      std::ranges::find(node.get_dropped_tables().get_tables(), table.table_id,
-                        &DroppedTable::table_id)
-          ->intact_placement_epoch;
-  if (!intact_epoch || intact_epoch != find_intact_placement_epoch(node)) origin.is_intact = false;
+  origin.is_intact &= check_ranges_are_intact();
   if (result) result = co_await write_snapshot_manifest(snapshot);
   co_return co_await remove_if_failed(std::move(result), directory);
 }

@@ -18,6 +18,8 @@ struct SnapshotRequest {
   TableSelection selection;
   std::optional<std::string> base_name;  // Makes the snapshot incremental.
   ProgressListener report_progress;
+  // Without the metadata quorum, the snapshot is then marked as not intact instead of failing.
+  bool allows_stale_schema = false;
 };
 
 struct SnapshotSummary {
@@ -26,9 +28,15 @@ struct SnapshotSummary {
 };
 
 // Writes this node's data, which includes every write that was durable here at the call.
-// Errors: already_exists. not_ready: the node is recovering data. conflict: a table was changed
-//         meanwhile. Those of storage. After an error, no files remain.
+// Errors: already_exists. not_ready: the node is recovering data. unavailable: its schema may be
+//         outdated. conflict: a table was changed meanwhile. Those of storage. No files then
+//         remain.
 Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request);
+
+// Renames a snapshot that has the name of this node's snapshot of `table` but is another, such as
+// one of another cluster. Returns false if its manifest is unreadable, so that it may have been
+// this node's. The caller holds the node's snapshot mutex. Errors: those of the filesystem.
+Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table);
 
 // Links the files that the stores still have of `table`, or else copies its rows, unless the
 // snapshot is complete already. The caller holds the node's snapshot mutex.

@@ -12,6 +12,15 @@ uint64_t SnapshotOrigin::compute_snapshot_id() const {
   return compute_hash(serialize(std::tie(name, cluster_id, node_id, start_microseconds)));
 }
 
+bool SnapshotOrigin::is_foreign_token(std::string_view keyspace, Token token) const {
+  const auto placement = placements.find(keyspace);
+  if (!is_intact || placement == placements.end()) return false;
+  const std::vector<ReplicatedRange>& ranges = placement->second.ranges;
+  const auto range = std::ranges::lower_bound(
+      ranges, token, {}, [](const ReplicatedRange& each) { return each.span.last; });
+  return range == ranges.end() || range->span.first > token;
+}
+
 Task<SnapshotOrigin> describe_origin(const cluster::ClusterMetadata& metadata, const Schema& schema,
                                      std::string name, int64_t start_microseconds) {
   const cluster::Topology& topology = metadata.get_topology();

@@ -16,7 +16,7 @@ struct ReplicatedRange {
 };
 
 struct KeyspacePlacement {
-  std::vector<ReplicatedRange> ranges;  // Those of which the snapshot's node was a replica.
+  std::vector<ReplicatedRange> ranges;  // Those that the snapshot's node had, ascending.
   std::vector<NodeId> replica_nodes;    // The replicas of any range of the ring.
   WIDECORE_FIELDS(ranges, replica_nodes)
 };
@@ -36,6 +36,9 @@ struct SnapshotOrigin {
                   placements)
 
   uint64_t compute_snapshot_id() const;
+  // Whether the node's rows of `token` belong in no backup: it was no replica, so it did not get
+  // their deletions. A node that is not intact may hold the last copy of a range that has left it.
+  bool is_foreign_token(std::string_view keyspace, Token token) const;
 };
 
 // Describes the local node's part of the keyspaces of `schema`, which need not exist any more.

@@ -67,6 +67,21 @@ Result<Schema> select_tables(const Schema& schema, const TableSelection& selecti
                     fmt::join(names, ", "));
 }
 
+Result<> check_table_is_unchanged(const Schema& schema, const TableSchema& table,
+                                  std::string_view activity) {
+  const auto current = schema.find_table(table.keyspace, table.name);
+  const auto has_column = [&](const ColumnSchema& column) {
+    return std::ranges::count(current->columns, column.id, &ColumnSchema::id) != 0;
+  };
+  if (current != nullptr && current->table_id == table.table_id &&
+      std::ranges::all_of(table.columns, has_column)) {
+    return {};
+  }
+  return make_error(ErrorCode::conflict,
+                    "table {} was dropped or truncated, or lost a column, during {}",
+                    format_table_name(table), activity);
+}
+
 std::string format_table_name(const TableSchema& table) {
   return fmt::format("{}.{}", table.keyspace, table.name);
 }

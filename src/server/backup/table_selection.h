@@ -25,6 +25,10 @@ TableList list_tables(const Schema& schema);
 // "the cluster", is for errors. Errors: invalid_argument, not_found.
 Result<Schema> select_tables(const Schema& schema, const TableSelection& selection,
                              std::string_view schema_description);
+// The data of a table id or a column id that has been replaced is gone. `activity`, such as "the
+// restore", is for errors. Errors: conflict: `schema` lacks one of the ids of `table`.
+Result<> check_table_is_unchanged(const Schema& schema, const TableSchema& table,
+                                  std::string_view activity);
 // Returns KEYSPACE.TABLE.
 std::string format_table_name(const TableSchema& table);
 
