@@ -44,6 +44,8 @@ class FilePool {
   // Between these calls, which may nest, acquired files are new and empty.
   void suspend_recycling() { ++suspension_count_; }
   void resume_recycling() { --suspension_count_; }
+  // True during an erasure.
+  bool is_recycling_suspended() const { return suspension_count_ != 0; }
   // The number of the next new file. It exceeds those of all present files.
   uint64_t get_next_number() const { return next_number_; }
   const std::string& get_directory() const { return directory_; }

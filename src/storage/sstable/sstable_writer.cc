@@ -105,42 +105,44 @@ void SSTableWriter::begin_partition(const PartitionKey& key, const PartitionHead
 
 void SSTableWriter::add_block(Bytes entries, PositionRange range) {
   if (entries.empty()) return;
+  // The ends of `range` may be the keys of deleted rows, so an erasure cuts only between entries.
+  const bool may_use_range = !context_.file_pool.is_recycling_suspended();
   // A block of a suitable size is copied as it is, unless that would leave a tiny block before it.
   const size_t pending_size = partition_.pending.size();
-  if (partition_.is_large && entries.size() >= row_block_size_ / 2 &&
+  if (may_use_range && partition_.is_large && entries.size() >= row_block_size_ / 2 &&
       entries.size() <= row_block_size_ * 3 / 2 &&
       (pending_size == 0 || pending_size >= row_block_size_ / 4)) {
-    split_pending(range.start, false);
+    split_pending(range.start, 0);
     add_row_block(entries, range.start);
     partition_.pending_start = range.end;
     return;
   }
   merge_entries({&entries, 1}, {.range = range}, *partition_.pending_writer);
   if (partition_.pending.size() > std::max(kMaxRecordPartitionSize, 2 * row_block_size_)) {
-    split_pending(range.end, true);
+    split_pending(range.end, may_use_range ? row_block_size_ : SIZE_MAX);
   }
 }
 
 void SSTableWriter::end_partition() {
-  if (partition_.is_large) return split_pending(kMaxPosition, false);
+  if (partition_.is_large) return split_pending(kMaxPosition, 0);
   partition_.pending_writer->finish();
   if (partition_.pending.size() > kMaxRecordPartitionSize) {
-    split_pending(kMaxPosition, false);
+    split_pending(kMaxPosition, 0);
   } else if (partition_.has_header || !partition_.pending.empty()) {
     add_record(partition_.key, partition_.header, partition_.pending, false);
   }
 }
 
-// Turns the pending entries, whose range ends at `end`, into row blocks. With `keeps_last_block`
-// the last one stays pending, so that later entries can fill it.
-void SSTableWriter::split_pending(Bytes end, bool keeps_last_block) {
+// Turns the pending entries, whose range ends at `end`, into row blocks. The last one stays pending
+// if it has at most `max_kept_size` bytes, so that later entries can fill it.
+void SSTableWriter::split_pending(Bytes end, size_t max_kept_size) {
   partition_.pending_writer->finish();
   if (partition_.pending.empty()) return;
   ByteBuffer last_block;
   const std::string start = std::exchange(partition_.pending_start, std::string(end));
   split_block(partition_.pending, {start, end}, row_block_size_,
               [&](PositionRange range, Bytes block) {
-                if (!keeps_last_block || range.end != end || block.size() > row_block_size_) {
+                if (max_kept_size == 0 || range.end != end || block.size() > max_kept_size) {
                   return add_row_block(block, range.start);
                 }
                 last_block.assign(block);

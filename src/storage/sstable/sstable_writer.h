@@ -72,7 +72,7 @@ class SSTableWriter {
 
   void add_record(const PartitionKey& key, Bytes header, Bytes entries, bool is_large);
   void add_row_block(Bytes entries, Bytes start);
-  void split_pending(Bytes end, bool keeps_last_block);
+  void split_pending(Bytes end, size_t max_kept_size);
   void select_format(TableId table_id);
   // `first_size` is that of the first record, or of all entries of a row block.
   void open_block(Token token, uint8_t flags, size_t first_size);
