@@ -264,8 +264,6 @@ Task<Result<>> Node::start() {
   });
   co_await get_services().purge->start_service();
   CO_RETURN_IF_ERROR(co_await join_ring());
-  dropped_tables_ = std::make_unique<DroppedTableService>(*this);
-  CO_RETURN_IF_ERROR(co_await dropped_tables_->start_service());
   restore_ledger_ = std::make_unique<RestoreLedger>(*this);
   create_repair_scheduler();
   register_health_handler(*this);
@@ -397,6 +395,9 @@ Task<Result<>> Node::join_ring() {
       services.recovery->get_context(), configuration_.read_timeout_ms);
   co_await services.topology->start_service();
   CO_RETURN_IF_ERROR(co_await services.recovery->start_service());
+  // A joining node holds the only copies of its ranges before it serves clients.
+  dropped_tables_ = std::make_unique<DroppedTableService>(*this);
+  CO_RETURN_IF_ERROR(co_await dropped_tables_->start_service());
   co_return co_await services.topology->join_ring();
 }
 
