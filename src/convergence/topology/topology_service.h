@@ -34,6 +34,9 @@ class TopologyService {
   // node has left the ring; a decommissioned node's peers serve it until then.
   Task<> wait_until_removed(std::function<Task<>()> drain_clients);
 
+  // See TransitionParticipant::discard_foreign_data().
+  Task<Result<>> discard_foreign_data() { return participant_.discard_foreign_data(); }
+
   // One line about the running transition, or an empty string if there is none.
   Task<std::string> describe_transition();
 

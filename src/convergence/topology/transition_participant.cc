@@ -281,6 +281,25 @@ Task<Result<>> TransitionParticipant::discard_released_ranges() {
                                    metadata->get_topology().placement_epoch);
 }
 
+Task<Result<>> TransitionParticipant::discard_foreign_data() {
+  const auto has_spans = [](const auto& entry) { return !entry.second.empty(); };
+  if (std::ranges::none_of(list_foreign_spans(*context_.get_metadata()), has_spans)) {
+    co_return Result<>();
+  }
+  const auto check_ranges_are_stable = [this]() -> Result<> {
+    const Metadata metadata = context_.get_metadata();
+    const cluster::Topology& topology = metadata->get_topology();
+    if (!topology.transition && topology.is_active(metadata->get_local_node_id())) return {};
+    return make_error(ErrorCode::conflict, "a topology change is in progress; wait for its end");
+  };
+  CO_RETURN_IF_ERROR(co_await context_.get_cluster().catch_up_with_log());
+  // The work of a stage may hold the mutex for hours.
+  CO_RETURN_IF_ERROR(check_ranges_are_stable());
+  const Semaphore::Permit permit = co_await work_mutex_.acquire();
+  CO_RETURN_IF_ERROR(check_ranges_are_stable());
+  co_return co_await discard_released_ranges();
+}
+
 Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
   const Semaphore::Permit permit = co_await work_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await pass_barrier(metadata->get_epoch()));

@@ -26,6 +26,10 @@ class TransitionParticipant {
   Task<Result<std::monostate>> complete_step(StageRequest request);
   // Makes up for the stages that the node missed. It is suspended in `metadata`.
   Task<Result<>> prepare_resumption(Metadata metadata);
+  // Repeats the cleanup, for writes that arrived after it.
+  // Errors: conflict: ranges are moving. unavailable: there is no metadata quorum. Those of
+  // storage.
+  Task<Result<>> discard_foreign_data();
   // A leaving node does not complete the cleanup before this call.
   void confirm_clients_drained() { are_clients_drained_ = true; }
 

@@ -282,11 +282,11 @@ class BacklogSender {
 
   Task<Result<>> send_part(const Batch& batch, CoreId core, const CoreBatch& part) {
     const cluster::NodeInfo& node = batch.metadata->get_node(peer_);
-    const Result<uint32_t> refused_count =
-        co_await context_.rpc.call(node.get_endpoint(core),
-                                   ReplayRequest{part.writes.contents, batch.has_large_backlog,
-                                                 part.unnamed_replicas, part.writes.origin_ids},
-                                   get_monotonic_time() + ReplayRequest::kTimeout);
+    const Result<uint32_t> refused_count = co_await context_.rpc.call(
+        node.get_endpoint(core),
+        ReplayRequest{part.writes.contents, batch.has_large_backlog, part.unnamed_replicas,
+                      part.writes.origin_ids, batch.metadata->get_topology().placement_epoch},
+        get_monotonic_time() + ReplayRequest::kTimeout);
     // A call that failed may have been applied in part.
     context_.deliveries.add_report_recipient(context_.directory.get_remote_replica(peer_, core),
                                              batch.stream_id, part.other_peers,

@@ -13,6 +13,19 @@ constexpr Duration kCompactionPollInterval = 500ms;
 // In multiples of the replay's duration. A longer compaction backlog has another cause.
 constexpr int kMaxCompactionWaitFactor = 10;
 
+// A former replica would keep the write for ever, because no deletion reaches it.
+bool is_foreign_key(const CatchUpDependencies& context, const ReplayRequest& request,
+                    const PartitionKey& key) {
+  const auto& metadata = context.cluster.get_metadata();
+  if (!metadata || !request.placement_epoch ||
+      metadata->get_topology().placement_epoch < *request.placement_epoch) {
+    return false;
+  }
+  const auto map = context.directory.find_replica_map(key.table_id);
+  return map && std::ranges::count(map->list_joint_replicas(key.token),
+                                   metadata->get_local_node_id()) == 0;
+}
+
 // Limits the rate of all senders together, because flushing and compacting their writes competes
 // with reads.
 class ReplayReceiver {
@@ -125,6 +138,7 @@ Task<Result<uint32_t>> store_replayed_writes(const CatchUpDependencies& context,
     if (!context.store.has_queue_space()) co_await context.store.wait_for_queue_space();
     CO_ASSIGN_OR_RETURN(ReplicatedWrite write, replica.parse_write(reader));
     write.origin_id = read_origin_id(origin_ids);
+    if (is_foreign_key(context, request, write.mutation.key)) continue;
     if (policy == DuplicatePolicy::skip &&
         context.deliveries.get_stored_writes().contains_write(write)) {
       context.metrics.duplicate_writes.increment();

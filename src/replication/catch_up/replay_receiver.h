@@ -25,7 +25,9 @@ struct ReplayRequest {
   std::set<NodeId> unnamed_replicas;
   // One OriginId encoding for each write. Earlier releases neither send nor read them.
   Bytes origin_ids;
-  WIDECORE_FIELDS(writes, has_large_backlog, unnamed_replicas, origin_ids)
+  // The sender's Topology::placement_epoch. Earlier releases neither send nor read it.
+  std::optional<cluster::Epoch> placement_epoch;
+  WIDECORE_FIELDS(writes, has_large_backlog, unnamed_replicas, origin_ids, placement_epoch)
 };
 
 // What happens to a write that this core has stored before.

@@ -1,3 +1,4 @@
+#include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
 #include "server/node.h"
@@ -49,6 +50,12 @@ Task<Result<Json>> run_on_all_stores(AdminCall& call, StoreOperation operation) 
                  {"lost_span_count", lost_span_count}};
 }
 
+// No deletion reaches the rows of a range that the node no longer replicates.
+Task<Result<Json>> execute_erase(AdminCall& call) {
+  CO_RETURN_IF_ERROR(co_await call.node.get_services().topology->discard_foreign_data());
+  co_return co_await run_on_all_stores(call, &Store::erase_deleted_data);
+}
+
 std::string format_storage_result(const Json& result) {
   return fmt::format(
       "Completed in {:.1f} s. SSTables: {}, holding {}. Corrupt token spans: {}.\n",
@@ -78,8 +85,7 @@ AdminCommand make_erase_command() {
   return {
       .name = "erase-deleted-data",
       .description = "Rewrite the SSTables and the commit log, so that no file has deleted data",
-      .execute =
-          [](AdminCall& call) { return run_on_all_stores(call, &Store::erase_deleted_data); },
+      .execute = execute_erase,
       .format_result = format_storage_result};
 }
 
