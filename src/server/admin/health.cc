@@ -22,6 +22,8 @@ constexpr Duration kQueryTimeout = 500ms;
 // The timestamps of writes come from the clocks of clients and nodes, and the highest one wins.
 constexpr Duration kMaxClockSkew = 1s;
 constexpr uint64_t kMinFreeDiskPercent = 10;
+// A datacenter with fewer replicas loses its local quorum with any stop, however long that waits.
+constexpr uint32_t kMinDatacenterFactor = 3;
 
 struct NodeHealth {
   bool is_complete_replica = false;  // It serves reads and writes of all of its ranges.
@@ -64,6 +66,9 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
   if (id == metadata.get_local_node_id()) co_return co_await assess_local_health(node);
   CoreServices& services = node.get_services();
   if (!services.cluster->is_node_up(id)) co_return NodeHealth{.problems = {"is down"}};
+  if (metadata.get_node(id).state == cluster::MemberState::joining) {
+    co_return NodeHealth{.problems = {"is joining"}};
+  }
   const WallTime start_time = get_wall_time();
   Result<NodeHealth> health = co_await services.rpc->call(
       metadata.get_node(id).get_endpoint(), HealthQuery(), get_monotonic_time() + kQueryTimeout);
@@ -82,22 +87,42 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
   co_return std::move(*health);
 }
 
-// The groups of nodes that include the local one and need a majority, by what depends on them.
-using QuorumGroups = std::map<std::string, std::set<std::vector<NodeId>>>;
+struct QuorumGroup {
+  std::vector<NodeId> members;
+  size_t replication_factor = 0;  // Requests need a majority of it, even with fewer members.
+
+  auto operator<=>(const QuorumGroup&) const = default;
+};
+// The groups of nodes that include the local one, by what depends on them.
+using QuorumGroups = std::map<std::string, std::set<QuorumGroup>>;
 
 Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
                                       const ClusterMetadata& metadata) {
   QuorumGroups groups;
-  const auto add_group = [&](const std::string& subject, std::span<const NodeId> members) {
-    if (std::ranges::count(members, metadata.get_local_node_id()) == 0) return;
-    groups[subject].emplace(members.begin(), members.end());
+  const auto add_group = [&](const std::string& subject, QuorumGroup group) {
+    if (std::ranges::count(group.members, metadata.get_local_node_id()) == 0) return;
+    groups[subject].insert(std::move(group));
   };
-  add_group("schema and membership changes", (co_await cluster.get_consensus_status()).voters);
+  const auto add_range = [&](const std::string& keyspace, const ReplicaMap& placement,
+                             size_t range) {
+    const ReplicationSettings& settings = placement.get_settings();
+    const std::span<const NodeId> replicas = placement.get_range_replicas(range);
+    QuorumGroup group{{replicas.begin(), replicas.end()}, settings.get_total_factor()};
+    add_group("QUORUM requests in keyspace " + keyspace, group);
+    group.replication_factor = settings.get_datacenter_factor(metadata.get_local_node().datacenter);
+    if (group.replication_factor >= kMinDatacenterFactor &&
+        group.replication_factor < settings.get_total_factor()) {
+      std::erase_if(group.members, [&](NodeId id) { return !metadata.is_in_local_datacenter(id); });
+      add_group("LOCAL_QUORUM requests in keyspace " + keyspace, group);
+    }
+  };
+  const std::vector<NodeId> voters = (co_await cluster.get_consensus_status()).voters;
+  add_group("schema and membership changes", {voters, voters.size()});
   for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
     const std::shared_ptr<const ReplicaMap> replica_map = metadata.find_replica_map(name);
-    const std::string subject = "QUORUM requests in keyspace " + name;
     for (const size_t range : replica_map->list_node_ranges(metadata.get_local_node_id())) {
-      add_group(subject, replica_map->get_range_replicas(range));
+      add_range(name, *replica_map, range);
+      if (const ReplicaMap* next = replica_map->get_next_placement()) add_range(name, *next, range);
     }
     co_await yield_if_needed();
   }
@@ -111,6 +136,10 @@ std::optional<std::string> find_unreadiness_reason(Node& node) {
     return fmt::format("is {}", get_node_state_name(node.get_state()));
   }
   if (node.get_services().recovery->get_status().is_recovering()) return "is recovering data";
+  const ClusterMetadata& metadata = *node.get_services().cluster->get_metadata();
+  if (!metadata.get_topology().is_active(metadata.get_local_node_id())) {
+    return "is suspended or removed";
+  }
   return std::nullopt;
 }
 
@@ -127,7 +156,9 @@ Task<HealthReport> assess_health(Node& node) {
   const QuorumGroups groups = co_await list_quorum_groups(cluster, *metadata);
   std::set<NodeId> ids = {metadata->get_local_node_id()};
   for (const auto& [subject, subject_groups] : groups) {
-    for (const std::vector<NodeId>& group : subject_groups) ids.insert(group.begin(), group.end());
+    for (const QuorumGroup& group : subject_groups) {
+      ids.insert(group.members.begin(), group.members.end());
+    }
   }
   // A voter may have joined after `metadata` was taken.
   std::erase_if(ids, [&](NodeId id) { return id >= metadata->get_nodes().size(); });
@@ -145,10 +176,10 @@ Task<HealthReport> assess_health(Node& node) {
     for (const std::string& problem : health.problems)
       report.problems.push_back(fmt::format("{} {}", address, problem));
   }
-  const auto loses_majority = [&](const std::vector<NodeId>& group) {
-    const size_t count =
-        std::ranges::count_if(group, [&](NodeId each) { return remaining_ids.contains(each); });
-    return count <= group.size() / 2;
+  const auto loses_majority = [&](const QuorumGroup& group) {
+    const size_t count = std::ranges::count_if(
+        group.members, [&](NodeId each) { return remaining_ids.contains(each); });
+    return count <= group.replication_factor / 2;
   };
   for (const auto& [subject, subject_groups] : groups) {
     if (std::ranges::any_of(subject_groups, loses_majority)) report.stop_hazards.push_back(subject);
