@@ -1,5 +1,6 @@
 """`widecore migrate`, between two keyspaces. tests/differential has Cassandra as the source."""
 
+import struct
 import subprocess
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import pytest
 from cassandra.cluster import Session
 
 from harness.cluster import BINARY, LocalCluster, create_keyspace, run_widecore, select_rows
+from harness.formats import replace_checksummed_bytes
 from harness.migration import check_live_migration
 
 
@@ -35,6 +37,22 @@ def test_copy_resumes_under_dual_writes(
     target = shared_cluster.open_session()
     create_keyspace(target, "target")
     check_live_migration(session, target, tmp_path)
+
+
+def test_compare_ignores_the_checkpoint_of_a_finished_run(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    for p in range(2):
+        session.execute(f"INSERT INTO old (p, v) VALUES ({p}, 0)")
+    assert "resumes from" in run_migrate(session, "compare", tmp_path, "--max-differences=1").stderr
+    # The file ends with the completed token of each range, and a checksum.
+    last_tokens = [min((index + 1) * 2**56, 2**64 - 1) - 2**63 for index in range(256)]
+    encoded_tokens = struct.pack("<256q", *last_tokens)
+    checkpoint = tmp_path / "checkpoint"
+    contents = checkpoint.read_bytes()
+    offset = len(contents) - 4 - len(encoded_tokens)
+    checkpoint.write_bytes(replace_checksummed_bytes(contents, offset, encoded_tokens))
+    result = run_migrate(session, "compare", tmp_path)
+    assert result.returncode == 1 and "Compared 2 rows: 2 differ" in result.stdout
 
 
 def test_compare_reports_each_kind_of_difference(session: Session, tmp_path: Path) -> None:

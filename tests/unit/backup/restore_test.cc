@@ -1,0 +1,165 @@
+#include "unit/backup/backup_fixture.h"
+
+namespace widecore::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::string_view kSelectAll = "SELECT JSON * FROM ks.t";
+
+class RestoreTest : public BackupFixture {
+ protected:
+  void take_backup(std::string name = "backup") { run_on_all_nodes("snapshot", {{"name", name}}); }
+  void restore_backup(std::string name = "backup") {
+    run_on_all_nodes("restore", {{"name", name}});
+  }
+};
+
+TEST_F(RestoreTest, ExpiredVersionDoesNotDeleteOneWithALaterExpiry) {
+  create_table(0);
+  execute_queries({"INSERT INTO ks.t (k, v) VALUES (1, 'a') USING TIMESTAMP 5 AND TTL 10"});
+  take_backup();
+  execute_queries({"INSERT INTO ks.t (k, v) VALUES (1, 'a') USING TIMESTAMP 5 AND TTL 1000"});
+  simulation_.run_for(20s);
+  restore_backup();
+  EXPECT_THAT(select_rows(kSelectAll), ElementsAre(R"({"k": 1, "v": "a"})"));
+}
+
+TEST_F(RestoreTest, FastClockDeletesNothing) {
+  create_table(0);
+  execute_queries({"INSERT INTO ks.t (k, v) VALUES (1, 'a') USING TTL 3600"});
+  take_backup();
+  cluster_.get_machine(1).set_clock_skew(2h);
+  // The replicas may refuse writes from that clock.
+  std::ignore = run_command(1, "restore", {{"name", "backup"}});
+  cluster_.get_machine(1).set_clock_skew(0s);
+  EXPECT_THAT(select_rows(kSelectAll), ElementsAre(R"({"k": 1, "v": "a"})"));
+}
+
+TEST_F(RestoreTest, ExpiredRowIsDeadForAQueryFromBeforeTheRestore) {
+  create_table(0);
+  execute_queries({"INSERT INTO ks.t (k, v) VALUES (1, 'a') USING TTL 10"});
+  take_backup();
+  simulation_.run_for(30s);
+  cluster_.get_machine(0).set_clock_skew(-2s);
+  ASSERT_OK(run_command(1, "restore", {{"name", "backup"}}));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+}
+
+TEST_F(RestoreTest, DeadDataHidesOlderValuesAfterARestartAJoinAndAPurge) {
+  create_table(2);
+  take_backup("older");
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 1000",
+                   "INSERT INTO ks.t (k, v) VALUES (0, 'newer') USING TTL 5",
+                   "DELETE FROM ks.t WHERE k = 1"});
+  take_backup("newer");
+  execute_queries({"TRUNCATE ks.t", "ALTER TABLE ks.t WITH gc_grace_seconds = 0"});
+  simulation_.run_for(20s);
+  restore_backup("newer");
+  for (const size_t index : cluster_.list_active_nodes()) {
+    cluster_.get_machine(index).cut_power();
+    start_node(index);
+  }
+  start_node(cluster_.add_node({}));
+  simulation_.run_for(30s);
+  run_on_all_nodes("repair");
+  run_on_all_nodes("compact");
+  for (const size_t index : {0, 1, 2})
+    ASSERT_OK(run_command(index, "restore", {{"name", "older"}}));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+}
+
+TEST_F(RestoreTest, ColumnsSurviveChangesOfTheirUserType) {
+  execute_queries(
+      {"CREATE TYPE ks.u (a int)",
+       "CREATE TABLE ks.t (k int, c frozen<u>, n u, s set<frozen<u>>, m map<frozen<u>, int>, "
+       "PRIMARY KEY (k, c))",
+       "INSERT INTO ks.t (k, c, n, s, m) VALUES (0, {a: 1}, {a: 2}, {{a: 3}}, {{a: 4}: 5})"});
+  take_backup();
+  execute_queries({"ALTER TYPE ks.u ADD added int",
+                   "CREATE TABLE ks.other (k int, c frozen<u>, n u, s set<frozen<u>>, m "
+                   "map<frozen<u>, int>, PRIMARY KEY (k, c))"});
+  run_on_all_nodes("restore", {{"name", "backup"}, {"into", "ks.other"}});
+  EXPECT_EQ(select_rows("SELECT JSON * FROM ks.other WHERE k = 0 AND c = {a: 1}"),
+            select_rows(kSelectAll));
+
+  execute_queries({"ALTER TYPE ks.u RENAME a TO b"});
+  const std::vector<std::string> expected_rows = select_rows(kSelectAll);
+  ASSERT_THAT(expected_rows, ElementsAre(HasSubstr(R"("b": 3)")));
+  execute_queries({"TRUNCATE ks.t"});
+  restore_backup();
+  EXPECT_EQ(select_rows(kSelectAll), expected_rows);
+  EXPECT_OK(run_command(0, "check-restore"));
+}
+
+TEST_F(RestoreTest, VectorOfAnotherDimensionIsOmittedAndNamed) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v vector<float, 2>)",
+                   "INSERT INTO ks.t (k, v) VALUES (0, [1, 2])"});
+  take_backup();
+  execute_queries({"ALTER TABLE ks.t DROP v", "ALTER TABLE ks.t ADD v vector<float, 3>"});
+  EXPECT_EQ(run_command(0, "restore", {{"name", "backup"}}).value().at("skipped_columns"),
+            Json::array({"ks.t.v"}));
+  EXPECT_THAT(select_rows(kSelectAll), ElementsAre(R"({"k": 0, "v": null})"));
+}
+
+TEST_F(RestoreTest, ValueAtTheSizeLimitIsRestoredBesideARowMarker) {
+  create_table(20);
+  execute_queries({"INSERT INTO ks.t (k) VALUES (1) USING TTL 86400"});
+  size_t value_size = 0;
+  for (size_t step = 1_MiB; step > 0; step /= 2) {
+    const std::string value(value_size + step, 'x');
+    if (send_query(fmt::format("UPDATE ks.t SET v = '{}' WHERE k = 1", value))) value_size += step;
+  }
+  ASSERT_GT(value_size, 64_KiB);
+  const std::vector<std::string> expected_rows = select_rows("SELECT v FROM ks.t");
+  take_backup();
+  execute_queries({"TRUNCATE ks.t"});
+  restore_backup();
+  EXPECT_TRUE(select_rows("SELECT v FROM ks.t") == expected_rows);
+  execute_queries({"DELETE v FROM ks.t WHERE k = 1"});
+  EXPECT_THAT(select_rows(kSelectAll), SizeIs(20));
+}
+
+TEST_F(RestoreTest, ColumnThatIsAddedAgainNeedsAllRestoresAgain) {
+  create_table(1);
+  take_backup();
+  restore_backup();
+  execute_queries({"ALTER TABLE ks.t DROP v"});
+  EXPECT_OK(run_command(0, "check-restore"));
+  execute_queries({"ALTER TABLE ks.t ADD v text"});
+  ASSERT_OK(run_command(0, "restore", {{"name", "backup"}}));
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("INCOMPLETE"));
+  restore_backup();
+  EXPECT_OK(run_command(0, "check-restore"));
+}
+
+TEST_F(RestoreTest, ColumnThatWasDroppedBetweenSnapshotsIsNotComplete) {
+  create_table(1);
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "backup"}}));
+  execute_queries({"ALTER TABLE ks.t DROP v", "ALTER TABLE ks.t ADD v text"});
+  for (const size_t index : {1, 2}) ASSERT_OK(run_command(index, "snapshot", {{"name", "backup"}}));
+  restore_backup();
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("some of the snapshots: v"));
+  execute_queries({"ALTER TABLE ks.t DROP v"});
+  EXPECT_OK(run_command(0, "check-restore"));
+}
+
+TEST_F(RestoreTest, CorruptSnapshotOfOneReplicaIsNotComplete) {
+  create_table(50, 1000);
+  execute_queries({"TRUNCATE ks.t"});
+  simulation_.run_for(5s);
+  SimulatedDisk& disk = cluster_.get_machine(1).get_disk();
+  for (const std::string& path : disk.list_files("/data/snapshots")) {
+    if (path.ends_with(".sst")) disk.corrupt_byte(path, 100);
+  }
+  restore_backup("dropped-ks-t-1");
+  EXPECT_THAT(get_command_error(0, "check-restore"),
+              testing::AllOf(HasSubstr("every QUORUM write"),
+                             HasSubstr(format_ip_address(cluster_.get_machine(1).get_address()))));
+}
+
+}  // namespace
+}  // namespace widecore::server

@@ -1,0 +1,59 @@
+#include "unit/backup/backup_fixture.h"
+
+namespace widecore::server {
+namespace {
+
+class StorageCommandTest : public BackupFixture {
+ protected:
+  SimulatedDisk& disk_ = cluster_.get_machine(0).get_disk();
+};
+
+TEST_F(StorageCommandTest, ScrubCountsASpanThatIsRecoveredBeforeItEnds) {
+  create_table(1);
+  ASSERT_OK(run_command(0, "compact"));
+  const std::vector<std::string> paths = disk_.list_files("/data/core0/sstables");
+  execute_queries({"CREATE TABLE ks.large (k int PRIMARY KEY, v text) WITH compression = {}"});
+  for (int key = 0; key < 400; ++key) {
+    ASSERT_OK(
+        send_query(fmt::format("INSERT INTO ks.large (k, v) VALUES ({0}, '{0:100000}')", key)));
+  }
+  ASSERT_OK(run_command(0, "compact"));
+  for (const std::string& path : paths) {
+    if (path.ends_with(".sst")) disk_.corrupt_byte(path, 10);
+  }
+  disk_.get_options().min_latency = disk_.get_options().max_latency = 20ms;
+  EXPECT_EQ(run_command(0, "scrub").value().at("lost_span_count"), 1);
+  EXPECT_EQ(run_command(0, "scrub").value().at("lost_span_count"), 0);
+}
+
+TEST_F(StorageCommandTest, ErasureLeavesNoKeyOfADeletedRow) {
+  constexpr int kRowCount = 900;
+  execute_queries(
+      {"CREATE TABLE ks.t (k int, c int, d text, v text, PRIMARY KEY (k, c, d)) WITH "
+       "gc_grace_seconds = 0 AND compression = {}"});
+  const auto make_key = [](int row) {
+    return fmt::format("{:04}{}", row, row % 3 == 0 ? "secret" : "public");
+  };
+  for (int row = 0; row < kRowCount; ++row) {
+    ASSERT_OK(send_query(fmt::format("INSERT INTO ks.t (k, c, d, v) VALUES (0, 0, '{}', '{:{}}')",
+                                     make_key(row), row, 100 + row % 70)));
+  }
+  ASSERT_OK(run_command(0, "compact"));
+  for (int row = 0; row < kRowCount; row += 3) {
+    ASSERT_OK(send_query(
+        fmt::format("DELETE FROM ks.t WHERE k = 0 AND c = 0 AND d = '{}'", make_key(row))));
+  }
+  execute_queries({"DELETE FROM ks.t USING TIMESTAMP 1 WHERE k = 0 AND c = 0"});
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_OK(run_command(0, "erase-deleted-data"));
+    EXPECT_THAT(select_rows("SELECT d FROM ks.t WHERE k = 0 BYPASS CACHE"),
+                testing::SizeIs(kRowCount / 3 * 2));
+    simulation_.run_for(30s);
+  }
+  for (const std::string& path : disk_.list_files("/data")) {
+    EXPECT_FALSE(disk_.read_file(path)->contains("secret")) << path;
+  }
+}
+
+}  // namespace
+}  // namespace widecore::server

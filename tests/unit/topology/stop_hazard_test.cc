@@ -1,0 +1,40 @@
+#include <gmock/gmock.h>
+
+#include "server/admin/health.h"
+#include "unit/topology/topology_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+class StopHazardTest : public TopologyFixture {
+ protected:
+  std::vector<std::string> list_stop_hazards(size_t index) {
+    const auto assess_health = [&] { return server::assess_health(*nodes_[index]); };
+    return simulation_.run_task(*machines_[index], assess_health).stop_hazards;
+  }
+};
+
+TEST_F(StopHazardTest, DeadJoiningNodeCountsAsAMissingReplica) {
+  start_cluster({1, 1, 1});
+  simulation_.run_for(10s);
+  EXPECT_THAT(list_stop_hazards(0), testing::IsEmpty());
+  const size_t new_node = add_node();
+  ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_moving_data(); }, 1min));
+  machines_[new_node]->cut_power();
+  simulation_.run_for(5s);
+  EXPECT_THAT(list_stop_hazards(0), testing::Contains("QUORUM requests in keyspace ks"));
+}
+
+TEST_F(StopHazardTest, EachDatacenterKeepsItsQuorum) {
+  locations_ = {{"a", "r"}, {"a", "r"}, {"a", "r"}, {"b", "r"}, {"b", "r"}, {"b", "r"}};
+  replication_ = {.strategy = ReplicationStrategy::network_topology,
+                  .datacenter_factors = {{"a", 3}, {"b", 3}}};
+  start_cluster({1, 1, 1, 1, 1, 1});
+  simulation_.run_for(10s);
+  stop_node(1);
+  EXPECT_THAT(list_stop_hazards(0), testing::ElementsAre("LOCAL_QUORUM requests in keyspace ks"));
+  EXPECT_THAT(list_stop_hazards(3), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace widecore::replication
