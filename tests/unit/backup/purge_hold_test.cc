@@ -26,7 +26,8 @@ TEST(PurgeHoldTest, HoldOfOneTableEndsAfterItsGracePeriodAndADay) {
 
 TEST(PurgeHoldTest, WithoutAHoldOnlyPastExpiryTimesAreRaised) {
   const TableSchema table{.columns = {{.name = "s", .kind = ColumnKind::static_column}}};
-  const PartitionConverter converter = PartitionConverter::create(table, table, true, false).value();
+  const PartitionConverter converter =
+      PartitionConverter::create(table, table, true, false).value();
   const auto encode_cell = [](Liveness liveness, Bytes value) {
     Cell cell{.liveness = liveness, .value = value};
     ByteBuffer partition;
@@ -34,7 +35,8 @@ TEST(PurgeHoldTest, WithoutAHoldOnlyPastExpiryTimesAreRaised) {
     return std::string(partition.view());
   };
   const auto convert_partition = [&](Bytes partition) {
-    return std::string(converter.convert_partition(partition, kRestoreTime + kDaySeconds, kRestoreTime).view());
+    return std::string(
+        converter.convert_partition(partition, kRestoreTime + kDaySeconds, kRestoreTime).view());
   };
   const std::string live_cell = encode_cell({5, kRestoreTime + 1, 60}, "value");
   EXPECT_EQ(convert_partition(live_cell), live_cell);

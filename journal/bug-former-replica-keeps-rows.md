@@ -1,0 +1,27 @@
+# A former replica kept deleted rows
+
+## How it showed
+
+An independent model that tested the operator's tools restarted a crashed node after a join. It replayed its last writes to a node that had given their ranges away.
+After their deletion, `erase-deleted-data` left about half of 200 values there, and a backup of the empty table revived 94 rows.
+
+## Cause
+
+The sender cannot know whether the receiver has newer metadata, and the receiver stored whatever it got. Snapshots, restores and the erasure
+ignored which tokens a node replicates.
+
+## Fix
+
+A replay carries the sender's placement epoch, and a receiver that is not behind it skips the tokens that it does not replicate. Earlier
+releases have left such rows, so snapshots and restores also omit them, and the erasure discards them.
+
+A damaged snapshot is not filtered: no topology change copies a dropped table, so its node may have the last copy of a range.
+Nor is a snapshot of 0.1.0, which records no ranges.
+
+## Cost
+
+On a node that does not replicate every token, `erase-deleted-data` needs the metadata quorum and a stable ring.
+
+## Tests
+
+`LateReplayTest.FormerReplicaStoresNoReplayedWrite` and `FormerReplicaTest.*`.

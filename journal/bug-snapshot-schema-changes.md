@@ -1,0 +1,27 @@
+# A snapshot held a part of a dropped column, or all of one that was dropped earlier
+
+## How it showed
+
+An independent model that tested the operator's tools dropped a column during the snapshots: they succeeded with 28 of its 2,000 values.
+The snapshot of a node that was cut off revived a column that had been dropped before. Both restores were reported as complete.
+
+## Cause
+
+The final check compared only table ids, although a scan omits dropped columns. The node never confirmed that its schema was current.
+
+## Fix
+
+A snapshot first catches up with the metadata log. At its end, every core checks the column ids and types. It also fails after a loss of data
+that was recovered meanwhile; that case was found by reading the code, and has no test.
+
+A drop between the snapshots of two nodes is invisible to both. So the receipt of a restore lists the snapshot's column ids, and
+`check-restore` names a column that only some snapshots have. That also covers the automatic snapshot of a node that was down.
+
+## Cost
+
+`snapshot` needs the metadata quorum. `--allow-stale-schema` exists so that data can still be saved from a cluster that has lost it.
+
+## Tests
+
+`SnapshotTest.FailsIf*`, `SnapshotTest.NodeThatMayHaveMissedADropSavesNoIntactSnapshot` and
+`RestoreTest.ColumnThatWasDroppedBetweenSnapshotsIsNotComplete`.

@@ -1,0 +1,23 @@
+# check-safe-to-stop approved stops that caused outages
+
+## How it showed
+
+Independent models that tested membership and the operator's tools stopped an approved node beside a dead joining node, and about 45% of `QUORUM` writes
+failed. With one node of a datacenter down, the stop of a second one failed all its `LOCAL_QUORUM` writes.
+
+## Cause
+
+The check used only the current placement, as one group for all datacenters.
+
+## Fix
+
+It also checks the next placement and the node's datacenter, against the replication factor. A suspended node is no longer ready, so it does not count.
+A datacenter with one or two replicas is not checked: no waiting keeps its local quorum, so the documented restart loop would never end.
+
+## Cost
+
+With three replicas, a node that shares a range with a joining node is not safe to stop until the join has ended.
+
+## Tests
+
+`StopHazardTest.*`.
