@@ -42,6 +42,7 @@ DeliveryTracker::DeliveryTracker(rpc::RpcService& rpc, const storage::Store& sto
 
 void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id,
                                            const NodeList& peers, LogSequence sequence) {
+  if (stream_id != get_own_stream_id() && stream_id != get_replay_stream_id()) return;
   auto& promises = receiver.promised_watermarks;
   if (promises.empty() && !peers.empty()) recipients_.push_back(&receiver);
   for (const NodeId peer : peers) {

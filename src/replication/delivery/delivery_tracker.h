@@ -36,7 +36,8 @@ class DeliveryTracker {
   OriginId get_next_origin_id() const { return {own_stream_id_, last_submitted_sequence_ + 1}; }
 
   // Promises `receiver`, which was sent a write of a stream, the watermarks of `peers` until they
-  // pass `sequence`.
+  // pass `sequence`. A stream from before renew_streams() may contain dropped writes, so it gets no
+  // new promise, and `receiver` delivers the write itself.
   void add_report_recipient(Replica& receiver, StreamId stream_id, const NodeList& peers,
                             LogSequence sequence);
   // Call whenever a watermark may have advanced.

@@ -277,6 +277,41 @@ TEST_F(CatchUpQuotaTest, DroppedBacklogRequestsRepairAlsoAfterRestart) {
   EXPECT_EQ(cluster.read_metric(1, "widecore_catch_up_peers_needing_repair"), 0);
 }
 
+// Node 1 has one core, so it exceeds the quota with writes that the three cores of node 2 retain.
+TEST_F(CatchUpQuotaTest, ResentWriteDoesNotReportADroppedBacklogAsDelivered) {
+  constexpr Bytes kDroppedRecords = "widecore_catch_up_dropped_records_total";
+  cluster.simulation.isolate_machine(cluster.get_machine(0));
+  cluster.simulation.run_for(10s);
+  const std::string row = make_row_write(1, 1, 10, std::string(3_KiB, 'x'));
+  for (; key_count < 260; ++key_count) {
+    ASSERT_OK(cluster.write_partition(1, std::to_string(key_count), row));
+  }
+  bool is_overloaded = true;
+  const CoreId core = cluster.get_owning_core(2, "resent");
+  rpc::RpcService& receiver = *cluster.get_node(2).rpc_services[core];
+  receiver.replace_raw_handler(
+      kWriteVerb, [&, handler = receiver.replace_raw_handler(kWriteVerb, {})](
+                      const rpc::Responder& responder, Bytes payload) {
+        if (!is_overloaded) return handler(responder, payload);
+        responder.send_error({ErrorCode::overloaded, "the log queue is full"});
+      });
+  std::optional<Result<>> outcome;
+  cluster.get_machine(1).spawn_task([&]() -> Task<> {
+    outcome = co_await cluster.get_node(1).coordinators[0]->write(
+        cluster.get_replica_map(), {make_partition_key("resent"), row},
+        {quorum, get_monotonic_time() + 8s});
+  });
+  ASSERT_EQ(cluster.read_metric(1, kDroppedRecords), 0);
+  cluster.simulation.run_for(3s);
+  ASSERT_GT(cluster.read_metric(1, kDroppedRecords), 0);
+  is_overloaded = false;
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return outcome.has_value(); }, 10s));
+  ASSERT_OK(*outcome);
+  heal_and_wait();
+  ASSERT_EQ(cluster.read_metric(2, kDroppedRecords), 0);
+  EXPECT_EQ(count_missing_keys(0), 0);
+}
+
 TEST_F(CatchUpQuotaTest, RecentBacklogOfALivePeerIsKept) {
   auto& disk_options = cluster.get_machine(2).get_disk().get_options();
   const auto initial_options = disk_options;
