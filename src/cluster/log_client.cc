@@ -266,8 +266,11 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
   const MetadataState& state = replica_.get_state();
   // The barrier makes a rejection linearizable without an entry.
-  if (const auto version = state.evaluate_change(change, state.epoch + 1); !version) {
-    co_return ChangeOutcome{{}, state.epoch, version.error().code, version.error().message};
+  const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
+  const Result<> checked = version ? check_proposal({state.schema, state.topology}, *version)
+                                   : std::unexpected(version.error());
+  if (!checked) {
+    co_return ChangeOutcome{{}, state.epoch, checked.error().code, checked.error().message};
   }
   const ChangeCommand<Change> command{generate_uuid(get_random()), state.epoch, change};
   const ProposalRequest request{.command = encode_command(command)};
@@ -311,9 +314,13 @@ Task<Result<ChangeOutcome>> LogClient::decide_extension(ExtendTransition extensi
                          "is unreachable or runs an older version",
                          format_socket_address(endpoint.address));
   };
+  // Every version with a feature level can decode the entry, so nodes that are down can too.
+  const bool has_feature_level = replica_.get_state().schema->feature_level != 0;
   std::vector<Task<Result<>>> checks;
   for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (node.is_participant()) checks.push_back(check_support(node.get_endpoint()));
+    if (!node.is_participant()) continue;
+    if (has_feature_level && !failure_detector_.is_node_up(node.id)) continue;
+    checks.push_back(check_support(node.get_endpoint()));
   }
   CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
   co_return co_await decide_change(change, deadline);

@@ -1,6 +1,7 @@
 #include "cluster/suspension.h"
 
 #include <algorithm>
+#include <array>
 
 namespace widecore::cluster {
 namespace {
@@ -22,13 +23,45 @@ std::vector<NodeId> list_nearby_replicas(const Topology& topology, const Replica
   return replicas;
 }
 
-// Whether the replicas that take part intersect every quorum that includes `suspended`. With
-// datacenters this holds for all of them if it holds for each.
+// The sets of replicas of which a quorum may include `node`: its datacenter's, and all.
+std::array<std::vector<NodeId>, 2> list_quorum_groups(const Topology& topology,
+                                                      const ReplicaMap& placement, Token token,
+                                                      NodeId node) {
+  const std::span<const NodeId> replicas = placement.get_replicas(token);
+  return {list_nearby_replicas(topology, placement, token, topology.nodes[node]),
+          std::vector<NodeId>(replicas.begin(), replicas.end())};
+}
+
+// Whether the replicas that take part intersect every quorum of the datacenter of `suspended`. The
+// metadata log applies this rule, so it cannot change; proposers add intersects_quorums_of().
 bool intersects_every_quorum(const Topology& topology, const ReplicaMap& placement, Token token,
                              const NodeInfo& suspended) {
   const std::vector<NodeId> replicas = list_nearby_replicas(topology, placement, token, suspended);
   const auto is_active = [&](NodeId id) { return topology.is_active(id); };
   return 2 * std::ranges::count_if(replicas, is_active) >= std::ssize(replicas);
+}
+
+constexpr std::string_view kTooFewReplicas = "too few other replicas of a moving range are up";
+
+std::unexpected<Error> make_needed_node_error(const NodeInfo& node, std::string_view reason) {
+  return make_error(ErrorCode::unavailable, "{} is down, and is needed because {}",
+                    format_socket_address(node.address), reason);
+}
+
+// Whether every write of an old quorum ends on a new one although `suspended` copies nothing. The
+// active new replicas get all writes. They need not be a quorum if each replica that gives up the
+// range has an active successor.
+bool reaches_quorum_without(const Topology& topology, const ReplicaMap& placement, Token token,
+                            NodeId suspended) {
+  const bool is_gaining = !contains_node(placement.get_replicas(token), suspended);
+  const auto is_active = [&](NodeId id) { return topology.is_active(id); };
+  return std::ranges::equal(
+      list_quorum_groups(topology, placement, token, suspended),
+      list_quorum_groups(topology, *placement.get_next_placement(), token, suspended),
+      [&](const std::vector<NodeId>& current, const std::vector<NodeId>& next) {
+        return (!is_gaining && next.size() >= current.size()) ||
+               2 * std::ranges::count_if(next, is_active) > std::ssize(next);
+      });
 }
 
 // Returns why the range cannot move without its replica `node`, or an empty string.
@@ -46,7 +79,7 @@ std::string_view find_reason_to_wait(const Topology& topology, const ReplicaMap&
   }
   if (!intersects_every_quorum(topology, placement, token, node) ||
       !intersects_every_quorum(topology, next_placement, token, node)) {
-    return "too few other replicas of a moving range are up";
+    return kTooFewReplicas;
   }
   return {};
 }
@@ -71,14 +104,25 @@ Result<> visit_moving_ranges(const Topology& topology, const Schema& schema, Vis
 
 }  // namespace
 
+bool intersects_quorums_of(const Topology& topology, const ReplicaMap& placement, Token token,
+                           NodeId absent, absl::FunctionRef<bool(NodeId)> has_data) {
+  const auto is_awaited = [&](NodeId id) {
+    return topology.nodes[id].is_participant() && !has_data(id);
+  };
+  return std::ranges::all_of(list_quorum_groups(topology, placement, token, absent),
+                             [&](const std::vector<NodeId>& group) {
+                               return 2 * std::ranges::count_if(group, has_data) >=
+                                          std::ssize(group) ||
+                                      std::ranges::none_of(group, is_awaited);
+                             });
+}
+
 Result<> check_range_can_move(const Topology& topology, const ReplicaMap& placement, Token token) {
   for (const NodeId id : placement.list_joint_replicas(token)) {
     const NodeInfo& node = topology.nodes[id];
     if (!node.is_participant() || topology.is_active(id)) continue;
     const std::string_view reason = find_reason_to_wait(topology, placement, token, node);
-    if (reason.empty()) continue;
-    return make_error(ErrorCode::unavailable, "{} is down, and is needed because {}",
-                      format_socket_address(node.address), reason);
+    if (!reason.empty()) return make_needed_node_error(node, reason);
   }
   return {};
 }
@@ -93,20 +137,21 @@ Result<> check_ranges_can_move(const Topology& topology, const Schema& schema) {
 Result<> check_copies_reach_quorum(const Topology& topology, const Schema& schema) {
   const auto check_range = [&](const std::string& keyspace, const ReplicaMap& placement,
                                size_t index) -> Result<> {
-    const ReplicaMap& next_placement = *placement.get_next_placement();
     const Token token = placement.get_ring().get_tokens()[index];
-    const auto lacks_copy = [&](NodeId id) {
-      return !topology.is_active(id) && !contains_node(placement.get_replicas(token), id);
-    };
-    for (const NodeId id : next_placement.get_replicas(token)) {
-      if (!lacks_copy(id)) continue;
+    const auto is_active = [&](NodeId id) { return topology.is_active(id); };
+    for (const NodeId id : placement.get_replicas(token)) {
       const NodeInfo& node = topology.nodes[id];
-      const auto replicas = list_nearby_replicas(topology, next_placement, token, node);
-      if (2 * std::ranges::count_if(replicas, lacks_copy) < std::ssize(replicas)) continue;
-      return make_error(ErrorCode::unavailable,
-                        "{} is down, and is needed because without its copy a range of keyspace {} "
-                        "would not be on a quorum of its new replicas",
-                        format_socket_address(node.address), keyspace);
+      if (!node.is_participant() || is_active(id)) continue;
+      if (!intersects_quorums_of(topology, placement, token, id, is_active)) {
+        return make_needed_node_error(node, kTooFewReplicas);
+      }
+    }
+    for (const NodeId id : placement.get_next_placement()->get_replicas(token)) {
+      if (is_active(id) || reaches_quorum_without(topology, placement, token, id)) continue;
+      return make_needed_node_error(
+          topology.nodes[id], fmt::format("without its copy a range of keyspace {} would not be "
+                                          "on a quorum of its new replicas",
+                                          keyspace));
     }
     return {};
   };

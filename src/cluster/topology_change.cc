@@ -52,6 +52,30 @@ Result<> mark_node_dead(Topology& topology, NodeId id) {
   return {};
 }
 
+std::unexpected<Error> refuse_node_count(uint32_t factor, std::string_view keyspace) {
+  return make_error(ErrorCode::invalid_argument,
+                    "too few nodes would remain for the replication factor {} of keyspace {}",
+                    factor, keyspace);
+}
+
+// The replicas that a new factor adds must not hide those that depart with a node.
+Result<> check_departures(const Topology& current, const Topology& next,
+                          const KeyspaceSchema& keyspace) {
+  const ReplicationSettings& settings = keyspace.replication;
+  for (const NodeInfo& node : current.nodes) {
+    if (node.state != MemberState::normal || next.nodes[node.id].is_in_next_ring()) continue;
+    const auto can_succeed_node = [&](const NodeInfo& other) {
+      return other.is_in_next_ring() && (settings.strategy == ReplicationStrategy::simple ||
+                                         other.datacenter == node.datacenter);
+    };
+    const uint32_t factor = settings.get_datacenter_factor(node.datacenter);
+    if (std::ranges::count_if(next.nodes, can_succeed_node) < factor) {
+      return refuse_node_count(factor, keyspace.name);
+    }
+  }
+  return {};
+}
+
 // Every quorum of a range must keep a live replica, and the range must keep its number of replicas.
 Result<> check_keyspace_is_safe(const Topology& topology, const KeyspaceSchema& keyspace,
                                 const ReplicaMap& old_map) {
@@ -61,9 +85,7 @@ Result<> check_keyspace_is_safe(const Topology& topology, const KeyspaceSchema& 
   for (size_t index = 0; index < old_map.get_ring().get_tokens().size(); ++index) {
     const std::span<const NodeId> replicas = old_map.get_range_replicas(index);
     if (new_map.get_range_replicas(index).size() < std::min<size_t>(replicas.size(), factor)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "too few nodes would remain for the replication factor {} of keyspace {}",
-                        factor, keyspace.name);
+      return refuse_node_count(factor, keyspace.name);
     }
     const size_t dead_count = std::ranges::count_if(replicas, is_dead);
     if (dead_count != 0 && (dead_count > old_map.get_settings().get_total_factor() / 2 ||
@@ -303,6 +325,20 @@ Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
     version.topology = topology;
   }
   return version;
+}
+
+Result<> check_proposal(const MetadataVersion& current, const MetadataVersion& next) {
+  if (!current.topology->is_moving_data() || !next.topology->is_moving_data()) return {};
+  for (const auto& [name, old_settings] : current.topology->transition->old_replication) {
+    const auto keyspace = next.schema->find_keyspace(name);
+    if (keyspace == nullptr) continue;
+    if (keyspace->replication != current.schema->find_keyspace(name)->replication) {
+      return refuse_replication_change(name);
+    }
+    if (keyspace->tables.empty()) continue;
+    RETURN_IF_ERROR(check_departures(*current.topology, *next.topology, *keyspace));
+  }
+  return {};
 }
 
 bool can_admit_nodes(const Topology& topology, bool is_replacement) {

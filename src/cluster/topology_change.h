@@ -86,6 +86,12 @@ Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
 Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
                                             const SchemaChange& change, Epoch epoch);
 
+// The rules that a proposer checks before it proposes the change from `current` to `next`. Older
+// versions apply the log without them.
+// Errors: invalid_configuration: the keyspace has already changed in the running transition.
+//         invalid_argument: too few nodes would remain for the new factor of such a keyspace.
+Result<> check_proposal(const MetadataVersion& current, const MetadataVersion& next);
+
 // Whether new nodes can be admitted now. They share a transition that is still copying, and a
 // replacement also one that is handing over.
 bool can_admit_nodes(const Topology& topology, bool is_replacement);

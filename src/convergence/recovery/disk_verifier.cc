@@ -197,7 +197,9 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
     }
     for (const TokenSpan span : spans) {
       has_new_damage |= !known_damage.overlaps_span(part.table_id, span);
-      context_.add_loss_on_all_cores({0, part.table_id, span, true});
+      // If the disk is an old copy, the peer's observation has added a loss that is not redundant.
+      context_.add_loss_on_all_cores(
+          {.table_id = part.table_id, .span = span, .is_damaged = true, .is_redundant = true});
     }
   }
   if (!is_behind) co_return Result<>();

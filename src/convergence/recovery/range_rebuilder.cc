@@ -14,12 +14,47 @@ namespace {
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kWaitReportPeriod = 30s;
+// A publication visits every loss, so with this many it covers all spans rebuilt in one period.
+constexpr size_t kMinBatchedLossCount = 1000;
+constexpr Duration kPublicationPeriod = 200ms;
 
 // The losses that one core's store has recorded by itself.
 struct StorageLosses {
   bool has_lost_data = false;
   std::vector<storage::LostSpan> spans;
+  // The peers that may lack data which the core's commit log does not hold for them.
+  std::set<NodeId> incomplete_peers;
 };
+
+StorageLosses list_storage_losses(const RecoveryCore& core) {
+  StorageLosses losses{core.store->has_lost_data(), core.store->list_lost_spans()};
+  for (const cluster::NodeInfo& node : core.cluster->get_metadata()->get_nodes()) {
+    if (core.coordinator->get_catch_up().get_delivery_state(node.id, /*last_sequence=*/0) !=
+        replication::DeliveryState::complete) {
+      losses.incomplete_peers.insert(node.id);
+    }
+  }
+  return losses;
+}
+
+bool is_gaining_replica(const ReplicatedSpan& range, NodeId id) {
+  return std::ranges::count(range.gaining_replicas, id) != 0;
+}
+
+// Returns `nodes` without the gaining replicas of `range`.
+std::vector<NodeId> select_current_replicas(const ReplicatedSpan& range,
+                                            std::vector<NodeId> nodes) {
+  std::erase_if(nodes, [&](NodeId id) { return is_gaining_replica(range, id); });
+  return nodes;
+}
+
+// Whether one of `peers` is a current replica of one of `ranges`.
+bool has_replica_among(std::span<const ReplicatedSpan> ranges, const std::set<NodeId>& peers) {
+  return std::ranges::any_of(ranges, [&](const ReplicatedSpan& range) {
+    return std::ranges::any_of(select_current_replicas(range, range.other_replicas),
+                               [&](NodeId id) { return peers.contains(id); });
+  });
+}
 
 Task<Result<>> clear_storage_losses(storage::Store& store, const StorageLosses& losses) {
   for (const storage::LostSpan& span : losses.spans) {
@@ -79,32 +114,32 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   if (!accepts_data_loss && !can_list_tables()) {
     co_return make_error(ErrorCode::not_ready, "no peer has confirmed the local schema yet");
   }
-  // A source's purge state may add losses, so the jobs are planned again once it is known.
+  // The jobs are planned again once the losses and the purge states of the sources are known.
+  context_.peer_losses.clear();
   std::set<NodeId> sources;
-  for (const Job& job : plan_jobs(accepts_data_loss)) {
+  for (const Job& job : co_await plan_jobs(accepts_data_loss)) {
     sources.insert(job.sources.begin(), job.sources.end());
   }
   CO_RETURN_IF_ERROR(co_await fence_sources(sources));
   for (const NodeId source : sources) {
     CO_RETURN_IF_ERROR(co_await context_.purge.learn_from_peer(source));
   }
-  std::vector<Job> jobs = plan_jobs(accepts_data_loss);
+  std::vector<Job> jobs = co_await plan_jobs(accepts_data_loss);
   std::erase_if(jobs, [&](const Job& job) {
     return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
   });
   CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs, accepts_data_loss));
+  if (jobs.size() == context_.state.losses.size()) wait_reason_.clear();
   // A write that reaches the sources after the copy is replayed, and must be stored again.
   if (!jobs.empty()) {
     CO_RETURN_IF_ERROR(
         find_first_error(co_await context_.run_on_cores([](const RecoveryCore& core) {
           return core.coordinator->get_catch_up().invalidate_stored_writes();
         })));
+    // A discard may also have dropped writes that were acknowledged since the first fence.
+    CO_RETURN_IF_ERROR(co_await fence_sources(sources));
+    CO_RETURN_IF_ERROR(co_await request_repairs_with_omitted_replicas(jobs));
   }
-  // A discard may also have dropped writes that were acknowledged since the first fence.
-  CO_RETURN_IF_ERROR(co_await fence_sources(sources));
-
-  // The replicas that were left out still consider their writes delivered to this node.
-  if (!std::ranges::all_of(jobs, &Job::has_all_sources)) co_await request_repair_with_all_peers();
 
   StreamPlanner streams(context_);
   std::vector<Task<Result<>>> core_tasks;
@@ -123,29 +158,35 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   co_return std::ranges::count(jobs, false, &Job::has_all_sources);
 }
 
-Task<> RangeRebuilder::request_repair_with_all_peers() {
+// A replica that is no source still considers its writes delivered to this node, and may lack rows
+// that the copy stores without the commit log. After an accepted loss, any replica may differ.
+Task<Result<>> RangeRebuilder::request_repairs_with_omitted_replicas(const std::vector<Job>& jobs) {
   const auto metadata = context_.get_metadata();
-  co_await context_.run_on_cores([&](const RecoveryCore& core) {
-    for (const cluster::NodeInfo& node : metadata->get_nodes()) {
-      if (node.id != metadata->get_local_node_id()) core.coordinator->request_repair(node.id);
+  std::set<NodeId> peers;
+  for (const Job& job : jobs) {
+    for (const NodeId id : job.range.placement->list_joint_replicas(job.loss.span.last)) {
+      if (!job.has_all_sources || std::ranges::count(job.sources, id) == 0) peers.insert(id);
     }
-  });
+  }
+  peers.erase(metadata->get_local_node_id());
+  return context_.request_repairs(std::move(peers));
 }
 
 // The store refuses these reads itself until the gate does.
 Task<Result<>> RangeRebuilder::import_storage_losses() {
-  const std::vector<StorageLosses> losses =
-      co_await context_.run_on_cores([](const RecoveryCore& core) {
-        return StorageLosses{core.store->has_lost_data(), core.store->list_lost_spans()};
-      });
+  const std::vector<StorageLosses> losses = co_await context_.run_on_cores(list_storage_losses);
   bool has_losses = false;
   for (uint32_t core = 0; core < losses.size(); ++core) {
     if (!losses[core].has_lost_data && losses[core].spans.empty()) continue;
     has_losses = true;
     log_warning("core {} has damaged data, which will be copied from the other replicas", core);
     if (losses[core].has_lost_data) context_.add_loss({.core = core, .is_damaged = true});
+    const std::vector<ReplicatedSpan> ranges = list_replicated_spans(*context_.get_metadata());
     for (const storage::LostSpan& lost : losses[core].spans) {
-      context_.add_loss({core, lost.table_id, lost.span, true});
+      Loss loss{core, lost.table_id, lost.span, true};
+      loss.is_redundant =
+          !has_replica_among(find_overlapping_spans(ranges, loss), losses[core].incomplete_peers);
+      context_.add_loss(loss);
     }
   }
   if (!has_losses) co_return Result<>();
@@ -161,22 +202,58 @@ bool RangeRebuilder::can_list_tables() const {
          context_.get_metadata()->get_epoch() >= context_.witness_epoch;
 }
 
-// Every write of a gained range has reached a quorum of its current replicas.
+// Every write has reached a quorum of the current replicas. A gaining one is an additional source
+// only in the handover, when other nodes may already write to the next placement alone.
 void RangeRebuilder::remove_redundant_sources(Job& job) const {
-  std::erase_if(job.sources,
-                [&](NodeId id) { return std::ranges::count(job.range.gaining_replicas, id) != 0; });
+  const ReplicatedSpan& range = job.range;
   const auto metadata = context_.get_metadata();
   const cluster::Topology& topology = metadata->get_topology();
   const auto is_suspended = [&](NodeId id) { return !topology.is_active(id); };
-  if (std::ranges::any_of(job.sources, is_suspended) &&
-      cluster::check_range_can_move(topology, *job.range.placement, job.loss.span.last)) {
+  std::erase_if(job.sources, [&](NodeId id) {
+    return is_gaining_replica(range, id) &&
+           (range.is_gained || !range.placement->are_reads_joint() || is_suspended(id));
+  });
+  if (range.is_gained && std::ranges::any_of(job.sources, is_suspended) &&
+      cluster::check_range_can_move(topology, *range.placement, job.loss.span.last)) {
     std::erase_if(job.sources, is_suspended);
-    job.needs_complete_sources = true;
   }
 }
 
+// A rebuild from all replicas gets every copy that still exists. One without a dead replica, and
+// the copy of a gained range, need intact replicas in every quorum.
+Result<> RangeRebuilder::select_complete_sources(Job& job) const {
+  const ReplicatedSpan& range = job.range;
+  if (range.current_replica_count == 0) return {};  // No write was ever stored.
+  const std::vector<NodeId> live_replicas = select_current_replicas(range, range.other_replicas);
+  if (live_replicas.empty()) {
+    return make_error(ErrorCode::not_ready,
+                      "a table has no other replica; see the admin command accept-data-loss");
+  }
+  if (!range.is_gained && range.dead_replicas.empty()) return {};
+  const auto metadata = context_.get_metadata();
+  std::vector<NodeId> intact_sources = list_intact_sources(job);
+  const auto is_intact = [&](NodeId id) {
+    return id == metadata->get_local_node_id() ? job.loss.is_redundant && !intact_sources.empty()
+                                               : std::ranges::count(intact_sources, id) != 0;
+  };
+  for (const NodeId id : range.is_gained ? live_replicas : range.dead_replicas) {
+    if (is_intact(id) || cluster::intersects_quorums_of(metadata->get_topology(), *range.placement,
+                                                        job.loss.span.last, id, is_intact)) {
+      continue;
+    }
+    return make_error(ErrorCode::not_ready,
+                      "too few replicas are intact to copy without {}, which is {}",
+                      context_.format_node(id),
+                      range.is_gained ? "down or recovering"
+                                      : "being removed; see the admin commands "
+                                        "cancel-topology-change and accept-data-loss");
+  }
+  job.complete_sources = std::move(intact_sources);
+  return {};
+}
+
 // Also rewrites the losses so that each lies in one replicated range of an existing table.
-std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_loss) {
+Task<std::vector<RangeRebuilder::Job>> RangeRebuilder::plan_jobs(bool accepts_data_loss) {
   const auto metadata = context_.get_metadata();
   const auto is_down = [&](NodeId id) {
     return !context_.get_cluster().is_node_up(id) || !metadata->get_topology().is_active(id);
@@ -184,22 +261,24 @@ std::vector<RangeRebuilder::Job> RangeRebuilder::plan_jobs(bool accepts_data_los
   const std::vector<ReplicatedSpan> replicated_spans = list_replicated_spans(*metadata);
   context_.state.losses = split_losses(context_.state.losses, replicated_spans);
   std::vector<Job> jobs;
-  for (const Loss& loss : context_.state.losses) {
+  jobs.reserve(context_.state.losses.size());
+  for (const Loss& loss : std::vector(context_.state.losses)) {
+    co_await yield_if_needed();
     const ReplicatedSpan& range = find_overlapping_spans(replicated_spans, loss).front();
     Job job{loss, range, range.other_replicas, metadata->get_topology().placement_epoch};
-    if (range.is_gained) remove_redundant_sources(job);
-    const auto down_source = std::ranges::find_if(job.sources, is_down);
-    if (job.sources.empty()) {
-      wait_reason_ = "a table has no other replica; see the admin command accept-data-loss";
-    } else if (down_source != job.sources.end()) {
+    remove_redundant_sources(job);
+    if (const auto down_source = std::ranges::find_if(job.sources, is_down);
+        down_source != job.sources.end()) {
       wait_reason_ = fmt::format("replica {} is down", context_.format_node(*down_source));
       std::erase_if(job.sources, is_down);
+    } else if (const Result<> selected = select_complete_sources(job); !selected) {
+      wait_reason_ = selected.error().message;
     } else {
       job.has_all_sources = true;
     }
     if (job.has_all_sources || accepts_data_loss) jobs.push_back(std::move(job));
   }
-  return jobs;
+  co_return jobs;
 }
 
 Task<Result<>> RangeRebuilder::fence_sources(const std::set<NodeId>& sources) {
@@ -222,10 +301,9 @@ bool RangeRebuilder::needs_discard(const Loss& loss) const {
 // A node records its loss before it asks, so of two that ask each other at the same time, at least
 // one sees the other's.
 std::vector<NodeId> RangeRebuilder::list_intact_sources(const Job& job) const {
-  std::vector<NodeId> sources = job.sources;
+  std::vector<NodeId> sources = select_current_replicas(job.range, job.sources);
   std::erase_if(sources, [&](NodeId source) {
-    return std::ranges::count(job.range.gaining_replicas, source) != 0 ||
-           context_.peer_losses[source].overlaps_span(job.loss.table_id, job.loss.span);
+    return context_.peer_losses[source].overlaps_span(job.loss.table_id, job.loss.span);
   });
   return sources;
 }
@@ -251,8 +329,9 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
       // later replay would leave it on all replicas but this one.
       if (is_ready.value_or(false) && !job.range.is_gained &&
           delivered_backlogs.emplace(job.loss.core, job.sources).second) {
+        const std::vector<NodeId> holders = select_current_replicas(job.range, job.sources);
         const Result<> delivered =
-            co_await wait_for_delivery_to_sources(context_, job.loss, job.sources);
+            co_await wait_for_delivery_to_sources(context_, job.loss, holders);
         if (!delivered) is_ready = std::unexpected(delivered.error());
       }
       if (!is_ready) {
@@ -323,8 +402,9 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
   for (const NodeId source : row_sources) {
     CO_RETURN_IF_ERROR(co_await run_on_core(loss.core, [&] {
       RepairService& repair = *context_.cores[loss.core].repair;
-      return job.needs_complete_sources ? repair.pull_from_complete_peer(source, scope)
-                                        : repair.pull_from_peer(source, scope);
+      return std::ranges::count(job.complete_sources, source) != 0
+                 ? repair.pull_from_complete_peer(source, scope)
+                 : repair.pull_from_peer(source, scope);
     }));
   }
   // If a purge round ended meanwhile, the next round discards the span and copies it again.
@@ -333,7 +413,11 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
   if (context_.state.gain_count != round_gain_count_) co_return Result<>();
   std::erase(context_.state.losses, loss);
   rebuilt_spans_.increment();
-  co_await context_.publish_restrictions();
+  if (const MonotonicTime now = get_monotonic_time();
+      context_.state.losses.size() < kMinBatchedLossCount || now >= next_publication_time_) {
+    next_publication_time_ = now + kPublicationPeriod;
+    co_await context_.publish_restrictions();
+  }
   co_return Result<>();
 }
 

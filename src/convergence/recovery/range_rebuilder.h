@@ -33,8 +33,8 @@ class RangeRebuilder {
     std::vector<NodeId> sources;
     cluster::Epoch placement_epoch = 0;
     bool has_all_sources = false;
-    // Set if a suspended replica is left out, so that the others must have lost nothing.
-    bool needs_complete_sources = false;
+    // The sources that must have lost nothing, because the copy relies on them alone.
+    std::vector<NodeId> complete_sources;
   };
 
   Task<> run_rebuild_loop();
@@ -43,8 +43,10 @@ class RangeRebuilder {
   Task<Result<>> import_storage_losses();
   bool can_list_tables() const;
   void remove_redundant_sources(Job& job) const;
-  std::vector<Job> plan_jobs(bool accepts_data_loss);
-  Task<> request_repair_with_all_peers();
+  // Sets Job::complete_sources. Errors: not_ready: the copy could miss an acknowledged write.
+  Result<> select_complete_sources(Job& job) const;
+  Task<std::vector<Job>> plan_jobs(bool accepts_data_loss);
+  Task<Result<>> request_repairs_with_omitted_replicas(const std::vector<Job>& jobs);
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);
   bool needs_discard(const Loss& loss) const;
   std::vector<NodeId> list_intact_sources(const Job& job) const;
@@ -59,7 +61,8 @@ class RangeRebuilder {
   DiskVerifier& verifier_;
   Semaphore round_mutex_{1};
   uint64_t round_gain_count_ = 0;  // RecoveryState::gain_count when the round began.
-  std::string wait_reason_;
+  MonotonicTime next_publication_time_;
+  std::string& wait_reason_ = context_.rebuild_wait_reason;
   Counter& rebuilt_spans_ = register_counter("widecore_recovery_rebuilt_spans_total",
                                              "Lost spans that were copied from other replicas.");
 };

@@ -22,6 +22,7 @@ Task<Result<>> RecoveryContext::load_state() {
   Result<RecoveryState> loaded = co_await load_recovery_state(state_path_);
   if (loaded) {
     state = std::move(*loaded);
+    std::ranges::sort(state.losses, {}, &Loss::get_sort_key);
     if (state.is_layout_changing()) {
       for (const Loss& loss : std::exchange(state.losses, {})) add_loss_on_all_cores(loss);
     } else if (!state.boots.empty() &&
@@ -93,7 +94,9 @@ Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers) {
 
 void RecoveryContext::add_loss(const Loss& loss) {
   if (loss_listener) loss_listener(loss);
-  if (std::ranges::count(state.losses, loss) == 0) state.losses.push_back(loss);
+  const auto position =
+      std::ranges::lower_bound(state.losses, loss.get_sort_key(), {}, &Loss::get_sort_key);
+  if (position == state.losses.end() || *position != loss) state.losses.insert(position, loss);
 }
 
 void RecoveryContext::add_loss_on_all_cores(Loss loss) {

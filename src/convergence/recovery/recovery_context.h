@@ -103,6 +103,8 @@ class RecoveryContext {
   // Set once a peer has reported its epoch, or the node has found that it has no peers.
   bool is_schema_confirmed = false;
   Event has_new_losses;
+  // Why the last round of the RangeRebuilder left losses.
+  std::string rebuild_wait_reason;
   // If set, add_loss() calls it, also for a dropped table, whose loss is never copied.
   std::function<void(const Loss&)> loss_listener;
 

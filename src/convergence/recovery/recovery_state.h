@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "model/placement.h"
@@ -42,8 +43,14 @@ struct Loss {
   // False if the data is merely an earlier state. If true, a tombstone may be missing while the row
   // that it covered is still there.
   bool is_damaged = false;
-  WIDECORE_FIELDS(core, table_id, span, is_damaged)
+  // True if the loss has removed no write from a quorum: the node never had the data, or all other
+  // replicas have it or get it from the local commit log.
+  bool is_redundant = false;
+  WIDECORE_FIELDS(core, table_id, span, is_damaged, is_redundant)
 
+  auto get_sort_key() const {
+    return std::tuple(table_id, span.first, span.last, core, is_damaged, is_redundant);
+  }
   bool operator==(const Loss&) const = default;
 };
 
@@ -54,7 +61,7 @@ struct RecoveryState {
   std::deque<DiskPosition> boots;
   // Boots for which a loss was recorded, so that further reports about them need no action.
   std::deque<uint64_t> recovered_boot_ids;
-  std::vector<Loss> losses;
+  std::vector<Loss> losses;  // Ordered by Loss::get_sort_key(), once RecoveryContext has loaded it.
   // Set from the creation of the file until the node knows whether it ever had another disk.
   bool is_new = false;
   // Set while a node that started empty has losses. It cannot hold purged rows.

@@ -6,6 +6,8 @@
 namespace widecore::convergence {
 namespace {
 
+using replication::DeliveryState;
+
 constexpr Duration kDeliveryTimeout = 1s;
 constexpr Duration kDeliveryPollPeriod = 2ms;
 
@@ -29,9 +31,11 @@ Task<Result<bool>> check_redundancy(const RecoveryCore& core, const Loss& loss, 
 Task<Result<>> wait_for_source_cursors(const RecoveryCore& core, std::span<const NodeId> sources) {
   const storage::LogSequence last_sequence = core.store->get_durable_sequence();
   const replication::CatchUpService& catch_up = core.coordinator->get_catch_up();
-  const auto has_no_backlog = [&](NodeId id) { return catch_up.get_cursor(id) > last_sequence; };
+  const auto has_no_backlog = [&](NodeId id) {
+    return catch_up.get_delivery_state(id, last_sequence) != DeliveryState::pending;
+  };
   const auto has_all_writes = [&](NodeId id) {
-    return has_no_backlog(id) && !catch_up.has_dropped_writes(id);
+    return catch_up.get_delivery_state(id, last_sequence) > DeliveryState::dropped_writes;
   };
   const MonotonicTime deadline = get_monotonic_time() + kDeliveryTimeout;
   while (std::ranges::none_of(sources, has_all_writes) &&
@@ -47,21 +51,24 @@ Task<Result<>> wait_for_source_cursors(const RecoveryCore& core, std::span<const
 
 }  // namespace
 
-Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder) {
+Task<Result<DeliveryState>> wait_for_cursor(const RecoveryCore& core, NodeId holder) {
   const storage::LogSequence last_sequence = core.store->get_durable_sequence();
   const MonotonicTime deadline = get_monotonic_time() + kDeliveryTimeout;
-  while (core.coordinator->get_catch_up().get_cursor(holder) <= last_sequence) {
+  while (true) {
+    const DeliveryState state =
+        core.coordinator->get_catch_up().get_delivery_state(holder, last_sequence);
+    if (state != DeliveryState::pending) co_return state;
     if (get_monotonic_time() >= deadline) {
       co_return make_error(ErrorCode::not_ready, "node {} has not caught up yet", holder);
     }
     co_await sleep_for(kDeliveryPollPeriod);
   }
-  co_return Result<>();
 }
 
 Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, NodeId holder) {
-  co_return co_await run_on_core(loss.core,
-                                 [&] { return wait_for_cursor(context.cores[loss.core], holder); });
+  CO_RETURN_IF_ERROR(co_await run_on_core(
+      loss.core, [&] { return wait_for_cursor(context.cores[loss.core], holder); }));
+  co_return Result<>();
 }
 
 Task<Result<>> wait_for_delivery_to_sources(RecoveryContext& context, const Loss& loss,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "convergence/recovery/recovery_context.h"
+#include "replication/catch_up/catch_up_service.h"
 
 // Lets a damaged span be discarded although other replicas have lost data too, so that this node
 // may hold the last copy of an acknowledged write. `holder` is a replica that has lost nothing.
@@ -8,7 +9,7 @@ namespace widecore::convergence {
 
 // Completes when `holder` has every record of the calling core's log, apart from dropped ones.
 // Errors: not_ready: that takes over a second.
-Task<Result<>> wait_for_cursor(const RecoveryCore& core, NodeId holder);
+Task<Result<replication::DeliveryState>> wait_for_cursor(const RecoveryCore& core, NodeId holder);
 
 // Completes when `holder` has synced all that the commit log of the core of `loss` held for it at
 // the call. Errors: not_ready: that takes too long.

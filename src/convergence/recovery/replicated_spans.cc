@@ -35,6 +35,8 @@ std::vector<ReplicatedSpan> list_keyspace_spans(const cluster::ClusterMetadata& 
       } else if (metadata.get_node(id).is_participant()) {
         part.other_replicas.push_back(id);
         if (is_gaining) part.gaining_replicas.push_back(id);
+      } else {
+        part.dead_replicas.push_back(id);
       }
     }
   }
@@ -98,8 +100,12 @@ std::vector<Loss> split_losses(std::span<const Loss> losses,
   for (const Loss& loss : losses) {
     for (const ReplicatedSpan& replicated : find_overlapping_spans(spans, loss)) {
       const TokenSpan span = loss.span.intersect_with(replicated.span);
-      Loss& part = parts[{replicated.table_id, span.first, span.last, loss.core}];
-      part = {loss.core, replicated.table_id, span, part.is_damaged || loss.is_damaged};
+      const Loss empty_part{loss.core, replicated.table_id, span, false, true};
+      Loss& part =
+          parts.try_emplace({replicated.table_id, span.first, span.last, loss.core}, empty_part)
+              .first->second;
+      part.is_damaged |= loss.is_damaged;
+      part.is_redundant &= loss.is_redundant;
     }
   }
   std::vector<Loss> result;

@@ -17,6 +17,7 @@ struct ReplicatedSpan {
   std::shared_ptr<const ReplicaMap> placement;
   std::vector<NodeId> other_replicas;    // Without dead nodes that are being removed.
   std::vector<NodeId> gaining_replicas;  // Those of them that only the next placement has.
+  std::vector<NodeId> dead_replicas;     // Being removed, unless that is cancelled.
   size_t current_replica_count = 0;
   bool is_gained = false;     // Only the next placement has the local node.
   bool is_shrinking = false;  // Both placements have the local node, but another replica leaves.
@@ -34,7 +35,7 @@ double compute_shared_fraction(const cluster::ClusterMetadata& metadata, NodeId 
 std::span<const ReplicatedSpan> find_overlapping_spans(std::span<const ReplicatedSpan> spans,
                                                        const Loss& loss);
 // Returns the parts of `losses` that lie in `spans`, each within one of them. Equal parts are
-// merged, and are damaged if any was.
+// merged, and are damaged if any was, and redundant if all were.
 std::vector<Loss> split_losses(std::span<const Loss> losses, std::span<const ReplicatedSpan> spans);
 
 }  // namespace widecore::convergence

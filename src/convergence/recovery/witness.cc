@@ -279,12 +279,16 @@ Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitReques
   std::vector<Loss> losses = context_.state.losses;
   CO_RETURN_IF_ERROR(co_await observe_peer(request.peer, co_await capture_cursors()));
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
+  using replication::DeliveryState;
+  std::vector<DeliveryState> states(positions.size());
   const auto is_delivered = [&](const replication::CatchUpService& catch_up) {
-    return catch_up.get_cursor(request.peer) > positions[get_core_id()];
+    const CoreId core = get_core_id();
+    states[core] = catch_up.get_delivery_state(request.peer, positions[core]);
+    return states[core] != DeliveryState::pending;
   };
   CO_RETURN_IF_ERROR(
       co_await wait_on_all_cores(is_delivered, get_monotonic_time() + kDeliveryWaitTimeout));
-  if (co_await holds_on_any_core(&replication::CatchUpService::needs_repair, request.peer)) {
+  if (std::ranges::min(states) != DeliveryState::complete) {
     co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
   }
   co_return losses;

@@ -100,11 +100,12 @@ Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& s
                       bounds.last_token);
   };
   CO_RETURN_IF_ERROR(check_recovery_state());
-  const auto policy = selection.accepts_incomplete_data ? storage::LostSpanPolicy::ignore
-                                                        : storage::LostSpanPolicy::fail;
-  CO_ASSIGN_OR_RETURN(DataChunk chunk,
-                      co_await load_chunk(store, coordinator.get_purge_hooks(), bounds,
-                                          selection.byte_limit, policy, get_row_part_bytes()));
+  // The store keeps its record of a loss until the recovery state has it. Before that, nothing
+  // tells whether a lost tombstone has been purged on the other replicas.
+  CO_ASSIGN_OR_RETURN(
+      DataChunk chunk,
+      co_await load_chunk(store, coordinator.get_purge_hooks(), bounds, selection.byte_limit,
+                          storage::LostSpanPolicy::fail, get_row_part_bytes()));
   CO_RETURN_IF_ERROR(check_recovery_state());
   co_return chunk;
 }

@@ -75,9 +75,10 @@ Task<std::vector<NodeId>> StreamSource::list_lagging_peers(std::vector<NodeId> p
   std::vector<NodeId> lagging_peers;
   for (const NodeId peer : peers) {
     if (peer == core_.cluster->get_metadata()->get_local_node_id()) continue;
-    const bool has_caught_up =
-        core_.cluster->is_node_up(peer) && co_await wait_for_cursor(core_, peer);
-    if (!has_caught_up || core_.coordinator->get_catch_up().needs_repair(peer)) {
+    const bool has_all_data =
+        core_.cluster->is_node_up(peer) &&
+        co_await wait_for_cursor(core_, peer) == replication::DeliveryState::complete;
+    if (!has_all_data) {
       lagging_peers.push_back(peer);
     }
   }

@@ -145,10 +145,12 @@ Task<Result<std::monostate>> TransitionLeader::send_request(NodeId id, StageRequ
 Task<Result<>> TransitionLeader::advance_stage(cluster::Transition transition) {
   const cluster::ConsensusStatus consensus = co_await context_.get_cluster().get_consensus_status();
   const auto metadata = context_.get_metadata();
+  // A suspension or resumption after this check changes the stage epoch.
   CO_RETURN_IF_ERROR(
-      transition.stage == cluster::TransitionStage::copy
-          ? cluster::check_copies_reach_quorum(metadata->get_topology(), metadata->get_schema())
-          : check_voters_can_advance(transition.stage, consensus));
+      cluster::check_copies_reach_quorum(metadata->get_topology(), metadata->get_schema()));
+  if (transition.stage != cluster::TransitionStage::copy) {
+    CO_RETURN_IF_ERROR(check_voters_can_advance(transition.stage, consensus));
+  }
   co_return co_await context_.get_cluster().change_topology(
       cluster::AdvanceTransition{transition.stage_epoch});
 }

@@ -8,6 +8,7 @@ namespace widecore::convergence {
 namespace {
 
 using cluster::TransitionStage;
+using replication::DeliveryState;
 
 constexpr Duration kResponseDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
@@ -37,7 +38,8 @@ SpansByTable list_foreign_spans(const cluster::ClusterMetadata& metadata) {
 // A gained span is a loss that recovery fills. It counts as damaged, because late writes from when
 // the node last had the span may have survived its cleanup.
 void add_gained_span(RecoveryContext& context, TableId table_id, TokenSpan span) {
-  context.add_loss_on_all_cores({0, table_id, span, true});
+  context.add_loss_on_all_cores(
+      {.table_id = table_id, .span = span, .is_damaged = true, .is_redundant = true});
   ++context.state.gain_count;
 }
 
@@ -89,15 +91,54 @@ Result<> check_moving_spans_are_complete(const RecoveryContext& context,
     return std::ranges::any_of(find_overlapping_spans(parts, loss), &ReplicatedSpan::is_moving);
   });
   if (loss_count == 0) return {};
-  return make_error(ErrorCode::not_ready, "{} spans are left to copy{}", loss_count,
+  const std::string& reason = context.rebuild_wait_reason;
+  return make_error(ErrorCode::not_ready, "{} spans are left to copy{}{}", loss_count,
+                    reason.empty() ? "" : fmt::format(" ({})", reason),
                     describe_broken_links(context));
 }
 
-Task<Result<>> pull_span(RepairService& repair, const ReplicatedSpan& part) {
+// check_copies_reach_quorum() ensures that the active replicas suffice.
+Task<Result<>> pull_span(const RecoveryCore& core, const cluster::Topology& topology,
+                         const ReplicatedSpan& part) {
   for (const NodeId source : part.other_replicas) {
-    CO_RETURN_IF_ERROR(co_await repair.pull_from_peer(source, {part.span, {part.table_id}}));
+    if (!topology.is_active(source)) continue;
+    CO_RETURN_IF_ERROR(
+        co_await core.repair->pull_from_complete_peer(source, {part.span, {part.table_id}}));
   }
   co_return Result<>();
+}
+
+// Whether only a repair gives the new replica `peer` what it needs of `part` from a core whose log
+// has reached it in `state`. The rows of a copied range are older than this transition, so each
+// gaining replica has them, unless it is suspended and the others must form a quorum without it.
+bool needs_handover_repair(const cluster::Topology& topology, const ReplicatedSpan& part,
+                           NodeId peer, DeliveryState state) {
+  if (!part.is_moving || state == DeliveryState::complete ||
+      std::ranges::count(part.placement->get_next_placement()->get_replicas(part.span.last),
+                         peer) == 0) {
+    return false;
+  }
+  const auto is_active = [&](NodeId id) { return topology.is_active(id); };
+  return state != DeliveryState::copied_range ||
+         !std::ranges::all_of(part.gaining_replicas, is_active);
+}
+
+// The repair for a mark covers all ranges of a pair, and may have to wait for the end of the
+// transition. The handover therefore repairs the calling core's moving spans itself.
+Task<Result<>> repair_moving_spans(const RecoveryCore& core, const cluster::Topology& topology,
+                                   std::span<const ReplicatedSpan> parts, NodeId peer,
+                                   storage::LogSequence last_sequence) {
+  const DeliveryState state =
+      core.coordinator->get_catch_up().get_delivery_state(peer, last_sequence);
+  if (state == DeliveryState::pending) {
+    co_return make_error(ErrorCode::not_ready, "the peer has restarted");
+  }
+  const auto repair_span = [&](const ReplicatedSpan& part) -> Task<Result<>> {
+    if (!needs_handover_repair(topology, part, peer, state)) co_return Result<>();
+    CO_RETURN_IF_ERROR(co_await core.repair->repair_with_peer(peer, {part.span, {part.table_id}}));
+    co_return Result<>();
+  };
+  co_return co_await run_concurrently(parts, repair_span, ErrorPolicy::stop);
 }
 
 // The nodes that share a range with the local node, if either of them is new to that range.
@@ -108,6 +149,16 @@ std::set<NodeId> list_new_partners(const cluster::ClusterMetadata& metadata) {
     partners.insert(nodes.begin(), nodes.end());
   }
   return partners;
+}
+
+// The other replicas of `parts`, including the dead ones.
+std::set<NodeId> list_all_replicas(std::span<const ReplicatedSpan> parts) {
+  std::set<NodeId> replicas;
+  for (const ReplicatedSpan& part : parts) {
+    replicas.insert(part.other_replicas.begin(), part.other_replicas.end());
+    replicas.insert(part.dead_replicas.begin(), part.dead_replicas.end());
+  }
+  return replicas;
 }
 
 }  // namespace
@@ -217,7 +268,9 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
     for (const Result<>& result : co_await context_.run_on_cores([&](const RecoveryCore& core) {
            return run_concurrently(
                std::span(std::as_const(shrinking_parts)),
-               [&core](const ReplicatedSpan& part) { return pull_span(*core.repair, part); },
+               [&core, &topology = metadata->get_topology()](const ReplicatedSpan& part) {
+                 return pull_span(core, topology, part);
+               },
                ErrorPolicy::stop);
          })) {
       CO_RETURN_IF_ERROR(result);
@@ -230,6 +283,8 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
 // A read of the old replicas may have returned a write that a new one has not received yet.
 Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
   const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
+  // The node counts as a replica with data, but may have resumed or lost a disk since the copy.
+  CO_RETURN_IF_ERROR(check_moving_spans_are_complete(context_, parts));
   std::set<NodeId> peers;
   for (const ReplicatedSpan& part : parts) {
     if (part.is_moving) peers.insert(part.other_replicas.begin(), part.other_replicas.end());
@@ -242,18 +297,34 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
   }
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
   for (const NodeId peer : peers) {
-    const auto is_delivered = [&](const RecoveryCore& core) -> uint8_t {
-      return core.coordinator->get_catch_up().get_cursor(peer) > positions[get_core_id()];
-    };
-    for (Duration delay = kMinPollDelay;
-         std::ranges::min(co_await context_.run_on_cores(is_delivered)) == 0;
-         delay = std::min(2 * delay, kRetryDelay)) {
-      if (!find_stage_metadata(transition.stage_epoch)) {
-        co_return make_error(ErrorCode::conflict, "the stage has ended");
-      }
-      work_->last_error = fmt::format("it holds writes that {} lacks", context_.format_node(peer));
-      co_await sleep_for(delay);
+    CO_RETURN_IF_ERROR(co_await wait_for_replay(peer, positions, transition.stage_epoch));
+    const std::string activity =
+        fmt::format("it repairs moving ranges with {}", context_.format_node(peer));
+    work_->last_error = activity;
+    for (const Result<>& repaired : co_await context_.run_on_cores([&](const RecoveryCore& core) {
+           return repair_moving_spans(core, metadata->get_topology(), parts, peer,
+                                      positions[get_core_id()]);
+         })) {
+      if (repaired) continue;
+      co_return make_error(repaired.error().code, "{}: {}", activity, repaired.error().message);
     }
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> TransitionParticipant::wait_for_replay(NodeId peer, const LogPositions& positions,
+                                                      cluster::Epoch stage_epoch) {
+  const auto get_state = [&](const RecoveryCore& core) {
+    return core.coordinator->get_catch_up().get_delivery_state(peer, positions[get_core_id()]);
+  };
+  for (Duration delay = kMinPollDelay;
+       std::ranges::min(co_await context_.run_on_cores(get_state)) == DeliveryState::pending;
+       delay = std::min(2 * delay, kRetryDelay)) {
+    if (!find_stage_metadata(stage_epoch)) {
+      co_return make_error(ErrorCode::conflict, "the stage has ended");
+    }
+    work_->last_error = fmt::format("it holds writes that {} lacks", context_.format_node(peer));
+    co_await sleep_for(delay);
   }
   co_return Result<>();
 }
@@ -305,16 +376,22 @@ Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
   CO_RETURN_IF_ERROR(co_await pass_barrier(metadata->get_epoch()));
   std::set<NodeId> partners;
   SpansByTable gained_spans;
+  const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
   for (const cluster::MissedRange& range :
        metadata->get_topology().suspensions.at(metadata->get_local_node_id()).missed_ranges) {
     const auto keyspace = metadata->get_schema().find_keyspace(range.keyspace);
     if (keyspace == nullptr) continue;
-    if (partners.empty()) partners = list_replica_neighbors(*metadata);
+    if (partners.empty()) partners = list_all_replicas(parts);
     if (!range.is_gained) continue;
     for (const TableId table_id : RepairScope().select_tables(*keyspace)) {
-      const TokenSpan span{range.first_token, range.last_token};
-      add_gained_span(context_, table_id, span);
-      gained_spans[table_id].push_back(span);
+      const TokenSpan missed_span{range.first_token, range.last_token};
+      for (const ReplicatedSpan& part : find_overlapping_spans(parts, {0, table_id, missed_span})) {
+        // No range moves to a suspended node as its only replica, so this table is newer.
+        if (!part.is_gained && part.current_replica_count == 1) continue;
+        const TokenSpan span = missed_span.intersect_with(part.span);
+        add_gained_span(context_, table_id, span);
+        gained_spans[table_id].push_back(span);
+      }
     }
   }
   CO_RETURN_IF_ERROR(co_await context_.commit_losses());

@@ -45,6 +45,10 @@ class TransitionParticipant {
   Task<> run_work(std::shared_ptr<Work> work);
   Task<Result<>> copy_ranges(Metadata metadata);
   Task<Result<>> hand_over_ranges(Metadata metadata);
+  // Completes when no record up to `positions` is pending for `peer` on any core.
+  // Errors: conflict: the stage has ended.
+  Task<Result<>> wait_for_replay(NodeId peer, const LogPositions& positions,
+                                 cluster::Epoch stage_epoch);
   Task<Result<>> clean_up_ranges(Metadata metadata);
   Task<Result<>> discard_released_ranges();
   // Returns null once the stage has ended.

@@ -72,6 +72,12 @@ CatchUpService::CatchUpService(const CatchUpDependencies& context)
   spawn(SchedulingClass::catch_up, run_service());
 }
 
+DeliveryState CatchUpService::get_delivery_state(NodeId peer, LogSequence last_sequence) const {
+  if (get_cursor(peer) <= last_sequence) return DeliveryState::pending;
+  if (has_dropped_writes(peer)) return DeliveryState::dropped_writes;
+  return needs_repair(peer) ? DeliveryState::copied_range : DeliveryState::complete;
+}
+
 CursorSnapshot CatchUpService::capture_cursors() const {
   const PendingWrites& pending = deliveries_.get_pending_writes();
   CursorSnapshot snapshot;
@@ -294,7 +300,7 @@ Task<Result<>> CatchUpService::invalidate_stored_writes() {
 void CatchUpService::restore_repair_marks(const std::vector<NodeId>& peers, RepairCause cause) {
   for (const NodeId peer : peers) {
     if (peer == kAllPeers) {
-      mark_all_peers_for_repair("the core count has changed", cause);
+      mark_all_peers_for_repair("the core count or the version has changed", cause);
     } else {
       deliveries_.mark_for_repair(peer, cause);
     }
@@ -306,7 +312,8 @@ void CatchUpService::mark_all_peers_for_repair(std::string_view reason, RepairCa
               reason);
   const cluster::ClusterMetadata& metadata = *context_.cluster.get_metadata();
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
-    if (node.id != metadata.get_local_node_id() && node.is_participant())
+    // A cancellation makes a node that is being removed a replica again.
+    if (node.id != metadata.get_local_node_id() && node.state != cluster::MemberState::removed)
       deliveries_.mark_for_repair(node.id, cause);
   }
 }

@@ -16,6 +16,14 @@ struct CursorSnapshot {
   LogSequence expired_end = 0;
 };
 
+// What a peer has of one core's data, in ascending order.
+enum class DeliveryState : uint8_t {
+  pending,         // A replay has yet to deliver log records.
+  dropped_writes,  // No record is pending, but there is a repair mark with this RepairCause.
+  copied_range,    // Likewise.
+  complete,
+};
+
 // Makes every write in this core's commit log reach the other replicas. It keeps the peers' cursors
 // durable, retains the log for them within a quota, starts replays, and requests a repair for what
 // was dropped. One instance per core; its tasks start at construction.
@@ -31,7 +39,10 @@ class CatchUpService {
   // A peer that loses its newest writes must get them again. So from this call on, the log is
   // retained, and a restart resumes, not from a peer's cursor but from its last confirmed one.
   void require_confirmations() { requires_confirmations_ = true; }
-  // `peer` has the records below its cursor.
+  // Tells whether `peer` has all that this core had stored of their shared ranges when its log
+  // ended at `last_sequence`. Every decision that relies on the peer's copy must use this function.
+  DeliveryState get_delivery_state(NodeId peer, LogSequence last_sequence) const;
+  // No record below the result is pending for `peer`. That includes the dropped ones.
   LogSequence get_cursor(NodeId peer) const { return deliveries_.get_cursor(peer); }
   PeerVerification& get_peer_verification() { return deliveries_.get_peer_verification(); }
   CursorSnapshot capture_cursors() const;

@@ -18,10 +18,16 @@ LogSequence CursorState::get_min_cursor() const {
 }
 
 Task<Result<CursorState>> load_cursor_state(std::string path) {
-  return load_record_file<CursorState>(kFormat, std::move(path));
+  CO_ASSIGN_OR_RETURN(CursorState state,
+                      co_await load_record_file<CursorState>(kFormat, std::move(path)));
+  if (!std::exchange(state.has_complete_marks, true)) {
+    state.peers_with_copied_ranges.push_back(kAllPeers);
+  }
+  co_return state;
 }
 
-Task<Result<>> save_cursor_state(std::string path, const CursorState& state) {
+Task<Result<>> save_cursor_state(std::string path, CursorState state) {
+  state.has_complete_marks = true;
   const ByteBuffer contents = seal_record(kFormat, state);
   co_return co_await replace_reserved_file(std::move(path), contents);
 }

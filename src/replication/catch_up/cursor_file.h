@@ -25,8 +25,11 @@ struct CursorState {
   std::vector<NodeId> peers_with_copied_ranges;
   // The store may have lost or discarded the data of earlier records, although the log has them.
   LogSequence first_intact_sequence = 1;
+  // The functions below set this. It is false in the file of a version that did not mark every peer
+  // that may lack data.
+  bool has_complete_marks = false;
   WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_with_dropped_writes,
-                  peers_with_copied_ranges, first_intact_sequence)
+                  peers_with_copied_ranges, first_intact_sequence, has_complete_marks)
 
   LogSequence get_min_cursor() const;
   bool operator==(const CursorState&) const = default;
@@ -36,9 +39,10 @@ inline std::string get_cursor_path(const std::string& store_directory) {
   return store_directory + "/catch_up_cursors";
 }
 
+// The result marks all peers if the marks of the file may be incomplete.
 // Errors: not_found, io_error, corruption, unsupported_version.
 Task<Result<CursorState>> load_cursor_state(std::string path);
 // Replaces the file atomically and durably.
-Task<Result<>> save_cursor_state(std::string path, const CursorState& state);
+Task<Result<>> save_cursor_state(std::string path, CursorState state);
 
 }  // namespace widecore::replication

@@ -163,6 +163,15 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
                         (operation == Operation::write || replica_map.are_reads_joint()) &&
                         replica_map.is_range_moving(replica_map.get_ring().find_range_index(token));
   if (is_joint) [[unlikely]] {
+    // An older version can have proposed this. The quorum groups of two classes do not correspond.
+    if (settings.strategy != replica_map.get_next_placement()->get_settings().strategy &&
+        (consistency == ConsistencyLevel::each_quorum ||
+         consistency == ConsistencyLevel::local_quorum)) {
+      return make_error(ErrorCode::unavailable,
+                        "consistency level {} is unavailable until the change of the replication "
+                        "class has ended",
+                        get_consistency_level_name(consistency));
+    }
     nodes = replica_map.list_joint_replicas(token);
     if (!nodes.empty() && std::ranges::max(nodes) >= metadata.get_nodes().size()) {
       return make_error(ErrorCode::unavailable, "this core does not know a joining node yet");

@@ -39,14 +39,6 @@ class MembershipTest : public TopologyFixture {
     }
   }
 
-  // Returns when the change has started.
-  Result<> start_change(size_t index, cluster::TopologyChange change) {
-    return run_on_node(index, 0, [&](auto& node) { return node.cluster->change_topology(change); });
-  }
-  Result<> alter_replication(ReplicationSettings settings) {
-    const SchemaChange change = AlterKeyspace{"ks", std::move(settings)};
-    return run_on_node(0, 0, [&](auto& node) { return node.cluster->change_schema(change); });
-  }
   void read_until_transition_ends(ConsistencyLevel consistency, int version) {
     read_until([this] { return !get_topology().transition; }, {0, 1}, consistency, version);
   }

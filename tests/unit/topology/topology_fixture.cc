@@ -60,11 +60,20 @@ Result<> TopologyFixture::execute_change(size_t index, cluster::TopologyChange c
   });
 }
 
+Result<> TopologyFixture::start_change(size_t index, cluster::TopologyChange change) {
+  return run_on_node(index, 0, [&](auto& node) { return node.cluster->change_topology(change); });
+}
+
+Result<> TopologyFixture::alter_replication(ReplicationSettings settings) {
+  return change_schema(AlterKeyspace{"ks", std::move(settings)});
+}
+
+Result<> TopologyFixture::change_schema(const SchemaChange& change) {
+  return run_on_node(0, 0, [&](auto& node) { return node.cluster->change_schema(change); });
+}
+
 void TopologyFixture::change_replication_factor(uint32_t replication_factor) {
-  const SchemaChange change =
-      AlterKeyspace{"ks", ReplicationSettings{.replication_factor = replication_factor}};
-  ASSERT_OK(
-      run_on_node(0, 0, [&](CoreServices& node) { return node.cluster->change_schema(change); }));
+  ASSERT_OK(alter_replication({.replication_factor = replication_factor}));
   ASSERT_TRUE(simulation_.run_until([this] { return !get_topology().transition; }, 1min))
       << describe_transition();
 }

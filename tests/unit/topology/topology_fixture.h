@@ -21,6 +21,10 @@ class TopologyFixture : public RepairFixture {
 
   // Runs the command to its end.
   Result<> execute_change(size_t index, cluster::TopologyChange change);
+  // These return when the change has started.
+  Result<> start_change(size_t index, cluster::TopologyChange change);
+  Result<> alter_replication(ReplicationSettings settings);
+  Result<> change_schema(const SchemaChange& change);
   void change_replication_factor(uint32_t replication_factor);
   std::string describe_transition();
 

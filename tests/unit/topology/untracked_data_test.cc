@@ -1,0 +1,79 @@
+// Data of which catch-up or recovery does not know yet.
+
+#include "base/sealed_record.h"
+#include "convergence/repair/repair_service.h"
+#include "replication/catch_up/cursor_file.h"
+#include "unit/topology/safety_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+class UntrackedDataTest : public SafetyFixture {
+ protected:
+  void SetUp() override {
+    start_cluster({1, 1, 1});
+    write_all_keys(1);
+    simulation_.run_for(20s);
+  }
+};
+
+// CursorState as the versions without `has_complete_marks` store it.
+struct EarlierCursorState {
+  LogSequence default_cursor = 1;
+  std::map<NodeId, LogSequence> lagging_cursors;
+  std::vector<NodeId> peers_with_dropped_writes;
+  std::vector<NodeId> peers_with_copied_ranges;
+  LogSequence first_intact_sequence = 1;
+  WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_with_dropped_writes,
+                  peers_with_copied_ranges, first_intact_sequence)
+};
+
+TEST_F(UntrackedDataTest, RowsThatDivergedUnderAnEarlierVersionAreComparedOnce) {
+  for (int key = 0; key < kKeyCount; ++key) {
+    for (const size_t index : {1, 2}) {
+      write_to_store(index, std::to_string(key), make_partition(key, 2));
+    }
+  }
+  simulation_.run_for(20s);
+  for (const size_t index : {1, 2}) {
+    const EarlierCursorState state{first_cores_[index]->store->get_durable_sequence() + 1};
+    machines_[index]->cut_power();
+    machines_[index]->get_disk().write_file(get_cursor_path("/data/core0"),
+                                            seal_record({"WCCURSOR", 1}, state));
+    start_node(index);
+    wait_for_recovery(index);
+  }
+  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 2), 0);
+  simulation_.run_for(1min);
+  expect_stored_keys(0, 2);
+  EXPECT_EQ(read_metric({}, "widecore_catch_up_peers_needing_repair"), 0);
+  restart_node(1);
+  EXPECT_EQ(read_metric(1, "widecore_catch_up_peers_needing_repair"), 0);
+  EXPECT_EQ(read_metric(1, "widecore_repair_compared_bytes_total"), 0);
+}
+
+// Version 2 stands for rows whose tombstones were in the corrupt block, and are purged elsewhere.
+TEST_F(UntrackedDataTest, SpanWhoseLossRecoveryHasNotRecordedTakesNoPartInAPull) {
+  ASSERT_OK(synchronize_ring(0));
+  compact_node(1);
+  // A rebuilder that is copying other ranges does not react either.
+  run_on_node(1, 0, [](auto& node) { node.store->set_loss_listener([](storage::LostSpan) {}); });
+  corrupt_first_blocks(1);
+  scrub_node(1);
+  const std::vector<storage::LostSpan> lost_spans = first_cores_[1]->store->list_lost_spans();
+  ASSERT_FALSE(lost_spans.empty());
+  const convergence::RepairScope scope{lost_spans[0].span};
+  int key = 0;
+  while (!scope.span.contains_token(compute_token(std::to_string(key)))) ++key;
+  write_to_store(1, std::to_string(key), make_partition(key, 2));
+  for (const size_t index : {0, 1}) {
+    const NodeId source = get_node_id(1 - index);
+    EXPECT_FALSE(run_on_node(index, 0, [&](auto& node) {
+                   return node.repair->pull_from_peer(source, scope);
+                 }).has_value());
+  }
+  EXPECT_FALSE(read_from_store(0, std::to_string(key)) == make_partition(key, 2));
+}
+
+}  // namespace
+}  // namespace widecore::replication
