@@ -23,6 +23,8 @@ struct PreparedStatement {
   std::string session_keyspace;
   // Whether all clients that have `id` have the current result columns.
   bool can_skip_metadata = false;
+  // Identifies the marker types. It is 0 if all clients that have `id` have the current ones.
+  uint64_t marker_digest = 0;
 };
 
 using StatementPointer = std::shared_ptr<const PreparedStatement>;

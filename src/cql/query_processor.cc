@@ -124,8 +124,9 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                Response& response, ArrivalInterval arrival) {
   begin_response(response, request.parameters.consistency, request.text);
   compiled_query_count_.increment();
+  const std::string keyspace(request.keyspace.value_or(session.keyspace));
   CO_ASSIGN_OR_RETURN(StatementPointer statement,
-                      co_await statements_->compile_text(request.text, session.keyspace));
+                      co_await statements_->compile_text(request.text, keyspace));
   co_return co_await execute_statement(std::move(statement), session, request.parameters, response,
                                        arrival);
 }
@@ -135,11 +136,22 @@ Result<StatementPointer> QueryProcessor::find_statement(Session& session,
                                                         Response& response) {
   begin_response(response, request.parameters.consistency, request.statement_id,
                  /*is_prepared=*/true);
-  StatementPointer statement = statements_->find_statement(request.statement_id);
-  if (is_executable(statement, session)) [[likely]]
-    return statement;
+  return find_executable_statement(session, request.statement_id, request.parameters.values,
+                                   response);
+}
+
+Result<StatementPointer> QueryProcessor::find_executable_statement(Session& session, Bytes id,
+                                                                   std::span<const Value> values,
+                                                                   Response& response) {
+  StatementPointer statement = statements_->find_statement(id);
+  if (is_executable(statement, session)) [[likely]] {
+    Result<> status = session.marker_refresh.check_values(*statement, values);
+    if (status) [[likely]]
+      return statement;
+    if (status.error().code != ErrorCode::unprepared) return std::unexpected(status.error());
+  }
   unknown_statement_count_.increment();
-  return make_unprepared_error(session, request.statement_id, response);
+  return make_unprepared_error(session, id, response);
 }
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
@@ -206,6 +218,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   const Bytes id = statement->id;
   CO_RETURN_IF_ERROR(validate_prepared_id(session, id));
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
+  session.marker_refresh.record_prepare(id);
   co_await run_on_all_cores([&] {
     return processors_by_core_[get_core_id()]->adopt_statement(id, id_kind, request.text, keyspace);
   });
@@ -227,22 +240,21 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   response.error_context.operation = request.type == protocol::BatchType::logged
                                          ? OperationKind::logged_batch
                                          : OperationKind::unlogged_batch;
+  const std::string keyspace(request.keyspace.value_or(session.keyspace));
   std::vector<StatementPointer> statements;
   statements.reserve(request.entries.size());
   for (size_t index = 0; index < request.entries.size(); ++index) {
     const protocol::BatchEntry& entry = request.entries[index];
     if (entry.is_prepared) {
-      if (!is_executable(statements.emplace_back(statements_->find_statement(entry.statement)),
-                         session)) {
-        unknown_statement_count_.increment();
-        co_return make_unprepared_error(session, entry.statement, response);
-      }
+      CO_ASSIGN_OR_RETURN(
+          statements.emplace_back(),
+          find_executable_statement(session, entry.statement, entry.values, response));
     } else if (index > 0 && entry.statement == request.entries[index - 1].statement) {
       statements.push_back(statements.back());
     } else {
       compiled_query_count_.increment();
       CO_ASSIGN_OR_RETURN(statements.emplace_back(),
-                          co_await statements_->compile_text(entry.statement, session.keyspace));
+                          co_await statements_->compile_text(entry.statement, keyspace));
       co_await yield_if_needed();
     }
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements.back()->plan));

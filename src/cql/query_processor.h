@@ -79,7 +79,10 @@ class QueryProcessor {
                                                 ByteBuffer& buffer);
 
  private:
-  // Begins `response`. Errors: unprepared.
+  // Errors: unprepared; those of MarkerRefresh::check_values().
+  Result<std::shared_ptr<const PreparedStatement>> find_executable_statement(
+      Session& session, Bytes id, std::span<const protocol::Value> values, Response& response);
+  // The same, after it begins `response`.
   Result<std::shared_ptr<const PreparedStatement>> find_statement(
       Session& session, const protocol::ExecuteRequest& request, Response& response);
   Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,

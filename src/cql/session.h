@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "cql/marker_refresh.h"
 #include "protocol/error.h"
 #include "replication/request_trace.h"
 #include "runtime/clock.h"
@@ -58,6 +59,7 @@ struct Session {
   StatementIdKind statement_id_kind = StatementIdKind::stable;
   // The last ids that were answered with Unprepared, if their kind is `pinned`.
   std::vector<std::string> unprepared_ids;
+  MarkerRefresh marker_refresh{};
   ClientClock client_clock;
 };
 

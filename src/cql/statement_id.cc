@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/checksum.h"
 #include "cql/parser/lexer.h"
 
 namespace widecore::cql {
@@ -57,6 +58,7 @@ ByteBuffer encode_type_versions(const StatementPlan& plan, std::string_view text
     keys.emplace(ObjectKind::table, table->keyspace, table->name);
   }
   for (const BindMarker& marker : plan.markers) collect_user_types(marker.type, keys);
+  for (const CqlType& type : plan.hinted_types) collect_user_types(type, keys);
   ByteBuffer output;
   std::optional<std::set<std::string>> names;
   for (const TypeHistory::Key& key : keys) {
@@ -117,6 +119,22 @@ std::string compute_statement_id(StatementIdKind kind, const StatementPlan& plan
   if (suffix.empty()) return id;
   const size_t prefix_size = kind == StatementIdKind::pinned ? kTextDigestSize : 0;
   return id.substr(0, prefix_size) + compute_digest(id, suffix).substr(prefix_size);
+}
+
+uint64_t compute_marker_digest(const StatementPlan& plan, const Schema& schema) {
+  std::set<TypeHistory::Key> keys;
+  for (const BindMarker& marker : plan.markers) collect_user_types(marker.type, keys);
+  ByteBuffer changed_types;
+  for (const TypeHistory::Key& key : keys) {
+    if (schema.type_history != nullptr && schema.type_history->find_object(key) == nullptr)
+      continue;
+    const auto& [kind, keyspace, name] = key;
+    serialize_into(changed_types, schema.find_keyspace(keyspace)->user_types.at(name));
+  }
+  if (changed_types.empty()) return 0;
+  // A type can return to an earlier form, which the client has replaced meanwhile.
+  for (const auto& table : plan.tables) serialize_into(changed_types, table->version);
+  return compute_hash(changed_types) | 1;
 }
 
 }  // namespace widecore::cql

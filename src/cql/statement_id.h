@@ -23,4 +23,7 @@ std::string compute_statement_id(StatementIdKind kind, const StatementPlan& plan
                                  std::string_view text, std::string_view session_keyspace,
                                  const Schema& schema);
 
+// See PreparedStatement::marker_digest.
+uint64_t compute_marker_digest(const StatementPlan& plan, const Schema& schema);
+
 }  // namespace widecore::cql

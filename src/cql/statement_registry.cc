@@ -13,12 +13,16 @@ namespace {
 constexpr size_t kMaxInlineTextSize = 4_KiB;
 
 // Protocol v4 cannot announce other result columns, and a stable id outlasts a new column of
-// SELECT * and a new field of a user type. Without a type history it outlasts every change.
+// SELECT *, a new field of a user type, and a change of `frozen`, which decides whether writetime()
+// and ttl() return a list. Without a type history it outlasts every change.
 bool can_skip_metadata(const StatementPlan& plan, const Schema& schema) {
   const auto* select = std::get_if<SelectPlan>(&plan.body);
   return select != nullptr && !select->is_wildcard && schema.type_history != nullptr &&
-         std::ranges::none_of(select->outputs, [](const Term& output) {
-           return output.type.contains_kind(TypeKind::user_type);
+         std::ranges::none_of(
+             select->outputs,
+             [](const Term& output) { return output.type.contains_kind(TypeKind::user_type); }) &&
+         std::ranges::none_of(select->layout.inputs, [](const RowInput& input) {
+           return input.attribute != RowInput::Attribute::value && !input.column->type.is_native();
          });
 }
 
@@ -29,9 +33,7 @@ bool has_current_user_types(const StatementPlan& plan, const Schema& schema) {
     const KeyspaceSchema* keyspace = schema.find_keyspace(type.keyspace);
     return keyspace != nullptr && resolve_type(*keyspace, type) == type;
   };
-  const auto* select = std::get_if<SelectPlan>(&plan.body);
-  return std::ranges::all_of(plan.markers, is_current, &BindMarker::type) &&
-         (select == nullptr || std::ranges::all_of(select->outputs, is_current, &Term::type));
+  return std::ranges::all_of(plan.hinted_types, is_current);
 }
 
 // scylla-driver adopts the marker types of a repeated PREPARE, and then cannot encode a value that
@@ -52,6 +54,7 @@ Result<PreparedStatement> compile_with_id(std::string_view text, std::string_vie
   statement.id_kind = *id_kind;
   statement.summary = summarize_statement(text);
   statement.id = compute_statement_id(*id_kind, *statement.plan, text, keyspace, schema);
+  statement.marker_digest = compute_marker_digest(*statement.plan, schema);
   if (needs_recompilation(statement, text) && schema.type_history != nullptr) {
     statement.text = text;
     statement.session_keyspace = keyspace;

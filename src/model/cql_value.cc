@@ -100,6 +100,20 @@ Result<void> validate_elements(const CqlType& type, Bytes value) {
   return {};
 }
 
+// Whether `compare_counts(its field count, that of its type)` holds for a user type in `value`.
+template <typename Comparison>
+bool has_field_count(const CqlType& type, Bytes value, Comparison compare_counts) {
+  if (type.is_native() || type.kind == TypeKind::vector || value.empty()) return false;
+  size_t element_count = 0;
+  bool is_found = false;
+  visit_elements(type, value, [&](const CqlType& element_type, std::optional<Bytes> element) {
+    ++element_count;
+    is_found = is_found || (element && has_field_count(element_type, *element, compare_counts));
+  });
+  return is_found || (type.kind == TypeKind::user_type &&
+                      compare_counts(element_count, type.parameters.size()));
+}
+
 ByteBuffer encode_key(const CqlType& type, Bytes value) {
   ByteBuffer key;
   append_key_component(key, type, false, value);
@@ -157,14 +171,31 @@ const CqlType& get_element_type(const CqlType& type, size_t index) {
 }
 
 bool has_unknown_field(const CqlType& type, Bytes value) {
+  return has_field_count(type, value, std::greater());
+}
+
+bool has_missing_field(const CqlType& type, Bytes value) {
+  return has_field_count(type, value, std::less());
+}
+
+bool normalize_null_fields(const CqlType& type, std::span<char> value) {
   if (type.is_native() || type.kind == TypeKind::vector) return false;
-  size_t element_count = 0;
-  bool is_found = false;
-  visit_elements(type, value, [&](const CqlType& element_type, std::optional<Bytes> element) {
-    ++element_count;
-    is_found = is_found || (element && has_unknown_field(element_type, *element));
-  });
-  return is_found || (!type.is_collection() && element_count > type.parameters.size());
+  bool is_changed = false;
+  size_t offset = type.is_collection() ? sizeof(int32_t) : 0;
+  visit_elements(type, {value.data(), value.size()},
+                 [&](const CqlType& element_type, std::optional<Bytes> element) {
+                   char* const size = value.data() + offset;
+                   offset += sizeof(int32_t);
+                   if (element) {
+                     is_changed |= normalize_null_fields(element_type,
+                                                         value.subspan(offset, element->size()));
+                     offset += element->size();
+                   } else if (load_big_endian<int32_t>(size) != -1) {
+                     store_big_endian<int32_t>(size, -1);
+                     is_changed = true;
+                   }
+                 });
+  return is_changed;
 }
 
 std::weak_ordering compare_values(const CqlType& type, Bytes left, Bytes right) {

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <optional>
+#include <span>
 
 #include "base/encoding.h"
 #include "base/result.h"
@@ -22,6 +23,8 @@ Result<void> validate_value(const CqlType& type, Bytes value);
 // Whether `value`, which is valid for `type` or for a later form of its user types, has a field
 // that `type` lacks.
 bool has_unknown_field(const CqlType& type, Bytes value);
+// Whether a user type in the valid `value` ends before its last field.
+bool has_missing_field(const CqlType& type, Bytes value);
 
 // Compares two valid values in the order of `type`. The empty value sorts first.
 std::weak_ordering compare_values(const CqlType& type, Bytes left, Bytes right);
@@ -29,6 +32,10 @@ std::weak_ordering compare_values(const CqlType& type, Bytes left, Bytes right);
 // Appends the valid `value` with all of its sets and maps sorted and free of duplicates, which is
 // the form that must be stored. Of map entries with equal keys the last is kept.
 void append_normalized_value(ByteBuffer& output, const CqlType& type, Bytes value);
+
+// Any negative size denotes a null field. This sets those of the valid `value` to -1, and returns
+// whether one had another size.
+bool normalize_null_fields(const CqlType& type, std::span<char> value);
 
 // Appends an element or field; nullopt is null.
 inline void append_element(ByteBuffer& output, std::optional<Bytes> element) {

@@ -29,6 +29,8 @@ struct QueryParameters {
 struct QueryRequest {
   std::string_view text;
   QueryParameters parameters;
+  // Not on the wire. A server sets it to replace the connection's keyspace.
+  std::optional<std::string_view> keyspace;
 };
 
 struct PrepareRequest {
@@ -53,6 +55,7 @@ struct BatchRequest {
   std::vector<BatchEntry> entries;
   ConsistencyLevel consistency = ConsistencyLevel::one;
   std::optional<int64_t> default_timestamp;
+  std::optional<std::string_view> keyspace;  // As in QueryRequest.
 };
 
 // `request` must be default-constructed.

@@ -7,6 +7,7 @@ its standard input with one line, which is "error ..." after a failure.
 KEY                   Writes ten rows, reads them in pages, and prints them.
 bigint NUMBER TEXT    Executes TEXT with that 64-bit integer, and prints "ok".
 point NUMBER TEXT     Executes TEXT with a user type value whose first field, x, is NUMBER.
+                      The Go, Python and Node.js programs also give that value to a field y.
 read COLUMN TEXT      Prints that column of the first row, or its field x, or "null".
 """
 
@@ -29,6 +30,12 @@ CLIENTS: dict[str, list[str | Path]] = {
     **SHARD_AWARE_CLIENTS,
     "java": ["java", "-cp", BUILD / "java/*", SOURCES / "java/Client.java"],
     "cassandra-driver": [BUILD / "python/bin/python", SOURCES / "python/client.py"],
+    "nodejs": [
+        "env",
+        f"NODE_PATH={BUILD}/nodejs/node_modules",
+        "node",
+        SOURCES / "nodejs/client.js",
+    ],
 }
 EXPECTED_ROWS = "".join(f"{index}=v{index};" for index in range(10))
 

@@ -11,7 +11,15 @@ import lz4.block
 import pytest
 
 from harness.cluster import SHARD_AWARE_PORT, ClusterOptions, LocalCluster
-from harness.frames import HEADER, Frame, Opcode, RawConnection, encode_string, make_query_frame
+from harness.frames import (
+    HEADER,
+    Frame,
+    Opcode,
+    RawConnection,
+    encode_bytes,
+    encode_string,
+    make_query_frame,
+)
 
 PROTOCOL_ERROR = 0x000A
 INVALID_ERROR = 0x2200
@@ -154,6 +162,28 @@ def test_pipelined_requests_are_all_answered_without_shedding(
         sender.join()
     assert {response.opcode for response in responses} == {Opcode.RESULT}
     assert sorted(response.stream for response in responses) == list(streams)
+
+
+def test_pipelined_use_does_not_move_a_running_batch(address: str) -> None:
+    row_count = 5000
+    entries = b"".join(
+        b"\0" + encode_bytes(f"INSERT INTO t (k, c) VALUES (1, {row})".encode()) + bytes(2)
+        for row in range(row_count)
+    )
+    batch = Frame(Opcode.BATCH, b"\1" + row_count.to_bytes(2) + entries + b"\0\1\0", stream=1)
+    with RawConnection(address) as connection:
+        connection.send_startup()
+        for keyspace in ("later_keyspace", "batch_keyspace"):
+            for text in (
+                f"CREATE KEYSPACE {keyspace} WITH replication = {{'class': 'SimpleStrategy'}}",
+                f"USE {keyspace}",
+                "CREATE TABLE t (k int, c int, PRIMARY KEY (k, c))",
+            ):
+                assert connection.exchange_frame(make_query_frame(text)).opcode == Opcode.RESULT
+        connection.socket.sendall(batch.encode() + make_query_frame("USE later_keyspace").encode())
+        assert [connection.read_frame().opcode for _ in range(2)] == [Opcode.RESULT] * 2
+        query = make_query_frame("SELECT count(*) FROM batch_keyspace.t", level="ALL")
+        assert int.from_bytes(connection.exchange_frame(query).body[-8:]) == row_count
 
 
 def test_disconnect_inside_a_frame_and_with_requests_in_flight(address: str) -> None:

@@ -43,6 +43,7 @@ Result<> BoundValues::bind_values(std::span<const BindMarker> markers,
     return make_invalid_error("the statement has {} bind markers, but {} values are given",
                               markers.size(), values.size());
   }
+  std::vector<std::pair<size_t, Bytes>> legacy_forms;
   for (size_t index = 0; index < markers.size(); ++index) {
     if (!values[index].has_bytes()) continue;
     const BindMarker& marker = markers[index];
@@ -54,8 +55,15 @@ Result<> BoundValues::bind_values(std::span<const BindMarker> markers,
     if (changed_values_.empty()) changed_values_.assign(values.begin(), values.end());
     ByteBuffer normalized;
     append_normalized_value(normalized, marker.type, value);
+    if (normalize_null_fields(marker.type, {normalized.data(), normalized.size()})) {
+      ByteBuffer legacy_form;
+      append_normalized_value(legacy_form, marker.type, value);
+      legacy_forms.emplace_back(index, context.arena.store_buffer(std::move(legacy_form)));
+    }
     changed_values_[index] = context.arena.store_buffer(std::move(normalized));
   }
+  if (!legacy_forms.empty()) legacy_values_ = changed_values_;
+  for (const auto& [index, legacy_form] : legacy_forms) legacy_values_[index] = legacy_form;
   context.bound_values = changed_values_.empty() ? values : changed_values_;
   return {};
 }

@@ -16,12 +16,16 @@ class BoundValues {
   // Errors: invalid_argument: a value is missing or not valid for its marker's type.
   Result<> bind_values(std::span<const BindMarker> markers, std::span<const Value> values,
                        std::span<const std::string_view> names, EvaluationContext& context);
+  // The values with their null fields as the client has encoded them. Empty if that is no
+  // different.
+  std::span<const Value> get_legacy_values() const { return legacy_values_; }
 
  private:
   Result<> order_by_name(std::span<const BindMarker> markers, std::span<const Value> values,
                          std::span<const std::string_view> names);
 
   std::vector<Value> changed_values_;  // Used only if a value moves or is normalized.
+  std::vector<Value> legacy_values_;
 };
 
 }  // namespace widecore::cql

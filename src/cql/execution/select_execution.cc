@@ -56,6 +56,8 @@ Result<> SelectExecution::bind_keys() {
   const Restrictions& restrictions = plan_.restrictions;
   if (!is_scan()) {
     ASSIGN_OR_RETURN(keys_, evaluate_partition_keys(restrictions, context_));
+    ASSIGN_OR_RETURN(legacy_keys_,
+                     evaluate_legacy_keys(restrictions, keys_, bound_values_, context_));
   }
   if (!restrictions.token_bounds.empty()) {
     ASSIGN_OR_RETURN(token_range_, evaluate_token_range(restrictions, context_));
@@ -153,7 +155,23 @@ Task<Result<ReadResult>> SelectExecution::read_partition(const ReadCommand& read
                                                          replication::RequestTrace& trace) {
   if (system_table_) return make_ready_task(system_table_->read_partition(read_command));
   set_trace(read_command, trace);
+  if (legacy_keys_.contains(read_command.key.bytes)) [[unlikely]] {
+    return read_with_legacy_key(read_command, options);
+  }
   return services_.coordinator.read(*replica_map, read_command, options);
+}
+
+Task<Result<ReadResult>> SelectExecution::read_with_legacy_key(
+    const ReadCommand& read_command, replication::RequestOptions read_options) {
+  ReadCommand legacy_command = read_command;
+  legacy_command.key = make_command(legacy_keys_.at(read_command.key.bytes), {}).key;
+  replication::Coordinator& coordinator = services_.coordinator;
+  CO_ASSIGN_OR_RETURN(const ReadResult legacy,
+                      co_await coordinator.read(*replica_map, legacy_command, read_options));
+  CO_ASSIGN_OR_RETURN(const ReadResult current,
+                      co_await coordinator.read(*replica_map, read_command, read_options));
+  co_return replication::reconcile_results(read_command, read_command.slice,
+                                           std::array{&legacy, &current});
 }
 
 Task<Result<ScanResult>> SelectExecution::scan_partitions(const ScanCommand& scan_command) {
@@ -165,7 +183,7 @@ Task<Result<ScanResult>> SelectExecution::scan_partitions(const ScanCommand& sca
 
 std::optional<Task<Result<>>> SelectExecution::start_page(RequestListener& listener) {
   listener_ = &listener;
-  if (!is_single_partition() || is_system_table()) [[unlikely]]
+  if (!is_single_partition() || is_system_table() || !legacy_keys_.empty()) [[unlikely]]
     return read_page();
   prepare_single_read();
   set_trace(command, response_.trace);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cql/execution/bound_values.h"
+#include "cql/execution/legacy_keys.h"
 #include "cql/execution/page_builder.h"
 #include "cql/execution/system_table_reader.h"
 #include "cql/prepared_statement.h"
@@ -44,6 +45,8 @@ class SelectExecution final : private replication::BatchedRead {
   void set_trace(const ReadCommand& read_command, replication::RequestTrace& trace);
   Task<Result<ReadResult>> read_partition(const ReadCommand& read_command,
                                           replication::RequestTrace& trace);
+  Task<Result<ReadResult>> read_with_legacy_key(const ReadCommand& read_command,
+                                                replication::RequestOptions read_options);
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& scan_command);
 
   // The steps of a single partition.
@@ -82,6 +85,7 @@ class SelectExecution final : private replication::BatchedRead {
   PageOptions page_options_;
 
   BytesList keys_;
+  LegacyKeys legacy_keys_;
   TokenRange token_range_;
   Bytes ranges_;
   RowFilter filter_;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_service.h"
 #include "cql/execution/bound_modification.h"
 #include "cql/execution/bound_values.h"
+#include "cql/execution/legacy_keys.h"
 #include "cql/execution/mutation_set.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
@@ -41,7 +43,11 @@ class WriteSet {
   void record_epoch(const PreparedStatement& statement) {
     schema_epoch_ = std::min(schema_epoch_, statement.metadata_epoch);
   }
-  // `plan` must not need current lists.
+  // Whether `plan` needs no read with the current values.
+  bool is_blind(const ModificationPlan& plan) const {
+    return !plan.needs_current_lists && bound_values_.get_legacy_values().empty();
+  }
+  // Requires is_blind(plan).
   Result<> add_blind_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
   Task<Result<>> add_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
 
@@ -58,7 +64,14 @@ class WriteSet {
     if (timestamp && !modification.has_ttl()) return {};
     return check_time_precision();
   }
-  Task<Result<ByteBuffer>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command);
+  // Merges the result into `partition`.
+  Task<Result<>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
+                                  ByteBuffer& partition);
+  Task<Result<bool>> check_has_rows(const ReplicaMap& replica_map, PartitionKey key);
+  // Returns the partitions that a write to `key` changes.
+  Task<Result<BytesList>> select_target_keys(const ModificationPlan& plan,
+                                             const ReplicaMap& replica_map, Bytes key,
+                                             const LegacyKeys& legacy_keys);
 
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
@@ -138,26 +151,64 @@ Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
 Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
                                        const ReplicaMap& replica_map) {
   co_await yield_if_needed();
-  if (!plan.needs_current_lists) co_return add_blind_statement(plan, replica_map);
+  if (is_blind(plan)) co_return add_blind_statement(plan, replica_map);
   BoundModification modification(plan, context_, services_.write_clock);
   CO_RETURN_IF_ERROR(bind_modification(plan, modification));
   ReadCommand command{.slice = {.ranges = modification.encode_read_ranges()},
                       .now = get_statement_time(context_)};
-  for (const Bytes key : modification.get_partition_keys()) {
-    command.key = make_partition_key(plan, key);
-    CO_ASSIGN_OR_RETURN(const ByteBuffer current, co_await read_whole_slice(replica_map, command));
+  const std::span<const Bytes> keys = modification.get_partition_keys();
+  CO_ASSIGN_OR_RETURN(const LegacyKeys legacy_keys,
+                      evaluate_legacy_keys(plan.restrictions, keys, bound_values_, context_));
+  for (const Bytes key : keys) {
+    CO_ASSIGN_OR_RETURN(const BytesList targets,
+                        co_await select_target_keys(plan, replica_map, key, legacy_keys));
+    ByteBuffer current;
+    for (size_t index = 0; plan.needs_current_lists && index < targets.size(); ++index) {
+      command.key = make_partition_key(plan, targets[index]);
+      CO_RETURN_IF_ERROR(co_await read_whole_slice(replica_map, command, current));
+    }
     CO_ASSIGN_OR_RETURN(const Bytes partition,
                         modification.encode_partition(mutations_.get_remaining_bytes(), current));
-    CO_RETURN_IF_ERROR(
-        mutations_.add_mutation({plan.table, &replica_map, {command.key, partition}}));
+    for (const Bytes target : targets) {
+      CO_RETURN_IF_ERROR(mutations_.add_mutation(
+          {plan.table, &replica_map, {make_partition_key(plan, target), partition}}));
+    }
   }
   co_return Result<>();
 }
 
-Task<Result<ByteBuffer>> WriteSet::read_whole_slice(const ReplicaMap& replica_map,
-                                                    ReadCommand command) {
+Task<Result<bool>> WriteSet::check_has_rows(const ReplicaMap& replica_map, PartitionKey key) {
+  const ReadCommand command{
+      .key = key, .slice = {.row_limit = 1}, .now = get_statement_time(context_)};
+  replication::RequestOptions options = get_request_options();
+  if (options.consistency == ConsistencyLevel::any) options.consistency = ConsistencyLevel::one;
+  CO_ASSIGN_OR_RETURN(const ReadResult result,
+                      co_await services_.coordinator.read(replica_map, command, options));
+  const CellCursor static_cells(parse_partition(result.partition).header.static_cells);
+  co_return result.live_row_count != 0 || result.has_more ||
+      static_cells.has_live_cell(command.now);
+}
+
+Task<Result<BytesList>> WriteSet::select_target_keys(const ModificationPlan& plan,
+                                                     const ReplicaMap& replica_map, Bytes key,
+                                                     const LegacyKeys& legacy_keys) {
+  const auto entry = legacy_keys.find(key);
+  if (entry == legacy_keys.end()) co_return BytesList{key};
+  const Bytes legacy_key = entry->second;
+  // A coordinator of an earlier version reads only the legacy key.
+  if (services_.cluster.get_metadata()->get_schema().feature_level >= kNormalizedKeyFeatureLevel) {
+    CO_ASSIGN_OR_RETURN(const bool has_legacy_rows,
+                        co_await check_has_rows(replica_map, make_partition_key(plan, legacy_key)));
+    if (!has_legacy_rows) co_return BytesList{key};
+  }
+  CO_ASSIGN_OR_RETURN(const bool has_rows,
+                      co_await check_has_rows(replica_map, make_partition_key(plan, key)));
+  co_return has_rows ? BytesList{key, legacy_key} : BytesList{legacy_key};
+}
+
+Task<Result<>> WriteSet::read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
+                                          ByteBuffer& partition) {
   const Bytes ranges = command.slice.ranges;
-  ByteBuffer partition;
   ByteBuffer unread_ranges;
   while (partition.size() <= services_.options.max_write_bytes) {
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await services_.coordinator.read(
@@ -167,7 +218,7 @@ Task<Result<ByteBuffer>> WriteSet::read_whole_slice(const ReplicaMap& replica_ma
     unread_ranges.clear();
     if (!result.has_more ||
         !intersect_ranges(ranges, {.start = result.resume_position}, unread_ranges)) {
-      co_return partition;
+      co_return Result<>();
     }
     command.slice.ranges = unread_ranges;
   }
@@ -193,7 +244,7 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
-  if (plan.needs_current_lists) {
+  if (!writes.is_blind(plan)) {
     CO_RETURN_IF_ERROR(co_await writes.add_statement(plan, replica_map));
   } else {
     CO_RETURN_IF_ERROR(writes.add_blind_statement(plan, replica_map));

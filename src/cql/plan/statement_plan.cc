@@ -19,7 +19,7 @@ class StatementCompiler {
   Result<> compile_body(const SelectStatement& statement) {
     ASSIGN_OR_RETURN(TermCompiler compiler, add_table(statement.table));
     ASSIGN_OR_RETURN(plan_.body, compile_select(statement, compiler));
-    return count_terms(compiler);
+    return record_terms(compiler);
   }
 
   Result<> compile_body(const BatchStatement& statement) {
@@ -87,11 +87,12 @@ class StatementCompiler {
     if (plan && !(compiler.get_inputs().empty() && compiler.get_aggregates().empty())) {
       return make_invalid_error("a written value cannot refer to a column or an aggregate");
     }
-    if (plan) RETURN_IF_ERROR(count_terms(compiler));
+    if (plan) RETURN_IF_ERROR(record_terms(compiler));
     return plan;
   }
 
-  Result<> count_terms(const TermCompiler& compiler) {
+  Result<> record_terms(const TermCompiler& compiler) {
+    std::ranges::copy(compiler.get_hinted_types(), std::back_inserter(plan_.hinted_types));
     // A term usually comes with a marker, a condition or a column specification of similar size.
     plan_.estimated_bytes += compiler.get_term_count() * 2 * sizeof(Term);
     term_count_ += compiler.get_term_count();

@@ -27,6 +27,8 @@ struct StatementPlan {
   // The table of the SELECT, or of each modification in order.
   std::vector<std::shared_ptr<const TableSchema>> tables;
   std::vector<BindMarker> markers;
+  // The types of hints that contain a user type, which need not be that of any column.
+  std::vector<CqlType> hinted_types;
   // The marker of each partition key column of the first table, or empty unless each has one.
   std::vector<uint16_t> routing_markers;
   bool uses_session_keyspace = false;

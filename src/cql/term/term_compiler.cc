@@ -25,6 +25,11 @@ std::unexpected<Error> make_mismatch_error(const Expression& expression, const C
                             format_selector(expression), receiver_name, format_type(type));
 }
 
+bool needs_normalization(const CqlType& type) {
+  if (type.kind == TypeKind::list) return needs_normalization(type.parameters[0]);
+  return !type.is_native() && type.kind != TypeKind::vector;
+}
+
 // A long field name counts as several terms.
 size_t count_nested_types(const CqlType& type) {
   size_t count = 1 + type.name.size() / sizeof(Term);
@@ -95,7 +100,7 @@ Result<Term> TermCompiler::compile_term(const Expression& expression, const CqlT
   if (expression.kind == ExpressionKind::bind_marker) {
     markers_[expression.marker_index] = {
         expression.text.empty() ? std::string(receiver_name) : expression.text, type, &table_,
-        type.contains_kind(TypeKind::set) || type.contains_kind(TypeKind::map)};
+        needs_normalization(type)};
     return Term{.kind = Term::Kind::marker, .index = expression.marker_index, .type = type};
   }
   if (is_composite_literal(expression.kind)) {
@@ -186,6 +191,7 @@ Result<Term> TermCompiler::compile_type_hint(const Expression& expression,
                                              std::string_view receiver_name) {
   ASSIGN_OR_RETURN(const CqlType type, resolve_type(keyspace_, *expression.type));
   ASSIGN_OR_RETURN(Term term, compile_term(expression.operands[0], type, receiver_name));
+  if (type.contains_kind(TypeKind::user_type)) hinted_types_.push_back(type);
   return convert_term(std::move(term), type);
 }
 

@@ -14,7 +14,7 @@ struct BindMarker {
   std::string name;
   CqlType type;
   const TableSchema* table = nullptr;
-  bool needs_normalization = false;  // The type has a set or a map.
+  bool needs_normalization = false;  // The type has a set, a map, a tuple or a user type.
 };
 
 // Something that a SELECT extracts from each row.
@@ -62,6 +62,8 @@ class TermCompiler {
   // Indexed by the `input` and `aggregate` terms that were compiled so far.
   const std::vector<RowInput>& get_inputs() const { return inputs_; }
   const std::vector<Aggregate>& get_aggregates() const { return aggregates_; }
+  // Those that contain a user type.
+  const std::vector<CqlType>& get_hinted_types() const { return hinted_types_; }
   size_t get_term_count() const { return term_count_; }
 
  private:
@@ -90,6 +92,7 @@ class TermCompiler {
   std::vector<BindMarker>& markers_;
   std::vector<RowInput> inputs_;
   std::vector<Aggregate> aggregates_;
+  std::vector<CqlType> hinted_types_;
   size_t term_count_ = 0;
 };
 

@@ -49,6 +49,8 @@ class AdmissionQueue {
     Semaphore::Permit frame_permit;  // Of a large body.
     cql::ArrivalInterval socket_arrival;
     size_t known_response_size = 0;  // Of an earlier execution, whose response was discarded.
+    // The connection's keyspace at the first execution, which a later USE must not change.
+    std::optional<std::string> keyspace;
     // Set by enqueue_request().
     Client* client = nullptr;
     MonotonicTime arrival_time;

@@ -148,6 +148,11 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
   cql::Response& response = state->response;
   Request request;
   Result<> result = protocol::decode_request(message, request);
+  if constexpr (requires { request.keyspace; }) {
+    std::optional<std::string>& keyspace = state->request->keyspace;
+    if (!keyspace) keyspace = handshake_.get_session().keyspace;
+    request.keyspace = keyspace;
+  }
   const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
   if (result) {
     const cql::ArrivalInterval arrival = state->request->socket_arrival;

@@ -35,7 +35,8 @@ def run_statement(command: str, argument: str, text: str) -> str:
         return "null" if value is None else str(getattr(value, "x", value))
     number = int(argument)
     # Unlike a tuple, an object may lack fields.
-    session.execute(statement, [number if command == "bigint" else SimpleNamespace(x=number)])
+    point = SimpleNamespace(x=number, y=number)
+    session.execute(statement, [number if command == "bigint" else point])
     return "ok"
 
 

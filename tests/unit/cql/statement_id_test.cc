@@ -147,10 +147,73 @@ TEST_F(StatementIdTest, UserTypeMarkerStaysPreparedAfterANewField) {
   EXPECT_EQ(select_rows("SELECT points FROM t"), "[{'x': 7, 'y': 7, 'z': null}]");
 }
 
+class MarkerRefreshTest : public StatementIdTest {
+ protected:
+  static constexpr std::string_view kWritePoint = "UPDATE t SET points = [?] WHERE k = 1";
+
+  void connect_driver(std::string_view name) {
+    session_ = {.keyspace = "test",
+                .statement_id_kind = select_statement_id_kind(name),
+                .marker_refresh = MarkerRefresh(name)};
+    id_ = prepare_statement(kWritePoint).statement_id;
+  }
+
+  std::optional<ErrorCode> write_point(int field_count) {
+    std::string value;
+    for (int index = 0; index < field_count; ++index) value += encode_integer(-1);
+    return get_error_code(send_request(protocol::ExecuteRequest{id_, {.values = {Value(value)}}}));
+  }
+
+  std::string id_;
+};
+
+TEST_F(MarkerRefreshTest, NodejsWritesOnlyAfterItHasLoadedTheCurrentType) {
+  constexpr std::string_view kDriverName = "Apache Cassandra Node.js Driver";
+  const auto expect_refresh = [&] {
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_EQ(write_point(3), ErrorCode::unprepared);
+      EXPECT_EQ(write_point(3), ErrorCode::unprepared);
+      prepare_statement(kWritePoint);
+    }
+    EXPECT_EQ(write_point(3), std::nullopt);
+  };
+  connect_driver(kDriverName);
+  EXPECT_EQ(write_point(2), std::nullopt);
+  execute_statements({"ALTER TYPE point ADD z int"});
+  expect_refresh();
+  EXPECT_EQ(write_point(2), ErrorCode::invalid_argument);
+  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  expect_refresh();
+  connect_driver(kDriverName);
+  expect_refresh();
+}
+
+TEST_F(MarkerRefreshTest, ScyllaDriverGetsOneUnpreparedErrorForANewField) {
+  connect_driver("ScyllaDB Python Driver");
+  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  EXPECT_EQ(write_point(2), std::nullopt);
+  execute_statements({"ALTER TYPE point ADD z int"});
+  EXPECT_EQ(write_point(2), ErrorCode::unprepared);
+  EXPECT_EQ(write_point(2), std::nullopt);
+}
+
 TEST_F(StatementIdTest, ResultWithAUserTypeHasMetadata) {
   const std::string id = prepare_statement("SELECT points FROM t").statement_id;
   const auto body = send_request(protocol::ExecuteRequest{id, {.skip_metadata = true}});
   EXPECT_EQ(protocol::decode_rows_result(body.value())->columns.size(), 1);
+}
+
+TEST_F(StatementIdTest, CellFunctionOfACollectionHasMetadata) {
+  execute_statements({"CREATE TABLE sets (k int PRIMARY KEY, v frozen<set<int>>)"});
+  const std::string id = prepare_statement("SELECT writetime(v) FROM sets").statement_id;
+  const auto body = send_request(protocol::ExecuteRequest{id, {.skip_metadata = true}});
+  EXPECT_EQ(protocol::decode_rows_result(body.value())->columns.size(), 1);
+}
+
+TEST_F(StatementIdTest, ChangesWithAUserTypeThatOnlyAHintNames) {
+  execute_statements({"CREATE TYPE unused (x int)"});
+  EXPECT_FALSE(keeps_id("SELECT to_json((frozen<unused>){x: ?}) FROM t",
+                        {"DROP TYPE unused", "CREATE TYPE unused (x float)"}));
 }
 
 TEST(TypeHistoryTest, EvictedNameGetsANewGeneration) {

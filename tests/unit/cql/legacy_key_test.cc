@@ -1,0 +1,80 @@
+#include "unit/cql/query_fixture.h"
+
+namespace widecore::cql {
+namespace {
+
+// The Node.js driver binds an omitted field with the length -2.
+class LegacyKeyTest : public QueryTest {
+ protected:
+  void SetUp() override {
+    QueryTest::SetUp();
+    for (const char* table : {"t", "source"}) {
+      execute_statements({fmt::format(
+          "CREATE TABLE {} (k tuple<int, int>, c int, v int, l list<int>, PRIMARY KEY (k, c))",
+          table)});
+    }
+  }
+
+  void store_legacy_rows() {
+    execute_statements({"INSERT INTO source (k, c, v, l) VALUES ((null, 1), 1, 10, [1, 2])",
+                        "INSERT INTO source (k, c, v) VALUES ((null, 1), 3, 30)"});
+    copy_partition("source", normalized_key_, "t", bound_key_);
+  }
+  void execute_with_key(std::string_view text) {
+    EXPECT_OK(send_query(text, {.values = {Value(bound_key_)}})) << text;
+  }
+  std::string select_with_key(std::string_view text) {
+    return select_rows(text, {Value(bound_key_)});
+  }
+
+  const std::string second_field_ = encode_integer(4) + encode_integer(1);
+  const std::string bound_key_ = encode_integer(-2) + second_field_;
+  const std::string normalized_key_ = encode_integer(-1) + second_field_;
+};
+
+TEST_F(LegacyKeyTest, OmittedFieldAndNullSelectOnePartition) {
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 1)");
+  EXPECT_EQ(select_rows("SELECT v FROM t WHERE k = (null, 1)"), "1");
+  execute_statements({"INSERT INTO t (k, c, v) VALUES ((null, 1), 1, 2)"});
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "2");
+  EXPECT_EQ(select_with_key("SELECT v FROM t WHERE k = ?"), "2");
+  execute_with_key("DELETE FROM t WHERE k = ?");
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "");
+}
+
+TEST_F(LegacyKeyTest, OmittedFieldOfANestedValueIsNull) {
+  execute_statements(
+      {"CREATE TABLE u (a int, k frozen<list<tuple<int, int>>>, v int, PRIMARY KEY ((a, k)))"});
+  const std::string list =
+      encode_integer(1) + encode_integer<int32_t>(bound_key_.size()) + bound_key_;
+  EXPECT_OK(send_query("INSERT INTO u (a, k, v) VALUES (1, ?, 7)", {.values = {Value(list)}}));
+  EXPECT_EQ(select_rows("SELECT v FROM u WHERE a = 1 AND k = [(null, 1)]"), "7");
+}
+
+TEST_F(LegacyKeyTest, StoredRowsStayReachableInOnePartition) {
+  store_legacy_rows();
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 2, 20)");
+  execute_with_key("UPDATE t SET v = 11, l[1] = 5 WHERE k = ? AND c = 1");
+  execute_with_key("BEGIN BATCH DELETE FROM t WHERE k IN (?, (0, 0)) AND c = 3; APPLY BATCH");
+  const std::string expected = "1 11 [1, 5]; 2 20 null";
+  EXPECT_EQ(select_with_key("SELECT c, v, l FROM t WHERE k = ?"), expected);
+  EXPECT_EQ(select_with_key("SELECT c, v, l FROM t WHERE k IN ((0, 0), ?, (null, 0))"), expected);
+  EXPECT_EQ(select_rows("SELECT c, v, l FROM t"), expected);
+
+  execute_with_key("DELETE FROM t WHERE k = ?");
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "");
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 12)");
+  EXPECT_EQ(select_rows("SELECT v FROM t WHERE k = (null, 1)"), "12");
+}
+
+TEST_F(LegacyKeyTest, BoundKeyReadsAndDeletesBothPartitions) {
+  store_legacy_rows();
+  execute_statements({"UPDATE t SET v = 7 WHERE k = (null, 1) AND c IN (2, 3)"});
+  EXPECT_EQ(select_with_key("SELECT c, v FROM t WHERE k = ?"), "1 10; 2 7; 3 7");
+  EXPECT_EQ(select_with_key("SELECT c FROM t WHERE k = ? ORDER BY c DESC LIMIT 2"), "3; 2");
+  execute_with_key("DELETE FROM t WHERE k = ?");
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "");
+}
+
+}  // namespace
+}  // namespace widecore::cql
