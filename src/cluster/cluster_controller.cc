@@ -68,16 +68,16 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
            format_uuid(stored.metadata->topology->cluster_id), stored.metadata->epoch);
 
   publisher_.emplace(std::move(services_by_core), local_node_id);
-  co_await publisher_->publish_metadata(*stored.metadata);
-  if (is_new_member) co_await publisher_->admit_peers();
   if (is_new_member) stored.removals.reset();  // They do not belong to the fetched metadata.
+  const std::set<TableId> held_tables =
+      stored.removals.value_or(PendingRemovals()).list_held_tables(*stored.metadata->schema);
+  co_await publisher_->publish_metadata(*stored.metadata, held_tables);
+  if (is_new_member) co_await publisher_->admit_peers();
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
   member_->replica.start([this](const Schema& schema, uint64_t saved_change_count) {
     member_->failure_detector.announce_metadata(schema, saved_change_count);
-    member_->replica.get_removals().erase_confirmed(
-        member_->failure_detector.get_min_change_count());
     member_->address_tracker.handle_publication();
   });
   member_->address_tracker.start();

@@ -63,9 +63,9 @@ void ClusterService::add_liveness_listener(LivenessListener listener) {
   liveness_listeners_.push_back(std::move(listener));
 }
 
-Task<Result<>> ClusterService::change_schema(SchemaChange change) {
+Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondition precondition) {
   co_return co_await run_on_controller_core(
-      [&] { return controller_->get_log_client().change_schema(change); });
+      [&] { return controller_->get_log_client().change_schema(change, precondition); });
 }
 
 Task<Result<>> ClusterService::change_topology(TopologyChange change) {
@@ -89,6 +89,13 @@ Epoch ClusterService::get_saved_epoch() const { return owned_controller_->get_sa
 
 Task<bool> ClusterService::wait_for_epoch(Epoch epoch, MonotonicTime deadline) const {
   while (metadata_ == nullptr || metadata_->get_epoch() < epoch) {
+    if (!co_await metadata_changed_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> ClusterService::wait_for_table_release(TableId table_id, MonotonicTime deadline) const {
+  while (is_table_held(table_id)) {
     if (!co_await metadata_changed_.wait_until(deadline)) co_return false;
   }
   co_return true;
@@ -147,6 +154,11 @@ void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> met
   }
   for (const MetadataListener& listener : metadata_listeners_) listener(*previous, *metadata_);
   for (size_t id = 0; id < node_count; ++id) refresh_status(id);
+}
+
+void ClusterService::install_held_tables(const std::set<TableId>& held_tables) {
+  held_tables_ = held_tables;
+  metadata_changed_.notify_all();
 }
 
 void ClusterService::install_status(NodeId id, const NodeStatus& status) {

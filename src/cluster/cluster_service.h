@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_metadata.h"
@@ -27,6 +28,10 @@ struct ConsensusStatus {
   // A removed node or a lost Raft state, which `voters` omits, still counts towards the quorum.
   bool has_former_voter = false;
 };
+
+// Refuses a schema change. It runs on core 0, with a schema that has every change which was
+// committed before the statement started.
+using SchemaPrecondition = std::function<Result<>(const Schema& schema)>;
 
 // One core's view of the cluster. The metadata log and the failure detector run on core 0, which
 // sends their results to the other cores. Every function may be called on any core, on that core's
@@ -69,13 +74,19 @@ class ClusterService {
 
   // Applies `change` exactly once, linearizably. Also if the change is rejected, this completes
   // only when all local cores have applied the log up to it, and the live peers have too or
-  // schema_agreement_timeout has expired. It also waits until no quorum can serve data that this
-  // change, or an earlier one of the same table or keyspace, has removed: see RemovalBarrier.
-  // Errors: those of apply_schema_change(), unchanged.
+  // schema_agreement_timeout has expired. It also waits until no quorum can use a definition
+  // that this change, or an earlier one of the same tables, has ended: see RemovalBarrier.
+  // Errors: those of `precondition` and of apply_schema_change(), unchanged.
   //         invalid_configuration: see apply_schema_change() in cluster/topology_change.h.
-  //         unavailable: nothing was applied: no metadata quorum, or TRUNCATE lacks a replica.
+  //         unavailable: nothing was applied: no metadata quorum, or too few replicas.
   //         timeout: the change may or may not be applied, or too few replicas confirmed a removal.
-  Task<Result<>> change_schema(SchemaChange change);
+  Task<Result<>> change_schema(SchemaChange change, SchemaPrecondition precondition = {});
+
+  // Whether this core has a TableChange::redefinition of the table, but some quorum may still
+  // accept the old definition. No request for the table may start meanwhile.
+  bool is_table_held(TableId table_id) const { return held_tables_.contains(table_id); }
+  // Returns false if the table is still held at `deadline`.
+  Task<bool> wait_for_table_release(TableId table_id, MonotonicTime deadline) const;
 
   // Applies `change` exactly once, and completes when all local cores have it.
   // Errors: those of apply_topology_change(); unavailable and timeout as above.
@@ -108,6 +119,7 @@ class ClusterService {
   friend class CorePublisher;
 
   void install_metadata(std::shared_ptr<const ClusterMetadata> metadata);
+  void install_held_tables(const std::set<TableId>& held_tables);
   void install_addresses(const Topology& topology, NodeId local_node_id);
   void admit_peers();
   void install_status(NodeId id, const NodeStatus& status);
@@ -117,6 +129,7 @@ class ClusterService {
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;
+  std::set<TableId> held_tables_;
   bool admits_peers_ = false;  // See CorePublisher::admit_peers().
   mutable ConditionVariable metadata_changed_;
   std::vector<NodeStatus> statuses_;  // By NodeId, for the nodes of metadata_.

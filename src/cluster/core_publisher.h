@@ -15,8 +15,10 @@ class CorePublisher {
   CorePublisher(std::vector<ClusterService*> services_by_core, NodeId local_node_id)
       : services_by_core_(std::move(services_by_core)), local_node_id_(local_node_id) {}
 
-  // Completes when all cores have `state`. Calls must not overlap.
-  Task<> publish_metadata(const MetadataState& state);
+  // These complete when all cores have their arguments. Calls must not overlap.
+  Task<> publish_metadata(const MetadataState& state, const std::set<TableId>& held_tables);
+  Task<> publish_held_tables(const std::set<TableId>& held_tables);
+  const std::set<TableId>& get_held_tables() const { return services_by_core_[0]->held_tables_; }
   // Until this call, the cores exchange only control messages with other nodes. They must have
   // metadata.
   Task<> admit_peers();

@@ -135,9 +135,12 @@ Task<> FailureDetector::wait_for_schema_agreement(uint64_t change_count, Monoton
 }
 
 Task<bool> FailureDetector::wait_for_saved_schema(uint64_t change_count, MonotonicTime deadline) {
-  while (std::ranges::none_of(members_, [&](const Member& member) {
-    return member.entry.schema_change_count >= change_count;
-  })) {
+  const MetadataState& state = replica_.get_state();
+  const auto has_saved = [&](raft::ServerId voter) {
+    const NodeInfo* node = state.topology->find_node_by_incarnation(voter);
+    return node != nullptr && has_schema(node->id, change_count);
+  };
+  while (2 * std::ranges::count_if(state.voters, has_saved) <= std::ssize(state.voters)) {
     if (!co_await status_changed_.wait_until(deadline)) co_return false;
   }
   co_return true;

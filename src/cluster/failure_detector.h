@@ -29,14 +29,13 @@ class FailureDetector {
   // Whether the node is known to have a schema with at least `change_count` on all cores and on
   // disk.
   bool has_schema(NodeId id, uint64_t change_count) const;
-  // The same, saved or not. `change_count` must not exceed that of the local schema.
-  bool uses_schema(NodeId id, uint64_t change_count) const;
   // The greatest count for which has_schema() holds for every participant.
   uint64_t get_min_change_count() const;
   // Waits until every participant that is up and not suspected uses a schema with at least
   // `change_count`, saved or not, or until `deadline`.
   Task<> wait_for_schema_agreement(uint64_t change_count, MonotonicTime deadline);
-  // Waits until has_schema() holds for some node. Returns false if `deadline` expires first.
+  // Waits until has_schema() holds for a majority of the voters. Returns false if `deadline`
+  // expires first.
   Task<bool> wait_for_saved_schema(uint64_t change_count, MonotonicTime deadline);
 
   bool is_node_up(NodeId id) const;
@@ -55,6 +54,8 @@ class FailureDetector {
     uint32_t remaining_suspicion_periods = 0;
   };
 
+  // Like has_schema(), saved or not. `change_count` must not exceed that of the local schema.
+  bool uses_schema(NodeId id, uint64_t change_count) const;
   Task<> run_probe_loop();
   Task<> run_gossip_loop();
   void expire_suspicions();

@@ -52,7 +52,8 @@ void LogClient::start() {
   spawn(SchedulingClass::system, run_feature_level_loop());
 }
 
-Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
+Task<Result<>> LogClient::change_schema(const SchemaChange& change,
+                                        const SchemaPrecondition& precondition) {
   co_await try_start_type_history(get_monotonic_time() + RaftDriver::kRequestTimeout);
   if (defines_type_kind(change, TypeKind::vector)) {
     CO_RETURN_IF_ERROR(co_await check_vector_support());
@@ -63,7 +64,7 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   }
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
   CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
-                      co_await decide_or_extend<AlterKeyspace>(change, deadline));
+                      co_await decide_schema_change(change, precondition, deadline));
   const uint64_t change_count = replica_.get_state().schema->change_count;
   co_await failure_detector_.wait_for_schema_agreement(
       change_count, get_monotonic_time() + options_.schema_agreement_timeout);
@@ -72,7 +73,7 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change) {
   // After a restart of the whole cluster, nodes serve what they have saved before they have a
   // leader.
   if (!co_await failure_detector_.wait_for_saved_schema(change_count, deadline)) {
-    co_return make_unknown_outcome_error("no node has confirmed that it has saved the schema");
+    co_return make_unknown_outcome_error("no majority of the voters has saved the schema");
   }
   CO_RETURN_IF_ERROR(co_await removal_barrier_.wait_for_removals(change, deadline));
   if (truncation != nullptr && outcome.get_result()) {
@@ -257,13 +258,35 @@ Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
   return call_leader(BarrierRequest{}, deadline);
 }
 
+// It waits for replicas without `change_mutex_`, so that other changes proceed.
+Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& change,
+                                                            const SchemaPrecondition& precondition,
+                                                            MonotonicTime deadline) {
+  const ProposalCheck check = [&]() -> Task<Result<>> {
+    if (precondition) CO_RETURN_IF_ERROR(precondition(*replica_.get_state().schema));
+    co_return co_await removal_barrier_.check_change(change);
+  };
+  while (true) {
+    Result<ChangeOutcome> outcome =
+        co_await decide_or_extend<AlterKeyspace>(change, deadline, check);
+    if (outcome || outcome.error().code != ErrorCode::not_ready) co_return outcome;
+    if (get_monotonic_time() + RaftDriver::kRequestTimeout >= deadline) {
+      outcome.error().code = ErrorCode::unavailable;
+      co_return outcome;
+    }
+    co_await sleep_for(kLeaderRetryDelay);
+  }
+}
+
 template <typename Change>
-Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, MonotonicTime deadline) {
+Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, MonotonicTime deadline,
+                                                     ProposalCheck check) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire(1, deadline);
   if (!permit) {
     co_return make_error(ErrorCode::unavailable, "earlier schema changes are still waiting");
   }
   CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  if (check) CO_RETURN_IF_ERROR(co_await check());
   const MetadataState& state = replica_.get_state();
   // The barrier makes a rejection linearizable without an entry.
   const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
@@ -286,10 +309,11 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
 
 template <typename Operation, typename Change>
 Task<Result<ChangeOutcome>> LogClient::decide_or_extend(const Change& change,
-                                                        MonotonicTime deadline) {
+                                                        MonotonicTime deadline,
+                                                        ProposalCheck check) {
   const Operation* operation = std::get_if<Operation>(&change);
   while (true) {
-    CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline));
+    CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline, check));
     if (!operation || !outcome.error_code || !replica_.get_topology().transition) co_return outcome;
     if (replica_.get_topology().is_moving_data()) {
       CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*operation}, deadline));

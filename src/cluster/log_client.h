@@ -25,7 +25,7 @@ class LogClient {
   void start();
 
   // See ClusterService.
-  Task<Result<>> change_schema(const SchemaChange& change);
+  Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition);
   Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> catch_up_with_log();
 
@@ -33,6 +33,9 @@ class LogClient {
   std::vector<rpc::Endpoint> list_voters() const;
 
  private:
+  // Runs just before a change is evaluated and proposed. Its error ends the attempt.
+  using ProposalCheck = std::function<Task<Result<>>()>;
+
   // Tries the voters in turn until one, the leader, answers `request`, and applies its answer.
   template <typename Request>
   Task<Result<>> call_leader(Request request, MonotonicTime deadline);
@@ -53,12 +56,17 @@ class LogClient {
   // Errors: invalid_argument: a node may run a version that cannot interpret a vector type.
   Task<Result<>> check_vector_support();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
+  Task<Result<ChangeOutcome>> decide_schema_change(const SchemaChange& change,
+                                                   const SchemaPrecondition& precondition,
+                                                   MonotonicTime deadline);
   template <typename Change>
-  Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline);
+  Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline,
+                                            ProposalCheck check = {});
   // Like decide_change(), but an `Operation` extends a running transition, or waits for its
   // cleanup.
   template <typename Operation, typename Change>
-  Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline);
+  Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline,
+                                               ProposalCheck check = {});
   // Refuses `extension` unless every node has confirmed that its version can apply it.
   Task<Result<ChangeOutcome>> decide_extension(ExtendTransition extension, MonotonicTime deadline);
 

@@ -79,6 +79,11 @@ void MetadataReplica::apply_update(LogUpdate update) {
   apply_entries(update.entries);
 }
 
+void MetadataReplica::update_removals(const std::function<void(PendingRemovals&)>& update) {
+  update(removals_);
+  epoch_changed_.notify_all();
+}
+
 void MetadataReplica::apply_address_claims() {
   state_.topology = address_claims_.reconcile_topology(state_.topology);
 }
@@ -165,11 +170,13 @@ Task<Result<>> MetadataReplica::wait_for_epoch(const Epoch& current_epoch, Epoch
   co_return Result<>();
 }
 
+bool MetadataReplica::is_state_saved() const {
+  return saved_epoch_ == state_.epoch && saved_address_revision_ == address_revision_;
+}
+
 Task<> MetadataReplica::run_save_loop() {
   while (true) {
-    while (saved_epoch_ == state_.epoch && saved_address_revision_ == address_revision_) {
-      co_await epoch_changed_.wait();
-    }
+    while (is_state_saved() && saved_removals_ == removals_) co_await epoch_changed_.wait();
     co_await save_with_retries([this] { return save_newest_state(); });
     if (saved_epoch_ <= published_epoch_) notify_listener();
     epoch_changed_.notify_all();
@@ -180,12 +187,14 @@ Task<> MetadataReplica::run_save_loop() {
 Task<Result<>> MetadataReplica::save_newest_state() {
   const MetadataState state = state_;
   const uint64_t address_revision = address_revision_;
+  const bool has_only_new_removals = is_state_saved();
   if (saved_removals_ != removals_) {
     PendingRemovals removals = removals_;
     saved_removals_.reset();
     CO_RETURN_IF_ERROR(co_await storage_.save_removals(removals));
     saved_removals_ = std::move(removals);
   }
+  if (has_only_new_removals) co_return Result<>();
   CO_RETURN_IF_ERROR(co_await storage_.save_metadata(state));
   saved_epoch_ = state.epoch;
   saved_address_revision_ = address_revision;
@@ -196,15 +205,21 @@ Task<Result<>> MetadataReplica::save_newest_state() {
 Task<> MetadataReplica::run_publication_loop() {
   while (true) {
     while (published_epoch_ == state_.epoch && published_address_revision_ == address_revision_) {
-      co_await epoch_changed_.wait();
+      const std::set<TableId> held_tables = removals_.list_held_tables(*state_.schema);
+      if (held_tables == publisher_.get_held_tables()) {
+        co_await epoch_changed_.wait();
+      } else {
+        co_await publisher_.publish_held_tables(held_tables);
+      }
     }
     const MetadataState state = state_;
+    const std::set<TableId> held_tables = removals_.list_held_tables(*state.schema);
     const uint64_t address_revision = address_revision_;
     const MonotonicTime deadline = get_monotonic_time() + kMaxPublicationDelay;
     while (saved_epoch_ < state.epoch || saved_address_revision_ < address_revision) {
       if (!co_await epoch_changed_.wait_until(deadline)) break;
     }
-    co_await publisher_.publish_metadata(state);
+    co_await publisher_.publish_metadata(state, held_tables);
     published_epoch_ = state.epoch;
     published_address_revision_ = address_revision;
     published_schema_ = state.schema;

@@ -32,7 +32,9 @@ class MetadataReplica {
   const Topology& get_topology() const { return *state_.topology; }
   Epoch get_epoch() const { return state_.epoch; }
   Epoch get_saved_epoch() const { return saved_epoch_; }
-  PendingRemovals& get_removals() { return removals_; }
+  const PendingRemovals& get_removals() const { return removals_; }
+  // The result of `update` is saved and published in the background.
+  void update_removals(const std::function<void(PendingRemovals&)>& update);
 
   // These ignore whatever is not newer than the current state.
   void install_state(MetadataState state);
@@ -74,6 +76,7 @@ class MetadataReplica {
   Task<Result<>> save_newest_state();
   Task<> run_publication_loop();
   void notify_listener();
+  bool is_state_saved() const;
   Task<Result<>> wait_for_epoch(const Epoch& current_epoch, Epoch epoch, MonotonicTime deadline);
 
   MetadataState state_;

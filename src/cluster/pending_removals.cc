@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/table_change.h"
+
 namespace widecore::cluster {
 namespace {
 
@@ -10,9 +12,9 @@ void add_placement(Removal& removal, const ReplicationSettings& settings) {
 }
 
 // A logged batch is first stored in the batch log of the most replicated keyspace that it writes.
-Removal describe_removal(const MetadataVersion& version, const KeyspaceSchema& keyspace,
-                         uint64_t change_count) {
-  Removal removal{change_count};
+std::vector<ReplicationSettings> list_placements(const MetadataVersion& version,
+                                                 const KeyspaceSchema& keyspace) {
+  Removal removal;
   add_keyspace_placements(removal, *version.topology, keyspace);
   for (const auto& [name, other] : version.schema->keyspaces) {
     if (other->tables.contains(kBatchLogTableName) &&
@@ -20,32 +22,59 @@ Removal describe_removal(const MetadataVersion& version, const KeyspaceSchema& k
       add_keyspace_placements(removal, *version.topology, *other);
     }
   }
+  return removal.placements;
+}
+
+// Describes what has happened to `old_table`, except for the placements. `table` has its name in
+// `new_schema`, or is null.
+std::optional<Removal> find_removal(const Schema& old_schema, const TableSchema& old_table,
+                                    const Schema& new_schema, const TableSchema* table) {
+  if (table == nullptr) return Removal{new_schema.change_count};
+  const TableChange change = classify_changes_since(old_schema, *table);
+  if (change == TableChange::none) return std::nullopt;
+  Removal removal{table->version};
+  if (change == TableChange::redefinition) removal.held_change_count = table->version;
+  for (const ColumnSchema& column : old_table.columns) {
+    if (find_column_by_id(*table, column.id) == nullptr)
+      removal.dropped_columns.insert(column.name);
+  }
   return removal;
 }
 
-// Each added column takes one id.
-bool has_removed_data(const TableSchema& old_table, const TableSchema& new_table) {
-  return old_table.table_id != new_table.table_id ||
-         old_table.columns.size() + (new_table.next_column_id - old_table.next_column_id) !=
-             new_table.columns.size();
+void merge_removal(Removal& removal, const Removal& added) {
+  removal.change_count = std::max(removal.change_count, added.change_count);
+  removal.held_change_count = std::max(removal.held_change_count, added.held_change_count);
+  for (const ReplicationSettings& settings : added.placements) add_placement(removal, settings);
+  removal.dropped_columns.insert(added.dropped_columns.begin(), added.dropped_columns.end());
 }
 
-std::vector<std::string> list_tables_with_removals(const KeyspaceSchema& old_keyspace,
-                                                   const KeyspaceSchema& new_keyspace) {
-  std::vector<std::string> names;
-  auto successor = new_keyspace.tables.begin();
-  const auto end = new_keyspace.tables.end();
-  for (const auto& [name, table] : old_keyspace.tables) {
-    if (successor != end && successor->second == table) {
-      ++successor;
-      continue;
+void add_distinct_removal(std::vector<Removal>& removals, Removal removal) {
+  if (std::ranges::find(removals, removal) == removals.end())
+    removals.push_back(std::move(removal));
+}
+
+// Lists the removals in `keyspace` for which `is_selected(table_name, removal)` holds, and the
+// unexamined ones.
+template <typename Predicate>
+std::vector<Removal> select_removals(const PendingRemovals& pending, const std::string& keyspace,
+                                     Predicate is_selected) {
+  std::vector<Removal> removals;
+  if (const auto entry = pending.by_keyspace.find(keyspace); entry != pending.by_keyspace.end()) {
+    for (const auto& [table_name, removal] : entry->second) {
+      if (!is_selected(table_name, removal)) continue;
+      add_distinct_removal(removals, {removal.change_count, removal.placements});
     }
-    while (successor != end && successor->first < name) ++successor;
-    const bool has_successor = successor != end && successor->first == name;
-    if (!has_successor || has_removed_data(*table, *successor->second)) names.push_back(name);
-    if (has_successor) ++successor;
   }
-  return names;
+  if (pending.unexamined_change_count != 0) removals.push_back({pending.unexamined_change_count});
+  return removals;
+}
+
+uint64_t get_held_change_count(const PendingRemovals& pending, const std::string& keyspace,
+                               const std::string& table) {
+  const auto removals = pending.by_keyspace.find(keyspace);
+  if (removals == pending.by_keyspace.end()) return 0;
+  const auto removal = removals->second.find(table);
+  return removal == removals->second.end() ? 0 : removal->second.held_change_count;
 }
 
 template <typename T, typename... Candidates>
@@ -55,7 +84,8 @@ constexpr bool kIsAnyOf = (std::is_same_v<T, Candidates> || ...);
 std::optional<QualifiedName> find_target(const SchemaChange& change) {
   return std::visit(
       []<typename Change>(const Change& body) -> std::optional<QualifiedName> {
-        if constexpr (kIsAnyOf<Change, CreateTable, AlterTable, DropTable, TruncateTable>) {
+        if constexpr (kIsAnyOf<Change, CreateTable, AlterTable, DropTable, TruncateTable,
+                               AlterType>) {
           return body.target;
         } else if constexpr (kIsAnyOf<Change, CreateKeyspace, DropKeyspace>) {
           return QualifiedName{.keyspace = body.keyspace};
@@ -85,18 +115,17 @@ void PendingRemovals::record_removals(const MetadataVersion& old_version,
   if (new_schema.change_count > old_version.schema->change_count + 1) {
     unexamined_change_count = new_schema.change_count;
   }
-  const KeyspaceSchema empty_keyspace;
   for (const auto& [keyspace_name, old_keyspace] : old_version.schema->keyspaces) {
-    const KeyspaceSchema* keyspace = new_schema.find_keyspace(keyspace_name);
-    if (keyspace == old_keyspace.get()) continue;
-    const std::vector<std::string> table_names =
-        list_tables_with_removals(*old_keyspace, keyspace ? *keyspace : empty_keyspace);
-    if (table_names.empty()) continue;
-    const Removal added = describe_removal(old_version, *old_keyspace, new_schema.change_count);
-    for (const std::string& table_name : table_names) {
-      Removal& removal = by_keyspace[keyspace_name][table_name];
-      removal.change_count = added.change_count;
-      for (const ReplicationSettings& settings : added.placements) add_placement(removal, settings);
+    if (new_schema.find_keyspace(keyspace_name) == old_keyspace.get()) continue;
+    std::vector<ReplicationSettings> placements;
+    for (const auto& [table_name, old_table] : old_keyspace->tables) {
+      std::optional<Removal> added =
+          find_removal(*old_version.schema, *old_table, new_schema,
+                       new_schema.find_table(keyspace_name, table_name).get());
+      if (!added) continue;
+      if (placements.empty()) placements = list_placements(old_version, *old_keyspace);
+      added->placements = placements;
+      merge_removal(by_keyspace[keyspace_name][table_name], *added);
     }
   }
 }
@@ -110,22 +139,88 @@ void PendingRemovals::erase_confirmed(uint64_t change_count) {
   std::erase_if(by_keyspace, [](const auto& entry) { return entry.second.empty(); });
 }
 
-std::vector<Removal> PendingRemovals::list_removals(const SchemaChange& change,
-                                                    const MetadataVersion& version) const {
-  const std::optional<QualifiedName> target = find_target(change);
-  if (!target) return {};
-  std::vector<Removal> removals;
-  if (const auto entry = by_keyspace.find(target->keyspace); entry != by_keyspace.end()) {
-    for (const auto& [table_name, removal] : entry->second) {
-      if (!target->name.empty() && target->name != table_name) continue;
-      if (std::ranges::find(removals, removal) == removals.end()) removals.push_back(removal);
+void PendingRemovals::merge_peer_removals(const PendingRemovals& peer, uint64_t peer_change_count) {
+  if (peer.unexamined_change_count != 0) return;
+  if (unexamined_change_count != 0 && unexamined_change_count <= peer_change_count) {
+    unexamined_change_count = 0;
+    for (const auto& [keyspace, removals] : peer.by_keyspace) {
+      for (const auto& [table, removal] : removals) {
+        merge_removal(by_keyspace[keyspace][table], removal);
+      }
     }
   }
-  const KeyspaceSchema* keyspace = version.schema->find_keyspace(target->keyspace);
-  if (keyspace != nullptr && unexamined_change_count != 0) {
-    removals.push_back(describe_removal(version, *keyspace, unexamined_change_count));
+  for (auto& [keyspace, removals] : by_keyspace) {
+    for (auto& [table, removal] : removals) {
+      if (removal.held_change_count <= peer_change_count &&
+          get_held_change_count(peer, keyspace, table) == 0) {
+        removal.held_change_count = 0;
+      }
+    }
   }
-  return removals;
+}
+
+std::vector<Removal> PendingRemovals::list_removals(const SchemaChange& change,
+                                                    const Schema& schema) const {
+  const std::optional<QualifiedName> target = find_target(change);
+  if (!target) return {};
+  return select_removals(*this, target->keyspace, [&](const std::string& name, const Removal&) {
+    if (!std::holds_alternative<AlterType>(change)) {
+      return target->name.empty() || target->name == name;
+    }
+    const auto table = schema.find_table(target->keyspace, name);
+    return table != nullptr && has_user_type(*table, target->name);
+  });
+}
+
+std::vector<Removal> PendingRemovals::list_drops_of_created_names(const SchemaChange& change,
+                                                                  const Schema& schema) const {
+  if (std::holds_alternative<CreateKeyspace>(change) ||
+      std::holds_alternative<CreateTable>(change)) {
+    return list_removals(change, schema);
+  }
+  const auto* alteration = std::get_if<AlterTable>(&change);
+  if (alteration == nullptr || alteration->added_columns.empty()) return {};
+  const QualifiedName& target = alteration->target;
+  const auto table = schema.find_table(target.keyspace, target.name);
+  return select_removals(*this, target.keyspace, [&](const std::string& name, const Removal& drop) {
+    return name == target.name &&
+           std::ranges::any_of(alteration->added_columns, [&](const ColumnDefinition& column) {
+             return drop.dropped_columns.contains(column.name) && !table->find_column(column.name);
+           });
+  });
+}
+
+std::vector<Removal> PendingRemovals::list_redefinitions() const {
+  std::vector<Removal> redefinitions;
+  for (const auto& [keyspace, removals] : by_keyspace) {
+    for (const auto& [table, removal] : removals) {
+      if (removal.held_change_count == 0) continue;
+      add_distinct_removal(redefinitions, {removal.held_change_count, removal.placements});
+    }
+  }
+  return redefinitions;
+}
+
+void PendingRemovals::release_tables(const Removal& redefinition) {
+  for (auto& [keyspace, removals] : by_keyspace) {
+    for (auto& [table, removal] : removals) {
+      if (removal.held_change_count == redefinition.change_count &&
+          removal.placements == redefinition.placements) {
+        removal.held_change_count = 0;
+      }
+    }
+  }
+}
+
+std::set<TableId> PendingRemovals::list_held_tables(const Schema& schema) const {
+  std::set<TableId> table_ids;
+  for (const auto& [keyspace, removals] : by_keyspace) {
+    for (const auto& [name, removal] : removals) {
+      if (removal.held_change_count == 0) continue;
+      if (const auto table = schema.find_table(keyspace, name)) table_ids.insert(table->table_id);
+    }
+  }
+  return table_ids;
 }
 
 }  // namespace widecore::cluster

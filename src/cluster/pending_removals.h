@@ -1,17 +1,24 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/metadata_state.h"
 
 namespace widecore::cluster {
 
-// A schema change that dropped or truncated a table, or dropped one of its columns.
+// The schema changes that have ended a definition of a table: its DROP, or any change other than
+// TableChange::none.
 struct Removal {
-  uint64_t change_count = 0;  // Of a schema that includes the change.
-  // The placements to which a coordinator without the change may send requests for the table.
+  uint64_t change_count = 0;  // Of a schema that includes the changes.
+  // The placements to which a coordinator without the changes may send requests for the table.
+  // Empty if they are unknown, so that any node may be the only replica of a range.
   std::vector<ReplicationSettings> placements;
-  WIDECORE_FIELDS(change_count, placements)
+  // If not 0, the table is held: its requests wait until no quorum lacks the schema with this
+  // count, which has a TableChange::redefinition. So two meanings of a statement never alternate.
+  uint64_t held_change_count = 0;
+  std::set<std::string> dropped_columns{};
+  WIDECORE_FIELDS(change_count, placements, held_change_count, dropped_columns)
 
   bool operator==(const Removal&) const = default;
 };
@@ -21,7 +28,8 @@ void add_keyspace_placements(Removal& removal, const Topology& topology,
                              const KeyspaceSchema& keyspace);
 
 // The removals that some node may not have applied. Each node derives them from the states that it
-// passes through, so they are no part of the replicated state.
+// passes through, so they are no part of the replicated state. The list_ functions return distinct
+// removals that have only `change_count` and `placements`.
 struct PendingRemovals {
   NameMap<NameMap<Removal>> by_keyspace;  // Then by table.
   // This node has not seen every schema up to this count, so any table may have had a removal.
@@ -32,10 +40,22 @@ struct PendingRemovals {
   void record_removals(const MetadataVersion& old_version, const Schema& new_schema);
   // Call once every node has a schema with `change_count`.
   void erase_confirmed(uint64_t change_count);
-  // Returns the removals of the table or the keyspace that `change` names, whose outcome reveals
-  // them to the client. `version` is from after `change`.
-  std::vector<Removal> list_removals(const SchemaChange& change,
-                                     const MetadataVersion& version) const;
+  // Takes the unexamined removals and the released tables from a node with `peer_change_count`.
+  void merge_peer_removals(const PendingRemovals& peer, uint64_t peer_change_count);
+
+  // Returns the removals of the tables that `change` names or affects, whose outcome reveals them
+  // to the client. `schema` is from after `change`.
+  std::vector<Removal> list_removals(const SchemaChange& change, const Schema& schema) const;
+  // Returns those that may have dropped a name which `change` creates. It must be valid in
+  // `schema`.
+  std::vector<Removal> list_drops_of_created_names(const SchemaChange& change,
+                                                   const Schema& schema) const;
+
+  // Returns the removals for which tables are held.
+  std::vector<Removal> list_redefinitions() const;
+  // Call with one of these once no quorum lacks it.
+  void release_tables(const Removal& redefinition);
+  std::set<TableId> list_held_tables(const Schema& schema) const;
 
   bool operator==(const PendingRemovals&) const = default;
 };

@@ -7,10 +7,87 @@
 namespace widecore::cluster {
 namespace {
 
+constexpr Duration kMinPollPeriod = 1ms;
 constexpr Duration kPollPeriod = 50ms;
+constexpr Duration kConfirmationPeriod = 200ms;
 // The margin covers clocks that run at different rates.
 constexpr Duration kLeaseExpiryDelay = kSchemaLeaseDuration * 6 / 5;
 constexpr Duration kQueryTimeout = 500ms;
+constexpr Duration kReleaseAttemptTimeout = 5s;
+constexpr size_t kQueriedPeerCount = 3;
+// Below it, replicas refuse only the requests that precede a DROP or a TRUNCATE.
+constexpr uint16_t kFenceFeatureLevel = 2;
+
+struct RemovalsResponse {
+  uint64_t change_count = 0;  // Of the responder's schema.
+  PendingRemovals removals;
+  WIDECORE_FIELDS(change_count, removals)
+};
+
+// To any member.
+struct RemovalsRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(40);
+  using Response = RemovalsResponse;
+
+  WIDECORE_FIELDS()
+};
+
+// Requests may be waiting, so the period starts short.
+Task<> sleep_before_next_poll(MonotonicTime start_time) {
+  const Duration elapsed_time = get_monotonic_time() - start_time;
+  co_await sleep_for(std::clamp(elapsed_time / 8, kMinPollPeriod, kPollPeriod));
+}
+
+// Whether `change`, which ends a table definition, discards data or changes what a name denotes.
+bool drops_or_renames(const SchemaChange& change) {
+  if (const auto* table = std::get_if<AlterTable>(&change)) {
+    return !table->dropped_columns.empty() || !table->renamed_columns.empty();
+  }
+  const auto* type = std::get_if<AlterType>(&change);
+  return type == nullptr || !type->renamed_fields.empty();
+}
+
+std::string format_addresses(const Topology& topology, std::span<const NodeId> ids) {
+  std::vector<std::string> addresses;
+  for (const NodeId id : ids)
+    addresses.push_back(format_socket_address(topology.nodes[id].address));
+  return fmt::format("{}", fmt::join(addresses, ", "));
+}
+
+std::vector<NodeId> select_participants(const Topology& topology,
+                                        const std::function<bool(NodeId)>& is_selected) {
+  std::vector<NodeId> ids;
+  for (const NodeInfo& node : topology.nodes) {
+    if (node.is_participant() && is_selected(node.id)) ids.push_back(node.id);
+  }
+  return ids;
+}
+
+// Returns a quorum of `placement` that consists of `candidates`, which are sorted, or nothing. A
+// QUORUM includes the LOCAL_QUORUM of some datacenter.
+std::vector<NodeId> find_quorum_among(const std::vector<NodeId>& candidates,
+                                      const ReplicaMap& placement, const Topology& topology) {
+  const bool has_datacenters =
+      placement.get_settings().strategy == ReplicationStrategy::network_topology;
+  const auto is_same_group = [&](NodeId left, NodeId right) {
+    return !has_datacenters || topology.nodes[left].datacenter == topology.nodes[right].datacenter;
+  };
+  for (size_t index = 0; index < placement.get_ring().get_tokens().size(); ++index) {
+    const std::span<const NodeId> replicas = placement.get_range_replicas(index);
+    for (const NodeId first : replicas) {
+      if (!std::ranges::binary_search(candidates, first)) continue;
+      std::vector<NodeId> members;
+      size_t replica_count = 0;
+      for (const NodeId id : replicas) {
+        if (!is_same_group(first, id)) continue;
+        ++replica_count;
+        if (std::ranges::binary_search(candidates, id)) members.push_back(id);
+      }
+      if (2 * members.size() > replica_count) return members;
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -19,13 +96,121 @@ void RemovalBarrier::start() {
       [](rpc::Endpoint, FenceSupportRequest) -> Task<Result<std::monostate>> {
         co_return std::monostate();
       });
+  transport_.register_call_handler<RemovalsRequest>(
+      [this](rpc::Endpoint, RemovalsRequest) -> Task<Result<RemovalsResponse>> {
+        co_return RemovalsResponse{replica_.get_state().schema->change_count,
+                                   replica_.get_removals()};
+      });
+  spawn(SchedulingClass::system, run_confirmation_loop());
+}
+
+Task<> RemovalBarrier::run_confirmation_loop() {
+  const PendingRemovals& pending = replica_.get_removals();
+  while (true) {
+    const Epoch epoch = replica_.get_epoch();
+    replica_.update_removals([&](PendingRemovals& removals) {
+      removals.erase_confirmed(failure_detector_.get_min_change_count());
+    });
+    const std::vector<Removal> redefinitions = pending.list_redefinitions();
+    for (const Removal& redefinition : redefinitions) spawn(try_release_tables(redefinition));
+    if (pending.unexamined_change_count != 0 || !redefinitions.empty()) {
+      spawn(fetch_peer_removals());
+    }
+    const MonotonicTime deadline =
+        pending == PendingRemovals() ? kNoDeadline : get_monotonic_time() + kConfirmationPeriod;
+    static_cast<void>(co_await replica_.wait_until_applied(epoch + 1, deadline));
+  }
+}
+
+Task<> RemovalBarrier::try_release_tables(Removal redefinition) {
+  if (std::ranges::count(awaited_redefinitions_, redefinition) != 0) co_return;
+  awaited_redefinitions_.push_back(redefinition);
+  if (co_await wait_for_removal(redefinition, get_monotonic_time() + kReleaseAttemptTimeout)) {
+    replica_.update_removals(
+        [&](PendingRemovals& removals) { removals.release_tables(redefinition); });
+  }
+  std::erase(awaited_redefinitions_, redefinition);
+}
+
+Task<> RemovalBarrier::fetch_peer_removals() {
+  const auto query_node = [this](rpc::Endpoint endpoint) -> Task<> {
+    const Result<RemovalsResponse> peer =
+        co_await transport_.call(endpoint, RemovalsRequest(), kQueryTimeout);
+    if (!peer) co_return;
+    replica_.update_removals([&](PendingRemovals& removals) {
+      removals.merge_peer_removals(peer->removals, peer->change_count);
+    });
+  };
+  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+  std::vector<NodeId> peers = select_participants(*topology, [&](NodeId id) {
+    return failure_detector_.is_node_up(id) &&
+           !transport_.is_local(topology->nodes[id].get_endpoint());
+  });
+  std::ranges::shuffle(peers, get_random());
+  WaitGroup queries;
+  for (const NodeId id : peers | std::views::take(kQueriedPeerCount)) {
+    queries.spawn(query_node(topology->nodes[id].get_endpoint()));
+  }
+  co_await queries.wait();
+}
+
+Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
+  if (replica_.get_removals().unexamined_change_count != 0) co_await fetch_peer_removals();
+  const MetadataState& state = replica_.get_state();
+  const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
+  if (!version) co_return Result<>();
+  PendingRemovals added;
+  added.record_removals({state.schema, state.topology}, *version->schema);
+  // Version 0.1.0 has no leases, and keeps the id of a prepared statement whose types have changed.
+  if (state.schema->type_history == nullptr && !added.by_keyspace.empty() &&
+      drops_or_renames(change)) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "DROP, TRUNCATE and RENAME are refused until all nodes have been upgraded "
+                         "from 0.1.0, and have been up at the same time");
+  }
+  for (const Removal& drop :
+       replica_.get_removals().list_drops_of_created_names(change, *state.schema)) {
+    CO_RETURN_IF_ERROR(co_await check_drop_is_saved(drop));
+  }
+  for (const Removal& redefinition : added.list_redefinitions()) {
+    CO_RETURN_IF_ERROR(co_await check_quorums_are_up(redefinition));
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> RemovalBarrier::check_quorums_are_up(const Removal& redefinition) {
+  const auto is_down = [&](NodeId id) { return !failure_detector_.is_node_up(id); };
+  if (select_participants(replica_.get_topology(), is_down).empty()) co_return Result<>();
+  co_await query_fence_support();
+  const Placements placements = co_await compute_placements(redefinition);
+  const std::vector<NodeId> quorum = co_await find_unfenced_quorum(
+      placements, [&](NodeId id) { return !is_down(id) && has_fence_support(id); });
+  if (quorum.empty()) co_return Result<>();
+  co_return make_error(ErrorCode::unavailable,
+                       "the change needs a replica in every quorum, but these replicas form one "
+                       "and are down or run an older version: {}; start, upgrade or remove them",
+                       format_addresses(*placements.topology, quorum));
+}
+
+Task<Result<>> RemovalBarrier::check_drop_is_saved(const Removal& drop) {
+  for (const bool is_up : {false, true}) {
+    const std::string replicas = co_await format_replicas(drop, [&](NodeId id) {
+      return failure_detector_.is_node_up(id) == is_up &&
+             !failure_detector_.has_schema(id, drop.change_count);
+    });
+    if (replicas.empty()) continue;
+    co_return make_error(is_up ? ErrorCode::not_ready : ErrorCode::unavailable,
+                         "a dropped name can be created again only when all of its replicas have "
+                         "saved the DROP, but these may not have: {}; {}, or use another name",
+                         replicas, is_up ? "check their disks" : "start or remove them");
+  }
+  co_return Result<>();
 }
 
 Task<Result<>> RemovalBarrier::wait_for_removals(const SchemaChange& change,
                                                  MonotonicTime deadline) {
-  const MetadataState& state = replica_.get_state();
   for (const Removal& removal :
-       replica_.get_removals().list_removals(change, {state.schema, state.topology})) {
+       replica_.get_removals().list_removals(change, *replica_.get_state().schema)) {
     CO_RETURN_IF_ERROR(co_await wait_for_removal(removal, deadline));
   }
   co_return Result<>();
@@ -34,34 +219,30 @@ Task<Result<>> RemovalBarrier::wait_for_removals(const SchemaChange& change,
 // While ranges move, every request needs a quorum of the current placement, so the next one needs
 // no check. It becomes current only after all nodes have passed the barrier of the handover.
 Task<Result<>> RemovalBarrier::wait_for_removal(const Removal& removal, MonotonicTime deadline) {
-  std::shared_ptr<const Topology> topology;
-  std::vector<std::shared_ptr<const ReplicaMap>> placements;
-  // Once all nodes have the removal, no coordinator lacks it.
-  while (failure_detector_.get_min_change_count() < removal.change_count) {
-    co_await query_fence_support(removal.change_count);
-    if (topology != replica_.get_state().topology) {
-      topology = replica_.get_state().topology;
-      const auto ring = std::make_shared<const TokenRing>(topology->list_ring_nodes());
-      placements.clear();
-      for (const ReplicationSettings& settings : removal.placements) {
-        co_await yield_if_needed();
-        placements.push_back(topology->place_replicas(ring, {.replication = settings}));
-      }
+  const MonotonicTime start_time = get_monotonic_time();
+  // No coordinator lacks the removal then.
+  const auto is_on_all_nodes = [&] {
+    return failure_detector_.get_min_change_count() >= removal.change_count;
+  };
+  Placements placements;
+  while (!is_on_all_nodes()) {
+    co_await query_fence_support();
+    if (placements.topology != replica_.get_state().topology) {
+      placements = co_await compute_placements(removal);
     }
-    std::vector<NodeId> quorum;
-    for (size_t index = 0; index < placements.size() && quorum.empty(); ++index) {
-      co_await yield_if_needed();
-      quorum = find_unfenced_quorum(*placements[index], removal.change_count);
-    }
-    if (quorum.empty()) {
-      // A node that lacks the removal can no longer renew its lease.
-      co_await sleep_for(kLeaseExpiryDelay);
-      break;
-    }
+    const std::vector<NodeId> quorum = co_await find_unfenced_quorum(placements, [&](NodeId id) {
+      return failure_detector_.has_schema(id, removal.change_count) && has_fence_support(id);
+    });
+    if (quorum.empty()) break;
     if (get_monotonic_time() >= deadline) {
       co_return std::unexpected(describe_timeout(quorum, removal.change_count));
     }
-    co_await sleep_for(kPollPeriod);
+    co_await sleep_before_next_poll(start_time);
+  }
+  // A node that lacks the removal can no longer renew its lease.
+  const MonotonicTime expiry_time = get_monotonic_time() + kLeaseExpiryDelay;
+  while (!is_on_all_nodes() && get_monotonic_time() < expiry_time) {
+    co_await sleep_for(kMinPollPeriod);
   }
   co_return Result<>();
 }
@@ -79,9 +260,10 @@ Task<Result<>> RemovalBarrier::check_replicas_are_up(const QualifiedName& table)
 Task<Result<>> RemovalBarrier::wait_for_all_replicas(const QualifiedName& table,
                                                      MonotonicTime deadline) {
   const uint64_t change_count = replica_.get_state().schema->change_count;
+  const MonotonicTime start_time = get_monotonic_time();
   while (true) {
     const std::string replicas = co_await format_replicas(
-        table, [&](NodeId id) { return !failure_detector_.uses_schema(id, change_count); });
+        table, [&](NodeId id) { return !failure_detector_.has_schema(id, change_count); });
     if (replicas.empty()) co_return Result<>();
     if (get_monotonic_time() >= deadline) {
       co_return make_error(ErrorCode::timeout,
@@ -89,47 +271,57 @@ Task<Result<>> RemovalBarrier::wait_for_all_replicas(const QualifiedName& table,
                            "they truncate the table when they return",
                            replicas);
     }
-    co_await sleep_for(kPollPeriod);
+    co_await sleep_before_next_poll(start_time);
   }
+}
+
+Task<RemovalBarrier::Placements> RemovalBarrier::compute_placements(const Removal& removal) const {
+  Placements placements{replica_.get_state().topology};
+  const auto ring = std::make_shared<const TokenRing>(placements.topology->list_ring_nodes());
+  for (const ReplicationSettings& settings : removal.placements) {
+    co_await yield_if_needed();
+    placements.replica_maps.push_back(
+        placements.topology->place_replicas(ring, {.replication = settings}));
+  }
+  co_return placements;
 }
 
 Task<std::string> RemovalBarrier::format_replicas(const QualifiedName& table,
-                                                  std::function<bool(NodeId)> is_selected) {
-  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+                                                  NodePredicate is_selected) {
   const Schema& schema = *replica_.get_state().schema;
-  std::set<NodeId> candidates;
-  for (const NodeInfo& node : topology->nodes) {
-    if (node.is_participant() && is_selected(node.id)) candidates.insert(node.id);
-  }
-  if (candidates.empty() || !schema.find_table(table.keyspace, table.name)) co_return "";
+  if (!schema.find_table(table.keyspace, table.name)) co_return "";
   Removal removal;
-  add_keyspace_placements(removal, *topology, *schema.find_keyspace(table.keyspace));
-  const auto ring = std::make_shared<const TokenRing>(topology->list_ring_nodes());
-  std::vector<std::string> addresses;
-  for (const ReplicationSettings& settings : removal.placements) {
-    co_await yield_if_needed();
-    const auto placement = topology->place_replicas(ring, {.replication = settings});
-    for (size_t index = 0; index < ring->get_tokens().size(); ++index) {
-      for (const NodeId id : placement->get_range_replicas(index)) {
-        if (candidates.erase(id) == 0) continue;
-        addresses.push_back(format_socket_address(topology->nodes[id].address));
-      }
-    }
-  }
-  co_return fmt::format("{}", fmt::join(addresses, ", "));
+  add_keyspace_placements(removal, replica_.get_topology(), *schema.find_keyspace(table.keyspace));
+  co_return co_await format_replicas(removal, std::move(is_selected));
 }
 
-Task<> RemovalBarrier::query_fence_support(uint64_t change_count) {
-  const auto query_node = [this](NodeId id, rpc::Endpoint endpoint) -> Task<> {
-    if (co_await transport_.call(endpoint, FenceSupportRequest{}, kQueryTimeout)) {
-      nodes_with_fence_support_.insert(id);
+Task<std::string> RemovalBarrier::format_replicas(const Removal& removal,
+                                                  NodePredicate is_selected) {
+  std::vector<NodeId> ids = select_participants(replica_.get_topology(), is_selected);
+  if (!ids.empty() && !removal.placements.empty()) {
+    const Placements placements = co_await compute_placements(removal);
+    std::vector<uint8_t> is_replica(placements.topology->nodes.size());
+    for (const auto& placement : placements.replica_maps) {
+      for (size_t index = 0; index < placement->get_ring().get_tokens().size(); ++index) {
+        for (const NodeId id : placement->get_range_replicas(index)) is_replica[id] = 1;
+      }
     }
+    std::erase_if(ids, [&](NodeId id) { return is_replica[id] == 0; });
+  }
+  co_return format_addresses(replica_.get_topology(), ids);
+}
+
+Task<> RemovalBarrier::query_fence_support() {
+  const auto query_node = [this](NodeId id, rpc::Endpoint endpoint) -> Task<> {
+    const Result<uint16_t> level =
+        co_await transport_.call(endpoint, FeatureLevelRequest(), kQueryTimeout);
+    if (level.value_or(0) >= kFenceFeatureLevel) nodes_with_fence_support_.insert(id);
   };
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   WaitGroup queries;
   for (const NodeInfo& node : topology->nodes) {
-    if (node.is_participant() && failure_detector_.has_schema(node.id, change_count) &&
-        failure_detector_.is_node_up(node.id) && !nodes_with_fence_support_.contains(node.id)) {
+    if (node.is_participant() && failure_detector_.is_node_up(node.id) &&
+        !has_fence_support(node.id)) {
       queries.spawn(query_node(node.id, node.get_endpoint()));
     }
     co_await yield_if_needed();
@@ -137,36 +329,23 @@ Task<> RemovalBarrier::query_fence_support(uint64_t change_count) {
   co_await queries.wait();
 }
 
-// A QUORUM includes the LOCAL_QUORUM of some datacenter.
-std::vector<NodeId> RemovalBarrier::find_unfenced_quorum(const ReplicaMap& placement,
-                                                         uint64_t change_count) const {
-  const std::vector<NodeInfo>& nodes = replica_.get_topology().nodes;
-  const bool has_datacenters =
-      placement.get_settings().strategy == ReplicationStrategy::network_topology;
-  const auto is_same_group = [&](NodeId left, NodeId right) {
-    return !has_datacenters || nodes[left].datacenter == nodes[right].datacenter;
-  };
-  std::vector<uint8_t> is_unfenced(nodes.size());
-  for (const NodeInfo& node : nodes) {
-    is_unfenced[node.id] =
-        node.is_participant() && (!failure_detector_.has_schema(node.id, change_count) ||
-                                  !nodes_with_fence_support_.contains(node.id));
+bool RemovalBarrier::has_fence_support(NodeId id) const {
+  return replica_.get_state().schema->feature_level >= kFenceFeatureLevel ||
+         nodes_with_fence_support_.contains(id);
+}
+
+Task<std::vector<NodeId>> RemovalBarrier::find_unfenced_quorum(const Placements& placements,
+                                                               NodePredicate is_fenced) {
+  std::vector<NodeId> unfenced_nodes =
+      select_participants(*placements.topology, std::not_fn(is_fenced));
+  if (placements.replica_maps.empty()) co_return unfenced_nodes;
+  for (const auto& placement : placements.replica_maps) {
+    co_await yield_if_needed();
+    std::vector<NodeId> quorum =
+        find_quorum_among(unfenced_nodes, *placement, *placements.topology);
+    if (!quorum.empty()) co_return quorum;
   }
-  for (size_t index = 0; index < placement.get_ring().get_tokens().size(); ++index) {
-    const std::span<const NodeId> replicas = placement.get_range_replicas(index);
-    for (const NodeId first : replicas) {
-      if (!is_unfenced[first]) continue;
-      std::vector<NodeId> unfenced_replicas;
-      size_t replica_count = 0;
-      for (const NodeId id : replicas) {
-        if (!is_same_group(first, id)) continue;
-        ++replica_count;
-        if (is_unfenced[id]) unfenced_replicas.push_back(id);
-      }
-      if (2 * unfenced_replicas.size() > replica_count) return unfenced_replicas;
-    }
-  }
-  return {};
+  co_return std::vector<NodeId>();
 }
 
 Error RemovalBarrier::describe_timeout(std::span<const NodeId> quorum,
@@ -180,12 +359,11 @@ Error RemovalBarrier::describe_timeout(std::span<const NodeId> quorum,
                                          "to confirm it"
                                        : "has not confirmed it"));
   }
-  return {
-      ErrorCode::timeout,
-      fmt::format("a DROP or TRUNCATE is committed, but these replicas form a quorum that could "
-                  "still serve the removed data: {}; repeat the statement when they are up and "
-                  "have free disk space",
-                  fmt::join(replicas, ", "))};
+  return {ErrorCode::timeout,
+          fmt::format("a schema change is committed, but these replicas form a quorum that could "
+                      "still use the old definition: {}; repeat the statement when they are up and "
+                      "have free disk space",
+                      fmt::join(replicas, ", "))};
 }
 
 }  // namespace widecore::cluster

@@ -9,8 +9,9 @@ namespace widecore::cluster {
 
 // Waits until no quorum can serve a coordinator that lacks a removal: every quorum of every range
 // must include a replica that has the removal on all cores and on disk, and so refuses the request.
-// A TRUNCATE waits for all replicas, because each of them acknowledges writes at ONE by itself.
-// Ownership: core 0.
+// A TRUNCATE and the creation of a dropped name wait for all replicas, because each of them
+// acknowledges writes at ONE by itself. Every node also runs the barrier in the background, to
+// release its held tables. Ownership: core 0.
 class RemovalBarrier {
  public:
   RemovalBarrier(Transport& transport, MetadataReplica& replica, FailureDetector& failure_detector)
@@ -18,33 +19,57 @@ class RemovalBarrier {
 
   void start();
 
-  // Waits for the pending removals of the table or the keyspace that `change` names, also for those
+  // Call before `change` is proposed, once the replica has all committed entries.
+  // Errors: unavailable: replicas are down, so that tables would stay held, or so that one of them
+  //         lacks the DROP of a name that `change` creates.
+  //         not_ready: only replicas that are up lack that DROP.
+  //         invalid_argument: `change` is unsafe while a node may run version 0.1.0.
+  Task<Result<>> check_change(const SchemaChange& change);
+
+  // Waits for the pending removals of the tables that `change` names or affects, also for those
   // of earlier statements. The replica must have applied or rejected `change`.
   // Errors: timeout, with the nodes that are awaited.
   Task<Result<>> wait_for_removals(const SchemaChange& change, MonotonicTime deadline);
 
   // Call before a TRUNCATE. Errors: unavailable: a replica of `table` is down.
   Task<Result<>> check_replicas_are_up(const QualifiedName& table);
-  // Call after it. Errors: timeout, with the replicas that do not use the local schema.
+  // Call after it. Errors: timeout, with the replicas that have not saved the local schema.
   Task<Result<>> wait_for_all_replicas(const QualifiedName& table, MonotonicTime deadline);
 
  private:
-  // Returns the addresses of the replicas of `table` for which `is_selected` holds, as one string.
-  Task<std::string> format_replicas(const QualifiedName& table,
-                                    std::function<bool(NodeId)> is_selected);
+  using NodePredicate = std::function<bool(NodeId)>;
+  // The replica maps of a removal in one topology.
+  struct Placements {
+    std::shared_ptr<const Topology> topology;
+    std::vector<std::shared_ptr<const ReplicaMap>> replica_maps;
+  };
+
+  Task<> run_confirmation_loop();
+  // Releases the tables that are held for `redefinition`, if the barrier passes soon.
+  Task<> try_release_tables(Removal redefinition);
+  // See PendingRemovals::merge_peer_removals().
+  Task<> fetch_peer_removals();
+  Task<Result<>> check_quorums_are_up(const Removal& redefinition);
+  Task<Result<>> check_drop_is_saved(const Removal& drop);
   Task<Result<>> wait_for_removal(const Removal& removal, MonotonicTime deadline);
-  // Asks the nodes that have `change_count` whether their version refuses outdated requests.
-  Task<> query_fence_support(uint64_t change_count);
-  // Returns a quorum in which no replica is known to refuse requests without `change_count`, or
-  // nothing.
-  std::vector<NodeId> find_unfenced_quorum(const ReplicaMap& placement,
-                                           uint64_t change_count) const;
+
+  Task<Placements> compute_placements(const Removal& removal) const;
+  // These return the addresses of the replicas for which `is_selected` holds, as one string.
+  Task<std::string> format_replicas(const QualifiedName& table, NodePredicate is_selected);
+  Task<std::string> format_replicas(const Removal& removal, NodePredicate is_selected);
+  // Asks the nodes that are up whether their version refuses all outdated requests.
+  Task<> query_fence_support();
+  bool has_fence_support(NodeId id) const;
+  // Returns a quorum in which `is_fenced` holds for no replica, or nothing.
+  static Task<std::vector<NodeId>> find_unfenced_quorum(const Placements& placements,
+                                                        NodePredicate is_fenced);
   Error describe_timeout(std::span<const NodeId> quorum, uint64_t change_count) const;
 
   Transport& transport_;
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
   std::set<NodeId> nodes_with_fence_support_;
+  std::vector<Removal> awaited_redefinitions_;  // By calls of try_release_tables().
 };
 
 }  // namespace widecore::cluster

@@ -4,7 +4,7 @@
 
 namespace widecore::cluster {
 
-// If a majority of a range's replicas accept a table definition, no removal of it is acknowledged
+// If a majority of a range's replicas accept a table definition, no change of it takes effect
 // within this time after they were asked. See journal/metadata-fence.md.
 inline constexpr Duration kSchemaLeaseDuration = 25ms;
 

@@ -268,6 +268,10 @@ Uuid derive_next_version(const Uuid& version, const SchemaChange& change) {
 
 }  // namespace
 
+bool has_user_type(const TableSchema& table, std::string_view type_name) {
+  return uses_type(table.columns, type_name);
+}
+
 bool defines_type_kind(const SchemaChange& change, TypeKind kind) {
   std::span<const ColumnDefinition> definitions;
   if (const auto* table = std::get_if<CreateTable>(&change)) definitions = table->columns;

@@ -37,6 +37,20 @@ struct Coordinator::Components {
                       : forwarder.forward_write(replica_map, mutation, request);
   }
 
+  // Returns the result of `start_request()`, which it calls once the table is no longer held.
+  template <typename Function>
+  std::invoke_result_t<Function> run_after_release(TableId table_id, MonotonicTime deadline,
+                                                   Function start_request) {
+    if (!co_await cluster.wait_for_table_release(table_id, deadline)) {
+      co_return metrics.report_failure(
+          {ErrorCode::unavailable,
+           "the table waits until a quorum of each of its ranges has saved its last schema change; "
+           "start or remove the replicas that are down",
+           {.required = 1}});
+    }
+    co_return co_await start_request();
+  }
+
   const ReplicationOptions options;
   rpc::RpcService& rpc;
   cluster::ClusterService& cluster;
@@ -107,6 +121,11 @@ Result<> Coordinator::validate_write(const Mutation& mutation) const {
 
 Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutation,
                                   RequestOptions options) {
+  if (components_->cluster.is_table_held(mutation.key.table_id)) [[unlikely]] {
+    return components_->run_after_release(
+        mutation.key.table_id, options.deadline,
+        [=, this, &replica_map] { return write(replica_map, mutation, options); });
+  }
   const bool is_replica = components_->count_route(replica_map, mutation.key.token);
   const CoreId core = components_->directory.get_local_owning_core(mutation.key.token);
   // Admission on this core needs to know its heavy keys, also if another one coordinates them.
@@ -123,6 +142,11 @@ Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutati
 
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
+  if (components_->cluster.is_table_held(command.key.table_id)) [[unlikely]] {
+    return components_->run_after_release(command.key.table_id, options.deadline, [&, options] {
+      return read(replica_map, command, options);
+    });
+  }
   if (components_->route_read(replica_map, command.key.token)) [[likely]] {
     return components_->reads.coordinate_read(replica_map, command, options);
   }
@@ -131,6 +155,9 @@ Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
 }
 
 std::optional<Task<Result<ReadResult>>> Coordinator::start_read(BatchedRead& read) {
+  if (components_->cluster.is_table_held(read.command.key.table_id)) [[unlikely]] {
+    return Coordinator::read(*read.replica_map, read.command, read.options);
+  }
   if (components_->route_read(*read.replica_map, read.command.key.token)) [[likely]] {
     return components_->reads.start_read(read);
   }
@@ -140,6 +167,11 @@ std::optional<Task<Result<ReadResult>>> Coordinator::start_read(BatchedRead& rea
 
 Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,
                                            const ScanCommand& command, RequestOptions options) {
+  if (components_->cluster.is_table_held(command.table_id)) [[unlikely]] {
+    return components_->run_after_release(command.table_id, options.deadline, [&, options] {
+      return scan(replica_map, command, options);
+    });
+  }
   return components_->scans.coordinate_scan(replica_map, command, options);
 }
 

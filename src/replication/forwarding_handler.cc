@@ -8,9 +8,9 @@ constexpr Duration kMaxForwardedTimeout = 1h;
 template <typename T>
 Result<ByteBuffer> encode_outcome(const ForwardedRequest& request, const Result<T>& result) {
   if (!result && result.error().code == ErrorCode::stale_metadata) {
-    return std::unexpected(
-        Error{request.schema_epoch ? ErrorCode::stale_metadata : ErrorCode::not_ready,
-              result.error().message});
+    return std::unexpected(request.schema_epoch
+                               ? result.error()
+                               : Error{ErrorCode::not_ready, result.error().message});
   }
   ByteBuffer response;
   serialize_into(response, result                                    ? ForwardedOutcome::success

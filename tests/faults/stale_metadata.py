@@ -1,13 +1,15 @@
 """Schema changes that discard data, and checked requests through a node that may have missed them.
 
 Each table first gets rows with OLD_VALUE. Once its change is acknowledged or observed, no quorum
-read may return that value, and each acknowledged write belongs to the new table or column.
+read may return that value, and each acknowledged write belongs to the new table or column. Their
+creation is refused until the node has saved the DROP, so it is repeated between the requests.
 """
 
 import itertools
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from cassandra import ConsistencyLevel, InvalidRequest, Unavailable
@@ -41,6 +43,8 @@ class Request:
     # The values that a read returned, by key.
     values: dict[int, str | None] = field(default_factory=dict)
     error: Exception | None = None
+    # The table or column was dropped, and its creation had not succeeded yet.
+    precedes_creation: bool = False
 
 
 def find_violations(requests: Sequence[Request], final_values: dict[int, str | None]) -> list[str]:
@@ -53,7 +57,7 @@ def find_violations(requests: Sequence[Request], final_values: dict[int, str | N
         if request.error is None and stored_count < len(request.keys):
             counts[f"acknowledged {request.kind} is lost"] += 1
         # Each statement is valid both before and after the change.
-        if isinstance(request.error, InvalidRequest):
+        if isinstance(request.error, InvalidRequest) and not request.precedes_creation:
             counts[f"{request.kind} is refused as invalid"] += 1
         if isinstance(request.error, REFUSALS) and stored_count > 0:
             counts[f"{request.kind} is applied after {type(request.error).__name__}"] += 1
@@ -67,6 +71,7 @@ class ChangedTable:
         self.name, self.change = name, change
         self.requests: list[Request] = []
         self._session, self._stale_session = session, stale_session
+        self._pending_creation: str | None = None
         self._new_keys = itertools.count(OLD_KEYS.stop)
         self._insert_text = f"INSERT INTO {name} (key, value) VALUES ({{}}, {{}})"
         self._scan_text = f"SELECT key, value FROM {name}"
@@ -85,9 +90,9 @@ class ChangedTable:
 
     def apply_change(self) -> bool:
         """Returns False if it is a TRUNCATE that failed and that a quorum read does not observe."""
+        removal, *creations = (text.format(table=self.name) for text in CHANGES[self.change])
         try:
-            for text in CHANGES[self.change]:
-                self._session.execute(text.format(table=self.name))
+            self._session.execute(removal)
         except (Unavailable, TruncateError) as error:
             if self.change != "truncate":
                 raise
@@ -95,13 +100,22 @@ class ChangedTable:
             is_refused = isinstance(error, Unavailable)
             assert not is_refused or row_count == len(OLD_KEYS), f"{row_count} rows after {error}"
             return row_count == 0
+        self._pending_creation = next(iter(creations), None)
+        self.try_pending_creation()
         return True
+
+    def try_pending_creation(self) -> None:
+        if self._pending_creation is not None:
+            with suppress(Unavailable):
+                self._session.execute(self._pending_creation)
+                self._pending_creation = None
 
     def start_requests(self) -> Iterator[tuple[Request, ResponseFuture]]:
         """Sends one request of each kind through the stale node."""
         for kind in (*WRITE_KINDS, *READ_KINDS):
             key_count = KEYS_PER_BATCH if kind.endswith("batch") else int(kind in WRITE_KINDS)
             request = Request(kind, list(itertools.islice(self._new_keys, key_count)))
+            request.precedes_creation = self._pending_creation is not None
             self.requests.append(request)
             yield request, self._stale_session.execute_async(self._make_statement(request))
 
@@ -180,6 +194,8 @@ class StaleCoordinator:
             errors = self.send_requests()
             successful_round_count += not errors
             assert time.monotonic() < deadline, f"requests fail after {timeout_s} s: {errors}"
+            for table in self._tables:
+                table.try_pending_creation()
             time.sleep(0.001)
 
     def find_violations(self) -> list[str]:

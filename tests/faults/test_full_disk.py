@@ -57,11 +57,17 @@ def test_healthy_nodes_restart_beside_a_full_node(
 
         session = scenario.cluster.open_session(healthy_nodes[0])
         session.execute("DROP TABLE ks.records")
-        session.execute("CREATE TABLE ks.records (key int PRIMARY KEY, name text)")
+        create_table = "CREATE TABLE {} (key int PRIMARY KEY, name text)"
+        table = "ks.records"
+        if not has_reserves:
+            with pytest.raises(Exception, match=f"saved the DROP.*{small_node.address}"):
+                session.execute(create_table.format(table))
+            table = "ks.new_records"
+        session.execute(create_table.format(table))
         full_session = scenario.cluster.open_session(small_node)
-        full_session.execute("INSERT INTO ks.records (key, name) VALUES (1, 'new')")
-        assert list(session.execute("SELECT * FROM ks.records")) == [(1, "new")]
-        assert list(full_session.execute("SELECT * FROM ks.records")) == [(1, "new")]
+        full_session.execute(f"INSERT INTO {table} (key, name) VALUES (1, 'new')")
+        assert list(session.execute(f"SELECT * FROM {table}")) == [(1, "new")]
+        assert list(full_session.execute(f"SELECT * FROM {table}")) == [(1, "new")]
 
 
 def test_full_node_restarts_and_takes_part_in_schema_changes(

@@ -54,10 +54,18 @@ def test_write_of_an_isolated_node_to_a_dropped_table_is_in_its_snapshot(
     session.cluster.max_schema_agreement_wait = 0
     with block_links(list_links_between([stale_node], cluster.nodes)):
         session.execute("DROP TABLE ks.t")
-        session.execute(create_table)
+        with pytest.raises(Exception, match=f"saved the DROP.*{stale_node.address}"):
+            session.execute(create_table)
         insert = "INSERT INTO ks.t (key) VALUES (1)"
         stale_session.execute(SimpleStatement(insert, consistency_level=ConsistencyLevel.ONE))
-    wait_until(lambda: "applied schema change 4" in stale_node.read_log(), "the table is created")
     [name] = stale_node.wait_for_snapshots(1)
+    wait_until(
+        lambda: all(
+            member["is_up"] for member in healthy_node.run_admin_command("status")["nodes"]
+        ),
+        "the node is marked up",
+    )
+    session.execute(create_table)
+    wait_until(lambda: "applied schema change 4" in stale_node.read_log(), "the table is created")
     stale_node.run_admin_command("restore", f"--name={name}")
     assert [row.key for row in session.execute("SELECT key FROM ks.t")] == [1]

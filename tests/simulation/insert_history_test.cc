@@ -42,6 +42,25 @@ TEST_F(InsertHistoryTest, WriteAfterAnErasureMustBePresent) {
   EXPECT_FALSE(accepts_scan(rows_without_values));
 }
 
+TEST_F(InsertHistoryTest, OnlyWritesThatOverlapADefaultTtlMayExpire) {
+  history.finish_erasure(history.start_expiry(0, 1s), Outcome::acknowledged, 10s);
+  write_rows(Outcome::acknowledged);
+  history.start_expiry(0, 11s);
+  EXPECT_FALSE(accepts_scan(first_row));
+  history.start_expiry(0, 10s);
+  EXPECT_TRUE(accepts_scan(first_row));
+}
+
+TEST_F(InsertHistoryTest, ErasureMustNotKeepAnEarlierWriteAndDiscardALaterOne) {
+  history.start_erasure(0, std::nullopt, 1s, "");
+  for (const Duration time : {2s, 4s}) {
+    ASSERT_OK(history.finish_write(history.start_write({{}}, false, time, ""),
+                                   Outcome::acknowledged, time + 1s, ""));
+  }
+  EXPECT_TRUE(history.check_completion(make_scan({{1, {1}}})));
+  EXPECT_FALSE(history.check_completion(make_scan(first_row)));
+}
+
 TEST_F(InsertHistoryTest, RowOfADroppedTableMustBeAbsent) {
   write_rows(Outcome::acknowledged);
   erase_data(std::nullopt, 19s, Outcome::acknowledged);

@@ -1,11 +1,14 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/result_set.h"
+#include "cluster/cluster_service.h"
+#include "cql/query_processor.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
 
-// Writes through node 0, which misses a TRUNCATE or a DROP.
+// Requests through node 0, which misses a schema change.
 namespace widecore::simulation {
 namespace {
 
@@ -15,9 +18,15 @@ constexpr std::string_view kInsertRow =
     "INSERT INTO simulation.t (id, kept, value) VALUES (1, 2, 3)";
 constexpr std::string_view kSelectRow =
     "SELECT id FROM simulation.t WHERE id = 1 AND kept = 2 AND value = 3 ALLOW FILTERING";
+constexpr std::string_view kSetDefaultTtl =
+    "ALTER TABLE simulation.t WITH default_time_to_live = 5";
+constexpr std::string_view kResetDefaultTtl =
+    "ALTER TABLE simulation.t WITH default_time_to_live = 0";
 
 class MissedRemovalTest : public testing::Test, protected ClusterFixture {
  protected:
+  explicit MissedRemovalTest(int node_count = 3) : ClusterFixture(node_count) {}
+
   void SetUp() override {
     cluster.start_all_nodes();
     simulation.run_for(3s);
@@ -37,9 +46,8 @@ class MissedRemovalTest : public testing::Test, protected ClusterFixture {
     return simulation.run_task(client, [&] { return send_query(node, text, consistency); }).message;
   }
 
-  // Node 0 gets the write before any packet of its peers, and its disk is faster than they are.
-  Result<ByteBuffer> write_after_pause(std::span<const std::string_view> changes,
-                                       ConsistencyLevel consistency) {
+  // Node 0 gets the next request before any packet of its peers, and its disk is faster than they.
+  void change_schema_during_pause(std::span<const std::string_view> changes) {
     cluster.get_machine(0).pause_process();
     cluster.isolate_node(0);
     simulation.run_for(10s);
@@ -50,14 +58,40 @@ class MissedRemovalTest : public testing::Test, protected ClusterFixture {
     cluster.reset_internode_connections(0);
     cluster.end_isolations();
     cluster.get_machine(0).resume_process();
+  }
+  Result<ByteBuffer> write_after_pause(std::span<const std::string_view> changes,
+                                       ConsistencyLevel consistency) {
+    change_schema_during_pause(changes);
     return execute_query(0, kInsertRow, consistency);
   }
 
   size_t count_rows_after_healing(std::string_view query) {
     cluster.end_isolations();
     simulation.run_for(10s);
-    return client::ResultSet::decode(execute_query(1, query, ConsistencyLevel::all).value())
+    return count_rows(1, query, ConsistencyLevel::all);
+  }
+  size_t count_rows(size_t node, std::string_view query,
+                    ConsistencyLevel consistency = ConsistencyLevel::quorum) {
+    return client::ResultSet::decode(execute_query(node, query, consistency).value())
         ->get_row_count();
+  }
+
+  // Node 0 would acknowledge writes to the dropped table or column after `creation`.
+  void expect_creation_to_need_node_0(std::string_view drop, std::string_view creation,
+                                      ConsistencyLevel consistency) {
+    cluster.isolate_node(0);
+    simulation.run_for(10s);
+    ASSERT_OK(execute_query(1, drop));
+    EXPECT_EQ(get_error_code(execute_query(1, creation)), ErrorCode::unavailable);
+    cluster.end_isolations();
+    bool is_created = false;
+    for (int attempt = 0; attempt < 1000 && !is_created; ++attempt) {
+      simulation.run_for(10ms);
+      is_created = execute_query(1, creation).has_value();
+    }
+    ASSERT_TRUE(is_created);
+    ASSERT_OK(execute_query(0, kInsertRow, consistency));
+    EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U);
   }
 };
 
@@ -66,19 +100,223 @@ class MissedRemovalLevelTest : public MissedRemovalTest,
 
 INSTANTIATE_TEST_SUITE_P(Levels, MissedRemovalLevelTest,
                          testing::Values(ConsistencyLevel::any, ConsistencyLevel::one,
-                                         ConsistencyLevel::local_one));
+                                         ConsistencyLevel::local_one, ConsistencyLevel::two,
+                                         ConsistencyLevel::quorum, ConsistencyLevel::all));
 
 TEST_P(MissedRemovalLevelTest, WriteReachesARecreatedTable) {
-  const std::string_view changes[] = {"DROP TABLE simulation.t", kCreateTable};
-  ASSERT_OK(write_after_pause(changes, GetParam()));
-  EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U);
+  expect_creation_to_need_node_0("DROP TABLE simulation.t", kCreateTable, GetParam());
 }
 
 TEST_P(MissedRemovalLevelTest, WriteReachesAColumnThatWasAddedAgain) {
-  const std::string_view changes[] = {"ALTER TABLE simulation.t DROP value",
-                                      "ALTER TABLE simulation.t ADD value int"};
-  ASSERT_OK(write_after_pause(changes, GetParam()));
+  expect_creation_to_need_node_0("ALTER TABLE simulation.t DROP value",
+                                 "ALTER TABLE simulation.t ADD value int", GetParam());
+}
+
+TEST_P(MissedRemovalLevelTest, WriteDoesNotGetARemovedDefaultTtl) {
+  ASSERT_OK(execute_query(1, kSetDefaultTtl));
+  ASSERT_OK(write_after_pause({&kResetDefaultTtl, 1}, GetParam()));
   EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U);
+}
+
+TEST_P(MissedRemovalLevelTest, WriteGetsANewDefaultTtl) {
+  ASSERT_OK(write_after_pause({&kSetDefaultTtl, 1}, GetParam()));
+  EXPECT_EQ(count_rows_after_healing(kSelectRow), 0U);
+}
+
+TEST_P(MissedRemovalLevelTest, WriteFollowsAFieldNameToAnotherField) {
+  ASSERT_OK(execute_query(1, "CREATE TYPE simulation.u (score int)"));
+  ASSERT_OK(execute_query(1, "ALTER TABLE simulation.t ADD scores u"));
+  ASSERT_OK(execute_query(0, "UPDATE simulation.t SET scores.score = 1 WHERE id = 1"));
+  const std::string_view changes[] = {"ALTER TYPE simulation.u RENAME score TO old_score",
+                                      "ALTER TYPE simulation.u ADD score int"};
+  change_schema_during_pause(changes);
+  ASSERT_OK(execute_query(0, "UPDATE simulation.t SET scores.score = 2 WHERE id = 1", GetParam()));
+  simulation.run_for(10s);
+  const auto result = client::ResultSet::decode(
+      execute_query(1, "SELECT scores.old_score, scores.score FROM simulation.t WHERE id = 1")
+          .value());
+  EXPECT_EQ(client::decode_integer<int32_t>(result->get_row(0)[0]), 1);
+  EXPECT_EQ(client::decode_integer<int32_t>(result->get_row(0)[1]), 2);
+}
+
+TEST_F(MissedRemovalTest, WriteFollowsExchangedClusteringColumns) {
+  ASSERT_OK(
+      execute_query(1, "CREATE TABLE simulation.r (k int, c int, d int, PRIMARY KEY (k, c, d))"));
+  const std::string_view changes[] = {"ALTER TABLE simulation.r RENAME c TO e",
+                                      "ALTER TABLE simulation.r RENAME d TO c",
+                                      "ALTER TABLE simulation.r RENAME e TO d"};
+  change_schema_during_pause(changes);
+  ASSERT_OK(execute_query(0, "INSERT INTO simulation.r (k, c, d) VALUES (0, 1, 2)"));
+  EXPECT_EQ(count_rows_after_healing("SELECT k FROM simulation.r"), 1U);
+  EXPECT_EQ(count_rows(1, "SELECT k FROM simulation.r WHERE k = 0 AND c = 1 AND d = 2"), 1U);
+}
+
+TEST_F(MissedRemovalTest, ReadKnowsAnAddedField) {
+  ASSERT_OK(execute_query(1, "CREATE TYPE simulation.u (a int)"));
+  ASSERT_OK(execute_query(1, "ALTER TABLE simulation.t ADD items set<frozen<u>>"));
+  const std::string_view changes[] = {
+      "ALTER TYPE simulation.u ADD b int",
+      "INSERT INTO simulation.t (id, items) VALUES (1, {{a: 1, b: 2}})"};
+  change_schema_during_pause(changes);
+  const auto result = client::ResultSet::decode(
+      execute_query(0, "SELECT toJson(items) FROM simulation.t WHERE id = 1").value());
+  EXPECT_EQ(result->get_row(0)[0].get_bytes(), R"([{"a": 1, "b": 2}])");
+}
+
+TEST_F(MissedRemovalTest, JsonInsertClearsAnAddedColumn) {
+  const std::string_view changes[] = {"ALTER TABLE simulation.t ADD added int",
+                                      "INSERT INTO simulation.t (id, added) VALUES (1, 1)"};
+  change_schema_during_pause(changes);
+  ASSERT_OK(execute_query(0, R"(INSERT INTO simulation.t JSON '{"id": 1}')"));
+  EXPECT_EQ(count_rows_after_healing("SELECT id FROM simulation.t WHERE added = 1 ALLOW FILTERING"),
+            0U);
+}
+
+TEST_F(MissedRemovalTest, BatchesDoNotGetARemovedDefaultTtl) {
+  for (const std::string_view kind : {"", "UNLOGGED"}) {
+    ASSERT_OK(execute_query(1, kSetDefaultTtl));
+    change_schema_during_pause({&kResetDefaultTtl, 1});
+    ASSERT_OK(execute_query(0, fmt::format("BEGIN {} BATCH {}; INSERT INTO simulation.t (id) "
+                                           "VALUES (2) APPLY BATCH",
+                                           kind, kInsertRow)));
+    EXPECT_EQ(count_rows_after_healing("SELECT id FROM simulation.t WHERE id IN (1, 2)"), 2U);
+  }
+}
+
+// Its other part is stored, so it cannot be evaluated again.
+TEST_F(MissedRemovalTest, UnloggedBatchWithAnUnchangedTableFailsInsteadOfUsingTheOldTtl) {
+  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
+  change_schema_during_pause({&kSetDefaultTtl, 1});
+  const Result<ByteBuffer> reply = execute_query(
+      0, fmt::format("BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) "
+                     "APPLY BATCH",
+                     kInsertRow));
+  EXPECT_EQ(get_error_code(reply), ErrorCode::replica_failure);
+  EXPECT_EQ(count_rows_after_healing(kSelectRow), 0U);
+}
+
+// An expected failure: see "Writes below a quorum" in journal/metadata-fence.md.
+TEST_F(MissedRemovalTest, IsolatedNodeStillUsesTheOldDefaultTtlAtOne) {
+  ASSERT_OK(execute_query(1, kSetDefaultTtl));
+  simulation.run_for(1s);
+  cluster.isolate_node(0);
+  ASSERT_OK(execute_query(1, kResetDefaultTtl));
+  ASSERT_OK(execute_query(0, kInsertRow, ConsistencyLevel::one));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U), "kSelectRow");
+}
+
+TEST_F(MissedRemovalTest, LeaseOfABusyTableAddsNoRoundTrip) {
+  constexpr Duration kLinkDelay = 2ms;
+  for (const size_t peer : {1, 2}) {
+    simulation.set_link_delay(cluster.get_machine(0), cluster.get_machine(peer), kLinkDelay);
+  }
+  const auto measure_writes = [&](Duration interval) {
+    Duration total{};
+    for (int index = 0; index < 100; ++index) {
+      simulation.run_for(interval);
+      const Duration start_time = simulation.get_elapsed_time();
+      EXPECT_OK(execute_query(0, kInsertRow));
+      total += simulation.get_elapsed_time() - start_time;
+    }
+    return total / 100;
+  };
+  EXPECT_LT(measure_writes(0ms), measure_writes(100ms) - kLinkDelay * 9 / 10);
+}
+
+TEST_F(MissedRemovalTest, DroppedRoleChangesNothingThroughAnIsolatedNode) {
+  const server::CoreServices& services = cluster.get_first_core(0);
+  for (const std::string_view text : {"DROP TABLE simulation.t", "CREATE ROLE successor"}) {
+    ASSERT_OK(execute_query(0, "CREATE ROLE former WITH SUPERUSER = true AND LOGIN = true"));
+    const Role& role = *services.cluster->get_metadata()->get_schema().find_role("former");
+    cql::Session session{.login = cql::RoleLogin{"former", role.id}};
+    const std::string_view changes[] = {"DROP ROLE former"};
+    change_schema_during_pause(changes);
+    const protocol::QueryRequest request{text, {}};
+    cql::Response response;
+    const Result<> result = simulation.run_task(cluster.get_machine(0), [&] {
+      return services.query_processor->execute_request(session, request, response);
+    });
+    EXPECT_EQ(get_error_code(result), ErrorCode::unauthorized);
+    simulation.run_for(10s);
+  }
+}
+
+// Five nodes, of which two are a quorum of some ranges of the table `partial.t`.
+class TruncationOrderTest : public MissedRemovalTest {
+ protected:
+  TruncationOrderTest() : MissedRemovalTest(5) {}
+
+  void SetUp() override {
+    MissedRemovalTest::SetUp();
+    ASSERT_OK(execute_query(0,
+                            "CREATE KEYSPACE partial WITH replication = "
+                            "{'class': 'SimpleStrategy', 'replication_factor': 3}"));
+    ASSERT_OK(execute_query(0, "CREATE TABLE partial.t (k int, id int, PRIMARY KEY (k, id))"));
+  }
+
+  void start_truncation(size_t node) {
+    truncation_.reset();
+    acknowledged_ids_.clear();
+    client.spawn_task([this, node]() -> Task<> {
+      truncation_ = co_await send_query(node, "TRUNCATE partial.t", ConsistencyLevel::all);
+    });
+  }
+  // One write at a time, through all nodes in turn.
+  void insert_rows(int partition_count, Duration duration) {
+    const Duration end_time = simulation.get_elapsed_time() + duration;
+    for (int id = 0; simulation.get_elapsed_time() < end_time; ++id) {
+      const std::string text =
+          fmt::format("INSERT INTO partial.t (k, id) VALUES ({}, {}) USING TIMEOUT 40ms",
+                      id % partition_count, id);
+      if (execute_query(id % 5, text)) acknowledged_ids_.push_back(id);
+    }
+  }
+  void expect_suffix_of_rows() {
+    ASSERT_TRUE(simulation.run_until([&] { return truncation_.has_value(); }, 20s));
+    simulation.run_for(10s);
+    const auto rows = client::ResultSet::decode(
+        execute_query(0, "SELECT id FROM partial.t", ConsistencyLevel::all).value());
+    std::set<int> ids;
+    for (size_t index = 0; index < rows->get_row_count(); ++index) {
+      ids.insert(client::decode_integer<int32_t>(rows->get_row(index)[0]).value());
+    }
+    EXPECT_TRUE(
+        std::ranges::is_sorted(acknowledged_ids_, {}, [&](int id) { return ids.contains(id); }));
+  }
+
+  std::optional<DirectReply> truncation_;
+  std::vector<int> acknowledged_ids_;
+};
+
+TEST_F(TruncationOrderTest, SlowDisksLoseNoWriteAfterASurvivingOne) {
+  for (size_t fast_node = 0; fast_node < 5; ++fast_node) {
+    for (size_t node = 0; node < 5; ++node) {
+      DiskOptions& options = cluster.get_machine(node).get_disk().get_options();
+      options.min_latency = options.max_latency = node == fast_node ? 100us : 8000us;
+      if (node == fast_node) continue;
+      simulation.set_link_delay(cluster.get_machine(fast_node), cluster.get_machine(node), 10ms);
+    }
+    start_truncation(fast_node);
+    insert_rows(1, 500ms);
+    simulation.heal_network();
+    expect_suffix_of_rows();
+    EXPECT_OK(truncation_->message);
+  }
+}
+
+TEST_F(TruncationOrderTest, PartitionLosesNoWriteAfterASurvivingOne) {
+  for (size_t first = 0; first < 5; ++first) {
+    for (const size_t minority_offset : {0, 1}) {
+      for (const size_t majority_offset : {2, 3, 4}) {
+        simulation.partition_machines(cluster.get_machine((first + minority_offset) % 5),
+                                      cluster.get_machine((first + majority_offset) % 5));
+      }
+    }
+    start_truncation((first + 2) % 5);
+    insert_rows(101, 3s);
+    simulation.heal_network();
+    expect_suffix_of_rows();
+  }
 }
 
 TEST_P(MissedRemovalLevelTest, WriteOfADroppedColumnFailsAndStoresNothing) {
@@ -87,13 +325,6 @@ TEST_P(MissedRemovalLevelTest, WriteOfADroppedColumnFailsAndStoresNothing) {
   ASSERT_FALSE(reply);
   EXPECT_EQ(reply.error().code, ErrorCode::replica_failure);
   EXPECT_EQ(count_rows_after_healing("SELECT id FROM simulation.t WHERE id = 1"), 0U);
-}
-
-TEST_F(MissedRemovalTest, QuorumWriteOfADroppedColumnEndsWithAnUnknownOutcome) {
-  const std::string_view changes[] = {"ALTER TABLE simulation.t DROP value"};
-  const Result<ByteBuffer> reply = write_after_pause(changes, ConsistencyLevel::quorum);
-  ASSERT_FALSE(reply);
-  EXPECT_EQ(reply.error().code, ErrorCode::replica_failure);
 }
 
 TEST_F(MissedRemovalTest, TruncateIsRefusedWhileAnIsolatedNodeAcknowledgesWrites) {

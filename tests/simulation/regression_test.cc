@@ -100,13 +100,12 @@ TEST_F(RegressionTest, FounderRecoversFromCorruptionWithoutARestart) {
 TEST_F(RegressionTest, RebuiltSpanHasTheWritesThatOnlyItsOwnCommitLogHeld) {
   for (const size_t peer : {1, 2}) set_catch_up_postponement(cluster, peer, true);
   cluster.isolate_node(0);
-  // The write times out, and only node 0 stores it.
-  ASSERT_FALSE(
-      simulation
-          .run_task(
-              client,
-              [&] { return execute_query(0, "INSERT INTO simulation.cold_keys (id) VALUES (1)"); })
-          .message);
+  // Only node 0 stores the write.
+  const auto insert_row = [&] {
+    return execute_query(0, "INSERT INTO simulation.cold_keys (id) VALUES (1)",
+                         ConsistencyLevel::one);
+  };
+  ASSERT_OK(simulation.run_task(client, insert_row).message);
   cluster.reset_internode_connections(0);
   cluster.evict_cached_rows(0);
   simulation.run_for(100ms);
@@ -148,22 +147,21 @@ TEST_F(RegressionTest, WriteThatAStaleNodeAppliedToADroppedTableIsNotReportedAsI
       << reply.message.error().message;
 }
 
-TEST_F(RegressionTest, NodeThatLostADropInARollbackFormsNoQuorumWithAStaleNode) {
+TEST_F(RegressionTest, NodeThatLostASchemaChangeInARollbackFormsNoQuorumWithAStaleNode) {
   const auto run_query = [&](size_t node, std::string_view text) {
     return simulation.run_task(client, [&] { return execute_query(node, text); }).message;
   };
-  constexpr std::string_view kCreateTable = "CREATE TABLE simulation.changing (id int PRIMARY KEY)";
-  ASSERT_OK(run_query(1, kCreateTable));
+  ASSERT_OK(run_query(
+      1, "CREATE TABLE simulation.changing (id int PRIMARY KEY) WITH default_time_to_live = 1"));
   SimulatedMachine& rolled_back = cluster.get_machine(2);
   cluster.get_machine(0).pause_process();
   cluster.isolate_node(0);
   simulation.run_for(10s);
   const SimulatedDisk::Snapshot old_disk = rolled_back.get_disk().take_snapshot();
-  ASSERT_OK(run_query(1, "DROP TABLE simulation.changing"));
-  ASSERT_OK(run_query(1, kCreateTable));
+  ASSERT_OK(run_query(1, "ALTER TABLE simulation.changing WITH default_time_to_live = 0"));
   rolled_back.cut_power();
   rolled_back.get_disk().restore_snapshot(old_disk);
-  // Node 1, which alone has the new table, answers later than the write takes.
+  // Node 1, which alone has the change, answers later than the write takes.
   for (const size_t node : {0, 2}) {
     simulation.set_link_delay(cluster.get_machine(1), cluster.get_machine(node), 40ms);
   }
@@ -173,6 +171,7 @@ TEST_F(RegressionTest, NodeThatLostADropInARollbackFormsNoQuorumWithAStaleNode) 
   cluster.get_machine(0).resume_process();
   ASSERT_OK(run_query(0, "INSERT INTO simulation.changing (id) VALUES (1)"));
   ASSERT_TRUE(simulation.run_until([&] { return cluster.has_recovered(2); }, 1min));
+  simulation.run_for(2s);
   const size_t row_count = simulation.run_task(client, [&]() -> Task<size_t> {
     client::Session* session =
         (co_await client::Session::connect({.hosts = cluster.list_hosts()})).value().release();

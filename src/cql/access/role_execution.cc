@@ -26,7 +26,9 @@ void add_permission_rows(const std::string& name, const Role& role, PermissionSe
 }  // namespace
 
 Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleStatement& statement,
-                                      const std::string& keyspace, Response& response) {
+                                      const std::string& keyspace,
+                                      cluster::SchemaPrecondition precondition,
+                                      Response& response) {
   RoleChange change = statement.change;
   if (!change.grant.table.empty() && change.grant.keyspace.empty()) {
     if (keyspace.empty()) {
@@ -41,7 +43,8 @@ Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleSta
     change.password_hash =
         co_await run_on_auxiliary_thread([&] { return security::hash_password(*password); });
   }
-  if (Result<> outcome = co_await services.cluster.change_schema(std::move(change)); !outcome) {
+  if (Result<> outcome = co_await services.cluster.change_schema(std::move(change), precondition);
+      !outcome) {
     const Error& error = outcome.error();
     if (error.code != ErrorCode::already_exists && error.code != ErrorCode::not_found) {
       co_return outcome;

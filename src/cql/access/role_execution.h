@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/cluster_service.h"
 #include "cql/execution/execution_services.h"
 #include "cql/parser/ast.h"
 #include "cql/session.h"
@@ -9,7 +10,8 @@ namespace widecore::cql {
 
 // `keyspace` is the session's. Errors: invalid_argument, and those of the metadata log.
 Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleStatement& statement,
-                                      const std::string& keyspace, Response& response);
+                                      const std::string& keyspace,
+                                      cluster::SchemaPrecondition precondition, Response& response);
 // Errors: invalid_argument: the role does not exist.
 Result<> execute_list_statement(const Schema& schema, const ListStatement& statement,
                                 Response& response);

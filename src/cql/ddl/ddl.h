@@ -13,8 +13,8 @@ namespace widecore::cql {
 // Errors: those of plan_schema_statement(), apply_schema_change() and the metadata log, except that
 //         `not_found` becomes `invalid_argument`. The names for `already_exists` come from
 //         get_statement_target().
-Task<Result<SchemaStatementResult>> execute_schema_statement(cluster::ClusterService& cluster,
-                                                             SchemaStatement statement,
-                                                             std::string current_keyspace);
+Task<Result<SchemaStatementResult>> execute_schema_statement(
+    cluster::ClusterService& cluster, SchemaStatement statement, std::string current_keyspace,
+    cluster::SchemaPrecondition precondition);
 
 }  // namespace widecore::cql

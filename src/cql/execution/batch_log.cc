@@ -177,6 +177,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     CO_ASSIGN_OR_RETURN(tables.emplace_back(), co_await ensure_table(std::string(keyspace)));
     CO_RETURN_IF_ERROR(co_await confirm_schema(*tables.back(), options));
   }
+  options.schema_epoch = 0;  // The batch now precedes any later schema change.
   // A purge round that began before the table existed has not fenced its replicas, and may have
   // purged tombstones that are newer than a batch which has waited for longer than the margin.
   if (get_monotonic_time() >= options.deadline ||
@@ -199,7 +200,6 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     // The earlier rows will be replayed.
     if (!status && record.size() > 1) status.error().code = ErrorCode::timeout;
     CO_RETURN_IF_ERROR(std::move(status));
-    options.schema_epoch = 0;  // The batch now precedes any later schema change.
   }
   co_return record;
 }

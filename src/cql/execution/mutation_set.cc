@@ -5,7 +5,9 @@
 #include "cluster/cluster_service.h"
 #include "model/merge.h"
 #include "model/partition_transform.h"
+#include "model/table_change.h"
 #include "replication/coordinator.h"
+#include "replication/messages/stale_write.h"
 #include "replication/routing/quorum.h"
 #include "runtime/synchronization.h"
 
@@ -13,6 +15,7 @@ namespace widecore::cql {
 namespace {
 
 using protocol::OperationKind;
+using replication::StaleWriteState;
 
 constexpr size_t kMaxConcurrentWrites = 256;
 // The versions of a partition that one call merges, which bounds the time between yields.
@@ -24,41 +27,25 @@ bool is_stale(const Result<>& status) {
   return !status && status.error().code == ErrorCode::stale_metadata;
 }
 
-// Returns the column of `target` in which a value of `column` has the same meaning, or null.
-const ColumnSchema* find_equivalent_column(const TableSchema& source, const ColumnSchema& column,
-                                           const TableSchema& target) {
-  const auto same = std::ranges::find(target.columns, column.id, &ColumnSchema::id);
-  if (source.uuid == target.uuid && same != target.columns.end()) return &*same;
-  const ColumnSchema* match = target.find_column(column.name);
-  if (match == nullptr) return nullptr;
-  ColumnSchema expected = column;
-  expected.id = match->id;
-  return *match == expected ? match : nullptr;
+// Whether a statement that is evaluated with `target`, a later version of `source`, may write other
+// values to the columns that both have, or values to further columns.
+bool may_evaluate_differently(TableSchema source, const TableSchema& target,
+                              bool writes_all_columns) {
+  source.table_id = target.table_id;
+  return classify_table_change(source, target) == TableChange::redefinition ||
+         (writes_all_columns && source.next_column_id != target.next_column_id);
 }
 
-// Returns nothing unless the same statement would write the same values to `target`.
-std::optional<ByteBuffer> convert_partition(Bytes partition, const TableSchema& source,
-                                            const TableSchema& target) {
-  bool is_equivalent =
-      source.uuid == target.uuid ||
-      (source.partition_key_count == target.partition_key_count &&
-       source.clustering_count == target.clustering_count &&
-       source.options.default_ttl_seconds == target.options.default_ttl_seconds &&
-       std::ranges::all_of(source.columns, [&](const ColumnSchema& column) {
-         return !column.is_primary_key() || find_equivalent_column(source, column, target);
-       }));
-  const auto convert_cell = [&](Cell& cell) {
-    const ColumnSchema* match = find_equivalent_column(
-        source, *std::ranges::find(source.columns, cell.column_id, &ColumnSchema::id), target);
-    is_equivalent &= match != nullptr;
-    if (match != nullptr) cell.column_id = match->id;
-    return match != nullptr;
+bool has_written_columns(const TableSchema& table, Bytes partition) {
+  bool has_columns = true;
+  const auto check_cell = [&](Cell& cell) {
+    has_columns &= find_column_by_id(table, cell.column_id) != nullptr;
+    return false;
   };
-  ByteBuffer converted = transform_partition(
-      parse_partition(partition), {convert_cell, [](Tombstone tombstone) { return tombstone; },
-                                   [](Liveness marker) { return marker; }});
-  if (!is_equivalent) return std::nullopt;
-  return converted;
+  transform_partition(parse_partition(partition),
+                      {check_cell, [](Tombstone tombstone) { return tombstone; },
+                       [](Liveness marker) { return marker; }});
+  return has_columns;
 }
 
 }  // namespace
@@ -128,14 +115,19 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
     if (status) [[likely]]
       co_return status;
     if (is_stale(status)) {
+      if (operation_ == OperationKind::batch_log || mutations_.size() == 1) {
+        for (const TableMutation& pending : mutations_) record_outcome(pending, status);
+      }
+      set_stale_write_state(
+          status.error(), may_be_applied_ ? StaleWriteState::unknown : StaleWriteState::not_stored);
       if (!co_await services_.cluster.wait_for_epoch(options_.schema_epoch + 1,
                                                      options_.deadline)) {
         status.error().code = ErrorCode::timeout;
         co_return status;
       }
+      if (!may_be_applied_) co_return status;
       const bool can_replan =
           std::ranges::all_of(mutations_, std::bind_front(&MutationSet::is_table_retired, this));
-      may_be_applied_ = true;
       const Result<> conversion = co_await convert_mutations();
       if (conversion) continue;
       if (can_replan) co_return status;
@@ -148,6 +140,20 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
     }
     co_return status;
   }
+}
+
+void MutationSet::record_outcome(const TableMutation& pending, const Result<>& outcome) {
+  const StaleWriteState state = outcome ? StaleWriteState::precedes_change
+                                        : replication::get_stale_write_state(outcome.error());
+  may_be_applied_ |= state != StaleWriteState::not_stored &&
+                     (outcome || replication::is_outcome_unknown(outcome.error().code));
+  if (state == StaleWriteState::precedes_change && !has_lease(*pending.table)) {
+    leased_tables_.push_back(pending.table->uuid);
+  }
+}
+
+bool MutationSet::has_lease(const TableSchema& table) const {
+  return std::ranges::find(leased_tables_, table.uuid) != leased_tables_.end();
 }
 
 bool MutationSet::is_table_retired(const TableMutation& pending) const {
@@ -165,18 +171,21 @@ Task<Result<>> MutationSet::convert_mutations() {
   for (TableMutation& pending : mutations_) {
     const TableSchema& source = *pending.table;
     const auto target = converted_metadata_->get_schema().find_table(source.keyspace, source.name);
-    std::optional<ByteBuffer> partition =
-        target ? convert_partition(pending.mutation.partition, source, *target) : std::nullopt;
-    if (!partition) {
+    if (target == nullptr || target->uuid != source.uuid ||
+        !has_written_columns(*target, pending.mutation.partition)) {
       co_return make_error(ErrorCode::conflict,
                            "table {}.{} or a column that the request writes was dropped; its other "
                            "values may be applied",
                            source.keyspace, source.name);
     }
+    if (!has_lease(source) && may_evaluate_differently(source, *target, has_json_insert_)) {
+      co_return make_error(ErrorCode::conflict,
+                           "table {}.{} was altered during the request, which may be applied",
+                           source.keyspace, source.name);
+    }
     pending.table = target.get();
     pending.replica_map = converted_metadata_->find_replica_map(target->keyspace).get();
     pending.mutation.key.table_id = target->table_id;
-    pending.mutation.partition = arena_.store_buffer(std::move(*partition));
     co_await yield_if_needed();
   }
   co_return Result<>();
@@ -197,7 +206,7 @@ Task<Result<>> MutationSet::write_logged_batch() {
   CO_ASSIGN_OR_RETURN(BatchLog::Record record,
                       co_await services_.batch_log.store_batch(mutations_, options));
   operation_ = OperationKind::logged_batch;
-  // The record's replicas have checked the schema of all tables, so the batch precedes any change.
+  // A quorum has checked the schema of all tables, so the batch precedes any change.
   options.schema_epoch = 0;
   Result<> status = co_await write_all_mutations(options);
   if (status) {
@@ -214,13 +223,15 @@ Task<Result<>> MutationSet::write_all_mutations(replication::RequestOptions opti
   for (std::span<const TableMutation> rest = mutations_; !rest.empty() && status;) {
     std::vector<Task<Result<>>> writes;
     std::vector<replication::RequestTrace> traces(std::min(rest.size(), kMaxConcurrentWrites));
-    for (; writes.size() < traces.size(); rest = rest.subspan(1)) {
-      writes.push_back(write_mutation(rest[0], options, traces[writes.size()]));
+    writes.reserve(traces.size());
+    for (size_t index = 0; index < traces.size(); ++index) {
+      writes.push_back(write_mutation(rest[index], options, traces[index]));
     }
     std::vector<Result<>> results = co_await when_all(std::move(writes));
     trace_.add_concurrent_parts(traces);
     for (Result<>& result : results) {
-      may_be_applied_ |= result || replication::is_outcome_unknown(result.error().code);
+      record_outcome(rest.front(), result);
+      rest = rest.subspan(1);
       if (!result && (status || is_stale(result))) status = std::move(result);
     }
   }

@@ -22,10 +22,14 @@ class MutationSet {
   // The bytes of `pending` must be in the arena. Errors: invalid_argument (max_write_bytes).
   Result<> add_mutation(const TableMutation& pending);
 
-  // If a table changes meanwhile, the mutations are converted to its new definition.
+  // INSERT JSON also writes the columns that it does not name.
+  void record_json_insert() { has_json_insert_ = true; }
+
+  // If a table changes after a part may have been stored, the mutations are converted to its new
+  // definition.
   // Errors: timeout, replica_failure: any part may be applied. After any other, no part is visible.
-  //         stale_metadata: all tables were dropped, and may have had any part before that. The
-  //         caller may plan again.
+  //         stale_metadata: no part was stored (StaleWriteState::not_stored), or all tables were
+  //         dropped, and may have had any part before that. The caller may plan again.
   Task<Result<>> apply_mutations(replication::RequestOptions options);
 
  private:
@@ -34,6 +38,9 @@ class MutationSet {
   Task<Result<>> write_all_mutations(replication::RequestOptions options);
   Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestOptions options,
                                 replication::RequestTrace& trace);
+  void record_outcome(const TableMutation& pending, const Result<>& outcome);
+  // Whether the request is known to have started before any later change of `table` took effect.
+  bool has_lease(const TableSchema& table) const;
   bool is_table_retired(const TableMutation& pending) const;
   Task<Result<>> convert_mutations();
 
@@ -46,7 +53,9 @@ class MutationSet {
   absl::InlinedVector<TableMutation, 1> mutations_;
   // Owns the tables and the replica maps of converted mutations.
   std::shared_ptr<const cluster::ClusterMetadata> converted_metadata_;
+  absl::InlinedVector<Uuid, 1> leased_tables_;
   bool may_be_applied_ = false;
+  bool has_json_insert_ = false;
 };
 
 }  // namespace widecore::cql

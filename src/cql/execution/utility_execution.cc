@@ -1,6 +1,7 @@
 #include "cql/execution/utility_execution.h"
 
 #include "cluster/cluster_service.h"
+#include "cql/access/authorization.h"
 #include "cql/access/role_execution.h"
 #include "cql/ddl/ddl.h"
 #include "cql/system/describe.h"
@@ -42,7 +43,8 @@ Result<> describe_objects(const cluster::ClusterMetadata& metadata, const Schema
 }
 
 Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,
-                             const std::string& keyspace, Response& response) {
+                             const std::string& keyspace, cluster::SchemaPrecondition precondition,
+                             Response& response) {
   QualifiedName target = get_statement_target(statement, keyspace);
   if (target.name == kBatchLogTableName) {
     co_return make_invalid_error("the name {} is reserved", kBatchLogTableName);
@@ -52,8 +54,9 @@ Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement&
   if (std::holds_alternative<TruncateTable>(statement.change)) {
     response.error_context.operation = protocol::OperationKind::truncate;
   }
-  CO_ASSIGN_OR_RETURN(SchemaStatementResult result,
-                      co_await execute_schema_statement(services.cluster, statement, keyspace));
+  CO_ASSIGN_OR_RETURN(
+      SchemaStatementResult result,
+      co_await execute_schema_statement(services.cluster, statement, keyspace, precondition));
   response.warnings = std::move(result.warnings);
   if (result.event) {
     protocol::append_schema_change_result(response.body, *result.event);
@@ -79,15 +82,20 @@ Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer sta
                               response);
     });
   }
+  // The statement was authorized with this node's schema, which may lack a revocation.
+  const auto authorize_again = [&statement, login = session.login](const Schema& schema) {
+    return login ? authorize_statement(schema, *login, *statement->plan) : Result<>();
+  };
   if (const auto* role = std::get_if<RoleStatement>(&plan.statement)) {
-    co_return co_await execute_role_statement(services, *role, plan.keyspace, response);
+    co_return co_await execute_role_statement(services, *role, plan.keyspace, authorize_again,
+                                              response);
   }
   if (const auto* list = std::get_if<ListStatement>(&plan.statement)) {
     co_return execute_list_statement(services.cluster.get_metadata()->get_schema(), *list,
                                      response);
   }
   co_return co_await change_schema(services, std::get<SchemaStatement>(plan.statement),
-                                   plan.keyspace, response);
+                                   plan.keyspace, authorize_again, response);
 }
 
 }  // namespace widecore::cql

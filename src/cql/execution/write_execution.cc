@@ -61,6 +61,7 @@ class WriteSet {
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
     ASSIGN_OR_RETURN(const std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
     RETURN_IF_ERROR(modification.bind_values(timestamp.value_or(time_.assigned_timestamp)));
+    if (plan.json) mutations_.record_json_insert();
     if (timestamp && !modification.has_ttl()) return {};
     return check_time_precision();
   }

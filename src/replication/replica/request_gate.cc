@@ -1,14 +1,13 @@
 #include "replication/replica/request_gate.h"
 
+#include "model/table_change.h"
+#include "replication/messages/stale_write.h"
+
 namespace widecore::replication {
 namespace {
 
 // After this time, the next request starts another fetch.
 constexpr Duration kFetchTimeout = 100ms;
-
-size_t count_dropped_columns(const TableSchema& table) {
-  return table.next_column_id - table.columns.size();
-}
 
 uint64_t count_retired_table_ids(const Schema& schema) {
   uint64_t count = schema.next_table_id;
@@ -50,18 +49,14 @@ void RequestGate::record_changes(const cluster::ClusterMetadata& previous,
   const Schema& new_schema = current.get_schema();
   if (&old_schema == &new_schema) return;
   if (count_retired_table_ids(old_schema) != count_retired_table_ids(new_schema)) {
-    last_drop_epoch_ = current.get_epoch();
-    std::erase_if(column_drop_epochs_,
+    last_change_epoch_ = current.get_epoch();
+    std::erase_if(table_change_epochs_,
                   [&](const auto& entry) { return directory_.find_table(entry.first) == nullptr; });
   }
   for (const auto& [keyspace_name, keyspace] : new_schema.keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
-      if (count_dropped_columns(*table) == 0 || table->version <= old_schema.change_count) continue;
-      const auto old_table = old_schema.find_table(keyspace_name, name);
-      if (old_table == nullptr || old_table->table_id != table->table_id ||
-          count_dropped_columns(*old_table) != count_dropped_columns(*table)) {
-        last_drop_epoch_ = column_drop_epochs_[table->table_id] = current.get_epoch();
-      }
+      if (classify_changes_since(old_schema, *table) == TableChange::none) continue;
+      last_change_epoch_ = table_change_epochs_[table->table_id] = current.get_epoch();
     }
   }
 }
@@ -69,10 +64,14 @@ void RequestGate::record_changes(const cluster::ClusterMetadata& previous,
 cluster::Epoch RequestGate::get_min_schema_epoch(const TableSchema& table) const {
   const cluster::Epoch first_epoch = first_epoch_.value_or(cluster_.get_metadata()->get_epoch());
   // A batch's record holds mutations of any table.
-  if (table.name == kBatchLogTableName) return last_drop_epoch_.value_or(first_epoch);
-  if (count_dropped_columns(table) == 0) return 0;
-  const auto entry = column_drop_epochs_.find(table.table_id);
-  return entry == column_drop_epochs_.end() ? first_epoch : entry->second;
+  if (table.name == kBatchLogTableName) return last_change_epoch_.value_or(first_epoch);
+  const auto entry = table_change_epochs_.find(table.table_id);
+  return entry == table_change_epochs_.end() ? first_epoch : entry->second;
+}
+
+cluster::Epoch RequestGate::get_definition_epoch(TableId table_id) const {
+  const TableSchema* table = directory_.find_table(table_id);
+  return table == nullptr ? 0 : get_min_schema_epoch(*table);
 }
 
 Result<> RequestGate::check_definition(TableId table_id, const SenderVersions& versions) {
@@ -129,8 +128,9 @@ std::unexpected<Error> RequestGate::refuse_request(const SenderVersions& version
   refused_requests_.increment();
   // A sender of protocol version 1 does not know stale_metadata.
   const bool has_versions = versions.placement != SenderVersions::kUnknown;
-  return std::unexpected(
-      Error{has_versions ? ErrorCode::stale_metadata : ErrorCode::not_ready, std::move(reason)});
+  Error refusal{has_versions ? ErrorCode::stale_metadata : ErrorCode::not_ready, std::move(reason)};
+  set_stale_write_state(refusal, StaleWriteState::not_stored);
+  return std::unexpected(std::move(refusal));
 }
 
 Task<bool> RequestGate::wait_for_sender(SenderVersions versions) {

@@ -7,14 +7,14 @@
 
 namespace widecore::replication {
 
-// Refuses the requests that were planned with outdated metadata. A schema change that destroys data
-// is acknowledged only when every quorum includes a replica that has applied it, so no request that
-// starts later can use what it destroyed. See journal/metadata-fence.md. One instance per core.
+// Refuses the requests that were planned with outdated metadata. A change of a table is
+// acknowledged only when every quorum includes a replica that has applied it, so no request that
+// starts later can use the old definition. See journal/metadata-fence.md. One instance per core.
 class RequestGate {
  public:
   RequestGate(cluster::ClusterService& cluster, ReplicaDirectory& directory);
 
-  // Errors: stale_metadata: the table was dropped or truncated, or it has lost a column.
+  // Errors: stale_metadata: the table was dropped, or has had a TableChange.
   Result<> check_table(TableId table_id, const SenderVersions& versions) {
     return is_current(versions) ? Result<>() : check_definition(table_id, versions);
   }
@@ -26,6 +26,9 @@ class RequestGate {
   Result<> check_read(TableId table_id, Token first, Token last, const SenderVersions& versions) {
     return is_current(versions) ? Result<>() : check_range(table_id, first, last, versions);
   }
+
+  // An epoch since which the table has had no TableChange.
+  cluster::Epoch get_definition_epoch(TableId table_id) const;
 
   // Starts to fetch the metadata of `sender` if `versions` are newer than this core's.
   void follow_sender(const rpc::Endpoint& sender, const SenderVersions& versions) {
@@ -72,9 +75,9 @@ class RequestGate {
   // The history is known from this epoch on. It is unset until the metadata changes.
   std::optional<cluster::Epoch> first_epoch_;
   std::optional<cluster::Epoch> min_placement_version_;
-  // When a table or a column was last dropped, or a table truncated.
-  std::optional<cluster::Epoch> last_drop_epoch_;
-  std::map<TableId, cluster::Epoch> column_drop_epochs_;
+  // When any table was last dropped or changed.
+  std::optional<cluster::Epoch> last_change_epoch_;
+  std::map<TableId, cluster::Epoch> table_change_epochs_;
   bool is_fetching_ = false;
   Counter& refused_requests_ =
       register_counter("widecore_replica_stale_requests_total",

@@ -3,6 +3,7 @@
 #include "model/replica_order.h"
 #include "replication/messages/forwarded_request.h"
 #include "replication/messages/messages.h"
+#include "replication/messages/stale_write.h"
 
 namespace widecore::replication {
 namespace {
@@ -12,9 +13,11 @@ constexpr Duration kOverloadRetryDelay = 20ms;
 constexpr int kMaxWriteRoundCount = 4;
 
 // A node of protocol version 1 ignores is_replay, so a purge fence may refuse what it coordinates.
-void prefer_upgraded_replicas(ReplicaPlan& plan) {
-  const auto is_upgraded = [](const PlannedReplica& target) {
-    return target.is_live && target.group != Quorum::kNoGroup && !target.replica->is_local() &&
+// Only `current_replicas` can coordinate.
+void prefer_upgraded_replicas(std::span<const NodeId> current_replicas, ReplicaPlan& plan) {
+  const auto is_upgraded = [&](const PlannedReplica& target) {
+    return std::ranges::count(current_replicas, target.node) != 0 && target.is_live &&
+           target.group != Quorum::kNoGroup && !target.replica->is_local() &&
            target.replica->peer->get_protocol_version() > 1;
   };
   if (std::ranges::none_of(plan.replicas, is_upgraded)) return;
@@ -50,7 +53,7 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
                                                     RequestOptions options) {
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(planner_.plan_request(replica_map, key, options, operation, plan));
-  if (options.is_replay) prefer_upgraded_replicas(plan);
+  if (options.is_replay) prefer_upgraded_replicas(replica_map.get_replicas(key.token), plan);
   const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, key.token);
   const bool is_write = operation == Operation::write;
 
@@ -97,6 +100,9 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
   }
   // A request whose answer is unknown may have applied the write.
   if (is_write && send_count != 0) mark_outcome_unknown(error);
+  if (is_write && send_count > 1 && get_stale_write_state(error) == StaleWriteState::not_stored) {
+    set_stale_write_state(error, StaleWriteState::unknown);
+  }
   co_return std::unexpected(std::move(error));
 }
 

@@ -26,7 +26,11 @@ Error Quorum::describe_unavailability() const {
 }
 
 Error Quorum::describe_failure(bool is_write) const {
-  if (is_stale()) return {cause_->code, cause_->message, {groups_[0].required}};
+  if (is_stale()) {
+    Error refusal = *cause_;
+    refusal.replicas.required = groups_[0].required;
+    return refusal;
+  }
   const auto unreachable_group = std::ranges::find_if(groups_, &Group::is_unreachable);
   const bool has_expired = unreachable_group == groups_.end();
   const Group& group =
@@ -39,6 +43,8 @@ Error Quorum::describe_failure(bool is_write) const {
     error.message += " before the deadline";
     return error;
   }
+  // The group had too few members from the start.
+  if (!cause_) return describe_unavailability();
   error.message += fmt::format(" and {} failed: {}", group.failed, cause_->message);
   if (cause_->code == ErrorCode::overloaded || cause_->code == ErrorCode::invalid_argument) {
     error.code = cause_->code;

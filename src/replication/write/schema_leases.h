@@ -3,41 +3,50 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "replication/replica/request_gate.h"
+#include "replication/replication_options.h"
 
 namespace widecore::replication {
 
-// A write below a quorum can be acknowledged by replicas that have all missed a DROP, and would be
-// discarded later. Such a write therefore needs a lease: a recent confirmation of its table
-// definition by a majority. See journal/metadata-fence.md. One instance per core.
+// A coordinator logs a write before any replica can refuse it, and catch-up then spreads it. Every
+// write therefore needs a lease: a recent confirmation of its table definition by a quorum of its
+// replicas. See journal/metadata-fence.md. One instance per core.
 class SchemaLeases {
  public:
   // Registers the handler of the peers' requests.
   SchemaLeases(rpc::RpcService& rpc, ReplicaDirectory& directory, RequestGate& gate);
 
-  static bool is_lease_required(ConsistencyLevel consistency) {
-    using enum ConsistencyLevel;
-    return consistency != quorum && consistency != local_quorum && consistency != each_quorum &&
-           consistency != all;
-  }
+  // A write whose `plan` the local gate has just accepted.
+  struct Write {
+    const ReplicaMap& replica_map;
+    const PartitionKey& key;
+    const ReplicaPlan& plan;
+    const RequestOptions& options;
+  };
 
-  // Asks the replicas of `key` unless a lease is valid. It succeeds without a lease if no majority
-  // answers soon, so that an isolated node stays available. Errors: stale_metadata.
-  Task<Result<>> acquire_lease(const ReplicaMap& replica_map, PartitionKey key,
-                               SenderVersions versions, MonotonicTime deadline);
+  // Returns whether `write` has a lease or needs none. It renews a lease before its expiry, so that
+  // the writes to a busy table do not wait.
+  bool try_use_lease(const Write& write);
+  // Asks the replicas, together with concurrent writes. Returns false if the write may proceed
+  // without a lease: its level is below a quorum, and no majority has answered soon.
+  // Errors: stale_metadata, and those of a write that too few replicas have answered.
+  Task<Result<bool>> acquire_lease(Write write);
 
  private:
+  class Renewal;
   struct Lease {
-    uint64_t schema_epoch = 0;
-    MonotonicTime expiry_time;
+    MonotonicTime expiry_time;  // From the renewals before `renewal`.
+    std::shared_ptr<Renewal> renewal;
   };
-  struct Renewal;
+  // The table, the versions of schema and placement, the level and the replicas.
+  using LeaseKey = std::tuple<TableId, uint64_t, uint64_t, ConsistencyLevel, NodeList>;
 
-  Task<> query_replica(std::shared_ptr<Renewal> renewal, PlannedReplica target);
+  Lease& get_lease(const Write& write, MonotonicTime now);
+  void start_renewal(Lease& lease, const Write& write, MonotonicTime now);
 
-  rpc::RpcService& rpc_;
   ReplicaDirectory& directory_;
   RequestGate& gate_;
-  absl::flat_hash_map<TableId, Lease> leases_;
+  absl::flat_hash_map<LeaseKey, Lease> leases_;
+  MonotonicTime next_eviction_time_;
 };
 
 }  // namespace widecore::replication

@@ -1,14 +1,11 @@
 #include "replication/write/write_coordinator.h"
 
+#include "replication/messages/stale_write.h"
 #include "replication/write_limits.h"
 
 namespace widecore::replication {
 namespace {
 
-// A node that copies a range fences each source twice, and both sides close their connections.
-constexpr int kMaxWriteReconnectCount = 4;
-// In a topology change, all replicas of a range may do that to each other at once.
-constexpr int kMaxTransitionReconnectCount = 32;
 // The share of its time for which a write waits for the local log, if the other replicas suffice.
 constexpr int kOptionalLogWaitDivisor = 8;
 // Covers the header and the WriteMetadata of a log record.
@@ -56,9 +53,17 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   CO_RETURN_IF_ERROR(
       planner_.plan_request(replica_map, mutation.key, options, Operation::write, plan));
   const cluster::Epoch planned_epoch = cluster_.get_metadata()->get_epoch();
-  if (SchemaLeases::is_lease_required(options.consistency)) {
-    CO_RETURN_IF_ERROR(co_await schema_leases_.acquire_lease(replica_map, mutation.key,
-                                                             plan.versions, options.deadline));
+  const SchemaLeases::Write lease_write{replica_map, mutation.key, plan, options};
+  StaleWriteState stale_state = StaleWriteState::precedes_change;
+  if (!schema_leases_.try_use_lease(lease_write)) {
+    Result<bool> has_lease = co_await schema_leases_.acquire_lease(lease_write);
+    if (!has_lease) {
+      if (has_lease.error().code == ErrorCode::stale_metadata) {
+        co_await cluster_.wait_for_epoch(options.schema_epoch + 1, options.deadline);
+      }
+      co_return metrics_.report_failure(std::move(has_lease.error()));
+    }
+    if (!*has_lease) stale_state = StaleWriteState::unknown;
   }
   Semaphore::Permit permit = co_await rounds_.acquire_memory(
       mutation.key.bytes.size() + mutation.partition.size(), options.deadline);
@@ -98,8 +103,8 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     // Only the local log can end a round as overloaded.
     if ((failure.code != ErrorCode::timeout && failure.code != ErrorCode::overloaded) ||
         get_monotonic_time() >= options.deadline ||
-        retry_count > (replica_map.get_next_placement() ? kMaxTransitionReconnectCount
-                                                        : kMaxWriteReconnectCount)) {
+        retry_count > get_max_reconnect_count(replica_map)) {
+      set_stale_write_state(failure, stale_state);
       if (may_be_applied) mark_outcome_unknown(failure);
       co_return metrics_.report_failure(std::move(failure));
     }
@@ -108,7 +113,9 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   if (!directory_.is_current(replica_map)) [[unlikely]] {
     round.reset();
     permit.release();
-    co_return co_await repeat_write(mutation, options);
+    Result<> outcome = co_await repeat_write(mutation, options);
+    if (!outcome) set_stale_write_state(outcome.error(), stale_state);
+    co_return outcome;
   }
   if (rounds_.is_bulk_load_active() && round->has_lagging_replica()) {
     co_await round->wait_for_lagging_replicas(options.deadline);

@@ -58,6 +58,15 @@ Task<NodeHealth> assess_local_health(Node& node) {
   if (const size_t count = node.get_dropped_tables().count_pending_snapshots()) {
     health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
   }
+  const cluster::ClusterService& cluster = *node.get_services().cluster;
+  for (const auto& [keyspace_name, keyspace] : cluster.get_metadata()->get_schema().keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (!cluster.is_table_held(table->table_id)) continue;
+      health.problems.push_back(fmt::format(
+          "holds the requests for {}.{} until every quorum has saved its last schema change",
+          keyspace_name, name));
+    }
+  }
   health.wall_microseconds = get_wall_microseconds();
   co_return health;
 }

@@ -4,6 +4,7 @@
 #include "cql/query_processor.h"
 #include "protocol/request.h"
 #include "replication/hot_keys/hot_key_monitor.h"
+#include "replication/messages/stale_write.h"
 #include "replication/routing/quorum.h"
 #include "runtime/heap_pressure.h"
 #include "server/monitoring/table_metrics.h"
@@ -159,7 +160,7 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
     result = co_await services_.processor.execute_request(handshake_.get_session(), request,
                                                           response, arrival);
     if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
-      result = co_await replan_request(request, arrival, epoch, response);
+      result = co_await replan_request(request, arrival, result.error(), epoch, response);
   }
   finish_request(std::move(state), result);
 }
@@ -203,17 +204,21 @@ DetachedTask RequestExecutor::await_prepared_request(std::unique_ptr<RequestStat
   if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]] {
     state->select.reset();
     result = co_await replan_request(state->execute_request, state->request->socket_arrival,
-                                     state->metadata_epoch, state->response);
+                                     result.error(), state->metadata_epoch, state->response);
   }
   finish_request(std::move(state), result);
 }
 
 template <typename Request>
 Task<Result<>> RequestExecutor::replan_request(const Request& request, cql::ArrivalInterval arrival,
-                                               uint64_t refused_epoch, cql::Response& response) {
+                                               Error refusal, uint64_t refused_epoch,
+                                               cql::Response& response) {
   const MonotonicTime deadline = get_cached_time() + kReplanTimeout;
   const OperationKind operation = response.error_context.operation;
+  bool may_be_stored = false;
   while (true) {
+    may_be_stored |=
+        replication::get_stale_write_state(refusal) != replication::StaleWriteState::not_stored;
     co_await services_.cluster.wait_for_epoch(refused_epoch + 1,
                                               get_cached_time() + kReplanInterval);
     refused_epoch = services_.cluster.get_metadata()->get_epoch();
@@ -221,14 +226,17 @@ Task<Result<>> RequestExecutor::replan_request(const Request& request, cql::Arri
                                                                    request, response, arrival);
     if (result || result.error().code != ErrorCode::stale_metadata ||
         get_cached_time() >= deadline) {
-      // Clients may have read the refused write from its table before that was dropped.
+      // Clients may have read the refused write from its table before that was dropped. They
+      // repeat a write after Unprepared.
       if (!result && operation != OperationKind::read &&
+          (may_be_stored || result.error().code != ErrorCode::unprepared) &&
           !replication::is_outcome_unknown(result.error().code)) {
         replication::mark_outcome_unknown(result.error());
         response.error_context.operation = operation;
       }
       co_return result;
     }
+    refusal = std::move(result.error());
   }
 }
 

@@ -58,7 +58,7 @@ class RequestExecutor final : private AdmissionQueue::Client {
                                       Task<Result<>> execution);
   // Executes a request again that was refused with stale_metadata, and so has no visible effect.
   template <typename Request>
-  Task<Result<>> replan_request(const Request& request, cql::ArrivalInterval arrival,
+  Task<Result<>> replan_request(const Request& request, cql::ArrivalInterval arrival, Error refusal,
                                 uint64_t refused_epoch, cql::Response& response);
   // Sends the response, and ends the request.
   void finish_request(std::unique_ptr<RequestState> state, const Result<>& result);

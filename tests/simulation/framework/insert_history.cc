@@ -36,6 +36,11 @@ size_t InsertHistory::start_erasure(size_t table, std::optional<int> column, Dur
   return erasures_.size() - 1;
 }
 
+size_t InsertHistory::start_expiry(size_t table, Duration time) {
+  erasures_.push_back({{"a default TTL", time}, table, std::nullopt, /*is_expiry=*/true});
+  return erasures_.size() - 1;
+}
+
 void InsertHistory::finish_erasure(size_t erasure, Outcome outcome, Duration time) {
   erasures_[erasure].outcome = outcome;
   erasures_[erasure].end_time = time;
@@ -43,10 +48,21 @@ void InsertHistory::finish_erasure(size_t erasure, Outcome outcome, Duration tim
 
 bool InsertHistory::is_affected(RowId id, bool is_cell, const Erasure& erasure) const {
   return erasure.table == get_row(id).table && erasure.outcome != Outcome::rejected &&
+         !erasure.is_expiry &&
          (!erasure.column || (is_cell && erasure.column == get_row(id).column));
 }
 
+bool InsertHistory::may_expire(RowId id) const {
+  const WriteRecord& write = writes_[rows_[id].write];
+  return std::ranges::any_of(erasures_, [&](const Erasure& period) {
+    return period.is_expiry && period.table == get_row(id).table &&
+           !write.is_acknowledged_by(period.start_time) &&
+           !period.is_acknowledged_by(write.start_time);
+  });
+}
+
 bool InsertHistory::may_be_erased(RowId id, bool is_cell, Duration time) const {
+  if (may_expire(id)) return true;
   return std::ranges::any_of(erasures_, [&](const Erasure& erasure) {
     return is_affected(id, is_cell, erasure) && erasure.start_time < time &&
            !erasure.is_acknowledged_by(writes_[rows_[id].write].start_time);
@@ -111,6 +127,22 @@ Result<> InsertHistory::check_completion(const RowRead& read) const {
     const WriteRecord& write = writes_[rows_[id].write];
     if (write.outcome == Outcome::committed || (write.is_atomic && write.was_observed))
       RETURN_IF_ERROR(check_present(read, id));
+  }
+  return check_erasure_order(read);
+}
+
+Result<> InsertHistory::check_erasure_order(const RowRead& read) const {
+  const WriteRecord* first = nullptr;
+  for (const auto& [id, values] : read.rows) {
+    const WriteRecord& write = writes_[rows_[id].write];
+    if (write.is_acknowledged_by(first ? first->end_time : read.start_time)) first = &write;
+  }
+  for (RowId id = 0; first != nullptr && id < get_row_count(); ++id) {
+    const WriteRecord& write = writes_[rows_[id].write];
+    if (get_row(id).table == read.table && write.start_time >= first->end_time &&
+        write.is_acknowledged_by(read.start_time) && !read.rows.contains(id) && !may_expire(id)) {
+      return report_violation(read, id, "is missing, unlike " + first->format_operation());
+    }
   }
   return {};
 }

@@ -54,6 +54,9 @@ class InsertHistory {
   // applied at any time.
   size_t start_erasure(size_t table, std::optional<int> column, Duration time,
                        std::string description);
+  // Starts a period with a default TTL. The rows of the writes that overlap it may expire.
+  size_t start_expiry(size_t table, Duration time);
+  // Also ends such a period.
   void finish_erasure(size_t erasure, Outcome outcome, Duration time);
 
   // Checks that each row and value is from a write that was not rejected, and was not acknowledged
@@ -62,6 +65,8 @@ class InsertHistory {
   Result<> record_read(const RowRead& read);
   // Checks that `read` has the rows of each committed write, and of each atomic one of which any
   // read has returned a row. An error may resolve, because batches are replayed periodically.
+  // Also checks that it lacks no acknowledged row that was written after one that it has: a DROP or
+  // TRUNCATE takes effect at one point.
   Result<> check_completion(const RowRead& read) const;
 
   RowId get_row_count() const { return static_cast<RowId>(rows_.size()); }
@@ -86,6 +91,7 @@ class InsertHistory {
   struct Erasure : Operation {
     size_t table = 0;
     std::optional<int> column;
+    bool is_expiry = false;
   };
   struct RowRecord {
     InsertedRow row;
@@ -95,6 +101,8 @@ class InsertHistory {
   // `is_cell` selects the row's cell instead of the row.
   bool is_affected(RowId id, bool is_cell, const Erasure& erasure) const;
   bool may_be_erased(RowId id, bool is_cell, Duration time) const;
+  bool may_expire(RowId id) const;
+  Result<> check_erasure_order(const RowRead& read) const;
   Result<> check_returned(const RowRead& read, RowId id, bool is_cell) const;
   // Checks that `read` has the row and its cell, if it selects them and they cannot be erased.
   Result<> check_present(const RowRead& read, RowId id) const;

@@ -340,10 +340,10 @@ Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest>
     constexpr std::string_view kNames[] = {"INSERT", "unlogged batch", "logged batch"};
     const RowId first_id = history_.get_row_count();
     frames.push_back(encode_write(request, first_id));
-    // A batch on one partition has no record. Like an INSERT, if it fails on a node that has missed
-    // the DROP of a column, it may be stored without that column.
-    const bool is_atomic = request.kind == WriteKind::logged_batch &&
-                           request.rows.front().partition != request.rows.back().partition;
+    const bool is_atomic = request.kind == WriteKind::logged_batch ||
+                           std::ranges::all_of(request.rows, [&](const InsertedRow& row) {
+                             return row.partition == request.rows.front().partition;
+                           });
     writes.push_back(history_.start_write(request.rows, is_atomic, get_simulation_time(),
                                           fmt::format("{}{} of {} rows from id {} through node{}",
                                                       request.is_prepared ? "prepared " : "",

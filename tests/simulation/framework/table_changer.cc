@@ -16,6 +16,11 @@ namespace {
 constexpr Duration kMaxChangeWait = 3s;
 constexpr size_t kMaxColumnCount = 3;
 constexpr int kRequestsPerNode = 3;
+constexpr Duration kCreationRetryDuration = 10s;
+
+std::string format_default_ttl(const InsertTable& table, int seconds) {
+  return fmt::format("ALTER TABLE {} WITH default_time_to_live = {}", table.format_name(), seconds);
+}
 
 }  // namespace
 
@@ -26,6 +31,10 @@ Result<> TableChanger::inject_change() {
   if (has_stale_nodes && random_.draw_bool(0.7)) RETURN_IF_ERROR(faults_.end_all_faults());
   if (!target.table || !inserts_.get_table(*target.table).is_defined) {
     start_on_target(target, [this, &target] { return create_table(target); });
+    wait_for_target(target, kMaxChangeWait);
+  }
+  if (target.table && !target.is_changing && !target.expiry && random_.draw_bool(0.15)) {
+    start_on_target(target, [this, &target] { return set_default_ttl(target); });
     wait_for_target(target, kMaxChangeWait);
   }
   if (!target.table || target.is_changing || !inserts_.get_table(*target.table).is_defined)
@@ -43,6 +52,10 @@ Result<> TableChanger::inject_change() {
   start_on_target(target, [=, this, change = draw_change(target)] {
     return run_change(table, change, coordinator, nodes);
   });
+  for (int count = 0; count < 2; ++count) {
+    simulation_.run_for(draw_duration(random_, 1ms, 300ms));
+    if (target.is_changing) start_requests(table, {coordinator, nodes.front()});
+  }
   if (!has_stale_nodes) return {};
 
   wait_for_target(target, kMaxChangeWait);
@@ -108,9 +121,23 @@ Task<> TableChanger::create_table(Target& target) {
   co_await run_change(table, std::move(change), inserts_.draw_node(), {});
 }
 
-TableChanger::Change TableChanger::draw_change(const Target& target) const {
+Task<> TableChanger::set_default_ttl(Target& target) {
+  const size_t table = target.table.value();
+  const size_t expiry = inserts_.get_history().start_expiry(table, get_simulation_time());
+  const DirectReply reply = co_await inserts_.execute_schema_statement(
+      inserts_.draw_node(), format_default_ttl(inserts_.get_table(table), 1));
+  if (reply.message) target.expiry = expiry;
+}
+
+TableChanger::Change TableChanger::draw_change(Target& target) const {
   Change change{.result = inserts_.get_table(target.table.value())};
   InsertTable& table = change.result;
+  if (target.expiry) {
+    change.is_erasure = false;
+    change.ended_expiry = std::exchange(target.expiry, std::nullopt);
+    change.statements = {format_default_ttl(table, 0)};
+    return change;
+  }
   const std::string name = table.format_name();
   const auto draw_type = [this] {
     return draw_element<std::string_view>(random_, {"bigint", "double"});
@@ -141,17 +168,30 @@ TableChanger::Change TableChanger::draw_change(const Target& target) const {
   return change;
 }
 
+Task<DirectReply> TableChanger::execute_creation(size_t node, std::string text) {
+  const MonotonicTime deadline = get_monotonic_time() + kCreationRetryDuration;
+  while (true) {
+    DirectReply reply = co_await inserts_.execute_schema_statement(node, text);
+    if (reply.message || reply.message.error().code != ErrorCode::unavailable ||
+        get_monotonic_time() >= deadline) {
+      co_return reply;
+    }
+    co_await sleep_for(500ms);
+  }
+}
+
 Task<> TableChanger::run_change(size_t table, Change change, size_t node,
                                 std::vector<size_t> stale_nodes) {
   InsertHistory& history = inserts_.get_history();
-  std::optional<size_t> erasure;
+  std::optional<size_t> erasure = change.ended_expiry;
   if (change.is_erasure) {
     erasure = history.start_erasure(table, change.erased_column, get_simulation_time(),
                                     change.statements.front());
   }
   for (size_t index = 0; index < change.statements.size(); ++index) {
-    const DirectReply reply =
-        co_await inserts_.execute_schema_statement(node, change.statements[index]);
+    const std::string& text = change.statements[index];
+    const DirectReply reply = co_await (index == 0 ? inserts_.execute_schema_statement(node, text)
+                                                   : execute_creation(node, text));
     if (reply.message) {
       // An object can be created again only if its DROP, whatever that returned, was applied.
       if (erasure) {

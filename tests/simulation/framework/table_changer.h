@@ -8,8 +8,9 @@ namespace widecore::simulation {
 
 class FaultInjector;
 
-// Drops and creates tables, keyspaces and columns of InsertWorkload, and truncates the tables. Most
-// changes happen while some nodes cannot learn of them, and requests to those nodes follow at once.
+// Drops and creates tables, keyspaces and columns of InsertWorkload, truncates the tables, and sets
+// and resets their default TTL. Most changes happen while some nodes cannot learn of them, and
+// requests to those nodes follow at once.
 class TableChanger {
  public:
   TableChanger(FaultInjector& faults, TestCluster& cluster, InsertWorkload& inserts,
@@ -29,6 +30,8 @@ class TableChanger {
     bool has_own_keyspace = false;
     std::optional<size_t> table = {};
     bool is_changing = false;
+    // Set if the table has a default TTL, which its next change resets.
+    std::optional<size_t> expiry = {};
   };
   // The first statement erases data if `is_erasure`. The others define the table again.
   struct Change {
@@ -36,12 +39,16 @@ class TableChanger {
     bool is_erasure = true;
     std::optional<int> erased_column = {};
     InsertTable result;
+    std::optional<size_t> ended_expiry = {};
   };
 
   void start_on_target(Target& target, std::function<Task<>()> task);
   void wait_for_target(const Target& target, Duration timeout);
   Task<> create_table(Target& target);
-  Change draw_change(const Target& target) const;
+  Task<> set_default_ttl(Target& target);
+  Change draw_change(Target& target) const;
+  // Repeats a statement that is refused while a replica lacks the preceding DROP.
+  Task<DirectReply> execute_creation(size_t node, std::string text);
   std::string format_keyspace_creation(const InsertTable& table) const;
   Task<> run_change(size_t table, Change change, size_t node, std::vector<size_t> stale_nodes);
   void keep_nodes_stale(const std::vector<size_t>& nodes);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/node_storage.h"
 #include "cluster/schema_lease.h"
 #include "test_cluster.h"
 
@@ -32,6 +33,9 @@ class RemovalBarrierTest : public testing::Test {
   static SchemaChange make_column_drop() {
     return AlterTable{.target = kTable, .dropped_columns = {"score"}, .is_conditional = true};
   }
+  static SchemaChange make_ttl_change() {
+    return AlterTable{.target = kTable, .options = {{"default_time_to_live", "5"}}};
+  }
   TestNode& get_node(size_t index) { return cluster_->nodes[index]; }
   Result<> change_schema(const SchemaChange& change) {
     return cluster_->change_schema(get_node(0), change);
@@ -51,9 +55,20 @@ class RemovalBarrierTest : public testing::Test {
     for (TestNode* node : nodes) cluster_->simulation.isolate_machine(*node->machine);
     cluster_->simulation.run_for(10s);
   }
+  bool is_table_held(const TestNode& node) const {
+    return node.services[1]->is_table_held(
+        node.get_metadata(1).get_schema().find_table(kTable.keyspace, kTable.name)->table_id);
+  }
+  void restart_nodes(const std::vector<TestNode*>& nodes) {
+    for (TestNode* node : nodes) TestCluster::start_node(*node);
+    for (TestNode* node : nodes) ASSERT_OK(cluster_->wait_for_start(*node));
+  }
   void expect_timeout(const SchemaChange& change, const TestNode& awaited_node) {
+    expect_error(change, ErrorCode::timeout, awaited_node);
+  }
+  void expect_error(const SchemaChange& change, ErrorCode code, const TestNode& awaited_node) {
     const Result<> result = change_schema(change);
-    ASSERT_EQ(get_error_code(result), ErrorCode::timeout);
+    ASSERT_EQ(get_error_code(result), code);
     EXPECT_THAT(result.error().message,
                 HasSubstr(format_socket_address(awaited_node.get_address())));
   }
@@ -89,7 +104,9 @@ TEST_P(RemovalKindTest, StaleQuorumFailsTheStatementAndItsRetriesUntilItReturns)
   TestCluster::start_node(get_node(0));
   ASSERT_OK(cluster_->wait_for_start(get_node(0)));
   expect_timeout(get_removal(), *quorum[0]);
-  expect_timeout(make_users_table(), *quorum[0]);
+  const bool is_creation_valid = std::holds_alternative<DropTable>(get_removal());
+  expect_error(make_users_table(), is_creation_valid ? ErrorCode::unavailable : ErrorCode::timeout,
+               *quorum[0]);
   cluster_->simulation.heal_network();
   EXPECT_NE(get_error_code(change_schema(get_removal())), ErrorCode::timeout);
 }
@@ -131,8 +148,8 @@ TEST_F(RemovalBarrierTest, OtherChangesDoNotWaitForAStaleQuorum) {
   start_cluster(5);
   const std::vector<TestNode*> quorum = find_quorum();
   isolate_nodes(quorum);
-  EXPECT_OK(change_schema(
-      AlterTable{.target = kTable, .added_columns = {{"rank", CqlType{TypeKind::bigint}}}}));
+  EXPECT_OK(change_schema(AlterTable{.target = kTable, .options = {{"comment", "text"}}}));
+  EXPECT_OK(change_schema(RoleChange{.kind = RoleChange::Kind::create, .role = "reader"}));
   expect_timeout(DropTable{kTable}, *quorum[0]);
   EXPECT_OK(change_schema(make_table("features", "items")));
   EXPECT_EQ(get_error_code(change_schema(DropKeyspace{"other"})), ErrorCode::not_found);
@@ -200,7 +217,130 @@ TEST_F(RemovalBarrierTest, NodeThatMissedTheRemovalInASnapshotStillWaits) {
   TestCluster::start_node(*spare);
   ASSERT_OK(cluster_->wait_for_start(*spare));
   EXPECT_EQ(get_error_code(cluster_->change_schema(*spare, make_table("features", "items"))),
-            ErrorCode::timeout);
+            ErrorCode::unavailable);
+}
+
+TEST_F(RemovalBarrierTest, NodeWithAnEmptyDiskWaitsForADroppedKeyspace) {
+  start_cluster(7, make_keyspace("features", 1));
+  isolate_nodes({&get_node(6)});
+  expect_timeout(DropKeyspace{"features"}, get_node(6));
+  get_node(0).machine->cut_power();
+  get_node(0).machine->get_disk().wipe_contents();
+  restart_nodes({&get_node(0)});
+  cluster_->simulation.run_for(5s);
+  expect_timeout(DropKeyspace{"features"}, get_node(6));
+  expect_error(make_keyspace("features"), ErrorCode::unavailable, get_node(6));
+  EXPECT_OK(change_schema(make_keyspace("other")));
+}
+
+TEST_F(RemovalBarrierTest, AddedColumnsAndFieldsWaitForAStaleQuorum) {
+  start_cluster(5);
+  const ColumnDefinition number{"number", CqlType{TypeKind::bigint}};
+  CreateTable table = make_table("features", "items");
+  table.columns.push_back({"value", CqlType{.kind = TypeKind::user_type, .name = "used"}});
+  for (const std::string name : {"used", "unused"}) {
+    ASSERT_OK(change_schema(CreateType{{"features", name}, {{"first", number.type}}}));
+  }
+  ASSERT_OK(change_schema(table));
+  const std::vector<TestNode*> quorum = find_quorum();
+  isolate_nodes(quorum);
+  expect_timeout(AlterTable{kTable, {number}}, *quorum[0]);
+  EXPECT_FALSE(is_table_held(get_node(0)));
+  expect_timeout(AlterType{{"features", "used"}, {number}}, *quorum[0]);
+  EXPECT_OK(change_schema(AlterType{{"features", "unused"}, {number}}));
+}
+
+TEST_F(RemovalBarrierTest, TruncationNeedsAllReplicasToSaveIt) {
+  start_cluster(3);
+  const NodeId leader = cluster_->get_consensus_status(get_node(0)).leader.value();
+  const TestNode& follower = get_node(get_node(1).get_id() == leader ? 2 : 1);
+  follower.machine->get_disk().get_options().write_error_probability = 1;
+  expect_timeout(TruncateTable{kTable}, follower);
+  ASSERT_OK(change_schema(DropTable{kTable}));
+  expect_error(make_users_table(), ErrorCode::unavailable, follower);
+  follower.machine->get_disk().get_options().write_error_probability = 0;
+  EXPECT_OK(change_schema(make_users_table()));
+}
+
+TEST_F(RemovalBarrierTest, PowerLossRevertsNoSuccessfulChangeOnAMajority) {
+  start_cluster(3);
+  const std::vector<TestNode*> slow_nodes = {&get_node(1), &get_node(2)};
+  const auto set_disk_latency = [&](Duration latency) {
+    for (const TestNode* node : slow_nodes) {
+      DiskOptions& options = node->machine->get_disk().get_options();
+      options.min_latency = options.max_latency = latency;
+    }
+  };
+  for (const SchemaChange& change : {make_ttl_change(), SchemaChange(make_keyspace("other"))}) {
+    set_disk_latency(60ms);
+    ASSERT_OK(change_schema(change));
+    const Uuid version = get_node(0).get_metadata().get_schema().version;
+    for (const TestNode& node : cluster_->nodes) node.machine->cut_power();
+    set_disk_latency(100us);
+    restart_nodes(slow_nodes);
+    cluster_->simulation.run_for(500ms);  // Shorter than an election timeout.
+    for (const TestNode* node : slow_nodes) {
+      EXPECT_EQ(node->get_metadata().get_schema().version, version);
+    }
+    ASSERT_TRUE(cluster_->start_all_nodes());
+    cluster_->simulation.run_for(10s);
+  }
+}
+
+TEST_F(RemovalBarrierTest, RedefinitionIsRefusedWhileAQuorumIsDown) {
+  start_cluster(5);
+  const std::vector<TestNode*> quorum = find_quorum();
+  isolate_nodes(quorum);
+  expect_error(make_ttl_change(), ErrorCode::unavailable, *quorum[0]);
+  EXPECT_FALSE(is_table_held(get_node(0)));
+}
+
+TEST_F(RemovalBarrierTest, TableIsHeldAcrossARestartUntilEveryQuorumHasItsRedefinition) {
+  start_cluster(7, make_keyspace("features", 1));
+  const NodeId leader = cluster_->get_consensus_status(get_node(0)).leader.value();
+  const TestNode& follower = get_node(get_node(6).get_id() == leader ? 5 : 6);
+  cluster_->simulation.isolate_machine(*follower.machine);
+  expect_timeout(make_ttl_change(), follower);
+  restart_nodes({&get_node(0)});
+  EXPECT_TRUE(is_table_held(get_node(0)));
+  cluster_->simulation.run_for(10s);
+  EXPECT_TRUE(is_table_held(get_node(0)));
+  EXPECT_TRUE(is_table_held(get_node(1)));
+  get_node(0).machine->cut_power();
+  cluster_->simulation.heal_network();
+  cluster_->simulation.run_for(10s);
+  EXPECT_FALSE(is_table_held(get_node(1)));
+
+  // Only the file of node 1 now tells that the follower has saved the change.
+  for (size_t index = 1; index < 7; ++index) get_node(index).machine->cut_power();
+  restart_nodes({&get_node(0), &get_node(1)});
+  EXPECT_FALSE(is_table_held(get_node(1)));
+  EXPECT_TRUE(cluster_->wait_until([&] { return !is_table_held(get_node(0)); }, 10s));
+}
+
+TEST_F(RemovalBarrierTest, DropIsRefusedWhileANodeMayRunTheFirstRelease) {
+  start_cluster(3);
+  cluster_->simulation.run_for(1s);
+  for (const TestNode& node : cluster_->nodes) {
+    node.machine->cut_power();
+    node.machine->start_process([]() -> Task<> {
+      NodeStorage storage(TestCluster::kDirectory);
+      MetadataState state = (co_await storage.load_state())->metadata.value();
+      auto schema = std::make_shared<Schema>(*state.schema);
+      schema->type_history = nullptr;
+      schema->feature_level = 0;
+      state.schema = schema;
+      CO_ASSERT_OK(co_await storage.save_metadata(state));
+    });
+  }
+  cluster_->simulation.run_for(1s);
+  restart_nodes({&get_node(0), &get_node(1)});
+  EXPECT_EQ(get_error_code(change_schema(DropTable{kTable})), ErrorCode::invalid_argument);
+  EXPECT_EQ(get_error_code(change_schema(make_column_drop())), ErrorCode::invalid_argument);
+  EXPECT_OK(change_schema(make_ttl_change()));
+  restart_nodes({&get_node(2)});
+  ASSERT_TRUE(cluster_->start_all_nodes());
+  EXPECT_OK(change_schema(DropTable{kTable}));
 }
 
 }  // namespace

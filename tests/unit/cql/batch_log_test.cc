@@ -114,24 +114,23 @@ TEST_F(BatchLogTest, AppliesNothingWithoutAQuorum) {
 }
 
 TEST_F(BatchLogTest, CoordinatorThatMissedADropAppliesNoPart) {
-  ASSERT_OK(execute_query("CREATE TABLE k.recreated (p int PRIMARY KEY)"));
+  ASSERT_OK(execute_query("CREATE TABLE k.dropped (p int PRIMARY KEY)"));
   simulation_.run_for(1s);
   // After the pause, node 0 has not yet marked its peers as down.
   machines_[0]->pause_process();
   simulation_.isolate_machine(*machines_[0]);
   simulation_.run_for(10s);
-  ASSERT_OK(execute_query("DROP TABLE k.recreated"));
-  ASSERT_OK(execute_query("CREATE TABLE k.recreated (p int PRIMARY KEY)"));
+  ASSERT_OK(execute_query("DROP TABLE k.dropped"));
   machines_[0]->resume_process();
   const Result<> outcome = simulation_.run_task(*machines_[0], [&] {
     return send_query(0,
-                      "BEGIN BATCH INSERT INTO k.recreated (p) VALUES (0) "
+                      "BEGIN BATCH INSERT INTO k.dropped (p) VALUES (0) "
                       "INSERT INTO k.t (p, batch_id) VALUES (0, 1) APPLY BATCH");
   });
   EXPECT_EQ(get_error_code(outcome), ErrorCode::timeout);
   simulation_.heal_network();
   simulation_.run_for(30s);
-  EXPECT_EQ(count_rows(1), select_value("SELECT count(*) FROM k.recreated"));
+  EXPECT_EQ(count_rows(1), "0");
 }
 
 TEST_F(BatchLogTest, HidesItsTable) {

@@ -123,6 +123,9 @@ class BatchPurgeTest : public testing::Test {
     for (int index = 0; index < 4; ++index)
       simulation_.unblock_link(*machines_[index], *machines_[4]);
     simulation_.run_for(20s);
+    // Otherwise the healing would deliver the records that the blocked links hold back.
+    for (int index = 0; index < 4; ++index)
+      simulation_.reset_connections(*machines_[index], *machines_[4]);
     machines_[4]->cut_power();
     simulation_.heal_network();
   }
@@ -258,8 +261,7 @@ TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
   create_table("k.dropped");
   const std::vector<int> batch_ids = leave_batches_unfinished({"k.truncated", "k.dropped", "k.t"});
   // These may time out, because some ranges have no quorum.
-  for (const char* text :
-       {"DROP TABLE k.dropped", "ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v int"}) {
+  for (const char* text : {"DROP TABLE k.dropped", "ALTER TABLE k.t DROP v"}) {
     std::ignore = execute_query(text);
   }
   EXPECT_FALSE(repair_and_compact());
@@ -269,6 +271,7 @@ TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
     ASSERT_LT(attempt, 1000);
     simulation_.run_for(20ms);
   }
+  ASSERT_OK(execute_query("ALTER TABLE k.t ADD v int"));
   simulation_.run_for(30s);
   EXPECT_TRUE(repair_and_compact());
   expect_row_counts(batch_ids, kPartitionCount);

@@ -62,13 +62,13 @@ class FailedDiskTest : public RepairFixture {
     ASSERT_FALSE(is_recovering(index)) << "node " << index;
   }
 
-  void check_healthy_nodes_restart() {
+  void check_healthy_nodes_restart(std::optional<ErrorCode> truncation_error = std::nullopt) {
     for (const size_t index : {1, 2, 1, 2}) {
       ASSERT_OK(write_key(index, "late"));
       restart_node(index);
       ASSERT_NO_FATAL_FAILURE(wait_for_recovery(index));
     }
-    EXPECT_OK(change_schema(1, TruncateTable{{"ks", "rows"}}));
+    EXPECT_EQ(get_error_code(change_schema(1, TruncateTable{{"ks", "rows"}})), truncation_error);
     simulation_.run_for(1s);
     EXPECT_NE(get_metadata(0)->get_schema().find_table("ks", "rows")->table_id, table_id_);
   }
@@ -91,7 +91,8 @@ TEST_F(FailedDiskTest, NodeThatCanSaveNothingDoesNotStopTheRestartOfOthers) {
 
 TEST_F(FailedDiskTest, StalledDiskDoesNotStopTheRestartOfOthers) {
   stall_disk();
-  check_healthy_nodes_restart();
+  // The node cannot save the TRUNCATE, but applies it.
+  check_healthy_nodes_restart(ErrorCode::timeout);
 }
 
 TEST_F(FailedDiskTest, RestartedFullNodeThatDroppedItsBacklogDoesNotStopTheRestartOfOthers) {

@@ -108,8 +108,20 @@ TEST_F(RequestGateTest, RestartedReplicaStillRefuses) {
   EXPECT_EQ(check_key(rpc::kProtocolVersion), ErrorCode::stale_metadata);
 }
 
-TEST_F(RequestGateTest, CompatibleChangeRefusesNothing) {
+TEST_F(RequestGateTest, RefusesRequestsThatPrecedeAnAddedColumn) {
   change_schema_during_pause(AlterTable{kTable, {{"note", CqlType{TypeKind::blob}}}});
+  EXPECT_EQ(run_requests(), all_stale);
+}
+
+TEST_F(RequestGateTest, RefusesRequestsThatPrecedeAChangeOfReadRepair) {
+  change_schema_during_pause(AlterTable{.target = kTable, .options = {{"read_repair", "NONE"}}});
+  EXPECT_EQ(run_requests(), all_stale);
+  EXPECT_TRUE(cluster.read_from_store(2, "other").empty());
+}
+
+TEST_F(RequestGateTest, CompatibleChangeRefusesNothing) {
+  change_schema_during_pause(
+      AlterTable{.target = kTable, .options = {{"comment", "text"}, {"gc_grace_seconds", "5"}}});
   EXPECT_EQ(run_requests(), std::vector<std::optional<ErrorCode>>(3));
   for (size_t index = 0; index < 3; ++index) {
     EXPECT_EQ(cluster.read_metric(index, "widecore_replica_stale_requests_total"), 0);
