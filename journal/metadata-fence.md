@@ -14,13 +14,13 @@ appends of 30 KB failed on an idle cluster, and the driver's retries tripled the
 | Option | Result |
 |---|---|
 | One epoch per connection, sent when it changes | Costs no bytes per request, but a hedge would claim an epoch newer than its plan. It needs a second check at completion, on a path without a coroutine to put it in. Not built. |
-| `TableSchema::version` | Changes with every `ALTER`, so adding a column would refuse requests. |
+| `TableSchema::version` | Changes with every `ALTER`, so a new comment would refuse requests. |
 | **The epochs of the plan's placement and schema** | Two varints. If both equal the replica's, the gate has nothing to look up, which is cheaper than the ring lookup that each read had before. Chosen. |
 
-The replica remembers in memory when each table last lost a column. After a restart it assumes that this happened at its
+The replica remembers in memory when each table last changed. After a restart it assumes that this happened at its
 first epoch, which costs a lagging sender one fetch and avoids a new metadata format.
 
-The batch log is fenced by the last removal in any table. Otherwise a stale coordinator's record is stored, and its replay
+The batch log is fenced by the last change of any table. Otherwise a stale coordinator's record is stored, and its replay
 skips the part for the old table id.
 
 **Wrong guess:** refuse every sender whose placement is two changes old, since barriers separate the stages. Joins extend a
@@ -33,15 +33,15 @@ messages until then, as one without metadata already did.
 
 ## Planning again
 
-A refused write may already be in the stale coordinator's own log, and replay then spreads its live columns. Evaluating the
-statement again would append to a list twice, and give `now()` in a key a second row. So the mutation is converted, by
-column name, and sent again with the same timestamps. Only if that is impossible and all of a request's tables are gone is it
+A write that a change overtakes after it got its lease may already be in its coordinator's own log, and replay then spreads its live columns. Evaluating the
+statement again would append to a list twice, and give `now()` in a key a second row. So the mutation gets the table's current
+id, and is sent again with the same timestamps. Only if that is impossible and all of a request's tables are gone is it
 planned from its text, because then nothing of it is visible any more. An error of that second plan is reported as `WriteFailure`.
 It first was `Invalid` or `Unprepared`, but in 2 of 300 seeds a client had read the write before the `DROP`.
 
 A write that names a dropped column cannot be converted, and ends with `WriteFailure`. If it is in the coordinator's log, its other
 columns spread. That is the state that the whole write, followed by the `DROP`, would leave, and the error allows the write to be applied.
-Avoiding it at `QUORUM` would need a round trip before the local log write, on the hot path.
+A write that starts after the `DROP` gets no lease and [stores nothing](bug-stale-write-spreads.md), so it is planned from its text.
 
 ## Writes below a quorum
 
@@ -64,10 +64,11 @@ the log write, so a refused write at `ONE` stores nothing.
 **Wrong guess:** that `TRUNCATE` needed all replicas only for lack of a gate. With a quorum it succeeded beside an isolated node, whose later
 writes at `ONE` were then lost.
 
-What remains is a `DROP` beside an isolated node. That node gets the same messages whether its write precedes the `DROP` or follows the
-`CREATE`, and so do the others. The first history must discard the write and the second must keep it. So without trusting clocks, either
-`ONE` or `DROP` has to be unavailable during the isolation, or the write is ordered before the `DROP`. A schema that can change while a machine is
-dead was judged the more important, and the table's snapshot keeps the write.
+What remains is a `DROP`, a rename or a new default TTL beside an isolated node. That node gets the same messages whether its write at `ONE`
+precedes the change or follows it, and so do the others. The first history must use the old definition and the second the new one. So without
+trusting clocks, either `ONE` or the change has to be unavailable during the isolation, or the write is ordered before the change. A schema that
+can change while a machine is dead was judged the more important. Only the [creation of a dropped name](bug-write-to-recreated-name.md) waits.
+`MissedRemovalTest.IsolatedNodeStillUsesTheOldDefaultTtlAtOne` is an expected failure that shows the rest.
 
 ## Waiting for queue space
 

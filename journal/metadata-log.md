@@ -47,10 +47,7 @@ acknowledged writes to the old table after the statement had succeeded. The opti
 | Wait for a replica in every quorum, only in the statement that removes | A retried `DROP IF EXISTS` or the next `CREATE` succeeds while the first wait has timed out. |
 | The same in every schema statement | No state, but `CREATE TABLE` in a keyspace with one replica fails whenever a node is down. |
 | Record removals in the replicated state | Changes a format that old nodes must read, and they would not record them. |
-| Each node derives removals from consecutive states, and saves them (chosen) | Exact, except across a snapshot. There the node assumes a removal in every existing keyspace, until all nodes have that schema. |
-
-The remaining gap: a node that skipped both the creation and the removal of a keyspace does not know its placement. Its
-`DROP KEYSPACE IF EXISTS` succeeds at once, and its `CREATE TABLE` waits for the placement of the new keyspace.
+| Each node derives removals from consecutive states, and saves them (chosen) | Exact, except across a snapshot. There the node [copies them from a peer](bug-unconfirmed-keyspace-drop.md). |
 
 Gossip needed no new field. Its schema version now means "on all cores", and its change count "also on disk". Drivers and the
 agreement wait use the first, so a full node delays no statement; the confirmation uses the second.

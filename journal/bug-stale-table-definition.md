@@ -1,0 +1,25 @@
+# A node that missed an ALTER used the old definition at QUORUM
+
+**Found by** independent models that tested replication and clients.
+
+**Symptom.** A node was paused during `ALTER TABLE ... WITH default_time_to_live = 0`. It then acknowledged 50 of 50 `QUORUM` inserts that
+expired on all replicas. After a missed `RENAME` it overwrote another field or exchanged two clustering columns, and after a missed
+`ALTER TYPE ... ADD` it returned keys and set elements without their new field.
+
+**Cause.** The replicas' gate and the statement's barrier each had their own list of dangerous changes, and both had only drops.
+
+**Fix.** `classify_table_change` is the one list, of the changes that are harmless; the gate and the barrier fence all others. Fencing alone
+was not enough, because a refused write was converted and sent again with the old TTL. Now [no write is logged without a lease](bug-stale-write-spreads.md),
+and the error of a refused write says which of three cases holds:
+
+| The write | Then |
+|---|---|
+| Is stored nowhere | Its statement is evaluated again. |
+| Had a lease, so it started before the change took effect | It is converted, and keeps its meaning. |
+| May be stored, without a known lease: a hedged forward, or a batch with another table | It is converted if its meaning is unchanged, and fails otherwise. |
+
+**Cost.** Adding a column or field needs a replica in every quorum, as a `DROP` does, so it times out beside a dead datacenter. A restarted
+replica makes every coordinator with an older epoch fetch it. A write at `ONE` on an isolated node [still uses the old definition](metadata-fence.md#writes-below-a-quorum).
+
+**Tests.** `MissedRemovalLevelTest.WriteDoesNotGetARemovedDefaultTtl`, `WriteGetsANewDefaultTtl` and `WriteFollowsAFieldNameToAnotherField`,
+`MissedRemovalTest.ReadKnowsAnAddedField` and its neighbours, and the default TTLs of the simulation's `table_change`.

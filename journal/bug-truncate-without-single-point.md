@@ -1,0 +1,25 @@
+# TRUNCATE kept earlier writes and lost later ones
+
+**Found by** an independent model that tested replication.
+
+**Symptom.** Of a sequential client's `QUORUM` writes, 4612 and 4614 survived a `TRUNCATE` and 4613 did not, once in 728 statements and
+without any fault. With two of five nodes cut off, that lasted as long as the partition.
+
+**Cause.** Each node used the new table id as soon as it had the entry, while other quorums still accepted the old id. The barrier delayed only the statement's answer.
+
+**Fix.** A node that applies a change which gives the same statement another meaning holds the table's requests. It runs the barrier itself, from
+gossip, and releases them when no quorum and no lease accepts the old definition. The hold is saved with the pending removals. A node also accepts a
+peer's release, since gossip about a dead node does not survive a restart of the cluster. Adding and dropping columns need no hold: a statement that
+names such a column is valid on only one side of the change.
+
+| Other option | Why not |
+|---|---|
+| A replica fetches the sender's epoch before it answers | Orders one range, but not two ranges on different sides of a partition. |
+| A second log entry that activates the change | Needs a new entry type, a node that proposes it after a crash, and the metadata quorum to end the hold. |
+| Hold until all replicas have it | One machine that fails at that moment would stop the table. |
+
+**Cost.** The table's requests pause until the nodes have saved the change, and for 30 ms more if one is down. Such a change is refused while
+a quorum is down. If a quorum fails in the seconds before its detection, the whole table is unavailable until one of its replicas returns or is removed.
+
+**Tests.** `TruncationOrderTest.*`, `RemovalBarrierTest.TableIsHeldAcrossARestartUntilEveryQuorumHasItsRedefinition`, and the order of
+surviving rows in the simulation's final scan.
