@@ -10,8 +10,11 @@ For the same reason, a read of the whole partition ended at that replica's byte 
 **Fix.** If a version has reached the limit only with outdated data, the resolver first writes the merge of the complete versions, which holds only whole batches, and then
 reads the partition again. A result that such a version has cut short takes that path too.
 
+A repair that the stale replica led had the same defect: it cut the partition into chunks, and its peers applied those bounds to their small versions. A peer now
+sends all of a partition that is small on its side, which costs it one more read of 256 KiB for each large partition.
+
 **Rejected.** Reading the large version to its end takes unbounded time, and its later parts can hold half of a concurrent batch.
 
 **Cost.** Such a read waits for the repair also with `read_repair = 'NONE'`. If every replica that is read stores more than the limit, the partition still counts as large.
 
-**Tests.** `ShrunkPartitionTest.*`.
+**Tests.** `ShrunkPartitionTest.*` and `ShrunkPartitionRepairTest.*`.

@@ -46,6 +46,10 @@ class ChunkLoader {
     return std::min(byte_limit_ - chunk_.byte_count, kMaxPartitionBytes);
   }
 
+  bool is_in_last_partition() const {
+    return bounds_.end && bounds_.end->token == cursor_.token && bounds_.end->key == cursor_.key;
+  }
+
   Task<Result<>> scan_partitions() {
     const ScanCommand command{.table_id = bounds_.table_id,
                               .first_token = cursor_.token,
@@ -56,13 +60,16 @@ class ChunkLoader {
     for (ScannedPartition& partition : page.partitions) {
       cursor_ = {partition.token, std::move(partition.key)};
       if (!bounds_.slice.contains_token(cursor_.token)) continue;
-      if (bounds_.end && cursor_ > *bounds_.end) {
+      const bool is_past_end = bounds_.end && cursor_ > *bounds_.end;
+      const bool may_be_whole =
+          !is_past_end || (bounds_.completes_last_partition && is_in_last_partition());
+      if (may_be_whole && partition.result.has_more)
+        CO_RETURN_IF_ERROR(co_await complete_partition(partition.result));
+      if (is_past_end && (!may_be_whole || partition.result.has_more)) {
         // The end lies before this partition, or in it, which then is read again up to there.
         cursor_.position = kMinPosition;
         co_return {};
       }
-      if (partition.result.has_more)
-        CO_RETURN_IF_ERROR(co_await complete_partition(partition.result));
       append_result(std::move(partition.result), {});
       if (has_cut_row_) co_return {};
       co_await yield_if_needed();
@@ -85,8 +92,7 @@ class ChunkLoader {
   }
 
   Task<Result<>> continue_partition() {
-    const bool is_last =
-        bounds_.end && bounds_.end->token == cursor_.token && bounds_.end->key == cursor_.key;
+    const bool is_last = is_in_last_partition();
     const std::string start_position = cursor_.position;
     const PositionRange range{start_position, is_last ? bounds_.end->position : kMaxPosition};
     const auto [read_start, read_end] = widen_to_rows(range);

@@ -46,7 +46,10 @@ struct ChunkBounds {
   DataBoundary start;
   Token last_token = kMaxToken;
   std::optional<DataBoundary> end;  // If absent, the chunk includes all of `last_token`.
-  WIDECORE_FIELDS(table_id, slice, start, last_token, end)
+  // If `end` lies in a partition that is small on this replica, the chunk has all of it. The
+  // initiator may have cut it only for data that this replica has deleted.
+  bool completes_last_partition = false;
+  WIDECORE_FIELDS(table_id, slice, start, last_token, end, completes_last_partition)
 };
 
 struct ChunkPartition {

@@ -114,6 +114,7 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
                                  storage::LostSpanPolicy::fail, context_.get_row_part_bytes())
                     : context_.load_source_chunk({bounds_, local_limit})));
   if (chunk.cut) step.selection.bounds.end = chunk.cut;
+  step.selection.bounds.completes_last_partition = is_writing();
   step.local = co_await FragmentSet::build(std::move(chunk.partitions), step.selection.seed);
 
   std::vector<Task<Result<PeerDifference>>> comparisons;

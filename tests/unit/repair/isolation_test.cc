@@ -11,6 +11,16 @@ namespace {
 using server::CoreServices;
 using RowTimestamps = std::map<std::string, Timestamp>;
 
+Task<> visit_log_records(storage::Store& store,
+                         std::function<void(const storage::LogRecord&)> visit_record) {
+  const auto cursor = store.open_log_cursor(1);
+  while (const auto batch = (co_await cursor->read_next_batch()).value()) {
+    storage::LogRecordCursor records(*batch);
+    for (storage::LogRecord record; records.read_next(record);) visit_record(record);
+  }
+  EXPECT_EQ(cursor->get_missing_record_count(), 0);
+}
+
 // A log record becomes visible as a whole, so the prefixes of a log are the states that reads see.
 class RepairIsolationTest : public RepairFixture {
  protected:
@@ -60,16 +70,11 @@ class RepairIsolationTest : public RepairFixture {
     for (size_t index = 0; index < nodes_.size(); ++index) {
       run_on_node(index, 0, [&](CoreServices& node) -> Task<> {
         std::map<std::string, RowTimestamps> partitions;
-        const auto cursor = node.store->open_log_cursor(1);
-        while (const auto batch = (co_await cursor->read_next_batch()).value()) {
-          storage::LogRecordCursor records(*batch);
-          for (storage::LogRecord record; records.read_next(record);) {
-            RowTimestamps& rows = partitions[std::string(record.mutation.key.bytes)];
-            apply_record(record, rows);
-            EXPECT_FALSE(has_partial_batch(rows)) << "node " << index << " at " << record.sequence;
-          }
-        }
-        EXPECT_EQ(cursor->get_missing_record_count(), 0);
+        co_await visit_log_records(*node.store, [&](const storage::LogRecord& record) {
+          RowTimestamps& rows = partitions[std::string(record.mutation.key.bytes)];
+          apply_record(record, rows);
+          EXPECT_FALSE(has_partial_batch(rows)) << "node " << index << " at " << record.sequence;
+        });
       });
     }
   }
@@ -95,6 +100,42 @@ TEST_F(RepairIsolationTest, PullShowsNoPartOfABatch) {
       run_on_node(0, 0, [&](CoreServices& node) { return node.repair->pull_from_peer(peer); }));
   expect_no_partial_batch();
 }
+
+// The parameter is the index of the node that leads the repair.
+class ShrunkPartitionRepairTest : public RepairFixture,
+                                  public testing::WithParamInterface<size_t> {};
+
+// Node 0 has missed the batch that replaced its 400 KiB by a first and a last row, and node 2 has
+// missed both.
+TEST_P(ShrunkPartitionRepairTest, EachMutationHasBothRowsOfTheBatchOrNeither) {
+  using storage::Change;
+  start_cluster({1, 1, 1});
+  const auto make_row = [](int row, Timestamp timestamp, std::string value) {
+    return Change{.position = storage::make_row_position(0, row),
+                  .liveness = {timestamp},
+                  .value = std::move(value)};
+  };
+  for (int row = 1; row <= 40; ++row) {
+    const std::vector changes{make_row(row, 1, std::string(10_KiB, 'x'))};
+    write_to_store(0, "key", storage::encode_changes(changes));
+  }
+  const std::vector batch{
+      Change{.kind = Change::Kind::partition_deletion, .liveness = {2, UINT32_MAX}},
+      make_row(0, 3, "first row"), make_row(41, 3, "last row")};
+  write_to_store(1, "key", storage::encode_changes(batch));
+  ASSERT_OK(synchronize_ring(GetParam()));
+  for (const size_t index : {0, 2}) {
+    EXPECT_EQ(read_from_store(index, "key"), read_from_store(1, "key"));
+    run_on_node(index, 0, [&](CoreServices& node) {
+      return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
+        const Bytes partition = record.mutation.partition;
+        EXPECT_EQ(partition.contains("first row"), partition.contains("last row")) << index;
+      });
+    });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Leaders, ShrunkPartitionRepairTest, testing::Range<size_t>(0, 3));
 
 }  // namespace
 }  // namespace widecore::replication
