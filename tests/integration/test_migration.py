@@ -7,7 +7,14 @@ from pathlib import Path
 import pytest
 from cassandra.cluster import Session
 
-from harness.cluster import BINARY, LocalCluster, create_keyspace, run_widecore, select_rows
+from harness.cluster import (
+    BINARY,
+    LocalCluster,
+    create_keyspace,
+    run_widecore,
+    select_rows,
+    wait_until,
+)
 from harness.formats import replace_checksummed_bytes
 from harness.migration import check_live_migration
 
@@ -134,3 +141,42 @@ def test_copy_outlasts_an_outage(cluster: LocalCluster, tmp_path: Path) -> None:
         errors = process.stderr.read()
         assert process.wait() == 0, errors
     assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")
+
+
+def test_copy_keeps_the_row_marker_of_a_dual_write(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    for table in ("old", "new"):
+        session.execute(f"INSERT INTO {table} (p) VALUES (1) USING TIMESTAMP 10")
+        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 3 SET v = 0 WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path, "--key-only-ttl=0").returncode == 0
+    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 0)], "v has expired")
+    assert select_rows(session, "SELECT * FROM new") == [(1, None)]
+
+
+def test_second_copy_duplicates_no_list_element(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "l list<int>")
+    session.execute("UPDATE old USING TIMESTAMP 10 AND TTL 3 SET l += [1] WHERE p = 1")
+    session.execute("UPDATE old USING TIMESTAMP 20 SET l += [2] WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path, "--allow-lists").returncode == 0
+    expected_rows = select_rows(session, "SELECT l FROM new")
+    wait_until(lambda: select_rows(session, "SELECT l FROM old") == [([2],)], "l[0] has expired")
+    assert run_migrate(session, "copy", tmp_path, "--allow-lists").returncode == 0
+    assert select_rows(session, "SELECT l FROM new") == expected_rows != []
+
+
+def test_copy_refuses_a_nested_type_with_another_field_order(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    session = shared_cluster.open_session()
+    for keyspace, fields in (("ordered", "a int, b int"), ("reordered", "b int, a int")):
+        create_keyspace(session, keyspace)
+        session.execute(f"CREATE TYPE counts ({fields})")
+        session.execute("CREATE TYPE totals (counts frozen<counts>)")
+        session.execute("CREATE TABLE t (p int PRIMARY KEY, v map<int, frozen<totals>>)")
+    host = shared_cluster.nodes[0].address
+    result = run_widecore(
+        *("migrate", "copy", "--source-hosts", host, "--target-hosts", host),
+        *("--table=ordered.t", "--target-table=reordered.t", "--checkpoint", tmp_path / "file"),
+        check=False,
+    )
+    assert result.returncode == 1 and "the fields of type counts differ" in result.stderr

@@ -16,6 +16,8 @@ constexpr size_t kMaxBatchBytes = 64_KiB;
 constexpr Duration kMaxPageAge = 60s;
 // Any deletion covers it.
 constexpr int64_t kKeyOnlyTimestamp = 0;
+// An assumed row marker loses to that of a dual write, and to that of a key-only row.
+constexpr int64_t kAssumedMarkerTimestamp = kKeyOnlyTimestamp - 1;
 
 struct Write {
   const PreparedStatement* statement = nullptr;
@@ -74,6 +76,7 @@ class TableCopier {
         }
         plan_writes(row, writes);
       }
+      CO_RETURN_IF_ERROR(co_await erase_copied_lists(writes));
       CO_RETURN_IF_ERROR(co_await execute_writes(writes));
       completed_token = cursor.after_token;
       CO_RETURN_IF_ERROR(co_await migration_.traversal.record_rows(rows.size()));
@@ -111,8 +114,34 @@ class TableCopier {
             layout_.data_columns[value.column_index].kind != Kind::atomic;
         return std::pair(has_replaced_timestamp, value.timestamp);
       });
-      writes.push_back({&marker_insert_, &row, nullptr, oldest.timestamp, oldest.ttl});
+      writes.push_back({&marker_insert_, &row, nullptr,
+                        std::min(oldest.timestamp, kAssumedMarkerTimestamp), oldest.ttl});
     }
+  }
+
+  // A list keeps its timestamp when an element expires. Assigning it again with that timestamp
+  // would add its elements to those of the earlier copy.
+  Task<Result<>> erase_copied_lists(std::vector<Write>& writes) {
+    const auto check_write = [this](Write& write, size_t column_index) -> Task<Result<>> {
+      const Semaphore::Permit permit = co_await write_permits_.acquire();
+      CO_ASSIGN_OR_RETURN(const std::optional<Row> row,
+                          co_await migration_.target.read_row(write.row->key));
+      const auto is_copy = [&](const TimedValue& value) {
+        return value.column_index == column_index && value.timestamp == write.timestamp;
+      };
+      if (row && std::ranges::any_of(row->values, is_copy)) write.statement = nullptr;
+      co_return {};
+    };
+    std::vector<Task<Result<>>> checks;
+    for (size_t index = 0; index < updates_.size(); ++index) {
+      if (layout_.data_columns[index].kind != Kind::list) continue;
+      for (Write& write : writes) {
+        if (write.statement == &updates_[index]) checks.push_back(check_write(write, index));
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
+    std::erase_if(writes, [](const Write& write) { return write.statement == nullptr; });
+    co_return {};
   }
 
   // Each batch has one partition.

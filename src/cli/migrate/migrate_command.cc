@@ -25,6 +25,10 @@ Task<Result<>> run_with_sessions(std::string_view name, Operation operation,
   CO_ASSIGN_OR_RETURN(const TableLayout source_layout,
                       add_context("source", co_await migrate::fetch_table_layout(
                                                 source_session, options.source.table)));
+  CO_RETURN_IF_ERROR(add_context(
+      "source", co_await migrate::check_column_agreement(options.source.session,
+                                                         source_session.get_topology().addresses,
+                                                         options.source.table, source_layout)));
   CO_ASSIGN_OR_RETURN(TableLayout target_layout,
                       add_context("target", co_await migrate::fetch_table_layout(
                                                 target_session, options.target.table)));

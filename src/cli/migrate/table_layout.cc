@@ -1,8 +1,11 @@
 #include "cli/migrate/table_layout.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <map>
 
+#include "client/connector.h"
 #include "model/cql_text.h"
 
 namespace widecore::migrate {
@@ -11,6 +14,19 @@ namespace {
 using client::ResultSet;
 using client::Value;
 
+constexpr std::string_view kColumnQuery =
+    "SELECT column_name, type, kind, position, clustering_order FROM "
+    "system_schema.columns WHERE keyspace_name = ? AND table_name = ?";
+constexpr Duration kQueryTimeout = 10s;
+
+std::map<std::string, std::string> decode_column_types(const ResultSet& columns) {
+  std::map<std::string, std::string> types;
+  for (size_t index = 0; index < columns.get_row_count(); ++index) {
+    types.emplace(columns.get_row(index)[0].get_bytes(), columns.get_row(index)[1].get_bytes());
+  }
+  return types;
+}
+
 Task<Result<ResultSet>> query_schema(client::Session& session, std::string_view text,
                                      std::vector<Value> values) {
   co_return co_await session.execute_query(
@@ -18,17 +34,67 @@ Task<Result<ResultSet>> query_schema(client::Session& session, std::string_view 
       {.consistency = ConsistencyLevel::one, .page_size = INT32_MAX, .is_idempotent = true});
 }
 
+Task<Result<std::map<std::string, std::string>>> fetch_column_types(client::Connector& connector,
+                                                                    SocketAddress address,
+                                                                    Bytes name) {
+  const Value table_key[] = {name.substr(0, name.find('.')), name.substr(name.find('.') + 1)};
+  protocol::QueryRequest request{kColumnQuery};
+  request.parameters.values.assign(std::begin(table_key), std::end(table_key));
+  ByteBuffer frame;
+  protocol::append_request_frame(frame, 0, request);
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await connector.open_connection(address));
+  Result<client::Response> response =
+      co_await connection->call(frame, get_monotonic_time() + kQueryTimeout);
+  connection->close();
+  if (!response) co_return std::unexpected(response.error());
+  CO_ASSIGN_OR_RETURN(const ResultSet columns, ResultSet::decode(std::move(response->message)));
+  co_return decode_column_types(columns);
+}
+
 // `user_types` has the rows (type_name, field_names, field_types).
-void add_data_column(TableLayout& layout, DataColumn column, const ResultSet& user_types) {
-  using enum DataColumn::Kind;
+void add_user_types(TableLayout& layout, const ResultSet& user_types) {
   for (size_t index = 0; index < user_types.get_row_count(); ++index) {
     const std::span<const Value> user_type = user_types.get_row(index);
-    if (format_identifier(user_type[0].get_bytes()) != column.type) continue;
+    FieldList& fields = layout.user_types[format_identifier(user_type[0].get_bytes())];
     const std::vector<Bytes> names = client::decode_collection(user_type[1]);
     const std::vector<Bytes> types = client::decode_collection(user_type[2]);
     for (size_t position = 0; position < std::min(names.size(), types.size()); ++position) {
-      layout.data_columns.push_back({column.selector + '.' + format_identifier(names[position]),
-                                     std::string(types[position]), field, column.is_static});
+      fields.emplace_back(format_identifier(names[position]), types[position]);
+    }
+  }
+}
+
+// Values are copied as bytes, in which only its position identifies a field.
+Result<> check_nested_user_types(const std::string& type,
+                                 std::map<std::string, FieldList>& unchecked_types,
+                                 const TableLayout& target) {
+  const auto delimit_names = [](const std::string& text) {
+    return " " + absl::StrReplaceAll(text, {{"<", " "}, {">", " "}, {",", " "}}) + " ";
+  };
+  for (auto& [name, unchecked_fields] : unchecked_types) {
+    if (!delimit_names(type).contains(delimit_names(name))) continue;
+    const FieldList fields = std::exchange(unchecked_fields, {});
+    const auto target_type = target.user_types.find(name);
+    if (target_type == target.user_types.end() ||
+        std::ranges::mismatch(fields, target_type->second).in1 != fields.end()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the fields of type {} differ in a name, a type or their order; create the "
+                        "target's from DESCRIBE TYPE of the source",
+                        name);
+    }
+    for (const auto& [field_name, field_type] : fields) {
+      RETURN_IF_ERROR(check_nested_user_types(field_type, unchecked_types, target));
+    }
+  }
+  return {};
+}
+
+void add_data_column(TableLayout& layout, DataColumn column) {
+  using enum DataColumn::Kind;
+  if (const auto user_type = layout.user_types.find(column.type);
+      user_type != layout.user_types.end()) {
+    for (const auto& [name, type] : user_type->second) {
+      layout.data_columns.push_back({column.selector + '.' + name, type, field, column.is_static});
     }
     return;
   }
@@ -68,12 +134,8 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
                          "create the table",
                          name);
   }
-  CO_ASSIGN_OR_RETURN(
-      const ResultSet columns,
-      co_await query_schema(session,
-                            "SELECT column_name, type, kind, position, clustering_order FROM "
-                            "system_schema.columns WHERE keyspace_name = ? AND table_name = ?",
-                            table_key));
+  CO_ASSIGN_OR_RETURN(const ResultSet columns,
+                      co_await query_schema(session, kColumnQuery, table_key));
   CO_ASSIGN_OR_RETURN(const ResultSet user_types,
                       co_await query_schema(session,
                                             "SELECT type_name, field_names, field_types FROM "
@@ -82,6 +144,8 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
 
   TableLayout layout{.name = format_identifier(keyspace) + '.' + format_identifier(table),
                      .id = std::string(tables.get_row(0)[0].get_bytes())};
+  layout.column_types = decode_column_types(columns);
+  add_user_types(layout, user_types);
   std::map<std::pair<bool, int32_t>, KeyColumn> key_columns;
   for (size_t index = 0; index < columns.get_row_count(); ++index) {
     const std::span<const Value> row = columns.get_row(index);
@@ -99,12 +163,28 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
                            column_name, name);
     } else {
       add_data_column(layout,
-                      {.selector = column_name, .type = type, .is_static = kind == "static"},
-                      user_types);
+                      {.selector = column_name, .type = type, .is_static = kind == "static"});
     }
   }
   for (auto& [position, column] : key_columns) layout.key_columns.push_back(std::move(column));
   co_return layout;
+}
+
+Task<Result<>> check_column_agreement(const client::SessionOptions& options,
+                                      std::vector<SocketAddress> addresses, std::string name,
+                                      const TableLayout& layout) {
+  CO_ASSIGN_OR_RETURN(const auto connector, co_await client::Connector::create(options));
+  const auto check_node = [&](SocketAddress address) -> Task<Result<>> {
+    const auto column_types = co_await fetch_column_types(*connector, address, name);
+    if (!column_types || *column_types == layout.column_types) co_return {};
+    co_return make_error(
+        ErrorCode::conflict,
+        "{} and another node disagree on the columns of {}; wait for schema agreement",
+        format_socket_address(address), name);
+  };
+  std::vector<Task<Result<>>> checks;
+  std::ranges::transform(addresses, std::back_inserter(checks), std::cref(check_node));
+  co_return co_await when_all_succeed(std::move(checks));
 }
 
 Result<> check_compatibility(const TableLayout& source, const TableLayout& target) {
@@ -115,7 +195,12 @@ Result<> check_compatibility(const TableLayout& source, const TableLayout& targe
                       "the primary keys of {} and {} differ in a name, a type or an order; {}",
                       source.name, target.name, kRemedy);
   }
+  std::map<std::string, FieldList> unchecked_types = source.user_types;
+  for (const KeyColumn& column : source.key_columns) {
+    RETURN_IF_ERROR(check_nested_user_types(column.type, unchecked_types, target));
+  }
   for (const DataColumn& column : source.data_columns) {
+    RETURN_IF_ERROR(check_nested_user_types(column.type, unchecked_types, target));
     if (std::ranges::count(target.data_columns, column) != 0) continue;
     return make_error(ErrorCode::invalid_argument, "the target {} has no column {} {}{}; {}",
                       target.name, column.selector, column.type, column.is_static ? " STATIC" : "",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,9 @@ struct KeyColumn {
   bool operator==(const KeyColumn&) const = default;
 };
 
+// The names and types of the fields of a user type, in CQL.
+using FieldList = std::vector<std::pair<std::string, std::string>>;
+
 // A table as system_schema describes it.
 struct TableLayout {
   std::string name;  // In CQL, with the keyspace.
@@ -34,6 +38,8 @@ struct TableLayout {
   std::vector<KeyColumn> key_columns;
   size_t partition_key_count = 0;
   std::vector<DataColumn> data_columns;
+  std::map<std::string, std::string> column_types;  // Of all columns, by their unquoted name.
+  std::map<std::string, FieldList> user_types;      // Of the keyspace, by their name in CQL.
 
   // Joins the names of the first `count` key columns, each followed by `suffix`.
   std::string join_key_names(size_t count, std::string_view suffix = "",
@@ -45,6 +51,12 @@ struct TableLayout {
 
 // `name` is KEYSPACE.TABLE, without quotes. Errors: not_found, and those of the session.
 Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::string name);
+
+// The node that described `layout` may have missed a schema change. `name` is KEYSPACE.TABLE.
+// Errors: conflict: one of `addresses` answers with other columns.
+Task<Result<>> check_column_agreement(const client::SessionOptions& options,
+                                      std::vector<SocketAddress> addresses, std::string name,
+                                      const TableLayout& layout);
 
 // Fails with invalid_argument unless `target` has the primary key and all columns of `source`.
 Result<> check_compatibility(const TableLayout& source, const TableLayout& target);
