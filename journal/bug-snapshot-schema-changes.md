@@ -12,7 +12,7 @@ The final check compared only table ids, although a scan omits dropped columns. 
 ## Fix
 
 A snapshot first catches up with the metadata log. At its end, every core checks the column ids and types. It also fails after a loss of data
-that was recovered meanwhile; that case was found by reading the code, and has no test.
+that was recovered meanwhile, with which another independent model revived deleted rows.
 
 A drop between the snapshots of two nodes is invisible to both. So the receipt of a restore lists the snapshot's column ids, and
 `check-restore` names a column that only some snapshots have. That also covers the automatic snapshot of a node that was down.

@@ -4,14 +4,16 @@
 
 Independent models that tested membership and the operator's tools stopped an approved node beside a dead joining node, and about 45% of `QUORUM` writes
 failed. With one node of a datacenter down, the stop of a second one failed all its `LOCAL_QUORUM` writes.
+A stop was also approved beside a replica that refused writes because its flushes failed.
 
 ## Cause
 
-The check used only the current placement, as one group for all datacenters.
+The check used only the current placement, as one group for all datacenters. Of the errors of a disk, it knew only a full one.
 
 ## Fix
 
-It also checks the next placement and the node's datacenter, against the replication factor. A suspended node is no longer ready, so it does not count.
+It also checks the next placement and the node's datacenter, against the replication factor. A suspended node is no longer ready, so it does not count,
+nor does one whose last flush failed.
 A datacenter with one or two replicas is not checked: no waiting keeps its local quorum, so the documented restart loop would never end.
 
 ## Cost
@@ -20,4 +22,4 @@ With three replicas, a node that shares a range with a joining node is not safe 
 
 ## Tests
 
-`StopHazardTest.*`.
+`StopHazardTest.*` and `StorageCommandTest.NoStopIsSafeBesideAReplicaWhoseFlushFails`.

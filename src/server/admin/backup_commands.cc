@@ -25,6 +25,15 @@ std::string format_summary(const Json& result) {
                      format_byte_count(result.at("byte_count")));
 }
 
+// The restore of an incremental snapshot also reads its index.
+Task<Result<>> check_required_files(const Snapshot& snapshot) {
+  const SnapshotManifest& manifest = snapshot.manifest;
+  for (size_t index = 0; manifest.base_id && index < manifest.index_file_sizes.size(); ++index) {
+    CO_RETURN_IF_ERROR(co_await SnapshotIndexCursor::open(snapshot, index));
+  }
+  co_return co_await check_data_files(snapshot);
+}
+
 Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
   const std::string& data_directory = call.node.get_configuration().data_directory;
   const std::string root = get_snapshots_directory(data_directory);
@@ -38,7 +47,7 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
     uint64_t byte_count = 0;
     for (const DirectoryEntry& file : *files) byte_count += file.size_bytes;
     const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, entry.name);
-    const bool is_complete = snapshot && co_await check_data_files(*snapshot);
+    const bool is_complete = snapshot && co_await check_required_files(*snapshot);
     snapshots[entry.name] = {{"state", is_complete ? "complete" : "incomplete"},
                              {"byte_count", byte_count}};
     if (snapshot && snapshot->manifest.base_id) {

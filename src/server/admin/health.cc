@@ -51,6 +51,9 @@ Task<NodeHealth> assess_local_health(Node& node) {
   if (std::ranges::any_of(stores, &storage::StoreStatistics::is_disk_full)) {
     health.problems.emplace_back("refuses writes, because its disk is full");
     health.is_complete_replica = false;
+  } else if (std::ranges::any_of(stores, &storage::StoreStatistics::has_flush_error)) {
+    health.problems.emplace_back("cannot flush, and refuses writes once its memtables are full");
+    health.is_complete_replica = false;
   } else if (space && space->available_bytes < space->total_bytes / 100 * kMinFreeDiskPercent) {
     health.problems.push_back(
         fmt::format("has less than {}% free disk space", kMinFreeDiskPercent));

@@ -17,8 +17,13 @@ Task<Result<Json>> execute_change(AdminCall& call, cluster::TopologyChange chang
 }
 
 Task<Result<Json>> execute_decommission(AdminCall& call) {
+  // Its peers consider a drained node down, and would wait for it.
+  if (call.node.get_state() != NodeState::serving) {
+    co_return make_error(ErrorCode::not_ready, "this node is {}; restart it first",
+                         get_node_state_name(call.node.get_state()));
+  }
   const NodeId id = call.node.get_services().cluster->get_metadata()->get_local_node_id();
-  return execute_change(call, cluster::DecommissionNode{id});
+  co_return co_await execute_change(call, cluster::DecommissionNode{id});
 }
 
 // A node that is down may have the address that another has claimed since.

@@ -114,6 +114,12 @@ Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory
   // The directories may have been renamed.
   CO_ASSIGN_OR_RETURN(std::vector<Snapshot> candidates,
                       co_await load_all_snapshots(data_directory));
+  // A node may keep only the manifest and the index of a base, beside a complete copy of it.
+  for (size_t index = 0, complete_count = 0; index < candidates.size(); ++index) {
+    if (co_await check_data_files(candidates[index])) {
+      std::swap(candidates[complete_count++], candidates[index]);
+    }
+  }
   while (const std::optional<uint64_t> base_id = chain.back().manifest.base_id) {
     const auto base = std::ranges::find_if(candidates, [&](const Snapshot& candidate) {
       return candidate.manifest.origin &&

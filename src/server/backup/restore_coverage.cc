@@ -1,6 +1,7 @@
 #include "server/backup/restore_coverage.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "runtime/scheduler.h"
@@ -36,6 +37,22 @@ void erase_other_backups(std::vector<Contribution>& contributions, const std::st
   std::erase_if(contributions, [&](const Contribution& each) {
     return each.origin->name != name &&
            (nodes_by_name[name].size() > 1 || nodes_by_name[each.origin->name].size() > 1);
+  });
+}
+
+// Two snapshots of one node belong to two backups, also under one name. The snapshot of a node that
+// has fewer belongs to the backup that is nearer in time. `contributions` ascend by time.
+void erase_earlier_backups(std::vector<Contribution>& contributions) {
+  std::map<NodeId, std::set<int64_t>> times_by_node;
+  for (const Contribution& each : contributions) {
+    times_by_node[each.origin->node_id].insert(each.origin->start_microseconds);
+  }
+  const std::set<int64_t>& times = times_by_node.at(contributions.back().origin->node_id);
+  if (times.size() < 2) return;
+  const int64_t middle_time = std::midpoint(*std::next(times.rbegin()), *times.rbegin());
+  std::erase_if(contributions, [&](const Contribution& each) {
+    return each.origin->start_microseconds <= middle_time &&
+           times_by_node.at(each.origin->node_id).size() < times.size();
   });
 }
 
@@ -121,6 +138,7 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
                     [](const auto& each) { return each.origin->start_microseconds; });
   const Contribution latest = contributions.back();
   erase_other_backups(contributions, latest.origin->name);
+  erase_earlier_backups(contributions);
   std::map<NodeId, Contribution> restored;
   for (const Contribution& each : contributions) {
     const auto earlier = restored.find(each.origin->node_id);

@@ -147,6 +147,34 @@ TEST_F(RestoreTest, ColumnThatWasDroppedBetweenSnapshotsIsNotComplete) {
   EXPECT_OK(run_command(0, "check-restore"));
 }
 
+TEST_F(RestoreTest, EarlierBackupOfTheSameNameDoesNotCompleteATable) {
+  create_table(1);
+  take_backup();
+  restore_backup();
+  run_on_all_nodes("delete-snapshot", {{"name", "backup"}});
+  simulation_.run_for(10s);
+  take_backup();
+  ASSERT_OK(run_command(0, "restore", {{"name", "backup"}}));
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("INCOMPLETE"));
+  restore_backup();
+  EXPECT_OK(run_command(0, "check-restore"));
+}
+
+TEST_F(RestoreTest, IncrementalSnapshotNeedsItsIndexAndOneCompleteCopyOfItsBase) {
+  create_table(1);
+  take_backup("base");
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "later"}, {"base", "base"}}));
+  SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
+  for (const std::string name : {"manifest", "core0.data"}) {
+    disk.write_file("/data/snapshots/copy/" + name,
+                    *disk.read_file("/data/snapshots/base/" + name));
+  }
+  disk.remove_file("/data/snapshots/base/core0.data");
+  EXPECT_OK(run_command(0, "restore", {{"name", "later"}}));
+  disk.remove_file("/data/snapshots/later/core0.index");
+  EXPECT_EQ(run_command(0, "list-snapshots").value().at("later").at("state"), "incomplete");
+}
+
 TEST_F(RestoreTest, CorruptSnapshotOfOneReplicaIsNotComplete) {
   create_table(50, 1000);
   execute_queries({"TRUNCATE ks.t"});

@@ -1,3 +1,4 @@
+#include "convergence/recovery/recovery_service.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -15,7 +16,8 @@ class SnapshotTest : public BackupFixture {
     return cluster_.get_machine(index).get_disk().list_files("/data/snapshots");
   }
 
-  void expect_snapshot_to_fail_during(std::string_view change) {
+  void expect_snapshot_to_fail_during(const std::function<void()>& make_change,
+                                      std::string expected_error) {
     run_on_all_nodes("flush");
     DiskOptions& disk = cluster_.get_machine(2).get_disk().get_options();
     disk.min_latency = disk.max_latency = 50ms;
@@ -23,10 +25,10 @@ class SnapshotTest : public BackupFixture {
     cluster_.get_client_machine().spawn_task(
         [&]() -> Task<> { result = co_await call_command(2, "snapshot", {}); });
     ASSERT_TRUE(simulation_.run_until([&] { return !list_snapshot_files(2).empty(); }, 1min));
-    execute_queries({change});
+    make_change();
     ASSERT_TRUE(simulation_.run_until([&] { return result.has_value(); }, 5min));
     ASSERT_FALSE(*result);
-    EXPECT_THAT(result->error().message, HasSubstr("during the snapshot"));
+    EXPECT_THAT(result->error().message, HasSubstr(expected_error));
     EXPECT_THAT(list_snapshot_files(2), IsEmpty());
   }
 
@@ -41,13 +43,28 @@ class SnapshotTest : public BackupFixture {
 
 TEST_F(SnapshotTest, FailsIfAColumnIsDroppedMeanwhile) {
   create_table(100, 50'000);
-  expect_snapshot_to_fail_during("ALTER TABLE ks.t DROP v");
+  expect_snapshot_to_fail_during([&] { execute_queries({"ALTER TABLE ks.t DROP v"}); },
+                                 "lost a column");
 }
 
 TEST_F(SnapshotTest, FailsIfATypeGainsAFieldMeanwhile) {
   create_table(100, 50'000);
   execute_queries({"CREATE TYPE ks.u (a int)", "ALTER TABLE ks.t ADD w frozen<u>"});
-  expect_snapshot_to_fail_during("ALTER TYPE ks.u ADD b int");
+  expect_snapshot_to_fail_during([&] { execute_queries({"ALTER TYPE ks.u ADD b int"}); },
+                                 "the type of column ks.t.w changed");
+}
+
+TEST_F(SnapshotTest, FailsIfASpanIsLostAndRecoveredMeanwhile) {
+  create_table(300, 100'000);
+  const auto lose_span = [&] {
+    simulation_.run_task(cluster_.get_machine(2), [&]() -> Task<> {
+      convergence::RecoveryContext& context = cluster_.get_first_core(2).recovery->get_context();
+      context.add_loss({.table_id = 1, .span = {0, 1}, .is_damaged = true});
+      EXPECT_OK(co_await context.commit_losses());
+    });
+  };
+  expect_snapshot_to_fail_during(lose_span, "recovering");
+  EXPECT_TRUE(cluster_.has_recovered(2));
 }
 
 TEST_F(SnapshotTest, NodeThatMayHaveMissedADropSavesNoIntactSnapshot) {

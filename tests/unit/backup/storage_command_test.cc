@@ -26,6 +26,22 @@ TEST_F(StorageCommandTest, ScrubCountsASpanThatIsRecoveredBeforeItEnds) {
   EXPECT_EQ(run_command(0, "scrub").value().at("lost_span_count"), 0);
 }
 
+TEST_F(StorageCommandTest, NoStopIsSafeBesideAReplicaWhoseFlushFails) {
+  create_table(1);
+  ASSERT_OK(run_command(1, "check-safe-to-stop"));
+  disk_.get_options().write_error_probability = 1;
+  ASSERT_FALSE(run_command(0, "flush"));
+  EXPECT_THAT(get_command_error(1, "check-safe-to-stop"), testing::HasSubstr("keyspace ks"));
+}
+
+TEST_F(StorageCommandTest, ErasureNamesTheSnapshotOfALaterTruncate) {
+  create_table(1);
+  execute_queries({"DELETE FROM ks.t WHERE k = 0", "TRUNCATE ks.t"});
+  simulation_.run_for(5s);
+  EXPECT_EQ(run_command(0, "erase-deleted-data").value()["unerased_snapshots"],
+            Json::array({"/data/snapshots/dropped-ks-t-1"}));
+}
+
 TEST_F(StorageCommandTest, ErasureLeavesNoKeyOfADeletedRow) {
   constexpr int kRowCount = 900;
   execute_queries(

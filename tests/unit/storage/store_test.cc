@@ -210,6 +210,7 @@ TEST_F(StoreTest, FailedFlushIsReportedAndRetried) {
   append_rows(make_key("key"), 2, 0, 5);
   machine_.get_disk().get_options().write_error_probability = 1;
   EXPECT_EQ(get_error_code(flush_memtables()), ErrorCode::io_error);
+  EXPECT_TRUE(get_statistics().has_flush_error);
   EXPECT_EQ(count_rows(make_key("key")), 10);
   machine_.get_disk().get_options().write_error_probability = 0;
   EXPECT_OK(flush_memtables());
