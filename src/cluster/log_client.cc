@@ -24,7 +24,20 @@ void LogClient::register_relay_handler() {
           co_return make_error(ErrorCode::not_found, "{} is not a member",
                                format_socket_address(relayed.target));
         }
-        co_return co_await transport_.call(target->get_endpoint(), std::move(relayed.request),
+        const rpc::Endpoint endpoint = target->get_endpoint();
+        // This node may have been paused until the sender gave up, and the change was repeated
+        // elsewhere. A sender that is still waiting applies the update and proposes again.
+        if constexpr (std::is_same_v<Request, ProposalRequest>) {
+          const MonotonicTime deadline = get_monotonic_time() + RaftDriver::kRequestTimeout;
+          CO_ASSIGN_OR_RETURN(
+              LogUpdate update,
+              co_await transport_.call(endpoint, BarrierRequest{relayed.request.known_epoch},
+                                       RaftDriver::kRequestTimeout));
+          if (update.state || !update.entries.empty() || get_monotonic_time() >= deadline) {
+            co_return update;
+          }
+        }
+        co_return co_await transport_.call(endpoint, std::move(relayed.request),
                                            RaftDriver::kRequestTimeout);
       });
 }

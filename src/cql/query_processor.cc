@@ -116,7 +116,7 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
     return execute_batch_statement(*services_, session.client_clock, arrival, std::move(statement),
                                    parameters, response);
   }
-  return execute_utility(*services_, std::move(statement), session, response);
+  return execute_utility(*services_, arrival, std::move(statement), session, response);
 }
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,

@@ -241,6 +241,23 @@ TEST_F(MissedRemovalTest, DroppedRoleChangesNothingThroughAnIsolatedNode) {
   }
 }
 
+TEST_F(MissedRemovalTest, DropThatWaitedAtAPausedNodeIsRefused) {
+  // The pause begins between the connection's handshake and the statement.
+  simulation.set_link_delay(client, cluster.get_machine(0), 100ms);
+  std::optional<DirectReply> reply;
+  client.spawn_task([&]() -> Task<> {
+    reply = co_await send_query(0, "DROP TABLE simulation.t", ConsistencyLevel::quorum);
+  });
+  simulation.run_for(150ms);
+  cluster.get_machine(0).pause_process();
+  simulation.run_for(12s);
+  ASSERT_OK(execute_query(1, kInsertRow));
+  cluster.get_machine(0).resume_process();
+  ASSERT_TRUE(simulation.run_until([&] { return reply.has_value(); }, 20s));
+  ASSERT_EQ(get_error_code(reply->message), ErrorCode::unavailable);
+  EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U);
+}
+
 // Five nodes, of which two are a quorum of some ranges of the table `partial.t`.
 class TruncationOrderTest : public MissedRemovalTest {
  protected:

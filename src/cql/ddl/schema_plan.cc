@@ -130,6 +130,8 @@ Result<std::optional<ReplicationSettings>> parse_keyspace_options(
     if (name == "replication") {
       ASSIGN_OR_RETURN(settings, parse_replication(value, node_counts, current, warnings));
       warn_of_missing_nodes(*settings, node_counts, warnings);
+      // Without factors, a copy of the current ones would undo a concurrent change.
+      if (current != nullptr && std::get<NameMap<std::string>>(value).size() == 1) settings.reset();
     } else if (name == "durable_writes") {
       if (value == OptionValue("true")) continue;
       warnings.emplace_back("durable_writes has no effect: widecore syncs every write to its log");

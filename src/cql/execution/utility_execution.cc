@@ -10,6 +10,9 @@
 namespace widecore::cql {
 namespace {
 
+constexpr Duration kMaxAgeAtStart = 2s;
+constexpr Duration kMaxAgeAtProposal = 10s;
+
 Result<> use_keyspace(const ExecutionServices& services, const UseStatement& statement,
                       Session& session, Response& response) {
   const std::string& name = statement.keyspace;
@@ -42,6 +45,17 @@ Result<> describe_objects(const cluster::ClusterMetadata& metadata, const Schema
   return {};
 }
 
+// The client of an old statement may have timed out, repeated it on another node, and written data
+// that a second DROP or TRUNCATE would discard.
+Result<> check_statement_age(MonotonicTime arrival_time, Duration max_age) {
+  const Duration age = get_monotonic_time() - arrival_time;
+  if (age <= max_age) return {};
+  return make_error(ErrorCode::unavailable,
+                    "the statement may have waited {} ms at this node, longer than the limit of {} "
+                    "ms; it was not applied",
+                    age / 1ms, max_age / 1ms);
+}
+
 Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,
                              const std::string& keyspace, cluster::SchemaPrecondition precondition,
                              Response& response) {
@@ -68,8 +82,8 @@ Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement&
 
 }  // namespace
 
-Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer statement,
-                               Session& session, Response& response) {
+Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arrival,
+                               StatementPointer statement, Session& session, Response& response) {
   const auto& plan = std::get<UtilityPlan>(statement->plan->body);
   response.body.clear();
   if (const auto* use = std::get_if<UseStatement>(&plan.statement)) {
@@ -82,20 +96,24 @@ Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer sta
                               response);
     });
   }
-  // The statement was authorized with this node's schema, which may lack a revocation.
-  const auto authorize_again = [&statement, login = session.login](const Schema& schema) {
-    return login ? authorize_statement(schema, *login, *statement->plan) : Result<>();
-  };
-  if (const auto* role = std::get_if<RoleStatement>(&plan.statement)) {
-    co_return co_await execute_role_statement(services, *role, plan.keyspace, authorize_again,
-                                              response);
-  }
   if (const auto* list = std::get_if<ListStatement>(&plan.statement)) {
     co_return execute_list_statement(services.cluster.get_metadata()->get_schema(), *list,
                                      response);
   }
+  const MonotonicTime arrival_time =
+      std::min({arrival.earliest, arrival.stall_start_time, get_monotonic_time()});
+  CO_RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtStart));
+  const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
+    RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
+    // The statement was authorized with this node's schema, which may lack a revocation.
+    return login ? authorize_statement(schema, *login, *statement->plan) : Result<>();
+  };
+  if (const auto* role = std::get_if<RoleStatement>(&plan.statement)) {
+    co_return co_await execute_role_statement(services, *role, plan.keyspace, precondition,
+                                              response);
+  }
   co_return co_await change_schema(services, std::get<SchemaStatement>(plan.statement),
-                                   plan.keyspace, authorize_again, response);
+                                   plan.keyspace, precondition, response);
 }
 
 }  // namespace widecore::cql

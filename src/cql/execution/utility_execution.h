@@ -9,7 +9,8 @@ namespace widecore::cql {
 
 // Executes USE, DESCRIBE, a role statement or a schema statement.
 // Errors: invalid_argument; those of execute_schema_statement().
-Task<Result<>> execute_utility(ExecutionServices& services, StatementPointer statement,
-                               Session& session, Response& response);
+//         unavailable: a role or schema statement has waited too long since `arrival`.
+Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arrival,
+                               StatementPointer statement, Session& session, Response& response);
 
 }  // namespace widecore::cql

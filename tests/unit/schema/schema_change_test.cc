@@ -176,6 +176,15 @@ TEST_F(SchemaChangeTest, PropagatesTypeChangesAndReportsThem) {
               ElementsAre(SchemaEvent{Change::dropped, Target::keyspace, "ks"}));
 }
 
+TEST_F(SchemaChangeTest, AlterKeyspaceWithoutAFactorUndoesNoConcurrentChange) {
+  const std::string prefix = "ALTER KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'";
+  const auto statement = std::get<SchemaStatement>(parse_statement(prefix + "}")->statement);
+  const SchemaPlan plan = plan_schema_statement(statement, "", {{"east", 3}}, schema).value();
+  ASSERT_OK(execute_statement(prefix + ", 'replication_factor': 2}"));
+  schema = apply_schema_change(schema, plan.change).value();
+  EXPECT_EQ(schema.find_keyspace("ks")->replication.replication_factor, 2U);
+}
+
 TEST_F(SchemaChangeTest, ParsesReplicationSettings) {
   const auto make_statement = [](std::string_view entries) {
     return fmt::format("ALTER KEYSPACE ks WITH replication = {{{}}}", entries);

@@ -1,0 +1,16 @@
+# A timed-out DROP or TRUNCATE ran after its repetition
+
+**Found by** an independent model that tested the core. It also suspected the relay, which a simulation test then confirmed.
+
+**Symptom.** A client sent `TRUNCATE` to a paused node, timed out after 12 s, repeated it on another node and wrote 100 rows. The node resumed and discarded them.
+
+**Cause.** A statement's time limit started with its execution, not with its arrival. A node that relays a proposal to the leader had no limit at all.
+
+**Fix.** A schema or role statement is refused if it may have waited for 2 s before its execution, or for 10 s before its proposal. A relay passes a proposal on
+only if the log has no entry that the sender lacked; otherwise it returns those entries, and a sender that still waits proposes again.
+
+`ALTER KEYSPACE` without a factor had a related fault: it copied the current factors before it waited, and could undo a concurrent change. It now changes none.
+
+**Cost.** A relayed proposal takes one more round trip. A client whose timeout is shorter than the server's limit, or a network that delays the statement, can still see it applied later.
+
+**Tests.** `MissedRemovalTest.DropThatWaitedAtAPausedNodeIsRefused`, `AlterKeyspaceWithoutAFactorUndoesNoConcurrentChange` and `LateProposalTest.PausedRelayDropsNoNewTable`.
