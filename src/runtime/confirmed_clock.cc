@@ -4,15 +4,44 @@
 
 namespace widecore {
 
-uint32_t ConfirmedClock::get_seconds() {
+// In this order, a pause between the readings cannot look like a forward step.
+Duration measure_wall_offset() {
+  const WallTime wall_time = get_wall_time();
+  return wall_time.time_since_epoch() - get_monotonic_time().time_since_epoch();
+}
+
+Duration ConfirmedClock::get_offset() {
+  const Duration offset = measure_wall_offset();
   const MonotonicTime now = get_monotonic_time();
-  const Duration offset = get_wall_time().time_since_epoch() - now.time_since_epoch();
   if (!offsets_) offsets_ = {offset, offset, now};
   offsets_->candidate = std::min(offsets_->candidate, offset);
   if (now - offsets_->candidate_time >= kConfirmationPeriod) {
     offsets_ = {offsets_->candidate, offset, now};
   }
-  return (now.time_since_epoch() + std::min(offset, offsets_->confirmed)) / 1s;
+  return std::min(offset, offsets_->confirmed);
+}
+
+void ConfirmedClock::raise_offset(Duration offset) {
+  get_offset();
+  offsets_->confirmed = std::max(offsets_->confirmed, offset);
+}
+
+ConfirmedClock::State ConfirmedClock::get_state() {
+  get_offset();
+  const MonotonicTime now = get_monotonic_time();
+  return {now.time_since_epoch() + offsets_->confirmed,
+          now.time_since_epoch() + offsets_->candidate, now - offsets_->candidate_time};
+}
+
+void ConfirmedClock::restore_state(const State& state, Duration max_trusted_gap) {
+  const Duration wall_offset = measure_wall_offset();
+  const MonotonicTime now = get_monotonic_time();
+  const auto compute_offset = [&](Duration saved_time) {
+    const Duration offset = saved_time - now.time_since_epoch();
+    return wall_offset - offset <= max_trusted_gap ? std::max(offset, wall_offset) : offset;
+  };
+  offsets_ = {compute_offset(state.confirmed_time), compute_offset(state.candidate_time),
+              now - state.candidate_age};
 }
 
 }  // namespace widecore

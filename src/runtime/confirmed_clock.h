@@ -2,23 +2,43 @@
 
 #include <optional>
 
+#include "base/serialization.h"
 #include "runtime/clock.h"
 
 namespace widecore {
 
+// Returns the wall clock minus the monotonic clock, which only a step changes.
+Duration measure_wall_offset();
+
 // The wall clock for irreversible decisions, such as deleting data. It is never ahead of the wall
-// clock, and ignores a forward step for at least kConfirmationPeriod, in which a wrong one can be
-// corrected. The clock at construction is trusted.
+// clock, and ignores a forward step for at least kConfirmationPeriod of running time, in which a
+// wrong one can be corrected. The clock at construction is trusted, until restore_state().
 class ConfirmedClock {
  public:
   static constexpr Duration kConfirmationPeriod = 24h;
 
-  ConfirmedClock() { get_seconds(); }
+  // What outlasts a restart. The times count from the Unix epoch.
+  struct State {
+    Duration confirmed_time{};
+    Duration candidate_time{};
+    Duration candidate_age{};
+    WIDECORE_FIELDS(confirmed_time, candidate_time, candidate_age)
+  };
+
+  ConfirmedClock() { get_offset(); }
 
   // Returns the Unix time.
-  uint32_t get_seconds();
-  // Trusts the next reading of the wall clock, as after a restart.
+  uint32_t get_seconds() { return (get_monotonic_time().time_since_epoch() + get_offset()) / 1s; }
+  // Returns the difference of that time from the monotonic clock.
+  Duration get_offset();
+  // Trusts the wall clock up to `offset`, which another ConfirmedClock has confirmed.
+  void raise_offset(Duration offset);
+  // Trusts the next reading of the wall clock.
   void reset_offsets() { offsets_.reset(); }
+
+  State get_state();
+  // Treats the time since `state` as a forward step if it exceeds `max_trusted_gap`.
+  void restore_state(const State& state, Duration max_trusted_gap);
 
  private:
   // Differences of the wall clock from the monotonic clock.

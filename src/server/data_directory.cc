@@ -35,6 +35,10 @@ std::string get_purge_state_path(const std::string& data_directory) {
   return data_directory + "/purge_state";
 }
 
+std::string get_clock_state_path(const std::string& data_directory) {
+  return data_directory + "/clock_state";
+}
+
 std::string get_layout_path(const std::string& data_directory) {
   return data_directory + "/sharding";
 }

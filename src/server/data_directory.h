@@ -27,6 +27,7 @@ std::string get_metadata_directory(const std::string& data_directory);
 std::string get_repair_state_path(const std::string& data_directory);
 std::string get_recovery_state_path(const std::string& data_directory);
 std::string get_purge_state_path(const std::string& data_directory);
+std::string get_clock_state_path(const std::string& data_directory);
 
 // Creates the directory if it is absent, locks it, and records `layout`. Stores of another core
 // count are moved aside: see import_retired_stores().

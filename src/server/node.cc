@@ -355,6 +355,7 @@ Task<Result<>> Node::create_purge_service() {
   services.purge = std::make_unique<convergence::PurgeService>(
       *services.rpc, std::move(cores),
       convergence::PurgeOptions{.state_path = get_purge_state_path(configuration_.data_directory),
+                                .clock_path = get_clock_state_path(configuration_.data_directory),
                                 .margin = configuration_.purge_margin_s});
   return services.purge->load_state();
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "model/schema.h"
+#include "runtime/confirmed_clock.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::convergence {
 namespace {
@@ -25,7 +27,7 @@ std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSch
 bool are_all_nodes_upgraded(const Schema& schema) { return schema.type_history != nullptr; }
 
 uint64_t PurgeGate::get_purge_epoch(TableId /*table_id*/, Token token) const {
-  return state_.get_range_state(token).epoch;
+  return std::max(state_.get_reset().epoch, state_.get_range_state(token).epoch);
 }
 
 Result<> PurgeGate::admit_mutation(const PartitionKey& key,
@@ -34,11 +36,31 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
     return make_error(ErrorCode::not_ready, "the replica is recovering its purge state");
   }
   if (stamp.source != replication::MutationSource::client) {
-    const uint64_t min_epoch = state_.get_range_state(key.token).min_copy_epoch;
+    const RangePurgeState& range = state_.get_range_state(key.token);
+    const uint64_t min_epoch = range.min_copy_epoch;
     if (stamp.purge_epoch >= min_epoch) return {};
+    // Nothing of a later table is purged, and its replicas need not know the epoch.
+    if (do_rounds_limit_fences_ &&
+        key.table_id >= std::max(range.fenced_table_id_limit, range.horizon.table_id_limit)) {
+      return {};
+    }
     refused_mutations_.increment();
     return make_error(ErrorCode::conflict, "rows read in purge epoch {} precede the fence at {}",
                       stamp.purge_epoch, min_epoch);
+  }
+  if (stamp.purge_epoch < state_.get_reset().epoch) [[unlikely]] {
+    refused_mutations_.increment();
+    return make_error(ErrorCode::conflict,
+                      "a write of purge epoch {} precedes the reset of the purge fence in epoch {}",
+                      stamp.purge_epoch, state_.get_reset().epoch);
+  }
+  if (!stamp.is_replayed && !clock_estimate_.is_current_time(stamp.creation_time)) [[unlikely]] {
+    refused_mutations_.increment();
+    return make_error(
+        ErrorCode::conflict,
+        "the purge fence refuses a write made at Unix time {}: it was delayed, or its "
+        "coordinator's clock differs from the other nodes', by more than purge_margin",
+        stamp.creation_time);
   }
   const WallSeconds min_time = stamp.is_replayed ? state_.get_range_state(key.token).min_replay_time
                                                  : state_.get_min_write_time();
@@ -49,6 +71,29 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
                     "a write made at Unix time {} precedes the purge fence at {}: it was delayed, "
                     "or its coordinator's clock is slow, by more than purge_margin",
                     stamp.creation_time, min_time);
+}
+
+WallSeconds PurgeGate::get_max_creation_time() const {
+  if (!clock_estimate_.confirmed_offset) return UINT32_MAX;
+  return std::min<int64_t>(
+      UINT32_MAX,
+      ClockEstimate::compute_unix_time(*clock_estimate_.confirmed_offset + clock_estimate_.margin));
+}
+
+Duration PurgeGate::get_clock_correction() const {
+  if (!clock_estimate_.majority) return {};
+  return clock_estimate_.majority->max_offset - measure_wall_offset();
+}
+
+Result<> PurgeGate::check_local_clock() const {
+  // The second reading rules out a pause of the process during the first.
+  if (clock_estimate_.is_current_offset(measure_wall_offset()) ||
+      clock_estimate_.is_current_offset(measure_wall_offset())) [[likely]]
+    return {};
+  return make_error(ErrorCode::not_ready,
+                    "the purge fence refuses writes that this node dates: its clock, at Unix time "
+                    "{}, is not within purge_margin_s={} of a majority of the nodes",
+                    get_wall_seconds(), clock_estimate_.margin / 1s);
 }
 
 const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {
@@ -76,6 +121,7 @@ void PurgeGate::install_state(std::optional<PurgeState> state) {
 
 void PurgeGate::install_schema(const Schema& schema) {
   is_cluster_upgraded_ = are_all_nodes_upgraded(schema);
+  do_rounds_limit_fences_ = schema.feature_level >= 2;
   tables_.clear();
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) {

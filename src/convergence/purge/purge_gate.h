@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "convergence/purge/clock_estimate.h"
 #include "convergence/purge/purge_state.h"
 #include "replication/messages/replica_hooks.h"
 #include "runtime/metrics.h"
@@ -25,13 +26,17 @@ class PurgeGate final : public replication::PurgeHooks {
   uint64_t get_purge_epoch(TableId table_id, Token token) const override;
   // The greatest is valid for all tokens, because a round chooses an epoch above all in its range.
   uint64_t get_range_purge_epoch(Token first, Token last) const override {
-    return state_.get_max_epoch(first, last);
+    return std::max(state_.get_reset().epoch, state_.get_max_epoch(first, last));
   }
 
-  // Errors: conflict: the mutation is too old; a copy may be read again and resent.
+  // Errors: conflict: the mutation is too old, or from a wrong clock; a copy may be read again and
+  // resent.
   //         not_ready: the node is recovering its purge state.
   Result<> admit_mutation(const PartitionKey& key,
                           const replication::MutationStamp& stamp) const override;
+  WallSeconds get_max_creation_time() const override;
+  Duration get_clock_correction() const override;
+  Result<> check_local_clock() const override;
 
   // The MergeOptions::purge_before of a partition, after the table's gc_grace_seconds. It is valid
   // on every replica, so a repair or a read may use the value of one node for all.
@@ -44,6 +49,7 @@ class PurgeGate final : public replication::PurgeHooks {
   // These are for PurgeService. While `state` is absent, the gate admits nothing.
   void install_state(std::optional<PurgeState> state);
   void install_schema(const Schema& schema);
+  void install_clock_estimate(const ClockEstimate& estimate) { clock_estimate_ = estimate; }
 
  private:
   struct Table {
@@ -55,8 +61,10 @@ class PurgeGate final : public replication::PurgeHooks {
   const Table* find_table(TableId table_id) const;
 
   bool is_cluster_upgraded_ = false;
+  bool do_rounds_limit_fences_ = false;  // Every leader sets fenced_table_id_limit.
   bool is_state_known_ = true;
   PurgeState state_;
+  ClockEstimate clock_estimate_;
   std::vector<Table> tables_;  // Sorted by id.
   Counter& refused_mutations_ =
       register_counter("widecore_purge_refused_mutations_total",

@@ -51,4 +51,13 @@ struct PurgeStateRequest {
   WIDECORE_FIELDS(held_table_ids)
 };
 
+// It is answered when the reset is durable and in force on all cores. Running rounds then fail.
+struct PurgeResetRequest {
+  static constexpr rpc::Verb kVerb{100, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::monostate;
+
+  PurgeReset reset;
+  WIDECORE_FIELDS(reset)
+};
+
 }  // namespace widecore::convergence

@@ -75,7 +75,14 @@ void visit_local_ranges(const cluster::ClusterMetadata& metadata, Visitor visit_
 }  // namespace
 
 PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, PurgeOptions options)
-    : rpc_(rpc), cores_(std::move(cores)), options_(std::move(options)) {}
+    : rpc_(rpc),
+      cores_(std::move(cores)),
+      options_(std::move(options)),
+      clock_(rpc, *cores_[0].cluster, options_.clock_path, options_.margin,
+             [this](ClockEstimate estimate) -> Task<> {
+               co_await run_on_all_cores(
+                   [&] { cores_[get_core_id()].gate->install_clock_estimate(estimate); });
+             }) {}
 
 Task<Result<>> PurgeService::load_state() {
   Result<PurgeState> state =
@@ -89,7 +96,7 @@ Task<Result<>> PurgeService::load_state() {
   co_await run_on_all_cores([&] {
     cores_[get_core_id()].gate->install_state(state ? std::optional(*state) : std::nullopt);
   });
-  co_return Result<>();
+  co_return co_await clock_.load_state(get_state().get_min_write_time());
 }
 
 Task<> PurgeService::start_service() {
@@ -101,12 +108,14 @@ Task<> PurgeService::start_service() {
           core.gate->install_schema(metadata.get_schema());
         });
   });
+  co_await clock_.start_service();
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
     return handle_request(request);
   };
   rpc_.register_call_handler<PurgeProbeRequest>(handle_call);
   rpc_.register_call_handler<PurgeRaiseRequest>(handle_call);
   rpc_.register_call_handler<PurgeStateRequest>(handle_call);
+  rpc_.register_call_handler<PurgeResetRequest>(handle_call);
   register_metric_function("widecore_purge_horizon_age_seconds",
                            "The age of the oldest purge horizon among this node's ranges; the Unix "
                            "time if a range has none yet.",
@@ -141,6 +150,7 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
   state.min_copy_epoch = state.epoch;
   state.min_replay_time = round.min_replay_time;
+  state.fenced_table_id_limit = round.metadata->get_schema().next_table_id;
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
   // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
@@ -159,8 +169,9 @@ Task<PurgeHorizon> PurgeService::settle_batches(WallSeconds time) {
   // Concurrent rounds share one attempt.
   if (settle_batches_ && settled_ < PurgeHorizon{time, table_id_limit} &&
       attempt_count == settle_attempt_count_) {
+    const uint64_t process_id = process_id_;
     if (const Result<WallSeconds> settled_time = co_await settle_batches_(time)) {
-      settled_ = std::max(settled_, {*settled_time, table_id_limit});
+      if (process_id == process_id_) settled_ = std::max(settled_, {*settled_time, table_id_limit});
     } else {
       failed_settle_count_.increment();
       log_info("the purge horizon is held back, because a logged batch may be unfinished: {}",
@@ -204,6 +215,35 @@ Task<Result<WallSeconds>> PurgeService::hold_tables(std::vector<TableId> table_i
     if (are_all_held) co_return 0;
     co_return co_await fence_writes(nodes, clock_.get_seconds(), epoch);
   }
+}
+
+Task<Result<bool>> PurgeService::reset_fences() {
+  CO_RETURN_IF_ERROR(cores_[0].gate->check_local_clock());
+  CO_RETURN_IF_ERROR(co_await cores_[0].cluster->catch_up_with_log());
+  const auto metadata = get_metadata();
+  if (metadata->get_schema().feature_level < 2) {
+    co_return make_error(ErrorCode::conflict, "not all nodes are upgraded yet");
+  }
+  std::vector<NodeId> nodes;
+  for (size_t node = 0; node < metadata->get_nodes().size(); ++node) {
+    if (metadata->get_node(node).is_participant()) nodes.push_back(node);
+  }
+  bool has_future_fence = false;
+  uint64_t epoch = 0;
+  for (const NodeId node : nodes) {
+    CO_ASSIGN_OR_RETURN(const PurgeState state, co_await fetch_state(node));
+    has_future_fence |= state.get_min_write_time() > get_wall_seconds();
+    epoch = std::max({epoch, state.get_reset().epoch, state.get_max_epoch(kMinToken, kMaxToken)});
+  }
+  if (!has_future_fence) co_return false;
+  const WallSeconds fence_time = subtract_saturating(get_wall_seconds(), options_.margin);
+  const WallSeconds horizon_time = subtract_saturating(fence_time, options_.margin);
+  // No node may accept a write while another would purge it at once.
+  for (const WallSeconds max_fence_time : {UINT32_MAX, fence_time}) {
+    const PurgeResetRequest request{{++epoch, horizon_time, max_fence_time}};
+    for (const NodeId node : nodes) CO_RETURN_IF_ERROR(co_await call_node(node, request));
+  }
+  co_return true;
 }
 
 Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
@@ -274,8 +314,9 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
   if (get_metadata() && get_metadata()->get_topology().transition) {
     co_return make_error(ErrorCode::conflict, "a topology change is in progress");
   }
-  co_return PurgeProbeResponse{process_id_, clock_.get_seconds(),
-                               get_state().get_max_epoch(request.first_token, request.last_token)};
+  co_return PurgeProbeResponse{
+      process_id_, clock_.get_seconds(),
+      cores_[0].gate->get_range_purge_epoch(request.first_token, request.last_token)};
 }
 
 Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
@@ -286,7 +327,7 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
   if (request.topology_epoch != get_metadata()->get_topology().epoch) {
     co_return make_error(ErrorCode::conflict, "the topology changed during the purge round");
   }
-  PurgeState addition;
+  PurgeState addition(get_state().get_reset());
   addition.raise_min_write_time(request.min_write_time);
   addition.raise_range_state(request.first_token, request.last_token, request.range_state);
   CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));
@@ -302,6 +343,14 @@ Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateR
     CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));
   }
   co_return std::optional(get_state());
+}
+
+Task<Result<std::monostate>> PurgeService::handle_request(PurgeResetRequest request) {
+  if (!cores_[0].gate->is_state_known()) {
+    co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
+  }
+  CO_RETURN_IF_ERROR(co_await merge_state(PurgeState(request.reset)));
+  co_return std::monostate();
 }
 
 Task<Result<PurgeService::Probes>> PurgeService::probe_nodes(std::set<NodeId> nodes,
@@ -343,7 +392,8 @@ Task<Result<>> PurgeService::raise_nodes(const Probes& probes, PurgeRaiseRequest
 }
 
 Task<Result<>> PurgeService::raise_replicas(const PurgeRound& round, RangePurgeState range_state) {
-  const Schema& schema = round.metadata->get_schema();
+  // A replica of a keyspace that is newer than the round would miss its epoch.
+  const Schema& schema = get_metadata()->get_schema();
   const bool has_same_replicas =
       std::ranges::all_of(list_replicas(*get_metadata(), schema, round.first_token),
                           [&](NodeId node) { return round.probes.contains(node); });
@@ -367,6 +417,10 @@ Task<Result<>> PurgeService::merge_state(PurgeState addition) {
   state.merge_from(addition);
   if (state == get_state() && cores_[0].gate->is_state_known()) co_return Result<>();
   CO_RETURN_IF_ERROR(co_await save_record_file(kStateFormat, options_.state_path, state));
+  if (state.get_reset() != get_state().get_reset()) {
+    process_id_ = get_random()();
+    settled_ = {};
+  }
   co_await run_on_all_cores([&] {
     const PurgeCore& core = cores_[get_core_id()];
     core.gate->install_state(state);

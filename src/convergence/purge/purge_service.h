@@ -7,16 +7,17 @@
 #include <vector>
 
 #include "cluster/cluster_service.h"
+#include "convergence/purge/cluster_clock.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
 #include "replication/coordinator.h"
 #include "rpc/rpc_service.h"
-#include "runtime/confirmed_clock.h"
 
 namespace widecore::convergence {
 
 struct PurgeOptions {
   std::string state_path;  // The file of the node's PurgeState.
+  std::string clock_path;  // The file of its ClusterClock.
   // The clock skew plus delay that a client's write may have and never be refused.
   Duration margin = 5min;
 };
@@ -99,7 +100,12 @@ class PurgeService {
   Task<Result<>> learn_from_peer(NodeId node);
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
   // The clock that bounds this node's fences and horizons.
-  ConfirmedClock& get_clock() { return clock_; }
+  ClusterClock& get_clock() { return clock_; }
+  // Lowers the fences and horizons of all nodes to the present, and returns false if none was in
+  // the future. Only the operator knows whether the clocks are right now, or were right before.
+  // Errors: conflict: a node is not upgraded. Those of PurgeHooks::check_local_clock() and of a
+  // call.
+  Task<Result<bool>> reset_fences();
 
  private:
   const std::shared_ptr<const cluster::ClusterMetadata>& get_metadata() const {
@@ -110,6 +116,7 @@ class PurgeService {
   Task<Result<PurgeProbeResponse>> handle_request(PurgeProbeRequest request);
   Task<Result<std::monostate>> handle_request(PurgeRaiseRequest request);
   Task<Result<std::optional<PurgeState>>> handle_request(PurgeStateRequest request);
+  Task<Result<std::monostate>> handle_request(PurgeResetRequest request);
 
   using Probes = std::map<NodeId, PurgeProbeResponse>;
   Task<Result<Probes>> probe_nodes(std::set<NodeId> nodes, PurgeProbeRequest request);
@@ -130,8 +137,8 @@ class PurgeService {
   rpc::RpcService& rpc_;
   const std::vector<PurgeCore> cores_;
   const PurgeOptions options_;
-  const uint64_t process_id_ = get_random()();
-  ConfirmedClock clock_;
+  uint64_t process_id_ = get_random()();  // Also new after a PurgeReset.
+  ClusterClock clock_;
   Semaphore state_mutex_{1};
   // What the callers that wait for the mutex will add. One save stores all of it.
   PurgeState queued_additions_;

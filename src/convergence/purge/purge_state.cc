@@ -9,6 +9,7 @@ void RangePurgeState::raise_to(const RangePurgeState& other) {
   min_copy_epoch = std::max(min_copy_epoch, other.min_copy_epoch);
   min_replay_time = std::max(min_replay_time, other.min_replay_time);
   horizon = std::max(horizon, other.horizon);
+  fenced_table_id_limit = std::max(fenced_table_id_limit, other.fenced_table_id_limit);
 }
 
 const RangePurgeState& PurgeState::get_range_state(Token token) const {
@@ -81,7 +82,22 @@ void PurgeState::raise_hold_time(TableId table_id, WallSeconds time) {
   hold_time = std::max(hold_time, time);
 }
 
+void PurgeState::apply_reset(const PurgeReset& reset) {
+  reset_ = reset;
+  min_write_time_ = std::min(min_write_time_, reset.max_fence_time);
+  for (auto& [first_token, state] : ranges_) {
+    state.min_replay_time = std::min(state.min_replay_time, reset.max_fence_time);
+    state.horizon.time = std::min(state.horizon.time, reset.max_horizon_time);
+  }
+}
+
 void PurgeState::merge_from(const PurgeState& other) {
+  if (other.reset_ < reset_) {
+    PurgeState limited_state = other;
+    limited_state.apply_reset(reset_);
+    return merge_from(limited_state);
+  }
+  if (reset_ < other.reset_) apply_reset(other.reset_);
   for (const auto& [table_id, time] : other.hold_times_) raise_hold_time(table_id, time);
   raise_min_write_time(other.min_write_time_);
   for (auto entry = other.ranges_.begin(); entry != other.ranges_.end(); ++entry) {

@@ -11,7 +11,7 @@
 #include "storage/sstable/token_span.h"
 
 // What a node has durably promised in purge rounds; docs/purging.md describes the protocol. Every
-// field only grows, so states merge in any order and rounds may overlap.
+// field only grows within one PurgeReset, so states merge in any order and rounds may overlap.
 namespace widecore::convergence {
 
 struct PurgeHorizon {
@@ -36,10 +36,24 @@ struct RangePurgeState {
   // Replays of client writes that were made before this time are refused.
   WallSeconds min_replay_time = 0;
   PurgeHorizon horizon;
-  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon)
+  // Raised with min_copy_epoch. No round has included the replicas of the tables from this id on.
+  TableId fenced_table_id_limit = 0;
+  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon, fenced_table_id_limit)
 
   void raise_to(const RangePurgeState& other);
   bool operator==(const RangePurgeState&) const = default;
+};
+
+// Lowers the times that rounds took from fast clocks. They are limited in every state of an earlier
+// reset when it is merged with a state of this one.
+struct PurgeReset {
+  // Above all earlier epochs. Client writes with an earlier one are refused, whatever their time.
+  uint64_t epoch = 0;
+  WallSeconds max_horizon_time = 0;
+  WallSeconds max_fence_time = 0;
+  WIDECORE_FIELDS(epoch, max_horizon_time, max_fence_time)
+
+  auto operator<=>(const PurgeReset&) const = default;
 };
 
 class PurgeState {
@@ -47,6 +61,10 @@ class PurgeState {
   // A hold lasts for the table's gc_grace_seconds, and at least this long.
   static constexpr WallSeconds kMinHoldSeconds = 24 * 3600;
 
+  PurgeState() = default;
+  explicit PurgeState(const PurgeReset& reset) : reset_(reset) {}
+
+  const PurgeReset& get_reset() const { return reset_; }
   // Client writes made before this time are refused, for all tokens.
   WallSeconds get_min_write_time() const { return min_write_time_; }
   const RangePurgeState& get_range_state(Token token) const;
@@ -73,14 +91,17 @@ class PurgeState {
   bool operator==(const PurgeState&) const = default;
 
  private:
+  void apply_reset(const PurgeReset& reset);
+
   WallSeconds min_write_time_ = 0;
   // Keyed by the first token of a range, which extends to the next key. Ranges are independent of
   // the ring, so they stay valid when it changes.
   std::map<Token, RangePurgeState> ranges_;
   std::map<TableId, WallSeconds> hold_times_;  // From format version 2 on.
+  PurgeReset reset_;                           // From format version 2 on.
 
  public:
-  WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_)
+  WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_, reset_)
 };
 
 }  // namespace widecore::convergence

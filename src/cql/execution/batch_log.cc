@@ -185,8 +185,12 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     co_return make_error(ErrorCode::timeout, "the batch timed out before it was stored");
   }
   ByteBuffer position;
-  append_number_component(
-      position, std::max(get_wall_microseconds(), to_microseconds(options.creation_time * 1s)));
+  // The replicas look for unfinished batches by their own clocks.
+  const int64_t cluster_time =
+      get_wall_microseconds() +
+      to_microseconds(coordinator_.get_purge_hooks().get_clock_correction());
+  append_number_component(position,
+                          std::max(cluster_time, to_microseconds(options.creation_time * 1s)));
   append_number_component(position, static_cast<int64_t>(get_random()()));
   position.push_back(kRowSuffix);
   const ByteBuffer value = serialize(batch);
@@ -404,9 +408,11 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   std::map<TableId, WallSeconds> settled_times;
   for (const auto& table : tables) {
     // Later rows are replayed too, because their coordinator's clock may be ahead. A new log is
-    // read whole, because it was not fenced against a slow clock.
+    // read whole, because it was not fenced against a slow clock, and so is one whose fence was
+    // lowered.
     ByteBuffer ranges;
-    append_time_range(ranges, to_microseconds(settled_times_[table->table_id] * 1s));
+    const WallSeconds settled_time = settled_times_[table->table_id];
+    append_time_range(ranges, settled_time <= time ? to_microseconds(settled_time * 1s) : 0);
     settled_times[table->table_id] = time;
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     for (int bucket = 0; bucket < kBucketCount; ++bucket) {

@@ -59,6 +59,7 @@ class WriteSet {
   // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
   Result<> check_time_precision() const;
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
+    RETURN_IF_ERROR(clock_status_);
     ASSIGN_OR_RETURN(const std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
     RETURN_IF_ERROR(modification.bind_values(timestamp.value_or(time_.assigned_timestamp)));
     if (plan.json) mutations_.record_json_insert();
@@ -84,6 +85,7 @@ class WriteSet {
   ExecutionServices& services_;
   ValueArena arena_;
   const WriteTime time_;
+  const Result<> clock_status_ = services_.coordinator.get_purge_hooks().check_local_clock();
   EvaluationContext context_;
   BoundValues bound_values_;
   ConsistencyLevel consistency_;

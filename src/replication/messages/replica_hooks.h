@@ -55,6 +55,13 @@ class PurgeHooks {
                                   const MutationStamp& /*stamp*/) const {
     return {};
   }
+  // The latest creation time that the commit log may record for a client's write. A later one would
+  // let its replay pass the fence of a deletion that followed it.
+  virtual WallSeconds get_max_creation_time() const { return UINT32_MAX; }
+  // What a majority of the nodes would add to the local wall clock.
+  virtual std::chrono::nanoseconds get_clock_correction() const { return {}; }
+  // Errors: not_ready: the local clock is too far from the other nodes' to date a write.
+  virtual Result<> check_local_clock() const { return {}; }
   // Replicas may differ in tombstones and expired cells from before this time, so repair does not
   // write them back.
   virtual WallSeconds get_purge_horizon(TableId /*table_id*/, Token /*token*/) const { return 0; }

@@ -47,7 +47,14 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
                                                storage::WriteListener* listener) {
   RETURN_IF_ERROR(purge_hooks_->admit_mutation(write.mutation.key, write.metadata.stamp));
   encoded_metadata_.clear();
-  append_write_metadata(encoded_metadata_, write.metadata);
+  if (const WallSeconds max_time = purge_hooks_->get_max_creation_time();
+      write.metadata.stamp.creation_time <= max_time) [[likely]] {
+    append_write_metadata(encoded_metadata_, write.metadata);
+  } else {
+    WriteMetadata metadata = write.metadata;
+    metadata.stamp.creation_time = max_time;
+    append_write_metadata(encoded_metadata_, metadata);
+  }
   const OriginId origin_id =
       write.metadata.is_own ? deliveries_.get_next_origin_id() : write.origin_id;
   append_origin_id(encoded_metadata_, origin_id);

@@ -20,6 +20,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_compact_command(),
       make_repair_command(),
       make_compare_replicas_command(),
+      make_reset_purge_fence_command(),
       make_erase_command(),
       make_scrub_command(),
       make_table_stats_command(),

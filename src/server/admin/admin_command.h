@@ -80,6 +80,7 @@ AdminCommand make_flush_command();
 AdminCommand make_compact_command();
 AdminCommand make_repair_command();
 AdminCommand make_compare_replicas_command();
+AdminCommand make_reset_purge_fence_command();
 AdminCommand make_erase_command();
 AdminCommand make_scrub_command();
 AdminCommand make_table_stats_command();

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
 #include "convergence/recovery/recovery_service.h"
 #include "rpc/rpc_service.h"
 #include "runtime/cross_core.h"
@@ -69,6 +70,20 @@ Task<NodeHealth> assess_local_health(Node& node) {
           "holds the requests for {}.{} until every quorum has saved its last schema change",
           keyspace_name, name));
     }
+  }
+  const convergence::PurgeGate& purge_gate = *node.get_services().purge_gate;
+  if (!purge_gate.check_local_clock()) {
+    health.problems.emplace_back(
+        "coordinates no writes, because its clock is not within purge_margin_s of a majority of "
+        "the nodes");
+  } else if (const int64_t lead =
+                 int64_t{purge_gate.get_state().get_min_write_time()} - get_wall_seconds();
+             lead > 0) {
+    health.problems.push_back(
+        fmt::format("refuses writes, because its purge fence is {} s in the future; correct the "
+                    "clocks, or if they are right, run reset-purge-fence",
+                    lead));
+    health.is_complete_replica = false;
   }
   health.wall_microseconds = get_wall_microseconds();
   co_return health;

@@ -1,4 +1,5 @@
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_service.h"
 #include "convergence/repair/repair_scheduler.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/table_selection.h"
@@ -85,6 +86,12 @@ std::string format_comparison(const Json& result) {
   return (rows.size() > 1 ? format_table(rows) : "") + format_totals(result, "found");
 }
 
+Task<Result<Json>> reset_purge_fence(AdminCall& call) {
+  CO_ASSIGN_OR_RETURN(const bool is_lowered,
+                      co_await call.node.get_services().purge->reset_fences());
+  co_return Json{{"lowered", is_lowered}};
+}
+
 }  // namespace
 
 AdminCommand make_repair_command() {
@@ -101,6 +108,17 @@ AdminCommand make_compare_replicas_command() {
           .parameters = list_parameters(),
           .execute = [](AdminCall& call) { return synchronize_ring(call, RepairMode::compare); },
           .format_result = format_comparison};
+}
+
+AdminCommand make_reset_purge_fence_command() {
+  return {
+      .name = "reset-purge-fence",
+      .description = "Lower purge fences that fast clocks have left in the future, on all nodes",
+      .execute = reset_purge_fence,
+      .format_result = [](const Json& result) -> std::string {
+        return result.at("lowered") ? "Lowered the purge fences of all nodes.\n"
+                                    : "No purge fence is in the future.\n";
+      }};
 }
 
 }  // namespace widecore::server

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
 #include "model/table_options.h"
 #include "runtime/cross_core.h"
@@ -34,13 +35,14 @@ std::vector<TableId> list_table_ids(const Schema& schema) {
 }
 
 DroppedTable describe_dropped_table(const KeyspaceSchema& keyspace,
-                                    const std::shared_ptr<const TableSchema>& table) {
+                                    const std::shared_ptr<const TableSchema>& table,
+                                    WallSeconds drop_time) {
   Schema schema;
   schema.keyspaces[keyspace.name] = std::make_shared<KeyspaceSchema>(KeyspaceSchema{
       keyspace.name, keyspace.replication, {{table->name, table}}, keyspace.user_types});
   return {table->table_id,
           fmt::format("dropped-{:.90}-{:.90}-{}", keyspace.name, table->name, table->table_id),
-          get_wall_seconds(), std::make_shared<Schema>(std::move(schema))};
+          drop_time, std::make_shared<Schema>(std::move(schema))};
 }
 
 }  // namespace
@@ -106,6 +108,10 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   if (intact_epoch != state_.placement_epoch) intact_epoch.reset();
   state_.placement_epoch = metadata.get_topology().placement_epoch;
   const std::vector<TableId> live_ids = list_table_ids(schema);
+  // A slow local clock must not shorten the retention.
+  const WallSeconds drop_time =
+      get_wall_seconds() +
+      std::max<int64_t>(0, node_.get_services().purge_gate->get_clock_correction() / 1s);
   const auto needs_snapshot = [&](const TableSchema& table) {
     return table.table_id < schema.next_table_id &&
            !std::ranges::binary_search(live_ids, table.table_id) &&
@@ -116,7 +122,7 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   for (const auto& [keyspace_name, keyspace] : state_.schema.keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!needs_snapshot(*table)) continue;
-      state_.tables.push_back(describe_dropped_table(*keyspace, table));
+      state_.tables.push_back(describe_dropped_table(*keyspace, table, drop_time));
       state_.tables.back().intact_placement_epoch = intact_epoch;
       has_new_tables_.set();
     }
@@ -162,7 +168,7 @@ Task<> DroppedTableService::run_snapshot_loop() {
     for (DroppedTable& entry : std::vector(state_.tables)) {
       const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
-      if (get_expiry_time(table) <= clock_.get_seconds()) {
+      if (get_expiry_time(table) <= node_.get_services().purge->get_clock().get_seconds()) {
         result = co_await delete_expired_snapshot(table);
       } else if (table.schema) {
         result = co_await write_pending_snapshot(table.table_id);

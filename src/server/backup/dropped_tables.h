@@ -6,7 +6,6 @@
 #include "cluster/cluster_metadata.h"
 #include "model/cell.h"
 #include "model/schema.h"
-#include "runtime/confirmed_clock.h"
 #include "runtime/synchronization.h"
 
 namespace widecore::server {
@@ -69,7 +68,6 @@ class DroppedTableService {
   std::string get_state_path() const;
 
   Node& node_;
-  ConfirmedClock clock_;
   State state_;
   uint64_t loss_count_ = 0;
   Event has_unpublished_change_;

@@ -92,6 +92,12 @@ TEST_F(BatchLogTest, LoggedBatchSurvivesItsCoordinatorWholeOrNotAtAll) {
   EXPECT_GT(sum_metric("widecore_cql_replayed_batches_total"), 0);
 }
 
+TEST_F(BatchLogTest, BatchOfACoordinatorWithAToleratedSkewIsCompletedSoon) {
+  machines_[0]->set_clock_skew(-120s);
+  simulation_.run_for(15s);
+  EXPECT_EQ(count_rows_after_crashes(""), (std::set<std::string>{"0", "600"}));
+}
+
 TEST_F(BatchLogTest, UnloggedBatchCanBePartlyApplied) {
   EXPECT_GT(count_rows_after_crashes("UNLOGGED").size(), 2);
 }

@@ -289,9 +289,10 @@ TEST_F(BatchPurgeTest, DroppedKeyspaceLeavesTheOtherOneWhole) {
 }
 
 TEST_F(BatchPurgeTest, BatchOfACoordinatorWithAFastClockIsCompletedSoon) {
-  machines_[1]->set_clock_skew(10h);
+  for (SimulatedMachine* machine : machines_) machine->set_clock_skew(10h);
+  simulation_.run_for(2s);
   const std::vector<int> batch_ids = leave_batches_unfinished({"k.t"}, 1);
-  machines_[1]->set_clock_skew(0s);
+  for (SimulatedMachine* machine : machines_) machine->set_clock_skew(0s);
   restart_stopped_nodes();
   expect_row_counts(batch_ids, kPartitionCount);
 }
@@ -368,7 +369,7 @@ class SlowClockBatchTest : public BatchPurgeTest {
 
 TEST_F(SlowClockBatchTest, FirstBatchesAreAppliedWholeOrNotAtAll) {
   for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
-    std::ignore = execute_query(format_batch(batch_id));
+    std::ignore = execute_query(format_batch(batch_id), batch_id == kBatchCount ? 2 : 0);
   }
   simulation_.run_for(30s);
   std::set<int> counts;

@@ -21,6 +21,7 @@ class ClockStepTest : public PurgeFixture {
   }
   void set_all_clock_errors(Duration error) {
     for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, error);
+    simulation.run_for(2s);  // Each node compares its step with its peers.
   }
   int64_t get_client_time() {
     return simulation.run_task(cluster.get_client_machine(), get_wall_microseconds);
@@ -48,7 +49,7 @@ class ClockStepTest : public PurgeFixture {
 };
 
 TEST_F(ClockStepTest, CorrectedForwardStepDoesNotBeatLaterWrites) {
-  set_clock_error(0, 1h);
+  set_clock_error(0, kMargin - 1min);
   write_to_all("INSERT INTO t (k, c, v) VALUES ('other', 0, 'x')");
   set_clock_error(0, 0s);
   update_row(0, "earlier");
@@ -68,7 +69,7 @@ TEST_F(ClockStepTest, CorrectionIsFollowedWhenMostOfTheStepHasElapsed) {
 
 TEST_F(ClockStepTest, CorrectedForwardStepDoesNotReorderAppends) {
   write_to_all("CREATE TABLE lists (k int PRIMARY KEY, xs list<int>)");
-  set_clock_error(0, 1h);
+  set_clock_error(0, kMargin - 1min);
   write_to_all("UPDATE lists SET xs = xs + [0] WHERE k = 0");
   set_clock_error(0, 0s);
   ASSERT_OK(

@@ -112,7 +112,7 @@ TEST_F(DeadDataTest, ASlowClockNeverSeesARowWithoutItsValue) {
 TEST_F(DeadDataTest, AFastClockDropsNoValue) {
   insert_live_row(1, "USING TTL 3600");
   set_clock_error(1, 2h);
-  cluster.get_first_core(1).purge->get_clock().reset_offsets();
+  trust_clock(1);
   ASSERT_OK(run_round("a", 1));
   compact_node(1);
   EXPECT_EQ(read_stored_partition(1, "a"), read_stored_partition(0, "a"));

@@ -46,10 +46,15 @@ std::vector<std::string> PurgeFixture::select_values(std::string_view key, size_
 
 void PurgeFixture::advance_clocks(Duration step) {
   clock_offset += step;
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, 0s);
   for (size_t node = 0; node < kNodeCount; ++node) {
-    set_clock_error(node, 0s);
-    if (cluster.is_serving(node)) cluster.get_first_core(node).purge->get_clock().reset_offsets();
+    if (cluster.is_serving(node)) trust_clock(node);
   }
+}
+
+void PurgeFixture::trust_clock(size_t node) {
+  run_on_node(node,
+              [](CoreServices& services) { return services.purge->get_clock().reset_offsets(); });
 }
 
 void PurgeFixture::set_clock_error(size_t node, Duration error) {

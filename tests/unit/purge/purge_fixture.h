@@ -29,6 +29,7 @@ class PurgeFixture : public testing::Test {
   // Steps the wall clock of every node, and makes the nodes trust that this time has passed.
   void advance_clocks(Duration step);
   void set_clock_error(size_t node, Duration error);
+  void trust_clock(size_t node);
   // Starts the nodes that are not running, and waits until they are recovered and known to be up.
   void start_nodes();
   // Repairs the token of `key` as the automatic repair does, with `node` as the leader.

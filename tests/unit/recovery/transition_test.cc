@@ -3,6 +3,7 @@
 #include "replication/messages/messages.h"
 #include "replication/messages/replicated_write.h"
 #include "rpc/rpc_service.h"
+#include "runtime/unix_time.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace widecore::replication {
@@ -85,9 +86,10 @@ TEST_F(TransitionTest, NewOwnerHasTheWritesThatWereHeldForARemovedNode) {
   for (int number = 0; number < kKeyCount; ++number) {
     const std::string key = make_key(number);
     ASSERT_OK(run_on_node(0, 0, [&](CoreServices& node) {
-      return node.coordinator->write(*node.cluster->get_metadata()->find_replica_map("ks"),
-                                     {{table_id_, compute_token(key), key}, row_},
-                                     {ConsistencyLevel::quorum, get_monotonic_time() + 2s});
+      return node.coordinator->write(
+          *node.cluster->get_metadata()->find_replica_map("ks"),
+          {{table_id_, compute_token(key), key}, row_},
+          {.deadline = get_monotonic_time() + 2s, .creation_time = get_wall_seconds()});
     }));
   }
   ASSERT_GT(read_metric(0, "widecore_catch_up_pending_records"), 0);
@@ -143,8 +145,10 @@ TEST_F(TransitionTest, ReadRepairReachesAGainingReplica) {
 TEST_F(TransitionTest, LateWriteOfTheOldPlacementReachesAGainingReplica) {
   std::string key = "late";
   while (is_replica(2, key)) key += "+";
+  const WallSeconds now = run_on_node(1, 0, [](CoreServices&) { return get_wall_seconds(); });
   ByteBuffer request;
-  append_replicated_write(request, {{{table_id_, compute_token(key), key}, row_}});
+  append_replicated_write(
+      request, {{{table_id_, compute_token(key), key}, row_}, {.stamp = {.creation_time = now}}});
   const rpc::Endpoint receiver = get_metadata()->get_local_node().get_endpoint();
   start_blocked_transition();
   ASSERT_OK(run_on_node(1, 0, [&](CoreServices& node) {
@@ -186,7 +190,8 @@ TEST_F(TransitionTest, LeavingReplicaWithOldMetadataReadsWritesOfTheNewPlacement
   }
   ASSERT_OK(run_on_node(0, 0, [&](CoreServices& node) -> Task<Result<>> {
     const auto map = node.cluster->get_metadata()->find_replica_map("ks");
-    co_return co_await node.coordinator->write(*map, {partition_key, row_}, {});
+    co_return co_await node.coordinator->write(*map, {partition_key, row_},
+                                               {.creation_time = get_wall_seconds()});
   }));
   ASSERT_TRUE(is_in_stage(kLeavingNode, cluster::TransitionStage::handover));
   EXPECT_EQ(run_on_node(kLeavingNode, 0, count_rows), 1);

@@ -1,0 +1,193 @@
+#include "convergence/purge/cluster_clock.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "runtime/record_file.h"
+#include "runtime/timer.h"
+
+namespace widecore::convergence {
+namespace {
+
+constexpr RecordFormat kStateFormat{"WCCLOCKS", 1};
+// With the local clock, these outvote two wrong ones.
+constexpr size_t kMaxPeerCount = 4;
+// This also bounds the error of a reading.
+constexpr Duration kCallTimeout = 500ms;
+constexpr Duration kStepCheckInterval = 1s;
+constexpr Duration kMinStep = 250ms;
+constexpr Duration kMaxMeasurementInterval = 30s;
+
+// Both times count from the Unix epoch.
+struct ClockReading {
+  Duration wall_time{};
+  std::optional<Duration> confirmed_time;
+  WIDECORE_FIELDS(wall_time, confirmed_time)
+};
+
+struct ClockRequest {
+  static constexpr rpc::Verb kVerb{99, rpc::Lane::control, SchedulingClass::system};
+  using Response = ClockReading;
+
+  WIDECORE_FIELDS()
+};
+
+// Returns the nodes that follow the local one by id, with those that are up first.
+std::vector<NodeId> select_peers(const cluster::ClusterService& cluster) {
+  const cluster::ClusterMetadata& metadata = *cluster.get_metadata();
+  const size_t node_count = metadata.get_nodes().size();
+  std::vector<NodeId> peers;
+  for (const bool is_up : {true, false}) {
+    for (size_t distance = 1; distance < node_count && peers.size() < kMaxPeerCount; ++distance) {
+      const auto node = static_cast<NodeId>((metadata.get_local_node_id() + distance) % node_count);
+      if (metadata.get_node(node).is_participant() && cluster.is_node_up(node) == is_up) {
+        peers.push_back(node);
+      }
+    }
+  }
+  return peers;
+}
+
+// Lower bounds of a peer's clocks, minus the local monotonic clock.
+struct PeerOffsets {
+  Duration wall{};
+  std::optional<Duration> confirmed;
+};
+
+Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
+  const MonotonicTime deadline = get_monotonic_time() + kCallTimeout;
+  CO_ASSIGN_OR_RETURN(const ClockReading reading,
+                      co_await rpc.call(endpoint, ClockRequest(), deadline));
+  const MonotonicTime now = get_monotonic_time();
+  // The response may have waited through a pause of this process.
+  if (now > deadline) co_return make_error(ErrorCode::timeout, "the clock reading is outdated");
+  PeerOffsets offsets{reading.wall_time - now.time_since_epoch()};
+  if (reading.confirmed_time) offsets.confirmed = *reading.confirmed_time - now.time_since_epoch();
+  co_return offsets;
+}
+
+}  // namespace
+
+ClusterClock::ClusterClock(rpc::RpcService& rpc, cluster::ClusterService& cluster,
+                           std::string state_path, Duration margin,
+                           PublishFunction publish_estimate)
+    : rpc_(rpc),
+      cluster_(cluster),
+      state_path_(std::move(state_path)),
+      margin_(margin),
+      publish_estimate_(std::move(publish_estimate)) {}
+
+Task<Result<>> ClusterClock::load_state(WallSeconds min_write_time) {
+  auto state = co_await load_record_file<ConfirmedClock::State>(kStateFormat, state_path_);
+  if (!state && state.error().code == ErrorCode::unsupported_version) {
+    co_return std::unexpected(state.error());
+  }
+  if (!state && min_write_time != 0) {
+    const Duration time = min_write_time * 1s + margin_;
+    state = ConfirmedClock::State{time, time};
+  }
+  // A horizon is twice the margin behind this clock, so a smaller error purges nothing unexpired.
+  if (state) confirmed_clock_.restore_state(*state, 2 * margin_);
+  has_confirmed_time_ = state.has_value();
+  rpc_.register_call_handler<ClockRequest>(
+      [this](rpc::Endpoint /*source*/, ClockRequest /*request*/) -> Task<Result<ClockReading>> {
+        ClockReading reading{get_wall_time().time_since_epoch()};
+        if (has_confirmed_time_) {
+          reading.confirmed_time =
+              get_monotonic_time().time_since_epoch() + confirmed_clock_.get_offset();
+        }
+        co_return reading;
+      });
+  co_return {};
+}
+
+Task<> ClusterClock::start_service() {
+  co_await measure_peers();
+  spawn(SchedulingClass::system, run_measurement_loop());
+}
+
+WallSeconds ClusterClock::get_seconds() {
+  if (!estimate_.confirmed_offset) return 0;
+  return std::min<int64_t>(confirmed_clock_.get_seconds(),
+                           ClockEstimate::compute_unix_time(*estimate_.confirmed_offset));
+}
+
+Task<> ClusterClock::reset_offsets() {
+  confirmed_clock_.reset_offsets();
+  peer_offsets_.clear();
+  co_await publish_estimate();
+}
+
+Task<> ClusterClock::run_measurement_loop() {
+  const Duration interval = std::min(margin_ / 2, kMaxMeasurementInterval);
+  bool are_all_measured = false;
+  while (true) {
+    // A slow disk must not delay a measurement.
+    if (!is_saving_) spawn(save_state());
+    const MonotonicTime end_time = get_monotonic_time() + interval;
+    for (bool is_due = false; !is_due;) {
+      co_await sleep_for(kStepCheckInterval);
+      is_due = get_monotonic_time() >= end_time;
+      if (is_due || !are_all_measured || !estimate_.is_current_offset(local_offset_) ||
+          std::chrono::abs(measure_wall_offset() - local_offset_) > kMinStep) {
+        are_all_measured = co_await measure_peers();
+      }
+    }
+  }
+}
+
+// A peer that does not answer keeps its last reading, so an isolated node still detects a step.
+Task<bool> ClusterClock::measure_peers() {
+  const std::vector<NodeId> peers = select_peers(cluster_);
+  std::vector<Task<Result<PeerOffsets>>> calls;
+  calls.reserve(peers.size());
+  for (const NodeId peer : peers) {
+    calls.push_back(measure_peer(rpc_, cluster_.get_metadata()->get_node(peer).get_endpoint()));
+  }
+  const std::vector<Result<PeerOffsets>> outcomes = co_await when_all(std::move(calls));
+  std::erase_if(peer_offsets_,
+                [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
+  std::optional<Duration> confirmed_offset;
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (!outcomes[index]) continue;
+    peer_offsets_[peers[index]] = outcomes[index]->wall;
+    confirmed_offset = std::max(confirmed_offset, outcomes[index]->confirmed);
+  }
+  const bool had_confirmed_time = std::exchange(has_confirmed_time_, true);
+  if (confirmed_offset && !had_confirmed_time) {
+    const Duration time = get_monotonic_time().time_since_epoch() + *confirmed_offset;
+    confirmed_clock_.restore_state({time, time}, 2 * margin_);
+  }
+  if (confirmed_offset) {
+    confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));
+  }
+  co_await publish_estimate();
+  co_return peer_offsets_.size() == peers.size();
+}
+
+Task<> ClusterClock::publish_estimate() {
+  local_offset_ = measure_wall_offset();
+  Duration confirmed_offset = confirmed_clock_.get_offset();
+  estimate_ = {.margin = margin_};
+  if (!peer_offsets_.empty()) {
+    std::vector<Duration> offsets{local_offset_};
+    for (const auto& [peer, offset] : peer_offsets_) offsets.push_back(offset);
+    std::ranges::sort(offsets);
+    estimate_.majority = {offsets[(offsets.size() - 1) / 2] + kCallTimeout,
+                          offsets[offsets.size() / 2]};
+    confirmed_offset = std::min(confirmed_offset, estimate_.majority->min_offset);
+  }
+  estimate_.confirmed_offset = confirmed_offset;
+  return publish_estimate_(estimate_);
+}
+
+// An outdated file only delays purging after a restart.
+Task<> ClusterClock::save_state() {
+  is_saving_ = true;
+  const Result<> saved =
+      co_await save_record_file(kStateFormat, state_path_, confirmed_clock_.get_state());
+  if (!saved) log_debug("cannot save the clock state: {}", saved.error().message);
+  is_saving_ = false;
+}
+
+}  // namespace widecore::convergence

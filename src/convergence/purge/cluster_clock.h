@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "cluster/cluster_service.h"
+#include "convergence/purge/clock_estimate.h"
+#include "model/cell.h"
+#include "rpc/rpc_service.h"
+#include "runtime/confirmed_clock.h"
+
+namespace widecore::convergence {
+
+// Compares the node's wall clock with those of a few peers and with the time of its last run, as
+// docs/purging.md describes. One instance per node, used on core 0 only.
+class ClusterClock {
+ public:
+  using PublishFunction = std::function<Task<>(ClockEstimate)>;
+
+  // `margin` is the tolerated clock error. `publish_estimate` receives each new estimate.
+  ClusterClock(rpc::RpcService& rpc, cluster::ClusterService& cluster, std::string state_path,
+               Duration margin, PublishFunction publish_estimate);
+
+  // If the file is absent or damaged, the last run is dated by the purge fence `min_write_time`.
+  // Errors: unsupported_version.
+  Task<Result<>> load_state(WallSeconds min_write_time);
+  // Publishes the first estimate. Call once the node has cluster metadata.
+  Task<> start_service();
+
+  // The Unix time for irreversible decisions: see ConfirmedClock.
+  WallSeconds get_seconds();
+  // Discards all readings, and trusts the present one of the local wall clock.
+  Task<> reset_offsets();
+
+ private:
+  Task<> run_measurement_loop();
+  // Returns false if one of the peers has never answered.
+  Task<bool> measure_peers();
+  Task<> publish_estimate();
+  Task<> save_state();
+
+  rpc::RpcService& rpc_;
+  cluster::ClusterService& cluster_;
+  const std::string state_path_;
+  const Duration margin_;
+  const PublishFunction publish_estimate_;
+  ConfirmedClock confirmed_clock_;
+  // False while a node without an earlier run has not asked its peers.
+  bool has_confirmed_time_ = false;
+  bool is_saving_ = false;
+  // The last reading of each wall clock, minus the local monotonic clock.
+  Duration local_offset_{};
+  std::map<NodeId, Duration> peer_offsets_;
+  ClockEstimate estimate_;
+};
+
+}  // namespace widecore::convergence

@@ -1,0 +1,195 @@
+// Clocks that are wrong by more than the purge margin, also across restarts.
+#include "purge_fixture.h"
+#include "runtime/unix_time.h"
+#include "server/admin/health.h"
+#include "server/backup/dropped_tables.h"
+#include "server/data_directory.h"
+
+namespace widecore::replication {
+namespace {
+
+using server::CoreServices;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::string_view kInsert = "INSERT INTO t (k, c, v) VALUES ('a', 0, 'live')";
+
+class WrongClockTest : public PurgeFixture {
+ protected:
+  void restart_nodes(std::initializer_list<size_t> nodes, Duration clock_error) {
+    for (const size_t node : nodes) {
+      cluster.get_machine(node).kill_process();
+      set_clock_error(node, clock_error);
+    }
+    start_nodes();
+  }
+  void step_all_clocks(Duration clock_error) {
+    for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, clock_error);
+    simulation.run_for(3s);
+  }
+  // Makes `node` replay its whole commit log to peers that have forgotten its writes.
+  void replay_whole_log(size_t node) {
+    restart_nodes({(node + 1) % kNodeCount}, 0s);
+    restart_nodes({(node + 2) % kNodeCount}, 0s);
+    cluster.get_machine(node).kill_process();
+    cluster.get_machine(node).get_disk().corrupt_byte(
+        server::get_store_directory(std::string(simulation::TestCluster::kDataDirectory), 0) +
+            "/catch_up_cursors",
+        20);
+    start_nodes();
+  }
+  Duration measure_horizon_age(size_t node) {
+    const int64_t now = run_on_node(node, [](CoreServices&) { return get_wall_seconds(); });
+    return (now - get_range_state(node, "a").horizon.time) * 1s;
+  }
+  Result<bool> reset_fences() {
+    return run_on_node(0, [](CoreServices& services) { return services.purge->reset_fences(); });
+  }
+  std::vector<std::string> list_problems(size_t node) {
+    return run_on_node(node,
+                       [&](CoreServices&) { return server::assess_health(cluster.get_node(node)); })
+        .problems;
+  }
+};
+
+TEST_F(WrongClockTest, NodeThatStartsWithAWrongClockDatesNoWrite) {
+  write_to_all(fmt::format("{} USING TIMESTAMP 1", kInsert));
+  for (const Duration clock_error : {-1h, 1h}) {
+    restart_nodes({1}, clock_error);
+    for (const char* text : {"UPDATE t USING TTL 1800 SET v = 'x' WHERE k = 'a' AND c = 0",
+                             "DELETE FROM t WHERE k = 'a'"}) {
+      EXPECT_EQ(get_error_code(execute_query(1, text, ConsistencyLevel::one)),
+                ErrorCode::not_ready);
+    }
+    EXPECT_THAT(list_problems(1), Contains(HasSubstr("purge_margin_s")));
+    write_to_all("INSERT INTO t (k, c, v) VALUES ('b', 0, 'x')");
+    simulation.run_for(10s);
+    EXPECT_THAT(select_values("a"), ElementsAre("live"));
+  }
+}
+
+TEST_F(WrongClockTest, WriteRightAfterAStepIsStoredNowhere) {
+  for (const Duration clock_error : {-1h, 1h}) {
+    set_clock_error(1, clock_error);
+    EXPECT_FALSE(execute_query(1, kInsert, ConsistencyLevel::one));
+    set_clock_error(1, 0s);
+    simulation.run_for(10s);
+    EXPECT_THAT(select_values("a"), IsEmpty());
+  }
+}
+
+TEST_F(WrongClockTest, ReplicaChecksTheTimeOfANewWriteAndNotOfAReplay) {
+  run_on_node(0, [](CoreServices& services) {
+    for (const int error_seconds : {-310, -290, 290, 310}) {
+      MutationStamp stamp{.creation_time = get_wall_seconds() + error_seconds};
+      EXPECT_EQ(services.purge_gate->admit_mutation({}, stamp).has_value(),
+                std::abs(error_seconds) < 300);
+      stamp.is_replayed = true;
+      EXPECT_OK(services.purge_gate->admit_mutation({}, stamp));
+    }
+  });
+}
+
+TEST_F(WrongClockTest, WriteDuringAStepOfAllClocksIsNotReplayedPastItsDeletion) {
+  step_all_clocks(10h);
+  write_to_all(fmt::format("{} USING TIMESTAMP 1", kInsert));
+  step_all_clocks(0s);
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  advance_horizon("a");
+  for (const size_t node : {0, 2, 0, 2}) compact_node(node);
+  ASSERT_TRUE(is_purged(0, "a"));
+  replay_whole_log(1);
+  EXPECT_THAT(select_values("a", 0, ConsistencyLevel::one), IsEmpty());
+  EXPECT_THAT(select_values("a"), IsEmpty());
+}
+
+TEST_F(WrongClockTest, JumpAcrossRestartsPurgesNothing) {
+  write_to_all(fmt::format("{} USING TTL 2592000", kInsert));
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_nodes({0, 1, 2}, 40 * 24h);
+    ASSERT_OK(run_round("a"));
+    compact_all_nodes();
+  }
+  restart_nodes({0, 1, 2}, 0s);
+  EXPECT_THAT(select_values("a"), ElementsAre("live"));
+  write_to_all(kInsert);
+}
+
+TEST_F(WrongClockTest, EmptyNodeDoesNotConfirmTheJumpOfItsPeers) {
+  write_to_all(fmt::format("{} USING TTL 2592000", kInsert));
+  restart_nodes({0, 1, 2}, 40 * 24h);
+  cluster.get_machine(2).kill_process();
+  cluster.get_machine(2).get_disk().wipe_contents();
+  start_nodes();
+  simulation.run_for(1min);
+  ASSERT_OK(run_round("a"));
+  EXPECT_GT(measure_horizon_age(0), 40 * 24h);
+}
+
+TEST_F(WrongClockTest, PeersConfirmTheTimeOfAnOutage) {
+  cluster.get_machine(1).kill_process();
+  advance_clocks(100h);
+  start_nodes();
+  ASSERT_OK(run_round("a"));
+  EXPECT_LT(measure_horizon_age(0), 3 * kMargin);
+}
+
+TEST_F(WrongClockTest, CorrectedSlowStartKeepsPurgingAndTheSnapshotOfADroppedTable) {
+  write_to_all("CREATE TABLE removed (k int PRIMARY KEY)");
+  simulation.run_for(5s);
+  cluster.get_machine(1).kill_process();
+  simulation.run_for(10s);
+  ASSERT_OK(execute_query(0, "DROP TABLE removed"));
+  set_clock_error(1, -48h);
+  start_nodes();
+  set_clock_error(1, 0s);
+  simulation.run_for(3s);
+  ASSERT_OK(run_round("a"));
+  EXPECT_LT(measure_horizon_age(0), 3 * kMargin);
+  restart_nodes({1}, 0s);
+  EXPECT_EQ(cluster.get_node(1).get_dropped_tables().get_tables().size(), 1U);
+}
+
+TEST_F(WrongClockTest, ResetOfAFutureFenceAdmitsOnlyNewWrites) {
+  EXPECT_FALSE(reset_fences().value());
+  advance_clocks(40 * 24h);
+  write_to_all(fmt::format("{} USING TIMESTAMP 1", kInsert));
+  write_to_all("DELETE FROM t USING TIMESTAMP 2 WHERE k = 'a'");
+  advance_horizon("a");
+  for (const size_t node : {0, 2, 0, 2}) compact_node(node);
+  ASSERT_TRUE(is_purged(0, "a"));
+  advance_clocks(-clock_offset);
+  EXPECT_FALSE(execute_query(0, kInsert));
+  EXPECT_THAT(list_problems(0), Contains(HasSubstr("reset-purge-fence")));
+
+  EXPECT_TRUE(reset_fences().value());
+  replay_whole_log(1);
+  EXPECT_THAT(select_values("a", 0, ConsistencyLevel::one), IsEmpty());
+  write_to_all(fmt::format("{} USING TTL 3600", kInsert));
+  ASSERT_OK(run_round("a"));
+  compact_all_nodes();
+  restart_nodes({0, 1, 2}, 0s);
+  EXPECT_THAT(select_values("a"), ElementsAre("live"));
+  EXPECT_THAT(list_problems(0), IsEmpty());
+}
+
+TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
+  convergence::PurgeState old_state;
+  old_state.raise_min_write_time(900);
+  old_state.raise_range_state(0, 9, {.epoch = 900, .min_replay_time = 900, .horizon = {800, 1}});
+  convergence::PurgeState new_state({.epoch = 901, .max_horizon_time = 100, .max_fence_time = 200});
+  new_state.raise_min_write_time(300);
+  convergence::PurgeState merged_state = old_state;
+  merged_state.merge_from(new_state);
+  new_state.merge_from(old_state);
+  EXPECT_EQ(merged_state, new_state);
+  EXPECT_EQ(merged_state.get_min_write_time(), 300U);
+  EXPECT_EQ(
+      merged_state.get_range_state(0),
+      (convergence::RangePurgeState{.epoch = 900, .min_replay_time = 200, .horizon = {100, 1}}));
+}
+
+}  // namespace
+}  // namespace widecore::replication
