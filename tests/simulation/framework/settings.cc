@@ -161,6 +161,7 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   settings.compression = draw_element<std::string_view>(
       ring_random, {"", "{'class': 'LZ4Compressor'}", "{'class': 'ZstdCompressor'}",
                     "{'enabled': false}", "{'enabled': false}"});
+  settings.drops_backlogs = ring_random.draw_bool(0.15);
   return settings;
 }
 
@@ -171,12 +172,12 @@ std::string format_settings(const Settings& settings) {
   return fmt::format(
       "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} "
       "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} "
-      "disk_operations_per_second={} groupings={} compression={} faults:{}",
+      "disk_operations_per_second={} groupings={} compression={} drops_backlogs={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
       settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches,
       to_microseconds(settings.task_cost), settings.disk_operations_per_second,
-      settings.replica_groupings, settings.compression, faults);
+      settings.replica_groupings, settings.compression, settings.drops_backlogs, faults);
 }
 
 }  // namespace widecore::simulation

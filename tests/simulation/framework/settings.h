@@ -84,6 +84,8 @@ struct Settings {
   uint32_t gc_grace_seconds = 0;
 
   int partition_count = 1;
+  // Every second node drops the backlog of a peer that is down, while the others keep theirs.
+  bool drops_backlogs = false;
   std::string_view compression;  // The table option. If empty, the tables have the default.
   bool has_descending_items = false;
   size_t max_value_bytes = 0;

@@ -142,6 +142,7 @@ server::Configuration TestCluster::make_configuration(size_t index) const {
   if (settings_.coalesces_reads) configuration.hot_key_rate = 0;
   configuration.read_timeout_ms = configuration.write_timeout_ms =
       std::chrono::floor<std::chrono::milliseconds>(settings_.request_timeout);
+  if (settings_.drops_backlogs && index % 2 == 0) configuration.max_backlog_size = {0};
   if (settings_.has_constant_repair) configuration.repair_interval_s = 2s;
   if (settings_.has_fast_purging) {
     configuration.purge_margin_s =
