@@ -9,7 +9,7 @@
 namespace widecore::convergence {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCRS", 1};
+constexpr RecordFormat kStateFormat{"WCRS", 2};
 
 }  // namespace
 

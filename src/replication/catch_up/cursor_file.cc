@@ -7,7 +7,7 @@
 namespace widecore::replication {
 namespace {
 
-constexpr RecordFormat kFormat{"WCCURSOR", 1};
+constexpr RecordFormat kFormat{"WCCURSOR", 2};
 
 }  // namespace
 
