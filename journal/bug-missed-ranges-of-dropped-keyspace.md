@@ -13,4 +13,5 @@ table.
 
 **Cost.** None.
 
-**Test.** `SharedTransitionTest.MissedRangesAreNoLossInARecreatedKeyspace`.
+**Test.** `SharedTransitionTest.MissedRangesAreNoLossInANewTableWithOneReplica` alters the empty keyspace, because a dropped name
+can no longer be created again while one of its replicas is down.

@@ -92,12 +92,12 @@ TEST_F(SharedTransitionTest, KeyspaceWithoutReplicasGetsNewOnes) {
   EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::all, 1), 0);
 }
 
-TEST_F(SharedTransitionTest, MissedRangesAreNoLossInARecreatedKeyspace) {
+TEST_F(SharedTransitionTest, MissedRangesAreNoLossInANewTableWithOneReplica) {
   start_datacenters(5, 0, {.replication_factor = 3});
   stop_node(3);
   ASSERT_OK(execute_change(4, cluster::DecommissionNode{get_node_id(4)}));
-  ASSERT_OK(change_schema(DropKeyspace{"ks"}));
-  ASSERT_OK(change_schema(CreateKeyspace{"ks", {.replication_factor = 1}}));
+  ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
+  ASSERT_OK(alter_replication({.replication_factor = 1}));
   ASSERT_OK(change_schema(CreateTable{{"ks", "new"}, {{"key", CqlType(TypeKind::blob)}}, {"key"}}));
   start_node(3);
   wait_for_recovery(3);
