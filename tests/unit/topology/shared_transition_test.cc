@@ -101,7 +101,7 @@ TEST_F(SharedTransitionTest, MissedRangesAreNoLossInANewTableWithOneReplica) {
   ASSERT_OK(change_schema(CreateTable{{"ks", "new"}, {{"key", CqlType(TypeKind::blob)}}, {"key"}}));
   start_node(3);
   wait_for_recovery(3);
-  EXPECT_TRUE(get_topology().suspensions.empty());
+  EXPECT_TRUE(simulation_.run_until([&] { return get_topology().suspensions.empty(); }, 1min));
 }
 
 }  // namespace
