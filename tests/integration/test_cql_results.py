@@ -133,6 +133,13 @@ def test_overflow_is_refused(
     assert_refused(client, text, "exceeds the range", code)
 
 
+@pytest.mark.parametrize("values", ["(list<float>)[3e38, 3e38]", "(list<double>)[1e308, 1e308]"])
+def test_overflowing_sum_of_finite_values_is_refused(client: WireClient, values: str) -> None:
+    assert_refused(
+        client, f"SELECT collection_sum({values}) FROM system.local", "exceeds the range"
+    )
+
+
 def test_average_survives_an_overflowing_sum(client: WireClient) -> None:
     assert select_value(client, "collection_avg((list<double>)[1.5e308, 1.5e308])") == 1.5e308
 

@@ -16,7 +16,6 @@ namespace {
 
 // The partitions of an IN relation are read concurrently, and share this limit of result bytes.
 constexpr size_t kMaxConcurrentReadBytes = 8_MiB;
-constexpr size_t kMinConcurrentReads = kMaxConcurrentReadBytes / kDefaultByteLimit;
 constexpr size_t kMaxConcurrentReads = 256;
 // Each step of a long read then takes about one time slice, here and on the replicas.
 constexpr uint32_t kContinuationByteLimit = 64_KiB;
@@ -32,6 +31,19 @@ Result<uint32_t> evaluate_limit(const std::optional<Term>& term, EvaluationConte
   ASSIGN_OR_RETURN(const auto limit, evaluate_integer_option(term, context, name));
   if (limit && *limit <= 0) return make_invalid_error("{} must be strictly positive", name);
   return limit.value_or(kNoRowLimit);
+}
+
+// Returns the byte limit with which one read covers `slice` in any partition of up to
+// kDefaultByteLimit, and so shows its batches as a whole. The result can exceed the partition,
+// because two markers cut a deleted range around each group and each range of the slice.
+uint32_t get_isolation_byte_limit(const Slice& slice) {
+  constexpr size_t kMaxMarkerBytesBesidesPosition = 32;
+  // Neither marker of a group is larger than a row.
+  size_t limit = (slice.group_component_count != 0 ? 3 : 1) * size_t{kDefaultByteLimit};
+  for (ByteReader reader(slice.ranges); !reader.is_at_end(); read_range(reader)) {
+    limit += 2 * kMaxMarkerBytesBesidesPosition;
+  }
+  return limit + slice.ranges.size();
 }
 
 template <typename T>
@@ -141,6 +153,7 @@ Result<> SelectExecution::bind_request(const protocol::QueryParameters& paramete
 ReadCommand SelectExecution::make_command(Bytes key, const Slice& slice) const {
   return {.key = {plan_.table->table_id, compute_token(key), key},
           .slice = slice,
+          .byte_limit = get_isolation_byte_limit(slice),
           .now = get_statement_time(context_),
           .bypass_cache = plan_.bypasses_cache};
 }
@@ -290,6 +303,7 @@ Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
   ReadResult latest;
   const ReadResult* longest = &result;
   while (replication::widen_slice(widened.slice, {&longest, 1})) {
+    widened.byte_limit = std::min(command.byte_limit, get_isolation_byte_limit(widened.slice));
     CO_ASSIGN_OR_RETURN(latest, co_await read_partition(widened, response_.trace));
     longest = &latest;
     const RowCounts counts = count_rows(plan_.layout, command.slice, latest, command.now);
@@ -337,12 +351,14 @@ Task<Result<>> SelectExecution::consume_partition(Bytes key, const ReadResult& r
 Task<Result<>> SelectExecution::read_listed_partitions() {
   std::span<const Bytes> keys = keys_;
   if (paging_state_) keys = {std::ranges::find(keys, paging_state_->partition_key) + 1, keys.end()};
+  const uint32_t isolation_limit = get_isolation_byte_limit(page_->get_slice(ranges_));
+  const size_t min_read_count = std::max<size_t>(kMaxConcurrentReadBytes / isolation_limit, 1);
   size_t max_read_count = kMaxConcurrentReads;
   while (!keys.empty() && !page_->is_page_complete()) {
-    const size_t read_count =
-        std::min(keys.size(),
-                 std::clamp<size_t>(page_->get_row_demand(), kMinConcurrentReads, max_read_count));
-    const uint32_t byte_limit = kMaxConcurrentReadBytes / std::max(read_count, kMinConcurrentReads);
+    const size_t read_count = std::min(
+        keys.size(), std::clamp<size_t>(page_->get_row_demand(), min_read_count, max_read_count));
+    const uint32_t byte_limit =
+        read_count <= min_read_count ? isolation_limit : kMaxConcurrentReadBytes / read_count;
     std::vector<ReadCommand> commands;
     for (const Bytes key : keys.first(read_count)) {
       commands.emplace_back(make_command(key, page_->get_slice(ranges_))).byte_limit = byte_limit;
@@ -359,9 +375,9 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
       if (page_->is_page_complete()) break;
       if (!result) co_return std::unexpected(std::move(result.error()));
       // A partition within the default limit must come from one read, to show batches as a whole.
-      if (byte_limit < kDefaultByteLimit && result->has_more &&
+      if (byte_limit < isolation_limit && result->has_more &&
           result->live_row_count < commands[0].slice.row_limit) {
-        max_read_count = kMinConcurrentReads;
+        max_read_count = min_read_count;
         break;
       }
       CO_RETURN_IF_ERROR(co_await consume_partition(keys[0], *result));

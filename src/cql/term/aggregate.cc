@@ -68,11 +68,14 @@ Result<Value> Accumulator::compute_result(ValueArena& arena) {
   } else if (is_fixed_integer(type)) {
     RETURN_IF_ERROR(append_checked_integer(output, integer_sum_ / divisor, type));
   } else if (is_floating_point(type)) {
-    append_floating_point(output,
-                          std::isfinite(floating_sum_)
+    const double result = std::isfinite(floating_sum_)
                               ? floating_sum_ / static_cast<double>(divisor)
-                              : static_cast<double>(extended_sum_ / divisor),
-                          type);
+                              : static_cast<double>(extended_sum_ / divisor);
+    if (std::isfinite(extended_sum_)) {
+      RETURN_IF_ERROR(append_finite_floating_point(output, result, type));
+    } else {
+      append_floating_point(output, result, type);
+    }
   } else {
     Decimal sum = decimal_sum_ ? std::move(*decimal_sum_) : Decimal();
     const bool is_decimal = type == TypeKind::decimal;

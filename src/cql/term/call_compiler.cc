@@ -5,6 +5,8 @@
 #include "cql/term/expression_rules.h"
 #include "cql/term/functions.h"
 #include "cql/term/term_compiler.h"
+#include "cql/value/native_text.h"
+#include "model/cql_value.h"
 
 // The part of TermCompiler that resolves functions and operators.
 namespace widecore::cql {
@@ -17,6 +19,23 @@ std::optional<Attribute> find_cell_attribute(std::string_view function_name) {
   if (function_name == "maxwritetime") return Attribute::max_write_time;
   if (function_name == "ttl") return Attribute::ttl;
   return std::nullopt;
+}
+
+// Makes `operand` a decimal if `expression` is a literal whose value its double has changed.
+void restore_literal_digits(const Expression& expression, Term& operand) {
+  if (expression.kind == ExpressionKind::tuple && expression.operands.size() == 1) {
+    return restore_literal_digits(expression.operands[0], operand);
+  }
+  const CqlType decimal_type{TypeKind::decimal};
+  ByteBuffer exact;
+  ByteBuffer rounded;
+  if (expression.kind == ExpressionKind::floating && operand.type.kind == TypeKind::float64 &&
+      parse_native_value(exact, decimal_type, expression.text) &&
+      convert_number(rounded, TypeKind::float64, operand.constant, TypeKind::decimal) &&
+      compare_values(decimal_type, exact, rounded) != 0) {
+    operand.constant = exact.view();
+    operand.type = decimal_type;
+  }
 }
 
 }  // namespace
@@ -59,6 +78,9 @@ Result<Term> TermCompiler::compile_operation(const Expression& expression,
   if (!kind) {
     return make_invalid_error("the operator {} is not supported for the types in {:.80}",
                               expression.text, format_selector(expression));
+  }
+  for (size_t index = 0; kind == decimal && index < expression.operands.size(); ++index) {
+    restore_literal_digits(expression.operands[index], operands[index]);
   }
   Term call = make_call_term(compute_operation, {*kind}, std::move(operands));
   call.index = static_cast<uint8_t>(symbol);

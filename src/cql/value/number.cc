@@ -42,7 +42,8 @@ std::unexpected<Error> make_range_error(TypeKind kind) {
                     format_type({kind}));
 }
 
-// For a `value` that is converted from a finite number.
+}  // namespace
+
 Result<> append_finite_floating_point(ByteBuffer& output, double value, TypeKind kind) {
   if (std::isinf(kind == TypeKind::float32 ? static_cast<float>(value) : value)) {
     return make_range_error(kind);
@@ -50,8 +51,6 @@ Result<> append_finite_floating_point(ByteBuffer& output, double value, TypeKind
   append_floating_point(output, value, kind);
   return {};
 }
-
-}  // namespace
 
 bool is_fixed_integer(TypeKind kind) {
   return kind == TypeKind::tinyint || kind == TypeKind::smallint || kind == TypeKind::int32 ||

@@ -30,6 +30,8 @@ Result<> append_checked_integer(ByteBuffer& output, __int128_t value, TypeKind k
 // `value` has 4 or 8 bytes.
 double decode_floating_point(Bytes value);
 void append_floating_point(ByteBuffer& output, double value, TypeKind kind);
+// For a `value` that is computed from finite numbers. Errors: invalid_argument: it exceeds `kind`.
+Result<> append_finite_floating_point(ByteBuffer& output, double value, TypeKind kind);
 // Formats as Java does: "1.0", "1.0E10", "NaN".
 std::string format_floating_point(Bytes value);
 

@@ -285,5 +285,12 @@ TEST_F(SelectTest, SortedPartitionsNeedMemoryOnlyForTheLimit) {
   expect_invalid({query, query + " LIMIT 16"});
 }
 
+TEST_F(SelectTest, LiteralOperandKeepsTheDigitsThatADoubleLacks) {
+  EXPECT_EQ(select_rows(
+                "SELECT (decimal)1.50 + 12345678901234567.89, (1.000000000000000001) + (varint)v, "
+                "v / 3.0 FROM t WHERE p = 2"),
+            "12345678901234569.39 51.000000000000000001 16.666666666666668");
+}
+
 }  // namespace
 }  // namespace widecore::cql

@@ -8,11 +8,7 @@
 namespace widecore::cql {
 namespace {
 
-// Each statement leaves rows that are live to a replica, but have no value: the cell of a dropped
-// column remains, or the exact key of the decimal 1.50.
-enum class Removal : uint8_t { drop_column, delete_cells };
-
-class ResidualRowTest : public QueryTest, public testing::WithParamInterface<Removal> {
+class ReadIsolationTest : public QueryTest {
  protected:
   void SetUp() override {
     QueryTest::SetUp();
@@ -25,6 +21,67 @@ class ResidualRowTest : public QueryTest, public testing::WithParamInterface<Rem
     return fmt::format("({})", fmt::join(std::views::iota(0, count), ", "));
   }
 
+  Task<Page> run_query(std::string text) {
+    Response response;
+    const protocol::QueryRequest request{text};
+    EXPECT_OK(co_await get_processor(get_core_id()).execute_request(session_, request, response));
+    co_return text.starts_with("SELECT") ? decode_page(response.body) : Page();
+  }
+
+  // Gives the rows of f = 1 and f = `last_feature` equal values in each write.
+  Task<> write_equal_values(int last_feature) {
+    for (int value = 0; value < 50; ++value) {
+      co_await run_query(
+          fmt::format("UPDATE t SET v = {} WHERE k = 1 AND f IN (1, {}) AND n = 5 AND d = 1", value,
+                      last_feature));
+    }
+  }
+
+  Task<int> count_torn_reads(std::string query, int last_feature) {
+    WaitGroup writer;
+    writer.spawn(write_equal_values(last_feature));
+    int torn_count = 0;
+    while (writer.get_pending_count() != 0) {
+      const Page page = co_await run_query(query);
+      torn_count += page.rows.size() < 2 || page.rows.front() != page.rows.back();
+      co_await sleep_for(10us);
+    }
+    co_await writer.wait();
+    co_return torn_count;
+  }
+
+  void expect_no_torn_read(const std::string& query, int last_feature) {
+    for (CoreId core = 0; core < kCoreCount; ++core) {
+      const int torn_count = simulation_.run_task(machine_, [&] {
+        return run_on_core(core, [&] { return count_torn_reads(query, last_feature); });
+      });
+      EXPECT_EQ(torn_count, 0) << query.substr(0, 80);
+    }
+  }
+};
+
+// A result repeats the bounds of the deleted range for each group and each value of IN.
+TEST_F(ReadIsolationTest, GroupsInADeletedRangeShowAWriteAsAWhole) {
+  execute_statements(
+      {"DELETE FROM t WHERE k = 1 AND f >= 0",
+       "UPDATE t SET v = 0 WHERE k = 1 AND n = 5 AND d = 1 AND f IN " + format_sequence(3500)});
+  expect_no_torn_read("SELECT v FROM t WHERE k = 1 AND f > 0 GROUP BY f", 3499);
+}
+
+TEST_F(ReadIsolationTest, ListedRowsInADeletedRangeShowAWriteAsAWhole) {
+  execute_statements(
+      {"DELETE FROM t WHERE k = 1 AND f >= 0",
+       "UPDATE t SET v = 0 WHERE k = 1 AND f IN (1, 9998, 9999) AND n = 5 AND d = 1"});
+  expect_no_torn_read("SELECT v FROM t WHERE k = 1 AND n = 5 AND f IN " + format_sequence(10'000),
+                      9999);
+}
+
+// Each statement leaves rows that are live to a replica, but have no value: the cell of a dropped
+// column remains, or the exact key of the decimal 1.50.
+enum class Removal : uint8_t { drop_column, delete_cells };
+
+class ResidualRowTest : public ReadIsolationTest, public testing::WithParamInterface<Removal> {
+ protected:
   void create_residual_rows(std::string_view condition) {
     execute_statements({fmt::format("UPDATE t SET old = 1 WHERE {} AND d = 1.50", condition),
                         GetParam() == Removal::drop_column
@@ -38,34 +95,6 @@ class ResidualRowTest : public QueryTest, public testing::WithParamInterface<Rem
     EXPECT_EQ(fetch_all_pages(query, 0), expected_rows) << query;
     return read_metric(kMetric) - initial_count;
   }
-
-  Task<Page> run_query(std::string text) {
-    Response response;
-    const protocol::QueryRequest request{text};
-    EXPECT_OK(co_await get_processor(get_core_id()).execute_request(session_, request, response));
-    co_return text.starts_with("SELECT") ? decode_page(response.body) : Page();
-  }
-
-  // Gives the rows of f = 1 and f = 2 equal values in each write.
-  Task<> write_equal_values() {
-    for (int value = 0; value < 50; ++value) {
-      co_await run_query(fmt::format(
-          "UPDATE t SET v = {} WHERE k = 1 AND f IN (1, 2) AND n = 5 AND d = 1", value));
-    }
-  }
-
-  Task<int> count_torn_reads(std::string query) {
-    WaitGroup writer;
-    writer.spawn(write_equal_values());
-    int torn_count = 0;
-    while (writer.get_pending_count() != 0) {
-      const Page page = co_await run_query(query);
-      torn_count += page.rows.size() != 2 || page.rows[0] != page.rows[1];
-      co_await sleep_for(10us);
-    }
-    co_await writer.wait();
-    co_return torn_count;
-  }
 };
 
 TEST_P(ResidualRowTest, LimitsAndGroupsShowAWriteAsAWhole) {
@@ -73,12 +102,7 @@ TEST_P(ResidualRowTest, LimitsAndGroupsShowAWriteAsAWhole) {
   create_residual_rows("k = 1 AND f = 2 AND n = 0");
   for (const char* clauses : {"k = 1 LIMIT 2", "k = 1 GROUP BY f", "k = 1 ORDER BY f DESC LIMIT 2",
                               "k IN (1, 2) PER PARTITION LIMIT 2", "k IN (1, 2) GROUP BY k, f"}) {
-    const std::string query = fmt::format("SELECT v FROM t WHERE {}", clauses);
-    for (CoreId core = 0; core < kCoreCount; ++core) {
-      const int torn_count = simulation_.run_task(
-          machine_, [&] { return run_on_core(core, [&] { return count_torn_reads(query); }); });
-      EXPECT_EQ(torn_count, 0) << query;
-    }
+    expect_no_torn_read(fmt::format("SELECT v FROM t WHERE {}", clauses), 2);
   }
 }
 
