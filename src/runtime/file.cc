@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "runtime/core/core.h"
+#include "runtime/salvaging_read.h"
 
 namespace widecore {
 namespace {
@@ -220,13 +221,15 @@ Task<Result<DiskSpace>> get_disk_space(std::string path) {
                                   [&](FileDriver& driver) { return driver.get_disk_space(path); });
 }
 
+// An unreadable sector yields zeros, which fail the checksum of the caller.
 Task<Result<ByteBuffer>> read_whole_file(std::string path) {
   CO_ASSIGN_OR_RETURN(const File file, co_await open_file(std::move(path), OpenMode::read_only));
   ByteBuffer contents;
   contents.reserve(file.get_size());
   while (contents.size() < file.get_size()) {
     const size_t size = std::min(kCopyChunkBytes, file.get_size() - contents.size());
-    CO_ASSIGN_OR_RETURN(const AlignedBuffer chunk, co_await file.read_at(contents.size(), size));
+    CO_ASSIGN_OR_RETURN(const AlignedBuffer chunk,
+                        co_await read_or_salvage_range(file, contents.size(), size));
     contents.append(chunk.view());
   }
   co_return contents;

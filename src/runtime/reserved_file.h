@@ -7,9 +7,10 @@
 #include "runtime/task.h"
 
 // Small files that must stay replaceable on a full disk. Each has a preallocated reserve at its
-// path
-// + ".reserve". Calls for one path must not overlap.
+// path + kReserveSuffix. Calls for one path must not overlap.
 namespace widecore {
+
+inline constexpr std::string_view kReserveSuffix = ".reserve";
 
 // As replace_file(). If the disk is full, the file and its reserve exchange their roles. The space
 // for growth beyond the present number of blocks is lost if another writer takes it meanwhile.

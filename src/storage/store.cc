@@ -635,10 +635,11 @@ StoreStatistics Store::get_statistics() const {
 
 Task<Result<std::vector<Token>>> list_stored_tokens(std::string directory) {
   absl::btree_set<Token> tokens;
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<LogSegment> segments,
-      co_await open_log_segments(get_log_directory(directory), OpenMode::read_only));
-  for (const LogSegment& segment : segments) {
+  CO_ASSIGN_OR_RETURN(std::vector<LogSegment> segments,
+                      co_await list_log_segments(get_log_directory(directory)));
+  for (; !segments.empty(); segments.pop_back()) {
+    LogSegment& segment = segments.back();
+    CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(segment.path, OpenMode::read_only));
     for (LogSegmentReader reader(segment);;) {
       CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch, co_await reader.read_next_batch());
       if (!batch) break;

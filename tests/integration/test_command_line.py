@@ -56,6 +56,19 @@ def test_stop_and_start_keep_data_and_settings(cluster: LocalCluster) -> None:
     assert find_wrong_keys(session, range(100)) == []
 
 
+def test_launcher_never_rewrites_a_file_in_place(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1))
+    cluster.run_cluster_command("stop")
+    path = cluster.nodes[0].directory / "widecore.yaml"
+    old_text = path.read_text()
+    with path.open() as old_file:
+        cluster.run_cluster_command("start", "--set=stall_threshold_us=987654")
+        assert old_file.read() == old_text
+    assert "987654" in path.read_text()
+
+
 def test_start_node_adds_a_node(cluster: LocalCluster) -> None:
     added_node = cluster.add_node()
     status = added_node.run_admin_command("status")

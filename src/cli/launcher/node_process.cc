@@ -10,10 +10,17 @@
 #include <deque>
 #include <fstream>
 
+#include "runtime/uring/file_descriptor.h"
+
 namespace widecore::cli {
 namespace {
 
 constexpr size_t kLogTailLineCount = 8;
+
+bool sync_path(const std::filesystem::path& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return descriptor.get() >= 0 && fsync(descriptor.get()) == 0;
+}
 
 }  // namespace
 
@@ -94,7 +101,15 @@ std::string NodeProcess::read_log_tail() const {
 }
 
 Result<> write_text_file(const std::filesystem::path& path, std::string_view text) {
-  if (std::ofstream file(path); file << text << std::flush) return {};
+  // An unchanged file needs no space on a full disk.
+  if (std::ifstream file(path); std::string(std::istreambuf_iterator<char>(file), {}) == text)
+    return {};
+  const std::filesystem::path temporary_path = path.string() + ".tmp";
+  if (std::ofstream file(temporary_path); file << text << std::flush && sync_path(temporary_path) &&
+                                          rename(temporary_path.c_str(), path.c_str()) == 0 &&
+                                          sync_path(path.parent_path())) {
+    return {};
+  }
   return make_error(ErrorCode::io_error, "cannot write {}: {}", path.string(),
                     std::strerror(errno));
 }

@@ -37,6 +37,8 @@ struct DiskOptions {
   double read_error_probability = 0;
   double write_error_probability = 0;
   double sync_error_probability = 0;
+  // An overwrite needs as much free space as a new write.
+  bool is_copy_on_write = false;
 };
 
 // A machine's disk as a test sees it. Paths are those that the process uses; a relative path
@@ -50,6 +52,8 @@ class SimulatedDisk {
   // Changes apply to later operations, except for `sector_bytes`, which must not change.
   DiskOptions& get_options() { return options_; }
   uint64_t get_used_bytes() const;
+  // Includes the files of processes that have ended.
+  size_t get_open_file_count() const { return open_file_count_; }
 
   // The paths of all files below `directory`, sorted, each starting with `directory`.
   std::vector<std::string> list_files(std::string_view directory = "/") const;
@@ -76,6 +80,7 @@ class SimulatedDisk {
 
   DiskOptions options_;
   Random random_;
+  size_t open_file_count_ = 0;
   std::shared_ptr<SimulatedFilesystem> filesystem_;
 };
 

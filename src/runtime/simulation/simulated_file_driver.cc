@@ -13,7 +13,9 @@ class SimulatedFileDriver::Handle final : public FileHandle {
     alignment = driver.disk_.options_.sector_bytes;
     size_bytes = inode_->data.get_size();
     has_other_links = inode_->was_linked;
+    ++driver_.disk_.open_file_count_;
   }
+  ~Handle() override { --driver_.disk_.open_file_count_; }
 
   Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
     WIDECORE_ASSERT(is_writable_ || request.operation == DiskOperation::read ||
@@ -86,6 +88,10 @@ Task<SystemResult<size_t>> SimulatedFileDriver::execute_request(SimulatedFileDat
     co_return file.read_bytes(request.offset, {request.data, request.size});
   }
   if (!has_space_for(file, request.offset + request.size)) co_return std::unexpected(ENOSPC);
+  if (disk_.options_.is_copy_on_write &&
+      !has_space_for(file, file.get_size() + transferred_bytes)) {
+    co_return std::unexpected(ENOSPC);
+  }
   if (request.operation != DiskOperation::allocate) co_return complete_write(file, request);
   file.set_size(std::max(file.get_size(), request.size));
   co_return 0;
@@ -142,7 +148,11 @@ SystemResult<> SimulatedFileDriver::remove_file(const std::string& path) {
 
 SystemResult<> SimulatedFileDriver::rename_file(const std::string& old_path,
                                                 const std::string& new_path) {
-  return disk_.filesystem_->move_entry(old_path, new_path, false);
+  const auto replaced_inode = disk_.filesystem_->find_inode(new_path);
+  RETURN_IF_ERROR(disk_.filesystem_->move_entry(old_path, new_path, false));
+  // No file that is ever replaced has more than two names.
+  if (replaced_inode) (*replaced_inode)->was_linked = false;
+  return {};
 }
 
 SystemResult<> SimulatedFileDriver::link_file(const std::string& old_path,

@@ -29,9 +29,20 @@ constexpr Duration kErasureTimeout = 1min;
 // successful one does not make it durable; writing the same bytes again does.
 Task<Result<>> rewrite_synced(File& file, uint64_t start, uint64_t end) {
   start = align_down(start, file.get_alignment());
-  CO_ASSIGN_OR_RETURN(const AlignedBuffer sectors,
-                      co_await file.read_at(start, align_up(end, file.get_alignment()) - start));
-  co_return co_await file.write_synced_at(start, sectors.view());
+  // Only a truncated segment, whose loss is recorded, ends within a sector.
+  end = std::min<uint64_t>(align_up(end, file.get_alignment()),
+                           align_down(file.get_size(), file.get_alignment()));
+  if (start >= end) co_return {};
+  CO_ASSIGN_OR_RETURN(const AlignedBuffer sectors, co_await file.read_at(start, end - start));
+  Result<> written = co_await file.write_synced_at(start, sectors.view());
+  // Only a copy on write needs space, and a failed one would not have become readable.
+  if (!written && written.error().code == ErrorCode::disk_full) co_return {};
+  co_return written;
+}
+
+Task<Result<>> open_segment(LogSegment& segment) {
+  CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(segment.path, OpenMode::read_write));
+  co_return {};
 }
 
 }  // namespace
@@ -51,17 +62,22 @@ CommitLog::CommitLog(CommitLogOptions options)
 Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
                                           absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
                                           LossRecorder record_loss) {
+  bool has_loss = false;
+  const auto report_loss = [&](std::string reason) {
+    has_loss = true;
+    return record_loss(std::move(reason));
+  };
   CO_RETURN_IF_ERROR(co_await create_directories(options_.directory));
   CO_RETURN_IF_ERROR(co_await remove_incomplete_log_segments(options_.directory));
   // A killed process may have left a rename or a write unsynced. What is replayed becomes visible,
   // and later records depend on it, so it must be durable first.
   CO_RETURN_IF_ERROR(co_await sync_directory(options_.directory));
   CO_ASSIGN_OR_RETURN(std::vector<LogSegment> segments,
-                      co_await open_log_segments(options_.directory, OpenMode::read_write));
+                      co_await list_log_segments(options_.directory));
   if (segments.empty() && flushed_sequence != 0) {
-    CO_RETURN_IF_ERROR(co_await record_loss("it has no segment"));
+    CO_RETURN_IF_ERROR(co_await report_loss("it has no segment"));
   }
-  CO_RETURN_IF_ERROR(co_await check_segment_files(segments, record_loss));
+  CO_RETURN_IF_ERROR(co_await check_segment_files(segments, report_loss));
   next_sequence_ = flushed_sequence + 1;
   File* last_batch_file = nullptr;
   uint64_t last_batch_start = 0;
@@ -77,6 +93,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
       reusable_segments.push_back(&segment);
       continue;
     }
+    CO_RETURN_IF_ERROR(co_await open_segment(segment));
     CO_RETURN_IF_ERROR(co_await segment.file.sync_data());
     LogSegmentReader reader(segment);
     while (true) {
@@ -88,7 +105,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
       end_sequence = batch->get_end_sequence();
       if (batch->get_end_sequence() <= next_sequence_) continue;
       if (batch->first_sequence > next_sequence_) {
-        CO_RETURN_IF_ERROR(co_await record_loss(fmt::format(
+        CO_RETURN_IF_ERROR(co_await report_loss(fmt::format(
             "records {} to {} are missing", next_sequence_, batch->first_sequence - 1)));
       }
       co_await replay_batch(*batch);
@@ -99,17 +116,26 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   if (last_batch_file != nullptr) {
     CO_RETURN_IF_ERROR(co_await rewrite_synced(*last_batch_file, last_batch_start, last_batch_end));
     CO_RETURN_IF_ERROR(
-        co_await check_tail(segments.back(), append_offset_, end_sequence, record_loss));
+        co_await check_tail(segments.back(), append_offset_, end_sequence, report_loss));
   }
   for (LogSegment* segment : reusable_segments) {
-    CO_RETURN_IF_ERROR(co_await check_tail(*segment, 0, end_sequence, record_loss));
+    CO_RETURN_IF_ERROR(co_await open_segment(*segment));
+    CO_RETURN_IF_ERROR(co_await check_tail(*segment, 0, end_sequence, report_loss));
+    if (segment->first_sequence != 0 &&
+        std::cmp_greater(&segments.back() - segment, options_.max_recycled_segment_count)) {
+      segment->file = {};
+    }
   }
   if (options_.is_retired) co_return {};
 
   for (LogSegment& segment : segments) {
+    if (has_loss && segment.file.is_open()) {
+      const Result<> reformatted = co_await reformat_damaged_sectors(segment);
+      if (!reformatted) log_warning("cannot reformat the log: {}", reformatted.error().message);
+    }
     if (segment.first_sequence != 0) {
-      segments_.push_back(std::move(segment));
-    } else if (segment.file.get_size() == options_.segment_bytes) {
+      append_segment(segments_, std::move(segment));
+    } else if (segment.size_bytes == options_.segment_bytes) {
       spare_segments_.push_back(std::move(segment));
     } else {
       obsolete_segments_.push_back(std::move(segment));
@@ -146,9 +172,9 @@ Task<Result<>> CommitLog::check_tail(LogSegment& segment, uint64_t offset, LogSe
                       co_await check_batch_damage(segment, offset, min_sequence));
   if (!is_damaged) co_return {};
   CO_RETURN_IF_ERROR(co_await record_loss(
-      fmt::format("the batch at offset {} of {} is damaged", offset, segment.file.get_path())));
+      fmt::format("the batch at offset {} of {} is damaged", offset, segment.path)));
   // A truncated segment must keep the size that its marker has.
-  if (offset + options_.alignment > segment.file.get_size()) co_return {};
+  if (offset + options_.alignment > segment.size_bytes) co_return {};
   CO_RETURN_IF_ERROR(co_await erase_log_sectors(segment, offset, options_.alignment));
   co_return co_await segment.file.sync_data();
 }
@@ -202,7 +228,7 @@ Result<> CommitLog::start_batch(size_t record_size) {
 Task<const QueuedBatch*> CommitLog::commit_batch() {
   QueuedBatch& batch = queue_.front();
   if (segments_.empty() || segments_.back().is_marked_for_erasure ||
-      append_offset_ + get_padded_size(batch.size) > segments_.back().file.get_size()) {
+      append_offset_ + get_padded_size(batch.size) > segments_.back().size_bytes) {
     co_await switch_segment(batch.first_sequence);
   }
   if (queue_.size() == 1) is_last_batch_open_ = false;
@@ -216,12 +242,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
                      {sectors, padded_size});
 
   const MonotonicTime start_time = get_monotonic_time();
-  const Result<> written =
-      co_await segment.file.write_synced_at(append_offset_, {sectors, padded_size});
-  if (!written) {
-    log_error("stopping, because a commit log write failed: {}", written.error().message);
-    co_await exit_process(EXIT_FAILURE);
-  }
+  co_await write_batch(segment, {sectors, padded_size});
   sync_latency_.record_value(to_microseconds(get_monotonic_time() - start_time));
   written_bytes_.increment(padded_size);
   record_bytes_.increment(batch.size - kLogBatchHeaderSize);
@@ -230,6 +251,36 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   segment.payload_bytes += batch.size - kLogBatchHeaderSize;
   durable_sequence_ = batch.get_records().get_end_sequence() - 1;
   co_return &batch;
+}
+
+// An overwrite needs space if a copy of the file shares its blocks.
+Task<> CommitLog::write_batch(LogSegment& segment, Bytes sectors) {
+  for (bool is_retry = false;; is_retry = true) {
+    Result<> written = co_await segment.file.write_synced_at(append_offset_, sectors);
+    if (written) {
+      if (is_retry && !spare_segments_.empty()) spare_error_.reset();
+      co_return;
+    }
+    if (written.error().code != ErrorCode::disk_full) {
+      log_error("stopping, because a commit log write failed: {}", written.error().message);
+      co_await exit_process(EXIT_FAILURE);
+    }
+    refuse_records(std::move(written.error()));
+    co_await sleep_for(kSegmentRetryDelay);
+  }
+}
+
+void CommitLog::refuse_records(Error error) {
+  if (!spare_error_) log_error("refusing writes: {}", error.message);
+  spare_error_ = std::move(error);
+  queue_progress_.notify_all();
+}
+
+// A backlog may have any number of segments, so only the newest stay open and can be recycled.
+void CommitLog::append_segment(std::deque<LogSegment>& segments, LogSegment segment) const {
+  segments.push_back(std::move(segment));
+  const size_t max_open_count = options_.max_recycled_segment_count + 1;
+  if (segments.size() > max_open_count) segments[segments.size() - max_open_count - 1].file = {};
 }
 
 void CommitLog::release_batch() {
@@ -245,7 +296,7 @@ void CommitLog::release_batch() {
 
 Task<> CommitLog::switch_segment(LogSequence first_sequence) {
   while (spare_segments_.empty()) co_await spares_changed_.wait();
-  segments_.push_back(std::move(spare_segments_.front()));
+  append_segment(segments_, std::move(spare_segments_.front()));
   spare_segments_.pop_front();
   segments_.back().first_sequence = first_sequence;
   append_offset_ = 0;
@@ -267,10 +318,11 @@ Task<Result<>> CommitLog::begin_erasure() {
   CO_ASSIGN_OR_RETURN(LogSegment new_segment,
                       co_await create_log_segment(options_.directory, options_.segment_bytes));
   std::ranges::move(std::exchange(spare_segments_, {}), std::back_inserter(obsolete_segments_));
+  std::ranges::move(std::exchange(unremoved_segments_, {}), std::back_inserter(obsolete_segments_));
   for (std::deque<LogSegment>* segments : {&segments_, &obsolete_segments_}) {
     for (LogSegment& segment : *segments) {
       segment.is_marked_for_erasure = true;
-      erased_paths_.insert(segment.file.get_path());
+      erased_paths_.insert(segment.path);
     }
   }
   retire_segment(std::move(new_segment));
@@ -320,10 +372,10 @@ std::optional<SegmentLocation> CommitLog::locate_record(LogSequence sequence) co
   const LogSegment& segment = *std::prev(next);
   const bool is_last = next == segments_.end();
   return SegmentLocation{.id = segment.id,
-                         .path = segment.file.get_path(),
+                         .path = segment.path,
                          .first_sequence = segment.first_sequence,
                          .end_sequence = is_last ? durable_sequence_ + 1 : next->first_sequence,
-                         .end_offset = is_last ? append_offset_ : segment.file.get_size(),
+                         .end_offset = is_last ? append_offset_ : segment.size_bytes,
                          .start_offset = find_start_offset(segment, sequence)};
 }
 
@@ -360,10 +412,10 @@ void CommitLog::retire_segment(LogSegment segment) {
   const size_t allowed_count = limit - std::min(limit, spare_segments_.size() + 1);
   const bool is_surplus =
       !spare_segments_.empty() && segments_.size() > allowed_count &&
-      segments_[segments_.size() - allowed_count - 1].file.get_size() == options_.segment_bytes;
-  if (is_surplus || segment.is_marked_for_erasure ||
-      segment.file.get_size() != options_.segment_bytes) {
-    obsolete_segments_.push_back(std::move(segment));
+      segments_[segments_.size() - allowed_count - 1].size_bytes == options_.segment_bytes;
+  if (is_surplus || segment.is_marked_for_erasure || !segment.file.is_open() ||
+      segment.size_bytes != options_.segment_bytes) {
+    append_segment(obsolete_segments_, std::move(segment));
   } else {
     segment.payload_bytes = 0;
     spare_segments_.push_back(std::move(segment));
@@ -382,14 +434,14 @@ uint64_t CommitLog::get_bytes_from(LogSequence sequence) const {
   uint64_t bytes = 0;
   const size_t segment_count = count_segments_after(std::max<LogSequence>(sequence, 1) - 1);
   for (size_t index = segments_.size() - segment_count; index < segments_.size(); ++index) {
-    bytes += segments_[index].file.get_size();
+    bytes += segments_[index].size_bytes;
   }
   return bytes;
 }
 
 uint64_t CommitLog::get_disk_bytes() const {
   uint64_t bytes = get_bytes_from(0) + spare_segments_.size() * options_.segment_bytes;
-  for (const LogSegment& segment : obsolete_segments_) bytes += segment.file.get_size();
+  for (const LogSegment& segment : obsolete_segments_) bytes += segment.size_bytes;
   return bytes;
 }
 
@@ -401,9 +453,7 @@ Task<> CommitLog::add_spare_segment() {
     spare_error_.reset();
     spares_changed_.notify_all();
   } else if (spare_segments_.empty()) {
-    if (!spare_error_) log_error("refusing writes: {}", segment.error().message);
-    spare_error_ = std::move(segment.error());
-    queue_progress_.notify_all();
+    refuse_records(std::move(segment.error()));
   }
 }
 
@@ -411,7 +461,8 @@ Task<> CommitLog::maintain_spare_segments() {
   while (true) {
     while (!spare_segments_.empty()) co_await spares_changed_.wait();
     if (!obsolete_segments_.empty() && !obsolete_segments_.back().is_marked_for_erasure &&
-        obsolete_segments_.back().file.get_size() == options_.segment_bytes) {
+        obsolete_segments_.back().file.is_open() &&
+        obsolete_segments_.back().size_bytes == options_.segment_bytes) {
       LogSegment segment = std::move(obsolete_segments_.back());
       obsolete_segments_.pop_back();
       retire_segment(std::move(segment));
@@ -433,10 +484,13 @@ Task<> CommitLog::remove_obsolete_segments() {
     while (obsolete_segments_.empty()) co_await spares_changed_.wait();
     LogSegment segment = std::move(obsolete_segments_.front());
     obsolete_segments_.pop_front();
-    const uint64_t size_bytes = segment.file.get_size();
+    const uint64_t size_bytes = segment.size_bytes;
     const Result<> removed = co_await remove_log_segment(options_.directory, segment);
-    if (!removed) log_warning("cannot remove a log segment: {}", removed.error().message);
     segment.file = {};
+    if (!removed && removed.error().code != ErrorCode::not_found) {
+      log_warning("cannot remove a log segment: {}", removed.error().message);
+      unremoved_segments_.push_back(std::move(segment));
+    }
     if (obsolete_segments_.empty()) continue;
     const Result<DiskSpace> space = co_await get_disk_space(options_.directory);
     if (space && space->available_bytes / get_core_count() >
@@ -469,7 +523,7 @@ Task<> CommitLog::repack_retained_segments() {
         break;
       const LogSegment& segment = segments_[index];
       const LogSequence first_sequence = segment.first_sequence;
-      const uint64_t size = segment.file.get_size();
+      const uint64_t size = segment.size_bytes;
       if (size == options_.segment_bytes && segment.payload_bytes < size / 2) {
         if (const Result<> repacked = co_await repack_segment(index); !repacked) {
           log_debug("cannot repack a log segment: {}", repacked.error().message);
@@ -487,14 +541,14 @@ Task<Result<>> CommitLog::repack_segment(size_t index) {
   const LogSequence end_sequence = segments_[index + 1].first_sequence;
   // Opened separately, because the segment may be released meanwhile.
   LogSegment source{.id = segments_[index].id, .first_sequence = segments_[index].first_sequence};
-  CO_ASSIGN_OR_RETURN(source.file,
-                      co_await open_file(segments_[index].file.get_path(), OpenMode::read_only));
+  CO_ASSIGN_OR_RETURN(source.file, co_await open_file(segments_[index].path, OpenMode::read_only));
   CO_ASSIGN_OR_RETURN(LogSegment repacked,
                       co_await repack_log_segment(options_.directory, source, end_sequence));
+  repacked.file = {};
   const auto original = std::ranges::find(segments_, source.id, &LogSegment::id);
   if (original != segments_.end() && original->first_sequence == source.first_sequence) {
     repacked.is_marked_for_erasure = original->is_marked_for_erasure;
-    if (repacked.is_marked_for_erasure) erased_paths_.insert(repacked.file.get_path());
+    if (repacked.is_marked_for_erasure) erased_paths_.insert(repacked.path);
     std::swap(*original, repacked);
   }
   retire_segment(std::move(repacked));

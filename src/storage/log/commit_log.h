@@ -91,7 +91,7 @@ class CommitLog {
   ConditionVariable& get_queue_progress() { return queue_progress_; }
 
   // One task calls these three in a loop. commit_batch() returns the oldest batch when it is
-  // durable, and ends the process if the write fails.
+  // durable, waits while the disk is full, and ends the process if the write fails otherwise.
   ConditionVariable::Awaiter wait_for_records() { return has_records_.wait(); }
   bool has_full_batch() const { return queue_.size() > 1; }
   Task<const QueuedBatch*> commit_batch();
@@ -115,7 +115,7 @@ class CommitLog {
   uint64_t get_bytes_from(LogSequence sequence) const;
   uint64_t get_disk_bytes() const;
   uint64_t get_sync_count() const { return sync_latency_.get_count(); }
-  // Whether appends are refused because no segment can be created.
+  // Whether appends are refused because no segment can be created or written.
   bool has_spare_error() const { return spare_error_.has_value(); }
 
  private:
@@ -136,6 +136,9 @@ class CommitLog {
                                      LossRecorder record_loss);
   Task<Result<>> check_tail(LogSegment& segment, uint64_t offset, LogSequence min_sequence,
                             LossRecorder record_loss);
+  Task<> write_batch(LogSegment& segment, Bytes sectors);
+  void refuse_records(Error error);
+  void append_segment(std::deque<LogSegment>& segments, LogSegment segment) const;
   Result<> start_batch(size_t record_size);
   void add_seek_point(const SeekPoint& point);
   uint64_t find_start_offset(const LogSegment& segment, LogSequence sequence) const;
@@ -169,7 +172,8 @@ class CommitLog {
   std::deque<SeekPoint> seek_points_;  // For the newest part of the log, ascending.
   std::deque<LogSegment> spare_segments_;
   std::deque<LogSegment> obsolete_segments_;
-  std::set<std::string> erased_paths_;  // Of the segments that are marked for erasure.
+  std::deque<LogSegment> unremoved_segments_;  // Their removal failed; an erasure repeats it.
+  std::set<std::string> erased_paths_;         // Of the segments that are marked for erasure.
   ConditionVariable spares_changed_;
   std::optional<Error> spare_error_;
 

@@ -8,8 +8,8 @@
 
 #include "base/checksum.h"
 #include "runtime/clock.h"
+#include "runtime/salvaging_read.h"
 #include "runtime/scheduler.h"
-#include "storage/salvaging_read.h"
 
 namespace widecore::storage {
 namespace {
@@ -60,8 +60,7 @@ std::optional<uint64_t> parse_segment_id(std::string_view name) {
 }
 
 std::string get_marker_path(std::string_view directory, const LogSegment& segment) {
-  return fmt::format("{}/{:016x}-{}{}", directory, segment.id, segment.file.get_size(),
-                     kMarkerSuffix);
+  return fmt::format("{}/{:016x}-{}{}", directory, segment.id, segment.size_bytes, kMarkerSuffix);
 }
 
 Task<Result<>> append_batch(LogSegment& segment, const LogBatch& batch) {
@@ -99,6 +98,14 @@ Task<Result<>> copy_records(const LogSegment& source, LogSequence end_sequence,
   co_return co_await append_batch(target, combined);
 }
 
+// Makes the name of a renamed segment and its marker durable.
+Task<Result<>> publish_segment(const std::string& directory, LogSegment& segment) {
+  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
+  CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(segment.path, OpenMode::read_write));
+  CO_RETURN_IF_ERROR(co_await create_log_marker(directory, segment));
+  co_return co_await sync_directory(directory);
+}
+
 // The segment gets its name only when `write_contents` has succeeded and the file is synced.
 Task<Result<LogSegment>> create_segment_file(
     std::string directory, absl::FunctionRef<Task<Result<>>(LogSegment&)> write_contents) {
@@ -119,10 +126,13 @@ Task<Result<LogSegment>> create_segment_file(
     static_cast<void>(co_await remove_file(incomplete_path));
     co_return std::unexpected(written.error());
   }
-  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
-  CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(path, OpenMode::read_write));
-  CO_RETURN_IF_ERROR(co_await create_log_marker(directory, segment));
-  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
+  segment.path = std::move(path);
+  segment.size_bytes = segment.file.get_size();
+  if (const Result<> published = co_await publish_segment(directory, segment); !published) {
+    // If the removal fails too, the next start uses the file.
+    static_cast<void>(co_await remove_log_segment(directory, segment));
+    co_return std::unexpected(published.error());
+  }
   co_return segment;
 }
 
@@ -168,17 +178,20 @@ Task<Result<LogSegment>> repack_log_segment(std::string directory, const LogSegm
   });
 }
 
-Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, OpenMode mode) {
+Task<Result<std::vector<LogSegment>>> list_log_segments(std::string directory) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory));
   std::vector<LogSegment> segments;
   for (const DirectoryEntry& entry : entries) {
     const std::optional<uint64_t> id = parse_segment_id(entry.name);
     if (!id) continue;
-    LogSegment& segment = segments.emplace_back(LogSegment{.id = *id});
-    CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(directory + "/" + entry.name, mode));
+    LogSegment& segment =
+        segments.emplace_back(LogSegment{.id = *id, .path = directory + "/" + entry.name});
+    CO_ASSIGN_OR_RETURN(segment.file, co_await open_file(segment.path, OpenMode::read_only));
+    segment.size_bytes = segment.file.get_size();
     LogSegmentReader reader(segment);
     CO_ASSIGN_OR_RETURN(const auto batch, co_await reader.read_next_batch());
     if (batch) segment.first_sequence = batch->first_sequence;
+    segment.file = {};
   }
   std::ranges::sort(segments, {}, [](const LogSegment& segment) {
     return std::pair(segment.first_sequence, segment.id);
@@ -190,7 +203,7 @@ Task<Result<>> remove_log_segment(std::string directory, const LogSegment& segme
   const Result<> removed = co_await remove_file(get_marker_path(directory, segment));
   if (!removed && removed.error().code != ErrorCode::not_found) co_return removed;
   CO_RETURN_IF_ERROR(co_await sync_directory(directory));
-  co_return co_await remove_file(segment.file.get_path());
+  co_return co_await remove_file(segment.path);
 }
 
 Task<Result<>> remove_incomplete_log_segments(std::string directory) {
@@ -232,6 +245,21 @@ Task<Result<bool>> check_batch_damage(const LogSegment& segment, uint64_t offset
   CO_ASSIGN_OR_RETURN(
       sectors, co_await read_or_salvage_range(segment.file, offset, header.get_sectors_size()));
   co_return !are_log_sectors_intact({segment.id, offset}, sectors.view());
+}
+
+Task<Result<>> reformat_damaged_sectors(LogSegment& segment) {
+  const uint64_t end = align_down(segment.size_bytes, segment.file.get_alignment());
+  for (uint64_t offset = 0; offset < end; offset += kTransferSize) {
+    const size_t size = std::min<uint64_t>(kTransferSize, end - offset);
+    CO_ASSIGN_OR_RETURN(AlignedBuffer sectors,
+                        co_await read_or_salvage_range(segment.file, offset, size));
+    if (are_log_sectors_intact({segment.id, offset}, sectors.view())) continue;
+    ByteBuffer contents;
+    decode_log_sectors(sectors.view(), contents);
+    encode_log_sectors({segment.id, offset}, contents, sectors.span());
+    CO_RETURN_IF_ERROR(co_await segment.file.write_synced_at(offset, sectors.view()));
+  }
+  co_return {};
 }
 
 Task<Result<>> erase_log_sectors(LogSegment& segment, uint64_t offset, size_t size) {

@@ -48,6 +48,7 @@ class LogRecordCursor {
 struct LogSegment {
   // Random, so that a stored value cannot imitate a batch. It survives recycling.
   uint64_t id = 0;
+  // Closed if the segment will take no further batch.
   File file;
   // Of the first valid batch, or 0 if there is none.
   LogSequence first_sequence = 0;
@@ -55,6 +56,9 @@ struct LogSegment {
   uint64_t payload_bytes = 0;
   // It takes no further batch, and is deleted instead of recycled.
   bool is_marked_for_erasure = false;
+  // Those of `file`, also while it is closed.
+  std::string path;
+  uint64_t size_bytes = 0;
 };
 
 // Creates an empty segment of `size` bytes, durably.
@@ -63,8 +67,8 @@ Task<Result<LogSegment>> create_log_segment(std::string directory, size_t size);
 // batches and without free space. `source` must stay open.
 Task<Result<LogSegment>> repack_log_segment(std::string directory, const LogSegment& source,
                                             LogSequence end_sequence);
-// Opens the segments of `directory`, in ascending order of first_sequence.
-Task<Result<std::vector<LogSegment>>> open_log_segments(std::string directory, OpenMode mode);
+// Returns the segments of `directory`, closed, in ascending order of first_sequence.
+Task<Result<std::vector<LogSegment>>> list_log_segments(std::string directory);
 Task<Result<>> remove_log_segment(std::string directory, const LogSegment& segment);
 // Removes the files that a crash during create_log_segment() left.
 Task<Result<>> remove_incomplete_log_segments(std::string directory);
@@ -80,6 +84,9 @@ Task<Result<>> create_log_marker(std::string directory, const LogSegment& segmen
 // from `min_sequence` on. Otherwise such a batch was never written there, or was torn.
 Task<Result<bool>> check_batch_damage(const LogSegment& segment, uint64_t offset,
                                       LogSequence min_sequence);
+// Gives each damaged sector the checksum of its present contents, durably, so that no later
+// recovery reports it again. Batches stay as valid or invalid as they are.
+Task<Result<>> reformat_damaged_sectors(LogSegment& segment);
 // Overwrites a range with empty sectors, not durably.
 Task<Result<>> erase_log_sectors(LogSegment& segment, uint64_t offset, size_t size);
 

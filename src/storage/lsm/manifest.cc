@@ -2,8 +2,8 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "runtime/salvaging_read.h"
 #include "runtime/scheduler.h"
-#include "storage/salvaging_read.h"
 
 namespace widecore::storage {
 namespace {
@@ -76,9 +76,11 @@ Task<Result<ManifestContents>> Manifest::recover_contents(
   std::optional<DecodedCopy> newest;
   std::vector<size_t> missing_indexes;
   std::string problems;
+  bool are_copies_equal = false;
   for (size_t index = 0; index < copies_.size(); ++index) {
     Result<DecodedCopy> copy = co_await read_copy(get_path(index));
     if (copy) {
+      are_copies_equal = newest && newest->sequence_number == copy->sequence_number;
       if (newest && newest->sequence_number >= copy->sequence_number) continue;
       newest = std::move(*copy);
       first_copy_index_ = 1 - index;
@@ -114,7 +116,11 @@ Task<Result<ManifestContents>> Manifest::recover_contents(
   // After a killed process, what was read may not be durable yet.
   CO_RETURN_IF_ERROR(co_await copies_[1 - first_copy_index_].sync_data());
   CO_RETURN_IF_ERROR(co_await sync_directory(directory_));
-  CO_RETURN_IF_ERROR(co_await store_contents(recovered.contents));
+  const Result<> stored = co_await store_contents(recovered.contents);
+  // A copy on write needs space. Equal copies prove that the write of the first one was synced.
+  if (!stored && !(are_copies_equal && stored.error().code == ErrorCode::disk_full)) {
+    co_return std::unexpected(stored.error());
+  }
   co_return std::move(recovered.contents);
 }
 

@@ -1,6 +1,6 @@
 #include "storage/sstable/cached_file.h"
 
-#include "storage/salvaging_read.h"
+#include "runtime/salvaging_read.h"
 
 namespace widecore::storage {
 

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/checksum.h"
+#include "runtime/salvaging_read.h"
 #include "runtime/synchronization.h"
-#include "storage/salvaging_read.h"
 
 namespace widecore::storage {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/file.h"
 #include "support/coroutine_test.h"
 
 namespace widecore {
@@ -46,6 +47,27 @@ TEST(ReservedFileTest, PowerLossOnAFullDiskKeepsTheLastReplacementOrTheRunningOn
                 testing::AnyOf(std::to_string(version), std::to_string(version + 1)))
         << seed;
   }
+}
+
+TEST(ReservedFileTest, OldFileOfAnInterruptedExchangeBecomesTheReserve) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  SimulatedDisk& disk = machine.get_disk();
+  disk.write_file("/state", "second");
+  disk.write_file("/state.old", std::string(4_KiB, 'x'));
+  // Another writer takes whatever is freed.
+  disk.get_options().capacity_bytes = 0;
+  ASSERT_OK(simulation.run_task(machine, [] { return replace_reserved_file("/state", "third"); }));
+  EXPECT_EQ(disk.read_file("/state"), "third");
+}
+
+TEST(ReservedFileTest, LinkToTheCurrentFileDoesNotBecomeTheReserve) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  machine.get_disk().write_file("/state", "first");
+  ASSERT_OK(simulation.run_task(machine, [] { return link_file("/state", "/state.old"); }));
+  simulation.run_task(machine, [] { return allocate_file_reserve("/state"); });
+  EXPECT_EQ(machine.get_disk().read_file("/state"), "first");
 }
 
 }  // namespace

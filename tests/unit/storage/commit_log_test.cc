@@ -477,5 +477,87 @@ TEST_F(CommitLogTest, RefusesMutationLargerThanSegment) {
   EXPECT_EQ(count_rows(make_key("key")), 1);
 }
 
+TEST_F(CommitLogTest, LongBacklogKeepsFewFilesOpen) {
+  options_.retains_log_at_open = true;
+  ASSERT_OK(reopen_store());
+  size_t initial_count = disk_.get_open_file_count();
+  // The segments with a large record are not repacked.
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK(write_partition(make_key("key"), encode_row(0, 0, 60_KiB)));
+  }
+  write_records(0, 100 * 128);
+  ASSERT_OK(run_task([&] { return store_->compact_sstables(); }));
+  simulation_.run_for(15s);
+  EXPECT_GE(disk_.list_files("/data/log").size(), 2 * 190);
+  EXPECT_LT(disk_.get_open_file_count(), initial_count + 40);
+  initial_count = disk_.get_open_file_count();
+  ASSERT_OK(reopen_store());
+  EXPECT_LT(disk_.get_open_file_count(), initial_count + 40);
+
+  run_task([&] { store_->set_log_retention(kRetainNothing); });
+  write_records(100 * 128, 130 * 128);
+  ASSERT_OK(reopen_store());
+  EXPECT_THAT(find_missing_records(130 * 128), testing::IsEmpty());
+}
+
+TEST_F(CommitLogTest, ReportsADamagedStretchOnlyOnce) {
+  write_records(0, 10);
+  machine_.cut_power();
+  const std::string path = locate_record(9).path;
+  disk_.write_file(path, disk_.read_file(path)->replace(9 * kLogSectorSize, 32_KiB, 32_KiB, '\0'));
+  expect_loss_until_cleared();
+  for (int index = 10; index < 100; index += 10) {
+    write_records(index, index + 10);
+    ASSERT_OK(reopen_store());
+    ASSERT_FALSE(store_->has_lost_data()) << index;
+  }
+  EXPECT_THAT(find_missing_records(100), testing::ElementsAre(9));
+}
+
+TEST_F(CommitLogTest, OpensASegmentThatIsTruncatedWithinADiskSector) {
+  SimulatedMachine& machine = simulation_.add_machine({.disk = {.sector_bytes = 4_KiB}});
+  options_.log_alignment = 4_KiB;
+  const auto open_store = [&] {
+    return simulation_.run_task(machine, [&] { return Store::open(options_); });
+  };
+  Store& store = *open_store().value().release();
+  const ByteBuffer row = encode_row(0, 0);
+  for (const Bytes key_bytes : {"first", "second"}) {
+    ASSERT_OK(simulation_.run_task(
+        machine, [&] { return store.apply_mutation({make_key(key_bytes), row}); }));
+  }
+  machine.cut_power();
+  SimulatedDisk& disk = machine.get_disk();
+  for (const std::string& path : disk.list_files("/data/log")) {
+    const std::string contents = *disk.read_file(path);
+    if (contents.contains("second")) disk.write_file(path, contents.substr(0, 4_KiB + 1000));
+  }
+  const auto reopened = open_store();
+  ASSERT_OK(reopened);
+  EXPECT_TRUE((*reopened)->has_lost_data());
+  EXPECT_EQ((*reopened)->get_durable_sequence(), 2);
+}
+
+TEST_F(CommitLogTest, FullCopyOnWriteDiskRefusesWritesUntilItHasSpace) {
+  write_records(0, 3);
+  simulation_.run_for(100ms);
+  disk_.get_options().is_copy_on_write = true;
+  disk_.get_options().capacity_bytes = disk_.get_used_bytes();
+  const ByteBuffer row = encode_row(0, 0);
+  ASSERT_OK(run_task(
+      [&] { return store_->submit_write({make_key(get_key_bytes(3)), row}, {}, nullptr); }));
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(machine_.is_running());
+  EXPECT_EQ(get_error_code(write_partition(make_key("key"), row)), ErrorCode::disk_full);
+  EXPECT_THAT(find_missing_records(4), testing::ElementsAre(3));
+
+  disk_.get_options().capacity_bytes = DiskOptions().capacity_bytes;
+  simulation_.run_for(3s);
+  write_records(4, 6);
+  disk_.get_options().capacity_bytes = disk_.get_used_bytes();
+  ASSERT_OK(reopen_store());
+  EXPECT_THAT(find_missing_records(6), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace widecore::storage

@@ -1,11 +1,12 @@
-#include "storage/salvaging_read.h"
+#include "runtime/salvaging_read.h"
 
 #include <algorithm>
 
 #include "base/logging.h"
 #include "runtime/clock.h"
+#include "runtime/reserved_file.h"
 
-namespace widecore::storage {
+namespace widecore {
 namespace {
 
 // Even if half of all reads fail at random, a sound sector is given up with a probability of 2^-23.
@@ -13,17 +14,27 @@ constexpr int kAttemptCount = 12;
 // A control file may be truncated or deleted at any time, or have a bad sector of its own.
 constexpr int kMaxControlFileCount = 4;
 
-// Opens a random other file of the same directory.
-Task<Result<File>> open_control_file(const File& file) {
-  const std::string directory = get_parent_directory(file.get_path());
-  CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries, co_await list_directory(directory));
-  std::erase_if(entries, [&](const DirectoryEntry& entry) {
-    return entry.is_directory || entry.size_bytes == 0 ||
-           directory + "/" + entry.name == file.get_path();
-  });
-  if (entries.empty()) co_return make_error(ErrorCode::not_found, "{} has one file", directory);
-  co_return co_await open_file(
-      directory + "/" + entries[get_random().draw_below(entries.size())].name, OpenMode::read_only);
+// Opens a random file other than `file`, of `directory` or else of a directory below it.
+Task<Result<File>> open_control_file(const File& file, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory));
+  std::vector<std::string> paths;
+  for (const DirectoryEntry& entry : entries) {
+    std::string path = directory + "/" + entry.name;
+    // The unwritten blocks of a reserve are read without the disk.
+    if (!entry.is_directory && entry.size_bytes != 0 && path != file.get_path() &&
+        !path.ends_with(kReserveSuffix)) {
+      paths.push_back(std::move(path));
+    }
+  }
+  if (!paths.empty()) {
+    co_return co_await open_file(paths[get_random().draw_below(paths.size())], OpenMode::read_only);
+  }
+  for (const DirectoryEntry& entry : entries) {
+    if (!entry.is_directory) continue;
+    Result<File> control_file = co_await open_control_file(file, directory + "/" + entry.name);
+    if (control_file) co_return control_file;
+  }
+  co_return make_error(ErrorCode::not_found, "{} has no control file", directory);
 }
 
 // `destination` lies within one sector.
@@ -38,7 +49,7 @@ Task<Result<>> salvage_sector(const File& file, uint64_t offset, std::span<char>
     if (data.error().code != ErrorCode::io_error) co_return std::unexpected(data.error());
     if (attempt_count == 0) {
       if (++control_file_count > kMaxControlFileCount) co_return std::unexpected(data.error());
-      control_file = co_await open_control_file(file);
+      control_file = co_await open_control_file(file, get_parent_directory(file.get_path()));
     }
     const bool is_disk_readable = control_file && co_await control_file->read_at(0, 1);
     attempt_count = is_disk_readable ? attempt_count + 1 : 0;
@@ -68,4 +79,4 @@ Task<Result<AlignedBuffer>> read_or_salvage_range(const File& file, uint64_t off
   co_return co_await salvage_range(file, offset, size);
 }
 
-}  // namespace widecore::storage
+}  // namespace widecore

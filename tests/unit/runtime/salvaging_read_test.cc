@@ -1,9 +1,9 @@
-#include "storage/salvaging_read.h"
+#include "runtime/salvaging_read.h"
 
 #include "runtime/synchronization.h"
 #include "support/coroutine_test.h"
 
-namespace widecore::storage {
+namespace widecore {
 namespace {
 
 TEST(SalvagingReadTest, SectorIsSalvagedAlthoughItsControlFileIsTruncated) {
@@ -33,5 +33,24 @@ TEST(SalvagingReadTest, SectorIsSalvagedAlthoughItsControlFileIsTruncated) {
   });
 }
 
+TEST(SalvagingReadTest, WholeFileLosesABadSectorButNothingOnAFailingDisk) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  SimulatedDisk& disk = machine.get_disk();
+  disk.write_file("/data/state", "contents");
+  disk.write_file("/data/state.reserve", "contents");
+  disk.make_sector_unreadable("/data/state", 0);
+  const auto read_state = [&] {
+    return simulation.run_task(machine, [] { return read_whole_file("/data/state"); });
+  };
+  EXPECT_EQ(get_error_code(read_state()), ErrorCode::io_error);
+  disk.write_file("/data/log/segment", "contents");
+  const Result<ByteBuffer> contents = read_state();
+  ASSERT_OK(contents);
+  EXPECT_EQ(contents->view(), std::string(8, '\0'));
+  disk.get_options().read_error_probability = 1;
+  EXPECT_EQ(get_error_code(read_state()), ErrorCode::io_error);
+}
+
 }  // namespace
-}  // namespace widecore::storage
+}  // namespace widecore

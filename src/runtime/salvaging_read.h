@@ -4,7 +4,7 @@
 
 // Reads of checksummed files that turn an unreadable sector into zeros, so that the caller's
 // checksums report exactly the data that it held as damaged.
-namespace widecore::storage {
+namespace widecore {
 
 // Call it after File::read_at() has failed with io_error. A sector is unreadable only if it fails
 // repeatedly while another file of its directory can be read: a disk that fails as a whole, or for
@@ -14,4 +14,4 @@ Task<Result<AlignedBuffer>> salvage_range(const File& file, uint64_t offset, siz
 // File::read_at(), and salvage_range() if that is needed.
 Task<Result<AlignedBuffer>> read_or_salvage_range(const File& file, uint64_t offset, size_t size);
 
-}  // namespace widecore::storage
+}  // namespace widecore

@@ -1,0 +1,16 @@
+# A full disk stopped a node whose files shared blocks with a copy
+
+**Found by** an independent model that tested recovery.
+
+**Symptom.** On XFS, after `cp -a` of the data directory, the node exited when the disk filled.
+
+**Cause.** Overwriting a shared block needs space, and any failed log write ended the process.
+
+**Fix.** A log write that fails for lack of space is repeated, and new writes are refused meanwhile. The start tolerates that error where it
+only rewrites durable data.
+
+**Rejected.** Unsharing the segments at the start does not cover a later copy, or a filesystem that always copies on write.
+
+**Cost.** The writes that were already queued wait for space.
+
+**Tests.** `CommitLogTest.FullCopyOnWriteDiskRefusesWritesUntilItHasSpace`.
