@@ -4,6 +4,7 @@
 #include "convergence/recovery/layout_change.h"
 #include "replication/catch_up/cursor_file.h"
 #include "runtime/file.h"
+#include "runtime/process.h"
 #include "storage/lsm/span_export.h"
 #include "storage/retired_store.h"
 #include "storage/store_paths.h"
@@ -21,6 +22,7 @@ constexpr std::string_view kGenerationPrefix = "retired";
 constexpr std::string_view kUnfinishedGenerationName = "retiring";
 // A store gets this name before it is removed, so that no partly removed store is imported.
 constexpr std::string_view kImportedStoreName = "imported";
+constexpr uint64_t kSpaceMarginDivisor = 12;
 
 // Once a store has moved or was imported, the others no longer reveal the core count. A generation
 // therefore has a second copy of its layout file, in this directory.
@@ -63,6 +65,25 @@ Task<Result<std::map<CoreId, uint64_t>>> measure_stores(std::string generation,
     }
   }
   co_return sizes;
+}
+
+// An old store is removed only when its copy is complete. Each new core also allocates log segments
+// and the SSTable that it writes.
+Task<Result<>> check_space_for_move(std::string data_directory, uint32_t old_core_count,
+                                    uint32_t new_core_count) {
+  CO_ASSIGN_OR_RETURN(const auto sizes, co_await measure_stores(data_directory, old_core_count));
+  uint64_t required_bytes = 0;
+  for (const auto& [core, size_bytes] : sizes)
+    required_bytes = std::max(required_bytes, size_bytes);
+  required_bytes += (required_bytes + new_core_count * get_memory_budget()) / kSpaceMarginDivisor;
+  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await get_disk_space(data_directory));
+  // Some filesystems report no size.
+  if (space.total_bytes == 0 || space.available_bytes >= required_bytes) co_return {};
+  co_return make_error(ErrorCode::disk_full,
+                       "moving the data to cores={} needs {} free bytes in {}, which has {}; "
+                       "free more space, or start with cores={} again",
+                       new_core_count, required_bytes, data_directory, space.available_bytes,
+                       old_core_count);
 }
 
 Task<Result<>> record_store_loss(std::string data_directory, std::string generation, CoreId core,
@@ -203,11 +224,15 @@ class GenerationImporter {
     const Result<CursorState> old_state =
         co_await load_cursor_state(get_cursor_path(get_store_directory(generation_, old_core)));
     CursorState added = old_state.value_or(CursorState{.peers_with_dropped_writes = {kAllPeers}});
-    if (added.default_cursor <= bounds.flushed_sequence) {
+    const storage::LogSequence last_unlogged_sequence =
+        bounds.max_record_size > stores_[get_core_id()]->get_max_record_size()
+            ? bounds.last_sequence
+            : bounds.flushed_sequence;
+    if (added.default_cursor <= last_unlogged_sequence) {
       added.peers_with_dropped_writes.push_back(kAllPeers);
     }
     for (const auto& [peer, cursor] : added.lagging_cursors) {
-      if (cursor <= bounds.flushed_sequence) added.peers_with_dropped_writes.push_back(peer);
+      if (cursor <= last_unlogged_sequence) added.peers_with_dropped_writes.push_back(peer);
     }
     const auto [first_core, last_core] = find_new_cores(old_core);
     for (CoreId core = first_core; core <= last_core; ++core) {
@@ -282,6 +307,8 @@ Task<Result<>> retire_outdated_stores(std::string data_directory, ShardingLayout
     CO_RETURN_IF_ERROR(co_await record_missing_stores(data_directory, stored->core_count));
   if (!stored || *stored == layout) co_return {};
   CO_RETURN_IF_ERROR(check_same_stripes(data_directory, *stored, layout));
+  CO_RETURN_IF_ERROR(
+      co_await check_space_for_move(data_directory, stored->core_count, layout.core_count));
   convergence::LogPositions positions;
   for (CoreId core = 0; core < stored->core_count; ++core) {
     CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,

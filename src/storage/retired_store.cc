@@ -89,6 +89,13 @@ Task<Result<LogSequence>> replay_retired_log(
 }
 
 Task<Result<>> copy_record(const LogRecord& record, Store& store) {
+  // The log shrinks with the memory of its core.
+  if (get_log_record_size(record.mutation, record.origin) > store.get_max_record_size()) {
+    co_await store.get_tree().wait_for_capacity();
+    RunWriter writer(store.get_tree(), record.mutation.partition.size());
+    writer.add_partition(record.mutation.key, record.mutation.partition);
+    co_return co_await writer.commit_runs(std::nullopt);
+  }
   const Result<LogSequence> sequence = store.submit_write(record.mutation, record.origin, nullptr);
   if (sequence) co_return {};
   co_return co_await store.apply_mutation(record.mutation, record.origin);
@@ -101,11 +108,19 @@ Task<Result<RetiredLogBounds>> inspect_retired_store(std::string directory,
   RetiredTables tables(directory);
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint, co_await tables.open_tables());
   if (checkpoint.has_lost_data) CO_RETURN_IF_ERROR(co_await record_loss("its checkpoint says so"));
-  const auto ignore_batch = [](const LogBatch&) -> Task<> { co_return; };
+  size_t max_record_size = 0;
+  const auto measure_batch = [&](const LogBatch& batch) -> Task<> {
+    LogRecordCursor cursor(batch);
+    for (LogRecord record; cursor.read_next(record);) {
+      max_record_size =
+          std::max(max_record_size, get_log_record_size(record.mutation, record.origin));
+    }
+    co_return;
+  };
   CO_ASSIGN_OR_RETURN(const LogSequence last_sequence,
                       co_await replay_retired_log(directory, checkpoint.flushed_sequence,
-                                                  ignore_batch, record_loss));
-  co_return RetiredLogBounds{checkpoint.flushed_sequence, last_sequence};
+                                                  measure_batch, record_loss));
+  co_return RetiredLogBounds{checkpoint.flushed_sequence, last_sequence, max_record_size};
 }
 
 // Flushed records are not copied, because a tombstone that covered one may have been purged.

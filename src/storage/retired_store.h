@@ -10,6 +10,7 @@ namespace widecore::storage {
 struct RetiredLogBounds {
   LogSequence flushed_sequence = 0;
   LogSequence last_sequence = 0;
+  size_t max_record_size = 0;  // Of the unflushed batches.
 };
 
 // `record_loss` is as in CommitLog::recover_records(), and is also called for an earlier loss.
@@ -17,7 +18,8 @@ struct RetiredLogBounds {
 Task<Result<RetiredLogBounds>> inspect_retired_store(std::string directory,
                                                      CommitLog::LossRecorder record_loss);
 
-// Durably copies the data whose tokens `store` owns into it. Unflushed records keep their origin.
+// Durably copies the data whose tokens `store` owns into it. Unflushed records keep their origin,
+// unless they exceed Store::get_max_record_size() and therefore become SSTables.
 // Repeating it changes no result. Returns the spans that are incomplete because of corruption.
 // Call inspect_retired_store() first. Errors: disk_full, io_error, unsupported_version.
 Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, Store& store);

@@ -1,3 +1,4 @@
+#include "server/core_redistribution.h"
 #include "unit/topology/topology_fixture.h"
 
 namespace widecore::replication {
@@ -139,6 +140,24 @@ TEST_F(CoreCountTest, OldDiskIsStillDetected) {
   wait_for_recovery();
   EXPECT_EQ(read_metric(kNode, kDiskLosses), 1);
   expect_stored_keys(kNode, 2);
+}
+
+TEST_F(CoreCountTest, MoveWithoutSpaceIsRefusedBeforeAnythingChanges) {
+  simulation_.run_for(5s);
+  SimulatedDisk& disk = machines_[kNode]->get_disk();
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + 64_KiB;
+  machines_[kNode]->cut_power();
+  const Result<> retired = simulation_.run_task(*machines_[kNode], []() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(server::ShardingLayout layout,
+                        co_await server::read_sharding_layout("/data"));
+    layout.core_count = 3;
+    co_return co_await server::retire_outdated_stores("/data", layout);
+  });
+  EXPECT_EQ(get_error_code(retired), ErrorCode::disk_full);
+  ASSERT_FALSE(has_retired_files());
+  start_with_cores(2);
+  wait_for_recovery();
+  expect_stored_keys(kNode, 1);
 }
 
 }  // namespace
