@@ -7,18 +7,51 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 
-Task<Result<>> write_large_partition(RunWriter& writer, const PartitionKey& key,
-                                     const PartitionVersions& versions) {
+// Compaction frees the row blocks within a newer tombstone, even if it cannot purge that yet.
+void record_deleted_blocks(const LsmTree& tree, const PartitionKey& key, PositionRange range,
+                           Tombstone tombstone) {
+  if (!tombstone) [[likely]]
+    return;
+  for (const auto& run : tree.get_snapshot(key.table_id)->runs) {
+    const RunFile* file = run->find_file(key.token);
+    if (file == nullptr) continue;
+    const SSTableIndex& index = file->sstable->get_index();
+    const LargePartition* large = index.find_large_partition(key.token, key.bytes);
+    if (large == nullptr || !index.is_covered(*large, tombstone)) continue;
+    BlockSpan blocks{index.find_row_block(*large, range.start, false),
+                     index.find_row_block(*large, range.end, true)};
+    blocks.first += index.get_position_range(*large, blocks.first).start != range.start;
+    blocks.end += index.get_position_range(*large, blocks.end).end == range.end;
+    if (blocks.first < blocks.end) {
+      file->sstable->get_garbage().deleted_bytes += index.estimate_uncompressed_size(blocks);
+    }
+  }
+}
+
+void record_deletions(const LsmTree& tree, const PartitionKey& key, const PartitionView& data) {
+  record_deleted_blocks(tree, key, {}, data.header.tombstone);
+  Bytes start = kMinPosition;
+  for (EntryCursor entry(data.entries); entry.is_valid(); entry.advance()) {
+    if (entry.is_row()) continue;
+    record_deleted_blocks(tree, key, {start, entry.get_position()}, entry.get_range_tombstone());
+    start = entry.get_position();
+  }
+}
+
+Task<Result<>> write_large_partition(const LsmTree& tree, RunWriter& writer,
+                                     const PartitionKey& key, const PartitionVersions& versions) {
   ByteBuffer encoded_header;
   versions.merge_headers({}, encoded_header);
   const PartitionHeader header = parse_partition(encoded_header).header;
   writer.begin_partition(key, header);
+  record_deletions(tree, key, {.header = header});
   ByteBuffer buffer;
   // The boundaries point into the sealed memtable. Each block starts where the previous one ended,
   // because one of the versions has a block boundary there.
   for (Bytes boundary = kMinPosition; boundary != kMaxPosition;) {
     const BlockView block = versions.merge_blocks({}, {boundary}, header.tombstone, buffer);
     writer.add_block(block.entries, block.range);
+    record_deletions(tree, key, {.entries = block.entries});
     boundary = block.range.end;
     if (writer.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer.write_buffered());
     co_await yield_if_needed();
@@ -115,8 +148,9 @@ Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation
     if (live_tables_.is_dropped(key.table_id)) continue;
     if (const std::optional<Bytes> partition = versions.merge_small_versions(buffer)) {
       writer.add_partition(key, *partition);
+      record_deletions(tree_, key, parse_partition(*partition));
     } else {
-      CO_RETURN_IF_ERROR(co_await write_large_partition(writer, key, versions));
+      CO_RETURN_IF_ERROR(co_await write_large_partition(tree_, writer, key, versions));
     }
     if (writer.is_buffer_full()) {
       CO_RETURN_IF_ERROR(co_await writer.write_buffered());

@@ -80,9 +80,15 @@ Task<Result<>> CompactionStep::stream_partition() {
   const PartitionView header{.header = reader.get_header()};
   merged_.clear();
   merge_headers({&header.header, 1}, merged_, purger_.find_purge_bound({&header, 1}));
-  writer_.reserve_space(reader.get_row_block_bytes());
+  // The output may be much smaller than the input, so its file grows in steps.
+  const uint64_t step_bytes = std::min(reader.get_row_block_bytes(), target_file_size_);
+  uint64_t reserved_end = 0;
   writer_.begin_partition(scanner_.get_key(), clean_data(parse_partition(merged_)).header);
   for (PositionRange unread; !unread.is_empty();) {
+    if (writer_.get_size() >= reserved_end) {
+      writer_.reserve_space(step_bytes);
+      reserved_end = writer_.get_size() + step_bytes;
+    }
     CO_ASSIGN_OR_RETURN(MergedBlock block, co_await reader.read_block(unread));
     co_await yield_if_needed();
     const PartitionView part{.entries = block.entries};

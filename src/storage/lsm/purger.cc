@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/unix_time.h"
+
 namespace widecore::storage {
 
 Purger::Purger(const PurgeEnvironment* environment, const VersionSet& versions,
@@ -92,7 +94,10 @@ uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& enviro
   }
   // The same makes it apply a changed `compression` option.
   sum += index.compression != sstable.get_context().get_format(index.table_id).compression;
-  return (sum + kSampleCount - 1) / kSampleCount;
+  // And purge in the ranges that no sample has reached.
+  sum += statistics.min_purge_time <= get_wall_seconds();
+  return (sum + kSampleCount - 1) / kSampleCount +
+         std::min(sstable.get_garbage().deleted_bytes, index.get_uncompressed_size());
 }
 
 }  // namespace widecore::storage

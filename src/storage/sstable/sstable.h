@@ -110,6 +110,7 @@ struct GarbageEstimate {
   uint64_t residual_bytes = 0;
   MonotonicTime retry_time;
   bool must_be_rewritten = false;  // By the next requested compaction, even without garbage.
+  uint64_t deleted_bytes = 0;      // Of the row blocks that tombstones of later flushes cover.
 };
 
 // An immutable file of the partitions of one table, in (token, key) order.
