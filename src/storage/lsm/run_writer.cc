@@ -6,6 +6,13 @@
 #include "storage/lsm/lsm_tree.h"
 
 namespace widecore::storage {
+namespace {
+
+// Each file takes several requests in a row, so the small files of many tables are finished
+// together.
+constexpr size_t kMaxClosedOutputCount = 16;
+
+}  // namespace
 
 RunWriter::RunWriter(LsmTree& tree, uint64_t expected_size)
     : tree_(tree), target_file_size_(tree.get_target_file_size()), remaining_size_(expected_size) {}
@@ -50,22 +57,39 @@ SSTableWriter& RunWriter::select_writer(const PartitionKey& key) {
   return *current_writer_;
 }
 
+bool RunWriter::must_finish_outputs() const {
+  return closed_outputs_.size() >= kMaxClosedOutputCount ||
+         std::ranges::any_of(closed_outputs_, [](const auto& output) {
+           return output->writer.get_size() >= kChunkSize;
+         });
+}
+
 bool RunWriter::is_buffer_full() const {
-  return !closed_outputs_.empty() || std::ranges::any_of(lanes_, [](const Lane& lane) {
-    return lane.output && lane.output->writer.is_buffer_full();
-  });
+  return must_finish_outputs() || std::ranges::any_of(lanes_, [](const Lane& lane) {
+           return lane.output && lane.output->writer.is_buffer_full();
+         });
+}
+
+Task<Result<>> RunWriter::finish_output(Output& output) {
+  if (output.writer.is_empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto sstable, co_await output.writer.finish_sstable());
+  const TableId table_id = sstable->get_index().table_id;
+  for (RunFile& file : split_file(RunFile(sstable), output.spans)) {
+    runs_[table_id].add_file(std::move(file));
+  }
+  co_return {};
+}
+
+Task<Result<>> RunWriter::finish_outputs() {
+  const auto outputs = std::exchange(closed_outputs_, {});
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(outputs.size());
+  for (const auto& output : outputs) tasks.push_back(finish_output(*output));
+  co_return co_await when_all_succeed(std::move(tasks));
 }
 
 Task<Result<>> RunWriter::write_buffered() {
-  for (; !closed_outputs_.empty(); closed_outputs_.pop_front()) {
-    Output& output = *closed_outputs_.front();
-    if (output.writer.is_empty()) continue;
-    CO_ASSIGN_OR_RETURN(const auto sstable, co_await output.writer.finish_sstable());
-    const TableId table_id = sstable->get_index().table_id;
-    for (RunFile& file : split_file(RunFile(sstable), output.spans)) {
-      runs_[table_id].add_file(std::move(file));
-    }
-  }
+  if (must_finish_outputs()) CO_RETURN_IF_ERROR(co_await finish_outputs());
   for (const Lane& lane : lanes_) {
     if (lane.output && lane.output->writer.is_buffer_full()) {
       CO_RETURN_IF_ERROR(co_await lane.output->writer.write_buffered());
@@ -76,7 +100,7 @@ Task<Result<>> RunWriter::write_buffered() {
 
 Task<Result<>> RunWriter::commit_runs(std::optional<std::string> checkpoint) {
   for (Lane& lane : lanes_) close_output(lane);
-  CO_RETURN_IF_ERROR(co_await write_buffered());
+  CO_RETURN_IF_ERROR(co_await finish_outputs());
   co_return co_await tree_.add_runs(std::move(runs_), std::move(checkpoint));
 }
 

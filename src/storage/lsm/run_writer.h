@@ -63,6 +63,9 @@ class RunWriter {
 
   void begin_table(TableId table_id);
   void close_output(Lane& lane);
+  bool must_finish_outputs() const;
+  Task<Result<>> finish_output(Output& output);
+  Task<Result<>> finish_outputs();
   SSTableWriter& select_writer(const PartitionKey& key);
 
   LsmTree& tree_;

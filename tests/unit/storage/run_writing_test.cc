@@ -1,0 +1,52 @@
+#include "storage/retired_store.h"
+#include "unit/storage/store_test_support.h"
+
+namespace widecore::storage {
+namespace {
+
+class RunWritingTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    options_.memory_bytes = 64_MiB;
+    ASSERT_OK(reopen_store());
+  }
+};
+
+TEST_F(RunWritingTest, RetiredRecordAboveTheSegmentSizeBecomesAnSSTable) {
+  ASSERT_OK(write_partition(make_key("key"), encode_row(0, 0, 500_KiB)));
+  ASSERT_OK(write_partition(make_key("key"), encode_row(0, 1)));
+  options_.directory = "/new";
+  options_.memory_bytes = 4_MiB;
+  ASSERT_OK(reopen_store());
+  run_task([&]() -> Task<> {
+    const auto record_loss = [](std::string reason) -> Task<Result<>> {
+      co_return make_error(ErrorCode::corruption, "{}", reason);
+    };
+    CO_ASSERT_OK_AND_ASSIGN(const RetiredLogBounds bounds,
+                            co_await inspect_retired_store("/data", record_loss));
+    EXPECT_GT(bounds.max_record_size, store_->get_max_record_size());
+    CO_ASSERT_OK(co_await import_retired_store("/data", *store_));
+  });
+  ASSERT_OK(reopen_store());
+  EXPECT_EQ(count_rows(make_key("key")), 2);
+}
+
+TEST_F(RunWritingTest, FlushWritesTheFilesOfManyTablesConcurrently) {
+  constexpr TableId kTableCount = 200;
+  constexpr Duration kLatency = 10ms;
+  for (TableId table_id = 1; table_id <= kTableCount; ++table_id) {
+    ASSERT_OK(write_partition(make_key("key", table_id), encode_row(0, 0)));
+  }
+  DiskOptions& disk_options = machine_.get_disk().get_options();
+  disk_options.min_latency = disk_options.max_latency = kLatency;
+  const Duration start_time = simulation_.get_elapsed_time();
+  ASSERT_OK(flush_memtables());
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 2 * kTableCount * kLatency);
+  ASSERT_OK(reopen_store());
+  for (TableId table_id = 1; table_id <= kTableCount; ++table_id) {
+    EXPECT_EQ(count_rows(make_key("key", table_id)), 1);
+  }
+}
+
+}  // namespace
+}  // namespace widecore::storage
