@@ -1,6 +1,7 @@
 #include "storage/read_path.h"
 
 #include "base/assert.h"
+#include "storage/retained_blocks.h"
 
 namespace widecore::storage {
 namespace {
@@ -11,6 +12,10 @@ constexpr size_t kScannedPartitionOverhead = 16;
 constexpr size_t kMinHeadsOnlySize = 64_KiB;
 // A result with more bytes for each live row is probably mostly dead.
 constexpr size_t kMinSparseBytesPerLiveRow = 1_KiB;
+// A repeated read yields once for this many blocks with range tombstones from disk.
+constexpr size_t kDeletedBlocksPerYield = 64;
+// After this many, a read fails if writes wait for the memtables that it pins.
+constexpr size_t kMaxBlockingDeletedBlockCount = 1024;
 
 bool has_live_static_cell(Bytes partition, WallSeconds now) {
   return CellCursor(parse_partition(partition).header.static_cells).has_live_cell(now);
@@ -26,6 +31,22 @@ bool try_skip_range(PositionRange dead_range, const PartitionVersions& versions,
   if (gap.get_view().is_empty()) return false;
   builder.consume_block({}, gap.get_view());
   return true;
+}
+
+bool starts_with_marker(Bytes entries) {
+  const EntryCursor entry(entries);
+  return entry.is_valid() && !entry.is_row();
+}
+
+DeletedRange find_unflushed_deletion(const PartitionVersions& versions, PositionRange needed,
+                                     ReadPoint point) {
+  DeletedRange deletion;
+  for (const PackedPartition* version : versions.get_versions()) {
+    const BlockView block = version->get_block(point);
+    find_newer_deletion(block.entries, intersect_range(needed, block.range), point.is_reversed,
+                        deletion);
+  }
+  return deletion;
 }
 
 }  // namespace
@@ -177,8 +198,11 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
   const bool is_reversed = command.slice.is_reversed;
   const auto uses_cache = [&] { return !command.bypass_cache && removal_count == removal_count_; };
   // After the first repetition, blocks from disk are retained and the task suspends only to get
-  // another one, so that constant writes cannot starve the read.
-  std::optional<BlockList> retained_blocks;
+  // another one, so that constant writes cannot starve the read. They are retained after their
+  // merge with the memtables, which removes deleted rows.
+  std::unique_ptr<RetainedBlocks> retained_blocks;
+  const LogSequence flushed_sequence = memtables_.get_flushed_sequence();
+  size_t deleted_block_count = 0;
   ByteBuffer encoded_header;
   ByteBuffer merged_entries;
   while (true) {
@@ -191,6 +215,7 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
     if (uses_cache() && builder.is_finished()) {
       cache_.insert_block(key, encoded_header, {.range = {kMinPosition, kMinPosition}}, {});
     }
+    bool follows_deletion = false;
     for (bool is_first_block = true;; is_first_block = false) {
       const PackedPartition* cached = uses_cache() ? cache_.find_partition(key) : nullptr;
       if (cached && cached->get_header().tombstone != header.tombstone) [[unlikely]] {
@@ -212,11 +237,31 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
       }
       std::optional<BlockView> stored;
       if (retained_blocks) stored = retained_blocks->find_block(point);
-      if (!stored && reader != nullptr) {
+      const bool reads_sstables = !stored && reader != nullptr;
+      if (reads_sstables && follows_deletion && get_write_count(key.hash) == write_count)
+          [[unlikely]] {
+        const PositionRange needed = builder.get_needed_range();
+        CO_RETURN_IF_ERROR(
+            reader->omit_deleted_blocks(needed, find_unflushed_deletion(versions, needed, point)));
+        if (++deleted_block_count > kMaxBlockingDeletedBlockCount && memtables_.is_full() &&
+            memtables_.get_flushed_sequence() != flushed_sequence) {
+          co_return make_error(ErrorCode::overloaded,
+                               "writes wait for a read that has passed {} blocks of deleted rows; "
+                               "compaction removes them",
+                               deleted_block_count);
+        }
+        if (deleted_block_count % kDeletedBlocksPerYield == 0) co_await yield_if_needed();
+      }
+      if (reads_sstables) {
         CO_ASSIGN_OR_RETURN(const MergedBlock block,
                             co_await reader->read_block(builder.get_needed_range()));
         stored = {block.entries, block.range};
-        if (retained_blocks) retained_blocks->fill_gap(*stored, point);
+        if (retained_blocks) {
+          retained_blocks->add_block(
+              pin.collect_versions(command.key)
+                  .merge_blocks(*stored, point, header.tombstone, merged_entries),
+              point);
+        }
       }
       if (get_write_count(key.hash) != write_count) break;
 
@@ -224,8 +269,9 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
                                                     header.tombstone, merged_entries);
       if (uses_cache()) cache_.insert_block(key, encoded_header, block, point);
       builder.consume_block(block.entries, block.range);
+      follows_deletion = starts_with_marker(block.entries);
     }
-    if (!retained_blocks) retained_blocks.emplace();
+    if (!retained_blocks) retained_blocks = std::make_unique<RetainedBlocks>();
   }
 }
 

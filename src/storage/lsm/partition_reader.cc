@@ -66,6 +66,24 @@ OwnedRange find_leading_gap(Bytes block, PositionRange range, bool is_reversed) 
   return gap;
 }
 
+void find_newer_deletion(Bytes block, PositionRange range, bool is_reversed, DeletedRange& newest) {
+  // Only a marker starts or ends a range tombstone, and it has the one that ends at it.
+  Bytes start = range.start;
+  for (EntryCursor entry(block); entry.is_valid(); entry.advance()) {
+    const Bytes position = entry.get_position();
+    if (entry.is_row() || position <= range.start) continue;
+    if (is_reversed && position < range.end) {
+      start = position;
+      continue;
+    }
+    const Tombstone tombstone = entry.get_range_tombstone();
+    if (tombstone && !newest.tombstone.covers(tombstone.timestamp)) {
+      newest = {{std::string(start), std::string(std::min(position, range.end))}, tombstone};
+    }
+    return;
+  }
+}
+
 bool has_dead_block_at(const TableVersion& version, const PartitionKey& key, Bytes boundary) {
   return std::ranges::any_of(version.find_sstables(key.token), [&](const SSTable* sstable) {
     const SSTableIndex& index = sstable->get_index();
@@ -100,6 +118,7 @@ void PartitionReader::reset_partition(const Slice& slice) {
   header_ = {};
   has_limited_range_ = false;
   dead_horizon_ = 0;
+  deletion_.reset();
   const uint64_t row_size = slice.group_component_count == 0 ? kEstimatedRowSize : 8_KiB;
   prefetch_size_ = std::min(slice.row_limit * row_size, kMaxPrefetchSize);
 }
@@ -216,6 +235,37 @@ void PartitionReader::omit_covered_versions(Tombstone tombstone) {
       source.large = nullptr;
     }
   }
+}
+
+Result<> PartitionReader::omit_deleted_blocks(PositionRange needed, DeletedRange unflushed) {
+  if (std::ranges::none_of(sources_, [](const Source& source) { return source.large != nullptr; }))
+    return {};
+  deletion_ = std::make_unique<DeletedRange>(std::move(unflushed));
+  for (Source& source : sources_) {
+    Bytes block = parse_partition(source.record_partition).entries;
+    PositionRange range = needed;
+    if (source.large) {
+      const SSTableIndex& index = source.sstable->get_index();
+      source.current_block = index.find_row_block(
+          *source.large, slice_.is_reversed ? needed.end : needed.start, slice_.is_reversed);
+      const Extent* extent = find_extent(source);
+      if (extent == nullptr) continue;
+      ASSIGN_OR_RETURN(block, extent->get_payload(source.current_block));
+      range = intersect_range(range, index.get_position_range(*source.large, source.current_block));
+    }
+    find_newer_deletion(block, range, slice_.is_reversed, *deletion_);
+  }
+  return {};
+}
+
+bool PartitionReader::is_deleted_at_boundary(const Source& source) const {
+  if (!deletion_ || !source.large) return false;
+  // A version with the timestamp of the tombstone may be the one that holds it.
+  Tombstone earlier_tombstone = deletion_->tombstone;
+  if (!earlier_tombstone) return false;
+  --earlier_tombstone.timestamp;
+  return deletion_->range.includes_boundary(boundary_, slice_.is_reversed) &&
+         source.sstable->get_index().is_covered(*source.large, earlier_tombstone);
 }
 
 bool PartitionReader::is_block_dead(const Source& source, BlockIndex block) const {
@@ -352,7 +402,10 @@ Task<Result<>> PartitionReader::load_current_blocks(bool omits_dead_blocks) {
   prefetch_size_ = std::min(prefetch_size_ * 2, kMaxPrefetchSize);
   for (const Source& source : sources_) {
     if (!source.large || find_extent(source)) continue;
-    if (omits_dead_blocks && is_block_dead(source, source.current_block)) continue;
+    if (omits_dead_blocks ? is_block_dead(source, source.current_block)
+                          : is_deleted_at_boundary(source)) {
+      continue;
+    }
     remove_row_extents(source);
     plan_row_reads(
         source,
@@ -378,6 +431,10 @@ Task<Result<BlockVersions>> PartitionReader::read_block_versions(PositionRange n
   bool is_loaded = true;
   for (Source& source : sources_) {
     if (!source.large) continue;
+    if (is_deleted_at_boundary(source)) [[unlikely]] {
+      range = intersect_range(range, deletion_->range.get_view());
+      continue;
+    }
     const SSTableIndex& index = source.sstable->get_index();
     source.current_block = index.find_row_block(*source.large, boundary_, slice_.is_reversed);
     range = intersect_range(range, index.get_position_range(*source.large, source.current_block));
@@ -390,6 +447,7 @@ Task<Result<BlockVersions>> PartitionReader::read_block_versions(PositionRange n
   size_t input_size = 0;
   PositionRange stored_range;
   for (const Source& source : sources_) {
+    if (is_deleted_at_boundary(source)) continue;
     Bytes block = parse_partition(source.record_partition).entries;
     if (source.large) {
       CO_ASSIGN_OR_RETURN(block, find_extent(source)->get_payload(source.current_block));

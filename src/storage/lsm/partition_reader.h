@@ -28,7 +28,20 @@ struct OwnedRange {
   std::string end;
 
   PositionRange get_view() const { return {start, end}; }
+  // Whether it has the positions just after `boundary`, or just before it.
+  bool includes_boundary(Bytes boundary, bool is_before) const {
+    return is_before ? start < boundary && boundary <= end : start <= boundary && boundary < end;
+  }
 };
+
+struct DeletedRange {
+  OwnedRange range;
+  Tombstone tombstone;
+};
+
+// Replaces `newest` with the range tombstone that `block` has at the start of `range` (its end, if
+// `is_reversed`) and its extent within `range`, if that tombstone is newer.
+void find_newer_deletion(Bytes block, PositionRange range, bool is_reversed, DeletedRange& newest);
 
 // Returns the longest part of `range`, from its start (its end, if `is_reversed`), in which `block`
 // has neither a row nor a deletion. It may be empty.
@@ -79,6 +92,11 @@ class PartitionReader {
   // Stops reading the large versions that the partition tombstone `tombstone` covers entirely.
   void omit_covered_versions(Tombstone tombstone);
 
+  // Does the same within the newest range tombstone at the start of `needed` (its end, if the slice
+  // is reversed). That is one of the loaded blocks, or `unflushed`, which the caller must merge
+  // with the blocks that it reads.
+  Result<> omit_deleted_blocks(PositionRange needed, DeletedRange unflushed);
+
   // Call before open_partition(), if the caller will use find_dead_range().
   void enable_dead_ranges() { finds_dead_ranges_ = true; }
   bool may_have_dead_range() const { return dead_horizon_ != 0; }
@@ -107,6 +125,7 @@ class PartitionReader {
   void merge_source_headers();
   void plan_row_reads(const Source& source, PositionRange unread, bool omits_dead_blocks);
   const Extent* find_extent(const Source& source) const;
+  bool is_deleted_at_boundary(const Source& source) const;
   bool is_block_dead(const Source& source, BlockIndex block) const;
   PositionRange find_dead_blocks(const Source& source) const;
   Task<Result<>> load_current_blocks(bool omits_dead_blocks = false);
@@ -125,6 +144,7 @@ class PartitionReader {
   uint64_t prefetch_size_ = 0;
   bool finds_dead_ranges_ = false;
   WallSeconds dead_horizon_ = 0;
+  std::unique_ptr<DeletedRange> deletion_;
 
   std::string boundary_;  // The side of the needed range that the current block includes.
   absl::InlinedVector<Bytes, 8> versions_;

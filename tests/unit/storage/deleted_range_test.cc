@@ -1,0 +1,173 @@
+#include <gmock/gmock.h>
+
+#include "model/merge.h"
+#include "model/result_builder.h"
+#include "storage/lsm/lsm_tree.h"
+#include "storage/retained_blocks.h"
+#include "unit/storage/store_test_support.h"
+
+namespace widecore::storage {
+namespace {
+
+// Rows descend by index, so this separates the rows from `index` on from the later, lower ones.
+std::string make_boundary(uint16_t index) {
+  return std::string(get_row_prefix(make_row_position(0, index))) + kAfterSuffix;
+}
+
+ByteBuffer encode_deletion(uint16_t first_index, uint16_t end_index, Timestamp timestamp) {
+  return encode_changes({{.kind = Change::Kind::range_deletion,
+                          .position = make_boundary(end_index),
+                          .end_position = make_boundary(first_index),
+                          .liveness = {timestamp, 1}}});
+}
+
+class DeletedRangeTest : public StoreFixture {
+ protected:
+  static constexpr uint16_t kRowCount = 3000;
+
+  void SetUp() override {
+    options_.memory_bytes = 16_MiB;
+    ASSERT_OK(reopen_store());
+    run_task([&] {
+      store_->get_tree().get_context().select_format = [](TableId) { return SSTableFormat{3}; };
+    });
+  }
+  void store_rows(size_t value_size) {
+    for (uint16_t index = 0; index < kRowCount; ++index) {
+      ASSERT_OK(write_partition(key_, encode_row(0, index, value_size)));
+    }
+    ASSERT_OK(run_task([&] { return store_->compact_sstables(); }));
+  }
+  uint64_t count_disk_reads() {
+    return store_->get_tree().get_context().foreground_read_count.get_value();
+  }
+
+  const PartitionKey key_ = make_key("key");
+  SimulatedDisk& disk_ = machine_.get_disk();
+};
+
+TEST_F(DeletedRangeTest, ReadSkipsTheBlocksThatATombstoneCovers) {
+  store_rows(4_KiB);
+  ASSERT_OK(write_partition(key_, encode_deletion(2, kRowCount - 3, kRowCount + 1)));
+  for (const bool is_flushed : {false, true}) {
+    if (is_flushed) ASSERT_OK(flush_memtables());
+    for (const bool is_reversed : {false, true}) {
+      const uint64_t initial_count = count_disk_reads();
+      const ReadCommand command{
+          .key = key_, .slice = {.is_reversed = is_reversed}, .bypass_cache = true};
+      ReadResult result;
+      ASSERT_OK(run_task([&] { return store_->read_partition(command, result); }));
+      EXPECT_EQ(result.live_row_count, 5);
+      EXPECT_FALSE(result.has_more);
+      EXPECT_THAT(count_disk_reads() - initial_count,
+                  testing::AllOf(testing::Gt(0), testing::Le(4)));
+    }
+  }
+}
+
+TEST_F(DeletedRangeTest, ReadDuringWritesReturnsOneStateOfThePartition) {
+  store_rows(200);
+  ReadResult result;
+  const ReadCommand whole_read{.key = key_, .byte_limit = 64_MiB, .bypass_cache = true};
+  ASSERT_OK(run_task([&] { return store_->read_partition(whole_read, result); }));
+  std::vector<ByteBuffer> states;
+  states.push_back(std::exchange(result.partition, {}));
+  Random& random = simulation_.get_random();
+  // Some tombstones cover whole SSTables, and others only their older rows.
+  const auto write_changes = [&]() -> Task<> {
+    for (int count = 0; count < 3; ++count) {
+      const uint16_t index = random.draw_below(kRowCount);
+      const ByteBuffer change =
+          random.draw_bool(0.2)
+              ? encode_deletion(index, index + random.draw_between(1, 300),
+                                random.draw_between(1, 2 * kRowCount))
+              : encode_changes(
+                    {{.position = make_row_position(0, index),
+                      .liveness = {static_cast<Timestamp>(random.draw_between(1, kRowCount + 500))},
+                      .value = std::string(200, 'w')}});
+      EXPECT_OK(co_await store_->apply_mutation({key_, change}));
+      ByteBuffer state;
+      merge_partitions(std::array{states.back().view(), change.view()}, state);
+      states.push_back(std::move(state));
+    }
+  };
+  for (int round = 0; round < 100; ++round) {
+    states.erase(states.begin(), states.end() - 1);
+    const ReadCommand command{.key = key_,
+                              .slice = {.is_reversed = random.draw_bool(0.5)},
+                              .byte_limit = 64_MiB,
+                              .bypass_cache = round < 90};
+    run_task([&]() -> Task<> {
+      WaitGroup writer;
+      writer.spawn(write_changes());
+      EXPECT_OK(co_await store_->read_partition(command, result));
+      co_await writer.wait();
+    });
+    ASSERT_GT(std::ranges::count(states, result.partition.view(), &ByteBuffer::view), 0) << round;
+    if (random.draw_bool(0.1)) ASSERT_OK(flush_memtables());
+  }
+}
+
+TEST_F(DeletedRangeTest, ReadOfDeletedRowsFailsInsteadOfBlockingWrites) {
+  store_rows(8_KiB);
+  // The last rows are newer than the tombstone, so no block can be skipped.
+  ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 3, kRowCount - 3)));
+  disk_.get_options().min_latency = disk_.get_options().max_latency = 10ms;
+  std::optional<Result<>> outcome;
+  machine_.spawn_task([&]() -> Task<> {
+    ReadResult result;
+    outcome = co_await store_->read_partition({.key = key_, .bypass_cache = true}, result);
+  });
+  for (uint16_t index = 0; !outcome; ++index) {
+    ASSERT_OK(write_partition(make_key("other"), encode_row(0, index, 200_KiB)));
+  }
+  EXPECT_EQ(get_error_code(*outcome), ErrorCode::overloaded);
+  ASSERT_OK(flush_memtables());
+  EXPECT_EQ(count_rows(key_), 3);
+}
+
+TEST_F(DeletedRangeTest, CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers) {
+  store_rows(4_KiB);
+  run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 0; }); });
+  ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 300, kRowCount + 1)));
+  ASSERT_OK(flush_memtables());
+  run_task([&] { return store_->get_tree().remove_free_files(); });
+  disk_.get_options().capacity_bytes = disk_.get_used_bytes() + 4_MiB;
+  simulation_.run_for(20s);
+  EXPECT_LT(get_statistics().sstable_bytes, 2_MiB);
+  EXPECT_EQ(count_rows(key_), 300);
+}
+
+TEST_F(DeletedRangeTest, RequestedCompactionPurgesATombstoneThatNoSampleFinds) {
+  const ByteBuffer deletion = encode_deletion(0, 1, 1);
+  Token last_token = kMinToken;
+  for (const Bytes key_bytes : {"a", "b", "c"}) {
+    ASSERT_OK(write_partition(make_key(key_bytes), deletion));
+    last_token = std::max(last_token, make_key(key_bytes).token);
+  }
+  run_task([&] {
+    store_->set_purge_horizon([=](TableId, Token token) { return token == last_token ? 100 : 0; });
+  });
+  ASSERT_OK(run_task([&] { return store_->compact_sstables(); }));
+  const ScanCommand command{.table_id = kTestTable};
+  EXPECT_EQ(run_task([&] { return store_->scan_partitions(command); })->partitions.size(), 2);
+}
+
+TEST(RetainedBlocksTest, DeletedRangeTakesOneBlock) {
+  for (const bool is_reversed : {false, true}) {
+    RetainedBlocks blocks;
+    for (uint16_t count = 0; count < 1000; ++count) {
+      const uint16_t index = is_reversed ? count : 999 - count;
+      const std::string start = make_boundary(index + 1);
+      const std::string end = make_boundary(index);
+      blocks.add_block(
+          {parse_partition(encode_deletion(index, index + 1, 1)).entries, {start, end}},
+          {is_reversed ? end : start, is_reversed});
+    }
+    EXPECT_EQ(blocks.find_block({make_boundary(500), is_reversed}).value_or(BlockView()).entries,
+              parse_partition(encode_deletion(0, 1000, 1)).entries);
+  }
+}
+
+}  // namespace
+}  // namespace widecore::storage
