@@ -1,25 +1,23 @@
 """Running clients of all stock drivers keep their prepared statements across schema changes."""
 
-import os
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+from cassandra import InvalidRequest
 from cassandra.cluster import Session
 
 from drivers.client_program import CLIENTS, ClientProgram, run_client
-from harness import cluster as cluster_module
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
     create_keyspace,
-    run_cluster,
     select_rows,
     wait_until,
 )
+from harness.releases import run_release_cluster
 
-OLD_BINARY = os.environ.get("WIDECORE_OLD_BINARY")
 CREATE_TYPE = "CREATE TYPE point (x bigint)"
 CREATE_TABLE = "CREATE TABLE t (k int PRIMARY KEY, score bigint, position frozen<point>)"
 WRITE_SCORE = "UPDATE t SET score = ? WHERE k = 1"
@@ -172,23 +170,30 @@ def test_type_changes_give_no_wrong_value(clients: RunningClients) -> None:
     clients.check_no_value_is_misread()
 
 
-@pytest.mark.skipif(OLD_BINARY is None, reason="WIDECORE_OLD_BINARY names no earlier version")
-def test_statements_outlast_a_rolling_upgrade(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_statements_outlast_a_rolling_upgrade(version: str, tmp_path: Path) -> None:
     with ExitStack() as stack:
-        with monkeypatch.context() as patch:
-            patch.setattr(cluster_module, "BINARY", OLD_BINARY)
-            cluster = stack.enter_context(run_cluster(tmp_path, ClusterOptions()))
+        cluster = stack.enter_context(run_release_cluster(version, tmp_path, ClusterOptions()))
         clients = RunningClients(cluster, stack)
         for index, _ in enumerate(clients.restart_nodes()):
             clients.check_statements_work()
-            if index < len(cluster.nodes) - 1:
-                # The nodes of the earlier version do not record these changes.
+            if index == len(cluster.nodes) - 1:
+                break
+            if version == "0.1.0":
+                with pytest.raises(InvalidRequest, match="until all nodes have been upgraded"):
+                    clients.change_schema("ALTER TABLE t DROP score")
+            else:
                 clients.change_schema("ALTER TABLE t DROP score", "ALTER TABLE t ADD score text")
                 clients.change_schema("ALTER TABLE t DROP score", "ALTER TABLE t ADD score bigint")
                 clients.check_statements_work()
-        clients.session.execute("DROP KEYSPACE drivers")
+
+        def drop_keyspace() -> bool:
+            with suppress(InvalidRequest):
+                clients.session.execute("DROP KEYSPACE drivers")
+                return True
+            return False
+
+        wait_until(drop_keyspace, "the cluster has recorded the upgrade")
         clients.create_schema("double")
         clients.check_no_value_is_misread()
         clients.session.execute("DROP KEYSPACE drivers")

@@ -1,6 +1,5 @@
 """The `compression` table option, on a running cluster."""
 
-import os
 import random
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -10,18 +9,16 @@ import pytest
 from cassandra.cluster import Session
 from cassandra.protocol import ConfigurationException
 
-import harness.cluster as cluster_module
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
     Node,
     create_keyspace,
-    run_cluster,
     select_rows,
     wait_until,
 )
+from harness.releases import run_release_cluster
 
-OLD_BINARY = os.environ.get("WIDECORE_OLD_BINARY")
 ROW_COUNT = 300
 WORDS = [f"category:{random.Random(index).getrandbits(24)}" for index in range(100)]
 DISABLED = "{'enabled': 'false'}"
@@ -100,14 +97,9 @@ def test_compressed_table_survives_a_restart_with_other_cores_and_a_drop(
     check_texts(session)
 
 
-@pytest.mark.skipif(OLD_BINARY is None, reason="WIDECORE_OLD_BINARY names no earlier version")
-def test_compression_starts_after_the_last_upgrade(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_compression_starts_after_the_last_upgrade(tmp_path: Path) -> None:
     with ExitStack() as stack:
-        with monkeypatch.context() as patch:
-            patch.setattr(cluster_module, "BINARY", OLD_BINARY)
-            cluster = stack.enter_context(run_cluster(tmp_path, ClusterOptions()))
+        cluster = stack.enter_context(run_release_cluster("0.1.0", tmp_path, ClusterOptions()))
         session = write_texts(cluster)
         first_node = cluster.nodes[0]
         for node in cluster.nodes:

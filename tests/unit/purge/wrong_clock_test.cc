@@ -164,7 +164,14 @@ TEST_F(WrongClockTest, ResetOfAFutureFenceAdmitsOnlyNewWrites) {
   EXPECT_FALSE(execute_query(0, kInsert));
   EXPECT_THAT(list_problems(0), Contains(HasSubstr("reset-purge-fence")));
 
+  const convergence::RangePurgeState old_state = get_range_state(0, "a");
   EXPECT_TRUE(reset_fences().value());
+  EXPECT_FALSE(run_on_node(0, [&](CoreServices& services) {
+    return services.purge_gate->admit_mutation({.token = compute_token("a")},
+                                               {.is_replayed = true,
+                                                .creation_time = old_state.horizon.time,
+                                                .purge_epoch = old_state.epoch});
+  }));
   replay_whole_log(1);
   EXPECT_THAT(select_values("a", 0, ConsistencyLevel::one), IsEmpty());
   write_to_all(fmt::format("{} USING TTL 3600", kInsert));
