@@ -1,6 +1,7 @@
 #include "cluster/address_tracker.h"
 
 #include "base/logging.h"
+#include "cluster/replica_sets.h"
 #include "cluster/seed_resolution.h"
 #include "runtime/process.h"
 #include "runtime/unix_time.h"
@@ -9,8 +10,8 @@ namespace widecore::cluster {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kWaitReportPeriod = 5s;
 constexpr Duration kSeedPeriod = 1s;
+constexpr Duration kSoleSeedPeriod = 100ms;
 // Name resolution blocks the auxiliary thread, of whose time it gets at most one part in this many.
 constexpr int kResolutionTimeFactor = 10;
 
@@ -30,30 +31,58 @@ bool AddressTracker::owns_identity() const {
 }
 
 Task<Result<>> AddressTracker::claim_identity() {
-  MonotonicTime report_time = get_monotonic_time();
   while (!owns_identity()) {
-    CO_ASSIGN_OR_RETURN(std::vector<rpc::Endpoint> peers, co_await probe_for_other_process());
+    CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
     // A copy that was started in isolation must not displace the original when it is connected.
-    if (peers.empty() && replica_.get_topology().count_participants() > 1) {
-      if (get_monotonic_time() >= report_time) {
-        log_info("the address of this node was {}; waiting for another member or seed",
-                 format_socket_address(get_local_node().address));
-        report_time = get_monotonic_time() + kWaitReportPeriod;
-      }
+    if (probe.peers.empty() && replica_.get_topology().count_participants() > 1) {
+      progress_.report_wait(
+          fmt::format("the address of this node was {}; waiting for another member or seed",
+                      format_socket_address(get_local_node().address)));
       co_await sleep_for(kRetryDelay);
-      continue;
+    } else {
+      co_await publish_claim(std::move(probe.peers));
     }
-    // The wall time usually exceeds the claims that an old disk and these peers have missed.
-    const uint64_t version = std::max<uint64_t>(get_local_node().address_version + 1,
-                                                std::max<int64_t>(0, get_wall_microseconds()));
-    co_await replica_.merge_address_claims(
-        {{local_node_id_, version, transport_.get_local_address(), options_.client_address}});
-    co_await exchange_with_peers(std::move(peers));
   }
+  progress_.end_wait();
   co_return Result<>();
 }
 
-Task<Result<std::vector<rpc::Endpoint>>> AddressTracker::probe_for_other_process() {
+// An early claim would stop a predecessor that has completed writes with other superseded nodes.
+Task<Result<>> AddressTracker::fence_predecessor() {
+  while (!progress_.is_takeover_forced()) {
+    const bool has_claimed = owns_identity();
+    CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
+    const ReplicaSets replica_sets =
+        co_await list_replica_sets(replica_.get_state(), local_node_id_);
+    const std::set<NodeId> missing_nodes = list_unfenced_quorum_peers(
+        replica_.get_topology(), replica_sets, local_node_id_, probe.confirming_nodes);
+    if (!missing_nodes.empty()) {
+      progress_.report_takeover_wait(fmt::format(
+          "waiting for {}, with which an earlier process of host id {} could form a quorum; if "
+          "that process has stopped and they will not return, remove them, or run "
+          "accept-data-loss on this node",
+          format_node_addresses(replica_.get_topology(), missing_nodes),
+          format_uuid(get_local_node().host_id)));
+      co_await sleep_for(kRetryDelay);
+    } else if (!owns_identity()) {
+      co_await publish_claim(std::move(probe.peers));
+    } else if (has_claimed) {
+      break;
+    }
+  }
+  co_return co_await claim_identity();
+}
+
+Task<> AddressTracker::publish_claim(std::vector<rpc::Endpoint> peers) {
+  // The wall time usually exceeds the claims that an old disk and these peers have missed.
+  const uint64_t version = std::max<uint64_t>(get_local_node().address_version + 1,
+                                              std::max<int64_t>(0, get_wall_microseconds()));
+  co_await replica_.merge_address_claims(
+      {{local_node_id_, version, transport_.get_local_address(), options_.client_address}});
+  co_await exchange_with_peers(std::move(peers));
+}
+
+Task<Result<AddressTracker::ProbeResult>> AddressTracker::probe_for_other_process() {
   std::set<rpc::Endpoint> candidates;
   for (const SocketAddress& seed :
        co_await resolve_seeds(options_, transport_.get_local_address().port)) {
@@ -67,7 +96,7 @@ Task<Result<std::vector<rpc::Endpoint>>> AddressTracker::probe_for_other_process
   calls.reserve(candidates.size());
   for (const rpc::Endpoint& peer : candidates)
     calls.push_back(exchange_claims(peer, local_node_id_));
-  std::vector<rpc::Endpoint> peers;
+  ProbeResult probe;
   auto peer = candidates.begin();
   for (const Result<AddressResponse>& response : co_await when_all(std::move(calls))) {
     if (has_older_version(*peer)) {
@@ -87,10 +116,14 @@ Task<Result<std::vector<rpc::Endpoint>>> AddressTracker::probe_for_other_process
           format_uuid(get_local_node().host_id), format_socket_address(get_local_node().address),
           options_.directory);
     }
-    if (response) peers.push_back(*peer);
+    if (response) probe.peers.push_back(*peer);
+    const NodeInfo* member = replica_.get_topology().find_node_by_address(peer->address);
+    if (response && response->is_confirmation && member != nullptr) {
+      probe.confirming_nodes.insert(member->id);
+    }
     ++peer;
   }
-  co_return peers;
+  co_return probe;
 }
 
 // A member that is down now is refused by the others when it returns.
@@ -120,6 +153,9 @@ void AddressTracker::enforce_ownership() {
   is_ownership_enforced_ = true;
   handle_publication();
   spawn(SchedulingClass::system, run_seed_loop());
+  if (options_.seeds.size() == 1 && options_.seeds[0] != transport_.get_local_address()) {
+    spawn(SchedulingClass::system, run_sole_seed_loop());
+  }
 }
 
 void AddressTracker::handle_publication() {
@@ -185,7 +221,7 @@ Task<Result<AddressResponse>> AddressTracker::answer_request(rpc::Endpoint sourc
   const bool is_running =
       request.probed_node && co_await is_running_elsewhere(*request.probed_node, source.address);
   co_return AddressResponse{replica_.get_epoch(), replica_.get_address_claims().list_claims(),
-                            is_running};
+                            is_running, owns_identity() && replica_.has_saved_address_claims()};
 }
 
 Task<bool> AddressTracker::is_running_elsewhere(NodeId id, SocketAddress address) {
@@ -213,14 +249,28 @@ Task<> AddressTracker::run_seed_loop() {
   }
 }
 
-// The others find a node that has never moved, unless it joined after they stopped.
+// A sole seed that has lost its disk learns of the cluster only if a member connects to it soon.
+Task<> AddressTracker::run_sole_seed_loop() {
+  const rpc::Endpoint seed{options_.seeds[0]};
+  while (true) {
+    co_await sleep_for(kSoleSeedPeriod);
+    if (std::ranges::count(replica_.get_state().voters, get_local_node().incarnation) != 0 &&
+        !rpc_.get_peer(seed, rpc::Lane::control).is_connected() && !has_older_version(seed)) {
+      request_exchange(seed);
+    }
+  }
+}
+
+// The others find a node that has never moved, unless it joined after they stopped. A sole seed may
+// have restarted without its disk at another address.
 bool AddressTracker::needs_seeds() const {
   size_t up_count = 0;
   for (const NodeInfo& node : replica_.get_topology().nodes) {
     up_count += node.is_participant() && failure_detector_.is_node_up(node.id);
   }
   return up_count < replica_.get_topology().count_participants() &&
-         (up_count <= 1 || replica_.get_address_claims().get_digest() != 0);
+         (up_count <= 1 || options_.seeds.size() == 1 ||
+          replica_.get_address_claims().get_digest() != 0);
 }
 
 }  // namespace widecore::cluster

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/failure_detector.h"
+#include "cluster/start_progress.h"
 
 namespace widecore::cluster {
 
@@ -12,13 +13,15 @@ namespace widecore::cluster {
 class AddressTracker {
  public:
   AddressTracker(const ClusterOptions& options, NodeId local_node_id, rpc::RpcService& rpc,
-                 Transport& transport, MetadataReplica& replica, FailureDetector& failure_detector)
+                 Transport& transport, MetadataReplica& replica, FailureDetector& failure_detector,
+                 StartProgress& progress)
       : options_(options),
         local_node_id_(local_node_id),
         rpc_(rpc),
         transport_(transport),
         replica_(replica),
-        failure_detector_(failure_detector) {}
+        failure_detector_(failure_detector),
+        progress_(progress) {}
 
   void start();
 
@@ -28,6 +31,9 @@ class AddressTracker {
   // one other member, without a time limit.
   // Errors: invalid_configuration: another process runs as this node, or a member is too old.
   Task<Result<>> claim_identity();
+  // Like claim_identity(), but waits until so many replicas have saved the claim that the earlier
+  // process of this node can complete no quorum. It makes no claim before those are reachable.
+  Task<Result<>> fence_predecessor();
   // Completes when the exchanges that were requested before the call have ended.
   Task<> wait_for_exchanges();
   // From now on, the process ends when owns_identity() becomes false. Its peers have then fenced
@@ -45,8 +51,13 @@ class AddressTracker {
   Task<Result<>> check_members_support_claims();
 
  private:
-  // Returns the processes that have answered.
-  Task<Result<std::vector<rpc::Endpoint>>> probe_for_other_process();
+  struct ProbeResult {
+    std::vector<rpc::Endpoint> peers;   // The processes that have answered.
+    std::set<NodeId> confirming_nodes;  // See AddressResponse::is_confirmation.
+  };
+
+  Task<Result<ProbeResult>> probe_for_other_process();
+  Task<> publish_claim(std::vector<rpc::Endpoint> peers);
   bool has_older_version(const rpc::Endpoint& peer) const;
   Task<Result<AddressResponse>> exchange_claims(rpc::Endpoint peer,
                                                 std::optional<NodeId> probed_node = {});
@@ -54,6 +65,7 @@ class AddressTracker {
   Task<bool> is_running_elsewhere(NodeId id, SocketAddress address);
   Task<> run_requested_exchange(rpc::Endpoint peer);
   Task<> run_seed_loop();
+  Task<> run_sole_seed_loop();
   bool needs_seeds() const;
   const NodeInfo& get_local_node() const { return replica_.get_topology().nodes[local_node_id_]; }
 
@@ -63,6 +75,7 @@ class AddressTracker {
   Transport& transport_;
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
+  StartProgress& progress_;
   bool is_ownership_enforced_ = false;
   std::set<rpc::Endpoint> pending_peers_;
   ConditionVariable exchange_ended_;

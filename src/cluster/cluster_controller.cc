@@ -1,6 +1,8 @@
 #include "cluster/cluster_controller.h"
 
 #include "base/logging.h"
+#include "cluster/quorum_recovery.h"
+#include "cluster/replica_sets.h"
 #include "cluster/voter_policy.h"
 #include "runtime/metrics.h"
 
@@ -26,10 +28,11 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
                                   NodeId local_node_id)
     : replica(std::move(*stored.metadata), std::move(stored.removals), controller.transport_,
               controller.storage_, *controller.publisher_),
+      fork_detector(controller.rpc_, replica),
       failure_detector(controller.options_.failure_detector, local_node_id, controller.transport_,
                        replica, *controller.publisher_),
       address_tracker(controller.options_, local_node_id, controller.rpc_, controller.transport_,
-                      replica, failure_detector),
+                      replica, failure_detector, controller.start_progress_),
       raft(std::move(stored.raft), local_node_id, controller.options_.raft_tick_period,
            controller.transport_, controller.storage_, replica, failure_detector),
       membership_manager(controller.options_.voter_replacement_delay, controller.transport_, raft,
@@ -39,7 +42,7 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
 
 Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by_core) {
   CO_ASSIGN_OR_RETURN(StoredNodeState stored, co_await storage_.load_state());
-  formation_.emplace(options_, stored.identity, rpc_, transport_, storage_,
+  formation_.emplace(options_, stored.identity, rpc_, transport_, storage_, start_progress_,
                      [this] { return list_voter_addresses(); });
   const NodeInfo local_node{.host_id = options_.host_id.value_or(generate_uuid(get_random())),
                             .incarnation = stored.raft.incarnation,
@@ -75,12 +78,17 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   if (is_new_member) co_await publisher_->admit_peers();
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;
+  const NodeIdentity identity = stored.identity;
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
   member_->replica.start([this](const Schema& schema, uint64_t saved_change_count) {
     member_->failure_detector.announce_metadata(schema, saved_change_count);
     member_->address_tracker.handle_publication();
   });
   member_->address_tracker.start();
+  if (identity.has_unfenced_predecessor) {
+    CO_RETURN_IF_ERROR(co_await member_->address_tracker.fence_predecessor());
+    CO_RETURN_IF_ERROR(co_await storage_.save_identity({identity.cluster_id}));
+  }
   CO_RETURN_IF_ERROR(co_await member_->address_tracker.claim_identity());
   member_->raft.start(is_incarnation_new);
   member_->failure_detector.start(
@@ -133,6 +141,52 @@ Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, Epoch epo
   co_return co_await member_->replica.fetch_and_publish(source, epoch, deadline);
 }
 
+// Restarted voters may be waiting for the nodes to remove: see RaftWitnesses.
+Task<Result<>> ClusterController::change_topology(const TopologyChange& change) {
+  if (const auto* removal = std::get_if<RemoveNodes>(&change)) {
+    WaitGroup calls;
+    const ConsensusStatus status = get_consensus_status();
+    for (const NodeId voter : status.voters) {
+      if (!member_->failure_detector.is_node_up(voter)) continue;
+      calls.spawn(transport_.call(member_->replica.get_topology().nodes[voter].get_endpoint(),
+                                  LostNodesRequest{removal->nodes},
+                                  options_.failure_detector.probe_timeout));
+    }
+    co_await calls.wait();
+  }
+  co_return co_await member_->log_client.change_topology(change);
+}
+
+Task<Result<>> ClusterController::recover_metadata_quorum(std::set<NodeId> lost_nodes) {
+  const size_t live_voter_count = std::ranges::count_if(
+      get_consensus_status().voters,
+      [this](NodeId voter) { return member_->failure_detector.is_node_up(voter); });
+  if (live_voter_count > member_->replica.get_state().voters.size() / 2 &&
+      co_await member_->log_client.catch_up_with_log()) {
+    co_return make_error(ErrorCode::invalid_argument, "the metadata log has a quorum");
+  }
+  co_return co_await replace_raft_group(std::move(lost_nodes), transport_, member_->raft,
+                                        member_->replica);
+}
+
+std::vector<std::string> ClusterController::list_problems() const {
+  std::vector<std::string> problems = member_->fork_detector.list_problems();
+  if (const std::set<NodeId>& voters = member_->raft.get_witnesses().get_awaited_nodes();
+      !voters.empty()) {
+    problems.push_back(fmt::format(
+        "does not vote on schema and membership changes until it hears from {}, which may know a "
+        "later state of its disk; remove or replace a node that will not return, or run "
+        "recover-metadata-quorum",
+        format_node_addresses(member_->replica.get_topology(), voters)));
+  }
+  if (member_->raft.is_registration_overdue()) {
+    problems.emplace_back(
+        "has lost its Raft state, and waits for the metadata quorum; if a majority of the voters "
+        "is lost, run recover-metadata-quorum");
+  }
+  return problems;
+}
+
 ConsensusStatus ClusterController::get_consensus_status() const {
   ConsensusStatus status;
   for (const raft::ServerId voter : member_->replica.get_state().voters) {
@@ -152,6 +206,11 @@ Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
           stored.metadata->topology->find_node_by_incarnation(local_node.incarnation)) {
     stored.local_node_id = member->id;
     storage_.set_local_node_id(member->id);
+    if (member->has_rejoined && member->address != local_node.address) {
+      stored.identity = {.cluster_id = stored.metadata->topology->cluster_id,
+                         .has_unfenced_predecessor = true};
+      CO_RETURN_IF_ERROR(co_await storage_.save_identity(stored.identity));
+    }
   }
   if (stored.metadata->epoch != kFirstEpoch) {
     co_return co_await storage_.save_metadata(*stored.metadata);

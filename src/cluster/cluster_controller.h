@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cluster/cluster_formation.h"
+#include "cluster/fork_detector.h"
 #include "cluster/log_client.h"
 #include "cluster/membership_manager.h"
 
@@ -19,6 +20,12 @@ class ClusterController {
 
   // Errors: not_ready, timeout.
   Task<Result<>> fetch_metadata(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
+  // See the functions of ClusterService with these names.
+  StartProgress& get_start_progress() { return start_progress_; }
+  Task<Result<>> change_topology(const TopologyChange& change);
+  Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);
+  std::vector<std::string> list_problems() const;
+
   Epoch get_saved_epoch() const { return member_->replica.get_saved_epoch(); }
   LogClient& get_log_client() { return member_->log_client; }
   FailureDetector& get_failure_detector() { return member_->failure_detector; }
@@ -33,6 +40,7 @@ class ClusterController {
     Member(ClusterController& controller, StoredNodeState stored, NodeId local_node_id);
 
     MetadataReplica replica;
+    ForkDetector fork_detector;
     FailureDetector failure_detector;
     AddressTracker address_tracker;
     RaftDriver raft;
@@ -52,6 +60,7 @@ class ClusterController {
   rpc::RpcService& rpc_;
   Transport transport_{rpc_};
   NodeStorage storage_{options_.directory};
+  StartProgress start_progress_;
   std::optional<ClusterFormation> formation_;
   std::optional<CorePublisher> publisher_;
   std::unique_ptr<Member> member_;

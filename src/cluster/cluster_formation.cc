@@ -11,7 +11,6 @@ constexpr Duration kDiscoveryTimeout = 1s;
 constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
-constexpr Duration kWaitReportPeriod = 5s;
 constexpr uint32_t kMaxTokensPerNode = 256;
 constexpr uint32_t kMaxReplicaGroupings = 4;
 constexpr uint32_t kMaxIgnoreMsb = 32;
@@ -41,8 +40,15 @@ Result<> check_cluster_settings(const ClusterOptions& options) {
 
 ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity identity,
                                    rpc::RpcService& rpc, Transport& transport, NodeStorage& storage,
+                                   StartProgress& progress,
                                    std::function<std::vector<SocketAddress>()> list_voter_addresses)
-    : options_(options), identity_(identity), rpc_(rpc), transport_(transport), storage_(storage) {
+    : options_(options),
+      identity_(identity),
+      rpc_(rpc),
+      transport_(transport),
+      storage_(storage),
+      progress_(progress) {
+  rpc_.set_contact_listener([this](const SocketAddress& address) { contacts_.insert(address); });
   if (identity_.cluster_id) transport_.set_cluster_id(*identity_.cluster_id);
   rpc_.register_call_handler<DiscoveryRequest>(
       [this, list_voter_addresses = std::move(list_voter_addresses)](
@@ -57,13 +63,11 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
 
 Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node) {
   CO_RETURN_IF_ERROR(check_cluster_settings(options_));
-  MonotonicTime report_time = get_monotonic_time() + 1s;
   for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 5 / 4, kMaxRetryDelay)) {
     CO_ASSIGN_OR_RETURN(auto state, co_await attempt_membership(local_node));
-    if (state) co_return std::move(*state);
-    if (get_monotonic_time() >= report_time) {
-      log_info("waiting to become a member of the cluster: {}", wait_reason_);
-      report_time = get_monotonic_time() + kWaitReportPeriod;
+    if (state) {
+      progress_.end_wait();
+      co_return std::move(*state);
     }
     co_await sleep_for(delay);
     // A seed may restart at another address while this node waits.
@@ -74,7 +78,14 @@ Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node)
 
 Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
     const NodeInfo& local_node) {
-  CO_ASSIGN_OR_RETURN(Discovery discovery, co_await discover_cluster());
+  CO_ASSIGN_OR_RETURN(Discovery discovery, co_await discover_cluster(seeds_));
+  if (discovery.voter_addresses.empty() && !discovery.unreachable_seed_error && is_lowest_seed() &&
+      !identity_.is_founding) {
+    CO_ASSIGN_OR_RETURN(Discovery contacted,
+                        co_await discover_cluster(std::vector(contacts_.begin(), contacts_.end())));
+    if (!discovery.cluster_id) discovery.cluster_id = contacted.cluster_id;
+    discovery.voter_addresses = std::move(contacted.voter_addresses);
+  }
   if (discovery.cluster_id) {
     CO_RETURN_IF_ERROR(co_await record_cluster_id(*discovery.cluster_id, false));
   }
@@ -82,19 +93,26 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
     co_return co_await attempt_join(local_node, std::move(discovery.voter_addresses));
   }
   if (discovery.unreachable_seed_error) {
-    wait_reason_ = discovery.unreachable_seed_error->message;
+    report_wait(discovery.unreachable_seed_error->message);
+  } else if (options_.has_stored_data) {
+    report_wait(fmt::format(
+        "this node has data, but {} has no metadata, and no member has answered; to found a new "
+        "cluster, empty the data directory",
+        options_.directory));
   } else if (identity_.is_founding) {
     co_return std::optional(make_initial_state(local_node));
-  } else if (!identity_.cluster_id && is_lowest_seed()) {
-    CO_RETURN_IF_ERROR(co_await record_cluster_id(generate_uuid(get_random()), true));
+  } else if (identity_.cluster_id || !is_lowest_seed()) {
+    report_wait("no other seed is a member yet");
+  } else if (seeds_.size() <= 1 && get_monotonic_time() < start_time_ + options_.founding_delay) {
+    report_wait("this node is the only seed, and founds a cluster unless a member connects soon");
   } else {
-    wait_reason_ = "no other seed is a member yet";
+    CO_RETURN_IF_ERROR(co_await record_cluster_id(generate_uuid(get_random()), true));
   }
   co_return std::optional<MetadataState>();
 }
 
-Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster() {
-  std::vector<SocketAddress> seeds = seeds_;
+Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
+    std::vector<SocketAddress> seeds) {
   std::erase(seeds, transport_.get_local_address());
   const DiscoveryRequest request{identity_.is_founding ? identity_.cluster_id : std::nullopt};
   std::vector<Task<Result<DiscoveryResponse>>> calls;
@@ -138,13 +156,23 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
       .supports_vectors = true,
       .has_configured_host_id = options_.host_id.has_value(),
       .replaced_host_id = options_.replaced_host_id,
-      .feature_level = kLatestFeatureLevel};
+      .feature_level = kLatestFeatureLevel,
+      .ignore_msb = options_.ignore_msb,
+      .has_stored_data = options_.has_stored_data,
+      .is_takeover_forced = progress_.is_takeover_forced()};
+  Error error;
   for (const SocketAddress& voter : voters) {
     Result<MetadataState> state = co_await transport_.call({voter}, request, kJoinTimeout);
     if (state) co_return std::optional(std::move(*state));
-    if (is_refusal(state.error())) co_return std::unexpected(std::move(state.error()));
-    wait_reason_ = "no metadata leader has admitted the node: " + state.error().message;
-    if (state.error().code == ErrorCode::conflict) break;  // Only the leader answers so.
+    error = std::move(state.error());
+    if (is_refusal(error)) co_return std::unexpected(std::move(error));
+    // Only the leader answers so.
+    if (error.code == ErrorCode::conflict || error.code == ErrorCode::already_exists) break;
+  }
+  if (error.code == ErrorCode::already_exists) {
+    progress_.report_takeover_wait(std::move(error.message));
+  } else {
+    report_wait("no metadata leader has admitted the node: " + error.message);
   }
   co_return std::optional<MetadataState>();
 }
@@ -155,20 +183,22 @@ MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
   std::vector<RingNode> ring_nodes = {{local_node.datacenter, local_node.rack}};
   allocate_tokens(ring_nodes, {options_.replica_groupings, options_.tokens_per_node});
   local_node.tokens = std::move(ring_nodes[0].tokens);
-  return MetadataState{.epoch = kFirstEpoch,
-                       .topology = std::make_shared<const Topology>(
-                           Topology{.epoch = kFirstEpoch,
-                                    .cluster_id = *identity_.cluster_id,
-                                    .cluster_name = options_.cluster_name,
-                                    .ignore_msb = options_.ignore_msb,
-                                    .tokens_per_node = options_.tokens_per_node,
-                                    .nodes = {std::move(local_node)},
-                                    .replica_groupings = options_.replica_groupings}),
-                       .schema = std::make_shared<const Schema>(
-                           Schema{.version = *identity_.cluster_id,
-                                  .type_history = std::make_shared<TypeHistory>(),
-                                  .feature_level = kLatestFeatureLevel}),
-                       .voters = {incarnation}};
+  MetadataState state{.epoch = kFirstEpoch,
+                      .topology = std::make_shared<const Topology>(
+                          Topology{.epoch = kFirstEpoch,
+                                   .cluster_id = *identity_.cluster_id,
+                                   .cluster_name = options_.cluster_name,
+                                   .ignore_msb = options_.ignore_msb,
+                                   .tokens_per_node = options_.tokens_per_node,
+                                   .nodes = {std::move(local_node)},
+                                   .replica_groupings = options_.replica_groupings}),
+                      .schema = std::make_shared<const Schema>(
+                          Schema{.version = *identity_.cluster_id,
+                                 .type_history = std::make_shared<TypeHistory>(),
+                                 .feature_level = kLatestFeatureLevel}),
+                      .voters = {incarnation}};
+  state.start_history();
+  return state;
 }
 
 Task<Result<>> ClusterFormation::record_cluster_id(Uuid cluster_id, bool is_founding) {
@@ -181,6 +211,10 @@ Task<Result<>> ClusterFormation::record_cluster_id(Uuid cluster_id, bool is_foun
   identity_ = identity;
   transport_.set_cluster_id(cluster_id);
   co_return Result<>();
+}
+
+void ClusterFormation::report_wait(std::string_view reason) {
+  progress_.report_wait(fmt::format("waiting to become a member of the cluster: {}", reason));
 }
 
 bool ClusterFormation::is_lowest_seed() const {

@@ -2,11 +2,13 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_options.h"
 #include "cluster/messages.h"
 #include "cluster/node_storage.h"
+#include "cluster/start_progress.h"
 #include "cluster/transport.h"
 
 namespace widecore::cluster {
@@ -18,12 +20,13 @@ inline constexpr Epoch kFirstEpoch = 1;
 //
 // Only the lowest seed founds a cluster, and only after every other seed has first denied having
 // one and then durably recorded the new id. So while one seed keeps its disk, the seed list cannot
-// yield a second cluster.
+// yield a second cluster. A seed also asks the nodes that have connected to it before it founds
+// one.
 class ClusterFormation {
  public:
   // `list_voter_addresses` returns nothing until the node is a member.
   ClusterFormation(const ClusterOptions& options, NodeIdentity identity, rpc::RpcService& rpc,
-                   Transport& transport, NodeStorage& storage,
+                   Transport& transport, NodeStorage& storage, StartProgress& progress,
                    std::function<std::vector<SocketAddress>()> list_voter_addresses);
 
   // Founds or joins a cluster, without a time limit, and returns a state that includes
@@ -40,13 +43,14 @@ class ClusterFormation {
   };
 
   Task<Result<std::optional<MetadataState>>> attempt_membership(const NodeInfo& local_node);
-  Task<Result<Discovery>> discover_cluster();
+  Task<Result<Discovery>> discover_cluster(std::vector<SocketAddress> seeds);
   Task<Result<std::optional<MetadataState>>> attempt_join(const NodeInfo& local_node,
                                                           std::vector<SocketAddress> voters);
   MetadataState make_initial_state(NodeInfo local_node) const;
   // Does nothing if the node already has a cluster id.
   Task<Result<>> record_cluster_id(Uuid cluster_id, bool is_founding);
   bool is_lowest_seed() const;
+  void report_wait(std::string_view reason);
 
   const ClusterOptions& options_;
   std::vector<SocketAddress> seeds_ = options_.seeds;
@@ -54,8 +58,10 @@ class ClusterFormation {
   rpc::RpcService& rpc_;
   Transport& transport_;
   NodeStorage& storage_;
+  StartProgress& progress_;
   Semaphore identity_mutex_{1};
-  std::string wait_reason_;
+  const MonotonicTime start_time_ = get_monotonic_time();
+  std::set<SocketAddress> contacts_;  // The nodes that have connected to this one.
 };
 
 }  // namespace widecore::cluster

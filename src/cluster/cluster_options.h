@@ -39,13 +39,20 @@ struct ClusterOptions {
   // Set if a name in `seeds` or `replaced_address` could not be resolved. A member does not need
   // them; any other node fails to start with this error.
   std::optional<Error> resolution_error;
+  // Whether the stores have rows. Their table ids belong to some cluster, so a node without
+  // metadata then neither founds a cluster nor joins as a new member.
+  bool has_stored_data = false;
+  // A sole seed waits this long for a member to connect before it founds a cluster. A member may
+  // first have to time out a connection attempt from before the start of the seed's machine.
+  Duration founding_delay = 3s;
   std::string datacenter = "datacenter1";
   std::string rack = "rack1";
 
   // Only the founder's values count: read the cluster's from ClusterMetadata.
   uint32_t replica_groupings = 2;
   uint32_t tokens_per_node = 12;  // Without replica groups.
-  uint32_t ignore_msb = 20;
+
+  uint32_t ignore_msb = 20;  // The cluster admits no node with another value.
 
   // A Raft election starts after 10 to 20 ticks without a leader.
   Duration raft_tick_period = 100ms;

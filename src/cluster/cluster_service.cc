@@ -69,8 +69,7 @@ Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondi
 }
 
 Task<Result<>> ClusterService::change_topology(TopologyChange change) {
-  co_return co_await run_on_controller_core(
-      [&] { return controller_->get_log_client().change_topology(change); });
+  co_return co_await run_on_controller_core([&] { return controller_->change_topology(change); });
 }
 
 Task<Result<>> ClusterService::catch_up_with_log() {
@@ -112,6 +111,23 @@ Task<ConsensusStatus> ClusterService::get_consensus_status() {
 
 bool ClusterService::is_metadata_group_complete() const {
   return owned_controller_->is_metadata_group_complete();
+}
+
+StartProgress& ClusterService::get_start_progress() {
+  return owned_controller_->get_start_progress();
+}
+
+std::vector<std::string> ClusterService::list_problems() const {
+  return owned_controller_->list_problems();
+}
+
+Task<Result<>> ClusterService::recover_metadata_quorum(std::set<NodeId> lost_nodes) {
+  co_return co_await run_on_controller_core(
+      [&] { return controller_->recover_metadata_quorum(lost_nodes); });
+}
+
+void ClusterService::install_history(const rpc::LogHistory& history) {
+  rpc_.set_log_history(history);
 }
 
 void ClusterService::install_addresses(const Topology& topology, NodeId local_node_id) {

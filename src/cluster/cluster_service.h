@@ -15,11 +15,13 @@
 
 namespace widecore::rpc {
 class RpcService;
-}
+struct LogHistory;
+}  // namespace widecore::rpc
 
 namespace widecore::cluster {
 
 class ClusterController;
+class StartProgress;
 
 // The metadata log as the local node sees it.
 struct ConsensusStatus {
@@ -115,11 +117,20 @@ class ClusterService {
   // False until this node's Raft state is verified, and while a lost vote is not replaced. Core 0.
   bool is_metadata_group_complete() const;
 
+  // Core 0, also before and during start().
+  StartProgress& get_start_progress();
+  // What keeps this node from the metadata log. Each text follows the node's name. Core 0.
+  std::vector<std::string> list_problems() const;
+  // Starts a new metadata group from what the reachable members have. Core 0.
+  // Errors: invalid_argument: the log has a quorum. Those of replace_raft_group().
+  Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);
+
  private:
   friend class CorePublisher;
 
   void install_metadata(std::shared_ptr<const ClusterMetadata> metadata);
   void install_held_tables(const std::set<TableId>& held_tables);
+  void install_history(const rpc::LogHistory& history);
   void install_addresses(const Topology& topology, NodeId local_node_id);
   void admit_peers();
   void install_status(NodeId id, const NodeStatus& status);

@@ -56,6 +56,7 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state,
     co_await metadata->compute_placement(previous.get());
     co_await yield_if_needed();
     service.install_held_tables(held_tables);
+    service.install_history(state.history);
     service.install_metadata(std::move(metadata));
     co_await yield_if_needed();
     previous.reset();  // Freeing a large schema takes a time slice of its own.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/logging.h"
+#include "cluster/replica_sets.h"
 #include "cluster/token_allocator.h"
 #include "cluster/voter_policy.h"
 
@@ -156,7 +157,16 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
   if (std::ranges::count(state.topology->nodes, node.incarnation, &NodeInfo::incarnation) != 0) {
     return refuse_node("it has been removed; start it with an empty data directory");
   }
+  if (request.ignore_msb && request.ignore_msb != state.topology->ignore_msb) {
+    return refuse_node(fmt::format("setting 'sharding_ignore_msb' is {}, but the cluster uses {}",
+                                   *request.ignore_msb, state.topology->ignore_msb));
+  }
   const NodeInfo* member = find_predecessor(*state.topology, request);
+  if (member == nullptr && request.has_stored_data) {
+    return refuse_node(
+        "it has data but no metadata; set host_id if it is a member, or else start it with an "
+        "empty data directory");
+  }
   if (member != nullptr && member->address != node.address &&
       failure_detector_.is_node_up(member->id)) {
     return make_error(ErrorCode::conflict, "host id {} is running at {}",
@@ -187,6 +197,10 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   const auto is_member = [&] {
     return replica_.get_topology().find_node_by_incarnation(node.incarnation) != nullptr;
   };
+  for (const NodeInfo* lost_node : {find_predecessor(replica_.get_topology(), request),
+                                    find_replaced_node(replica_.get_topology(), request)}) {
+    if (lost_node != nullptr) raft_.get_witnesses().mark_node_lost(lost_node->id);
+  }
   CO_RETURN_IF_ERROR(co_await raft_.confirm_read());
   if (is_member()) co_return replica_.get_state();
   if (const NodeInfo* predecessor = find_predecessor(replica_.get_topology(), request)) {
@@ -194,6 +208,7 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   } else if (replica_.get_topology().find_node_by_address(node.address) != nullptr) {
     CO_RETURN_IF_ERROR(co_await address_tracker_.check_members_support_claims());
   }
+  CO_RETURN_IF_ERROR(co_await check_takeover_by_address(request));
   if (is_member()) co_return replica_.get_state();
   CO_RETURN_IF_ERROR(check_admissible(request));
   waiting_nodes_[node.address] = request;
@@ -202,6 +217,25 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   if (is_member()) co_return replica_.get_state();
   co_return make_error(ErrorCode::conflict, "the cluster changed during the admission of {}",
                        format_socket_address(node.address));
+}
+
+// An address does not tell a member that has lost its disk from a new node, whose takeover discards
+// the member's intact disk. A rebuild makes that good only for ranges with another replica.
+Task<Result<>> MembershipManager::check_takeover_by_address(const JoinRequest& request) const {
+  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+  const NodeInfo* member = find_predecessor(*topology, request);
+  if (member == nullptr || request.has_configured_host_id || request.has_stored_data ||
+      request.is_takeover_forced || find_replaced_node(*topology, request) == member) {
+    co_return Result<>();
+  }
+  const ReplicaSets replica_sets = co_await list_replica_sets(replica_.get_state(), member->id);
+  if (!replica_sets.contains({member->id})) co_return Result<>();
+  co_return make_error(
+      ErrorCode::already_exists,
+      "this node has no data and the address of host id {}, which has the only replica of some "
+      "ranges; waiting for that member to start at another address; if its data is lost, run "
+      "accept-data-loss on this node",
+      format_uuid(member->host_id));
 }
 
 // The predecessor may have moved while this node was unreachable.

@@ -27,6 +27,7 @@ class MembershipManager {
  private:
   Task<Result<MetadataState>> admit_node(JoinRequest request);
   Result<> check_admissible(const JoinRequest& request) const;
+  Task<Result<>> check_takeover_by_address(const JoinRequest& request) const;
   Task<> fetch_address_claims(NodeId predecessor);
   Task<Result<>> admit_waiting_nodes();
   Task<> run_voter_loop();

@@ -41,7 +41,11 @@ struct RaftMessage {
 struct WitnessResponse {
   uint64_t state_version = 0;
   Epoch epoch = 0;
-  WIDECORE_FIELDS(state_version, epoch)
+  // Whether the responder's own Raft state has been verified since its start. Older versions omit
+  // this and `log_end`.
+  bool is_verified = true;
+  std::pair<raft::Term, raft::LogIndex> log_end{};
+  WIDECORE_FIELDS(state_version, epoch, is_verified, log_end)
 };
 
 // Asks for the greatest RaftMessage::state_version that the receiver has had from `server`.
@@ -51,6 +55,30 @@ struct WitnessRequest {
 
   raft::ServerId server = raft::kNoServer;
   WIDECORE_FIELDS(server)
+};
+
+// To the voters: an operator has declared that these nodes will not return.
+struct LostNodesRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(23);
+  using Response = std::monostate;
+
+  std::vector<NodeId> nodes;
+  WIDECORE_FIELDS(nodes)
+};
+
+struct RaftPauseResponse {
+  Epoch epoch = 0;
+  raft::PersistentState state;
+  WIDECORE_FIELDS(epoch, state)
+};
+
+// To any member, from one that replaces the Raft group. See RaftDriver::pause_server().
+struct RaftPauseRequest {
+  static constexpr rpc::Verb kVerb = make_control_verb(24);
+  using Response = RaftPauseResponse;
+
+  NodeId requester = 0;
+  WIDECORE_FIELDS(requester)
 };
 
 // Brings the requester up to the responder's epoch, with the whole state or with committed entries.
@@ -136,6 +164,7 @@ struct FeatureLevelRequest {
 };
 
 // To the leader, which assigns the id and the tokens. The response includes the node.
+// Errors: already_exists: the node would take the place of a member that has the only copy of data.
 struct JoinRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(6);
   using Response = MetadataState;
@@ -147,15 +176,20 @@ struct JoinRequest {
   // Overrides `replaced_address`, which must be set too, so that an older leader refuses the node.
   std::optional<Uuid> replaced_host_id{};
   uint16_t feature_level = 0;  // The greatest Schema::feature_level that the node supports.
+  std::optional<uint32_t> ignore_msb{};
+  bool has_stored_data = false;    // See ClusterOptions::has_stored_data.
+  bool is_takeover_forced = true;  // See StartProgress. Older versions cannot be told to force it.
   WIDECORE_FIELDS(node, replaced_address, supports_vectors, has_configured_host_id,
-                  replaced_host_id, feature_level)
+                  replaced_host_id, feature_level, ignore_msb, has_stored_data, is_takeover_forced)
 };
 
 struct AddressResponse {
   Epoch epoch = 0;
   std::vector<AddressClaim> claims;
   bool is_probed_node_running = false;
-  WIDECORE_FIELDS(epoch, claims, is_probed_node_running)
+  // The responder is the member that `claims` have at its address, and a restart keeps `claims`.
+  bool is_confirmation = true;
+  WIDECORE_FIELDS(epoch, claims, is_probed_node_running, is_confirmation)
 };
 
 // To any member, also anonymously. It answers when all its cores have the claims of both sides.

@@ -42,6 +42,7 @@ class MetadataReplica {
   void apply_update(LogUpdate update);
 
   const AddressClaims& get_address_claims() const { return address_claims_; }
+  bool has_saved_address_claims() const { return saved_address_revision_ == address_revision_; }
   // Applies the claims that are greater than the known ones. Completes when all cores have them.
   Task<> merge_address_claims(std::vector<AddressClaim> claims);
 

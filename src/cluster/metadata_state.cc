@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "base/checksum.h"
 
 namespace widecore::cluster {
 namespace {
+
+constexpr uint16_t kHistoryFeatureLevel = 2;
 
 template <typename Change>
 void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
@@ -36,6 +39,9 @@ void apply_command(MetadataState& state, const AdmissionCommand& command) {
       confirmed->second > state.schema->feature_level) {
     auto schema = std::make_shared<Schema>(*state.schema);
     schema->feature_level = confirmed->second;
+    if (schema->feature_level >= kHistoryFeatureLevel && state.history.segments.empty()) {
+      state.start_history();
+    }
     state.schema = std::move(schema);
   }
   if (command.topology_epoch != state.topology->epoch) return;
@@ -67,9 +73,24 @@ Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {
     ASSIGN_OR_RETURN(command, deserialize<Command>(entry.command));
   }
   epoch = entry.index;
+  if (!history.segments.empty()) {
+    history.epoch = epoch;
+    if (entry.leader_nonce != leader_nonce) history.start_segment(epoch, entry.leader_nonce);
+  }
+  leader_nonce = entry.leader_nonce;
   if (entry.configuration) voters = entry.configuration->voters;
   if (command) std::visit([&](const auto& body) { apply_command(*this, body); }, *command);
   return {};
+}
+
+void MetadataState::start_history() {
+  uint64_t hash = leader_nonce;
+  for (const auto& [keyspace_name, keyspace] : schema->keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      hash = compute_hash(serialize(std::tie(hash, keyspace_name, name, table->table_id)));
+    }
+  }
+  history.start_segment(epoch, hash);
 }
 
 const ChangeOutcome* MetadataState::find_outcome(const Uuid& request_id) const {

@@ -6,6 +6,7 @@
 
 #include "cluster/topology_change.h"
 #include "raft/types.h"
+#include "rpc/log_history.h"
 
 // The replicated state machine of the metadata log.
 namespace widecore::cluster {
@@ -76,7 +77,14 @@ struct MetadataState {
   Epoch evicted_epoch = 0;
   // The node that wrote the file. It is set only within NodeStorage, and is not replicated.
   std::optional<NodeId> file_owner{};
-  WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch, file_owner)
+  // Empty below feature level 2, because older versions do not record it.
+  rpc::LogHistory history{};
+  uint64_t leader_nonce = 0;  // Of the last entry.
+  WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch, file_owner, history,
+                  leader_nonce)
+
+  // Starts `history` at `epoch`. Its first hash covers the table ids, to expose an earlier fork.
+  void start_history();
 
   // `entry` must have the index epoch + 1.
   // Errors: corruption: the command cannot be decoded. The state is unchanged.

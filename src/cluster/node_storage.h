@@ -13,7 +13,10 @@ struct NodeIdentity {
   // Recorded before the node founds or asks to join that cluster, and never changed.
   std::optional<Uuid> cluster_id;
   bool is_founding = false;  // The node chose cluster_id and is not a member yet.
-  WIDECORE_FIELDS(cluster_id, is_founding)
+  // The node was admitted without data as a member whose earlier process, at another address, may
+  // still be able to complete quorums.
+  bool has_unfenced_predecessor = false;
+  WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor)
 };
 
 // The id is stored with the state that it names, so that they can only be lost together.

@@ -2,7 +2,6 @@
 
 #include "base/assert.h"
 #include "base/logging.h"
-#include "cluster/raft_witnesses.h"
 #include "runtime/metrics.h"
 #include "runtime/preemptible_serialization.h"
 
@@ -11,6 +10,7 @@ namespace {
 
 // A node that no leader has contacted needs ticks only to retry its registration.
 constexpr int kNonMemberTickFactor = 5;
+constexpr Duration kRegistrationTimeout = 15s;
 constexpr std::string_view kRollbackReason = "its Raft state is older than what it has sent";
 
 std::unique_ptr<raft::RaftServer> make_server(const RaftRecord& record) {
@@ -34,6 +34,7 @@ RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_pe
 
 void RaftDriver::start(bool is_incarnation_new) {
   is_incarnation_new_ = is_incarnation_new;
+  was_registered_ = !is_incarnation_new;
   register_metric_function("widecore_metadata_leader", "1 on the leader of the metadata log.",
                            [this] { return server_->is_leader() ? 1 : 0; });
   transport_.register_message_handler<RaftMessage>(
@@ -42,7 +43,16 @@ void RaftDriver::start(bool is_incarnation_new) {
       [this](rpc::Endpoint, WitnessRequest request) -> Task<Result<WitnessResponse>> {
         const auto known = record_.witnessed_versions.find(request.server);
         co_return WitnessResponse{known == record_.witnessed_versions.end() ? 0 : known->second,
-                                  replica_.get_epoch()};
+                                  replica_.get_epoch(), is_verified(), record_.state.get_log_end()};
+      });
+  transport_.register_call_handler<LostNodesRequest>(
+      [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
+        for (const NodeId node : request.nodes) witnesses_.mark_node_lost(node);
+        co_return std::monostate();
+      });
+  transport_.register_call_handler<RaftPauseRequest>(
+      [this](rpc::Endpoint, RaftPauseRequest request) -> Task<Result<RaftPauseResponse>> {
+        co_return pause_server(request.requester);
       });
   transport_.register_call_handler<BarrierRequest>(
       [this](rpc::Endpoint, BarrierRequest request) -> Task<Result<LogUpdate>> {
@@ -60,8 +70,13 @@ void RaftDriver::start(bool is_incarnation_new) {
 }
 
 std::optional<raft::ServerId> RaftDriver::find_unregistered_incarnation() const {
-  if (!is_active_ || !is_incarnation_new_ || is_registered()) return std::nullopt;
+  if (!is_active_ || was_registered_ || is_registered()) return std::nullopt;
   return record_.incarnation;
+}
+
+bool RaftDriver::is_registration_overdue() const {
+  return find_unregistered_incarnation() &&
+         get_monotonic_time() > server_start_time_ + kRegistrationTimeout;
 }
 
 Task<Result<>> RaftDriver::commit_command(std::string command) {
@@ -96,21 +111,21 @@ Task<> RaftDriver::run_tick_loop() {
     signal_activity();
     const bool has_joined_group = !server_->get_log().get_configuration().voters.empty();
     co_await sleep_for(has_joined_group ? tick_period_ : kNonMemberTickFactor * tick_period_);
+    if (is_paused()) continue;
     if (server_->is_leader() || !is_disk_stalled()) server_->advance_tick();
   }
 }
 
 Task<bool> RaftDriver::is_record_outdated() {
-  const uint64_t witnessed_version = co_await fetch_witnessed_version(
-      record_.incarnation, transport_, replica_, failure_detector_, heard_witnesses_);
+  const uint64_t witnessed_version =
+      co_await witnesses_.fetch_witnessed_version(record_.incarnation);
   co_return !is_incarnation_new_ && witnessed_version > record_.version;
 }
 
 // Otherwise only the next restart would expose a rollback, perhaps while another voter has lost its
 // disk, and the group would then have no quorum.
 Task<> RaftDriver::query_late_witnesses() {
-  while (!is_incarnation_new_ && co_await wait_for_unheard_voter(
-                                     transport_, replica_, failure_detector_, heard_witnesses_)) {
+  while (!is_incarnation_new_ && co_await witnesses_.wait_for_unheard_voter()) {
     if (co_await is_record_outdated()) {
       has_late_rollback_evidence_ = true;
       signal_activity();
@@ -130,9 +145,11 @@ Task<> RaftDriver::run_output_loop() {
     if (!is_incarnation_new_ && has_late_rollback_evidence_) {
       co_await replace_incarnation(kRollbackReason);
     }
-    if (!is_incarnation_new_ && !is_registered()) {
+    if (was_registered_ && !is_registered()) {
       co_await replace_incarnation("the cluster knows it by another id");
     }
+    if (adopted_record_) co_await install_record(*std::exchange(adopted_record_, {}));
+    was_registered_ |= is_registered();
     raft::Output output = server_->take_output();
     if (output.state) {
       record_.state = std::move(*output.state);
@@ -151,13 +168,37 @@ Task<> RaftDriver::run_output_loop() {
 
 Task<> RaftDriver::replace_incarnation(std::string_view reason) {
   log_warning("this node rejoins the metadata group under a new id, because {}", reason);
+  return install_record(generate_raft_record());
+}
+
+Task<> RaftDriver::install_record(RaftRecord record) {
   is_active_ = false;
-  record_ = generate_raft_record();
+  record_ = std::move(record);
   server_ = make_server(record_);
   last_confirmed_read_ = {};
   co_await save_record();
   is_incarnation_new_ = true;
+  was_registered_ = false;
+  server_start_time_ = get_monotonic_time();
+  pause_end_time_ = {};
   is_active_ = true;
+}
+
+void RaftDriver::adopt_record(RaftRecord record) {
+  adopted_record_ = std::move(record);
+  for (const NodeInfo& node : replica_.get_topology().nodes) witnesses_.mark_node_lost(node.id);
+  signal_activity();
+}
+
+Result<RaftPauseResponse> RaftDriver::pause_server(NodeId requester) {
+  if (is_paused() && requester != pause_requester_) {
+    return make_error(ErrorCode::conflict,
+                      "another node has tried to recover the metadata quorum in the last {} s",
+                      to_seconds(kPauseDuration));
+  }
+  pause_requester_ = requester;
+  pause_end_time_ = get_monotonic_time() + kPauseDuration;
+  return RaftPauseResponse{replica_.get_epoch(), record_.state};
 }
 
 Task<> RaftDriver::save_record() {
@@ -172,7 +213,10 @@ Task<> RaftDriver::save_record() {
 }
 
 void RaftDriver::receive_message(const rpc::Endpoint& source, RaftMessage received) {
-  if (!is_active_ || is_disk_stalled()) return;
+  if (!is_active_ || is_paused() || is_disk_stalled() ||
+      witnesses_.is_outdated_candidacy(received.message)) {
+    return;
+  }
   source_endpoints_[received.message.source] = source;
   uint64_t& witnessed_version = record_.witnessed_versions[received.message.source];
   if (received.state_version > witnessed_version) {
@@ -219,6 +263,7 @@ void RaftDriver::apply_output(raft::Output output) {
 }
 
 void RaftDriver::send_message(raft::Message message) {
+  if (witnesses_.is_outdated_candidacy(message)) return;
   if (const NodeInfo* node =
           replica_.get_topology().find_node_by_incarnation(message.destination)) {
     transport_.send_message(node->get_endpoint(), RaftMessage{std::move(message), record_.version});

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "cluster/failure_detector.h"
 #include "cluster/metadata_replica.h"
+#include "cluster/raft_witnesses.h"
 #include "raft/raft_server.h"
 
 namespace widecore::cluster {
@@ -27,8 +27,11 @@ class RaftDriver {
   const raft::RaftServer& get_server() const { return *server_; }
   // The id that the topology must be given for the local node, if it has another.
   std::optional<raft::ServerId> find_unregistered_incarnation() const;
+  // Whether find_unregistered_incarnation() has had a result for longer than an election takes.
+  bool is_registration_overdue() const;
   // Whether the local Raft state has been verified, and the topology has its id.
   bool is_verified() const { return is_active_ && is_registered(); }
+  RaftWitnesses& get_witnesses() { return witnesses_; }
   // Completes after the next tick, message, proposal or output.
   ConditionVariable::Awaiter wait_for_activity() { return activity_.wait(); }
 
@@ -41,8 +44,12 @@ class RaftDriver {
   // Errors: those of RaftServer::propose_configuration().
   Result<> propose_configuration(raft::Configuration configuration);
 
+  // Continues as the server of `record`, once that is saved.
+  void adopt_record(RaftRecord record);
+
   // Bounds commit_command() and confirm_read().
   static constexpr Duration kRequestTimeout = 2s;
+  static constexpr Duration kPauseDuration = 10s;
 
  private:
   static constexpr uint64_t kMaxLogEntryCount = 32;
@@ -54,7 +61,12 @@ class RaftDriver {
   Task<> query_late_witnesses();
   Task<> run_output_loop();
   Task<> replace_incarnation(std::string_view reason);
+  Task<> install_record(RaftRecord record);
   Task<> save_record();
+  // The server handles no message and no tick for kPauseDuration, unless it is replaced.
+  // Errors: conflict: another node has paused it.
+  Result<RaftPauseResponse> pause_server(NodeId requester);
+  bool is_paused() const { return get_monotonic_time() < pause_end_time_; }
   void receive_message(const rpc::Endpoint& source, RaftMessage received);
   Result<> check_active() const;
   bool is_registered() const;
@@ -71,12 +83,17 @@ class RaftDriver {
   bool is_active_ = false;
   bool has_unsaved_witness_ = false;
   bool has_late_rollback_evidence_ = false;
-  std::set<NodeId> heard_witnesses_;
+  bool was_registered_ = false;  // If so, a topology without the id has revoked it.
+  std::optional<RaftRecord> adopted_record_;
+  MonotonicTime server_start_time_ = get_monotonic_time();
+  MonotonicTime pause_end_time_;
+  NodeId pause_requester_ = 0;
   Duration tick_period_;
   Transport& transport_;
   NodeStorage& storage_;
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
+  RaftWitnesses witnesses_{transport_, replica_, failure_detector_};
   Event has_output_;
   std::optional<MonotonicTime> save_start_time_;
   ConditionVariable activity_;

@@ -6,67 +6,96 @@ namespace {
 constexpr Duration kWitnessTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxNonVoterWitnessCount = 4;
-
-std::vector<NodeId> list_other_voters(const MetadataState& state, const Transport& transport) {
-  std::vector<NodeId> ids;
-  for (const raft::ServerId voter : state.voters) {
-    const NodeInfo* node = state.topology->find_node_by_incarnation(voter);
-    if (node != nullptr && !transport.is_local(node->get_endpoint())) ids.push_back(node->id);
-  }
-  return ids;
-}
+// The witness with the newest log wins an election within this time, unless it has failed too.
+constexpr Duration kVoteRestrictionDuration = 10s;
 
 }  // namespace
 
-Task<uint64_t> fetch_witnessed_version(raft::ServerId server, Transport& transport,
-                                       MetadataReplica& replica,
-                                       const FailureDetector& failure_detector,
-                                       std::set<NodeId>& heard_nodes) {
-  uint64_t version = 0;
+Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
   std::set<NodeId> asked_nodes;
-  // The list of voters may be as old as the Raft state, so it is brought up to each witness's.
-  const auto ask_witness = [&](NodeId id) -> Task<> {
-    const rpc::Endpoint witness = replica.get_topology().nodes[id].get_endpoint();
-    const auto response = co_await transport.call(witness, WitnessRequest{server}, kWitnessTimeout);
-    asked_nodes.insert(id);
-    if (!response || !co_await replica.fetch_epoch(witness, response->epoch)) co_return;
-    version = std::max(version, response->state_version);
-    heard_nodes.insert(id);
-  };
-  for (bool is_first_round = true;; is_first_round = false) {
-    std::vector<NodeId> witnesses = list_other_voters(replica.get_state(), transport);
-    const bool needs_answer = !witnesses.empty() && heard_nodes.empty();
+  while (true) {
+    std::set<NodeId> witnesses = list_other_voters();
     // A disk from when the node was the only voter is exposed by the nodes that joined first.
     if (witnesses.empty()) {
-      for (const NodeInfo& node : replica.get_topology().nodes) {
-        if (transport.is_local(node.get_endpoint()) || !node.is_participant()) continue;
-        if (witnesses.size() < kMaxNonVoterWitnessCount) witnesses.push_back(node.id);
+      for (const NodeInfo& node : replica_.get_topology().nodes) {
+        if (transport_.is_local(node.get_endpoint()) || !node.is_participant()) continue;
+        if (witnesses.size() < kMaxNonVoterWitnessCount) witnesses.insert(node.id);
       }
     }
-    std::erase_if(witnesses, [&](NodeId id) {
-      return heard_nodes.contains(id) ||
-             (!needs_answer && asked_nodes.contains(id) && !failure_detector.is_node_up(id));
-    });
-    if (witnesses.empty()) co_return version;
-    if (!is_first_round) co_await sleep_for(kRetryDelay);
+    awaited_nodes_ = list_missing_voters(server);
+    const auto is_up = [this](NodeId id) { return failure_detector_.is_node_up(id); };
+    // Otherwise all are asked again, because one that has answered may be verified by now.
+    if (awaited_nodes_.empty()) {
+      std::erase_if(witnesses, [&](NodeId id) {
+        return heard_nodes_.contains(id) || (asked_nodes.contains(id) && !is_up(id));
+      });
+    }
+    std::erase_if(awaited_nodes_,
+                  [&](NodeId id) { return !asked_nodes.contains(id) || is_up(id); });
+    if (witnesses.empty()) break;
+    if (!asked_nodes.empty()) co_await sleep_for(kRetryDelay);
     WaitGroup requests;
-    for (const NodeId id : witnesses) requests.spawn(ask_witness(id));
+    for (const NodeId id : witnesses) requests.spawn(ask_witness(id, server));
     co_await requests.wait();
+    asked_nodes.merge(witnesses);
   }
+  has_enough_answers_ = true;
+  if (!verification_time_) verification_time_ = get_monotonic_time();
+  co_return witnessed_version_;
 }
 
-Task<bool> wait_for_unheard_voter(const Transport& transport, const MetadataReplica& replica,
-                                  const FailureDetector& failure_detector,
-                                  const std::set<NodeId>& heard_nodes) {
+Task<bool> RaftWitnesses::wait_for_unheard_voter() {
   while (true) {
-    std::vector<NodeId> voters = list_other_voters(replica.get_state(), transport);
-    std::erase_if(voters, [&](NodeId id) { return heard_nodes.contains(id); });
+    std::set<NodeId> voters = list_other_voters();
+    std::erase_if(voters, [&](NodeId id) { return heard_nodes_.contains(id); });
     if (voters.empty()) co_return false;
-    if (std::ranges::any_of(voters, [&](NodeId id) { return failure_detector.is_node_up(id); })) {
+    if (std::ranges::any_of(voters, [&](NodeId id) { return failure_detector_.is_node_up(id); })) {
       co_return true;
     }
     co_await sleep_for(kRetryDelay);
   }
+}
+
+bool RaftWitnesses::is_outdated_candidacy(const raft::Message& message) const {
+  const auto* request = std::get_if<raft::VoteRequest>(&message.body);
+  return request != nullptr && verification_time_ &&
+         get_monotonic_time() < *verification_time_ + kVoteRestrictionDuration &&
+         std::pair(request->last_term, request->last_index) < max_log_end_ &&
+         !std::ranges::includes(heard_nodes_, list_other_voters());
+}
+
+std::set<NodeId> RaftWitnesses::list_other_voters() const {
+  std::set<NodeId> ids;
+  for (const raft::ServerId voter : replica_.get_state().voters) {
+    const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
+    if (node != nullptr && !transport_.is_local(node->get_endpoint())) ids.insert(node->id);
+  }
+  return ids;
+}
+
+std::set<NodeId> RaftWitnesses::list_missing_voters(raft::ServerId server) const {
+  if (has_enough_answers_) return {};
+  const MetadataState& state = replica_.get_state();
+  std::set<NodeId> missing_voters = list_other_voters();
+  std::erase_if(missing_voters, [&](NodeId id) {
+    return heard_nodes_.contains(id) || lost_nodes_.contains(id) ||
+           !state.topology->nodes[id].is_participant();
+  });
+  const bool is_majority = std::ranges::count(state.voters, server) != 0 &&
+                           missing_voters.size() + 1 > state.voters.size() / 2;
+  if (!is_majority && !heard_nodes_.empty()) missing_voters.clear();
+  return missing_voters;
+}
+
+// The list of voters may be as old as the Raft state, so it is brought up to each witness's.
+Task<> RaftWitnesses::ask_witness(NodeId node, raft::ServerId server) {
+  const rpc::Endpoint witness = replica_.get_topology().nodes[node].get_endpoint();
+  const auto response = co_await transport_.call(witness, WitnessRequest{server}, kWitnessTimeout);
+  if (!response || !co_await replica_.fetch_epoch(witness, response->epoch)) co_return;
+  witnessed_version_ = std::max(witnessed_version_, response->state_version);
+  max_log_end_ = std::max(max_log_end_, response->log_end);
+  has_enough_answers_ |= response->is_verified && list_other_voters().contains(node);
+  heard_nodes_.insert(node);
 }
 
 }  // namespace widecore::cluster

@@ -6,17 +6,45 @@
 
 namespace widecore::cluster {
 
-// Returns the greatest RaftRecord::version that the other voters have received from `server`, the
-// local one. It waits, without a time limit, until it has heard every voter that is up and at least
-// one, if there are any. It skips `heard_nodes`, and adds the nodes that answer to them.
-Task<uint64_t> fetch_witnessed_version(raft::ServerId server, Transport& transport,
-                                       MetadataReplica& replica,
-                                       const FailureDetector& failure_detector,
-                                       std::set<NodeId>& heard_nodes);
+// Asks the other voters whether the Raft state with which this process started was rolled back.
+class RaftWitnesses {
+ public:
+  RaftWitnesses(Transport& transport, MetadataReplica& replica,
+                const FailureDetector& failure_detector)
+      : transport_(transport), replica_(replica), failure_detector_(failure_detector) {}
 
-// Returns true once another voter that is not in `heard_nodes` is up, or false if there is none.
-Task<bool> wait_for_unheard_voter(const Transport& transport, const MetadataReplica& replica,
-                                  const FailureDetector& failure_detector,
-                                  const std::set<NodeId>& heard_nodes);
+  // Returns the greatest RaftRecord::version that the other voters have received from `server`, the
+  // local one. It waits, without a time limit, for every voter that is up. Voters that have all
+  // restarted may have missed a commit. So it also waits until one has answered that is verified
+  // itself, or until `server` can have formed no majority with those that have not answered.
+  Task<uint64_t> fetch_witnessed_version(raft::ServerId server);
+  // The voters that are down and that fetch_witnessed_version() waits for.
+  const std::set<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }
+  // The Raft state of `node` will not return, so nothing waits for it.
+  void mark_node_lost(NodeId node) { lost_nodes_.insert(node); }
+
+  // Returns true once a voter that has not answered is up, or false if there is none.
+  Task<bool> wait_for_unheard_voter();
+
+  // Whether `message` asks a vote for a log that ends before a witness's. The local server may have
+  // forgotten that it stored the difference, which only a leader that is down could tell.
+  bool is_outdated_candidacy(const raft::Message& message) const;
+
+ private:
+  std::set<NodeId> list_other_voters() const;
+  std::set<NodeId> list_missing_voters(raft::ServerId server) const;
+  Task<> ask_witness(NodeId node, raft::ServerId server);
+
+  Transport& transport_;
+  MetadataReplica& replica_;
+  const FailureDetector& failure_detector_;
+  std::set<NodeId> heard_nodes_;
+  std::set<NodeId> lost_nodes_;
+  std::set<NodeId> awaited_nodes_;
+  bool has_enough_answers_ = false;
+  uint64_t witnessed_version_ = 0;
+  std::pair<raft::Term, raft::LogIndex> max_log_end_;
+  std::optional<MonotonicTime> verification_time_;
+};
 
 }  // namespace widecore::cluster

@@ -97,6 +97,7 @@ LogIndex RaftServer::append_entry(LogEntry entry) {
   const bool is_configuration = entry.configuration.has_value();
   entry.index = index;
   entry.term = term_;
+  entry.leader_nonce = nonce_ + term_;
   log_.store_entry(std::move(entry));
   is_state_changed_ = true;
   if (is_configuration) update_progress_members();

@@ -117,6 +117,7 @@ class RaftServer {
   const ServerId id_;
   const RaftOptions options_;
   Random random_;
+  const uint64_t nonce_;
 
   Term term_;
   ServerId voted_for_;

@@ -34,7 +34,9 @@ struct LogEntry {
   Term term = 0;
   std::string command;
   std::optional<Configuration> configuration;
-  WIDECORE_FIELDS(index, term, command, configuration)
+  // Differs between any two leaders, even if rolled-back state has given them one term.
+  uint64_t leader_nonce = 0;
+  WIDECORE_FIELDS(index, term, command, configuration, leader_nonce)
 
   bool operator==(const LogEntry&) const = default;
 };
@@ -54,6 +56,12 @@ struct PersistentState {
   Snapshot snapshot;
   std::vector<LogEntry> entries;  // The entries after snapshot.index.
   WIDECORE_FIELDS(term, voted_for, snapshot, entries)
+
+  // The term and the index of the last entry. Of two logs, the one with the greater pair is newer.
+  std::pair<Term, LogIndex> get_log_end() const {
+    if (entries.empty()) return {snapshot.term, snapshot.index};
+    return {entries.back().term, entries.back().index};
+  }
 };
 
 struct VoteRequest {

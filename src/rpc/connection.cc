@@ -187,6 +187,8 @@ void Connection::dispatch_frame(const Frame& frame) {
       return expedite_output(get_read_send_time());
     case FrameKind::pong:
       return;
+    case FrameKind::history:
+      return handle_history(frame.payload);
     default:
       close_for_protocol_error(fmt::format("a frame of kind {}", static_cast<int>(frame.kind)));
   }
@@ -197,7 +199,11 @@ void Connection::dispatch_request(const Frame& frame) {
   const bool is_call = frame.kind == FrameKind::call;
   const Responder responder(peer_, is_call ? id_ : Responder::kNoConnection, frame.call_id);
   const RawHandler& handler = context_.handlers[frame.verb_id];
-  if (!handler) [[unlikely]] {
+  if (compared_history_epoch_ != context_.history.epoch) [[unlikely]]
+    compare_histories();
+  if (has_history_conflict_) [[unlikely]] {
+    responder.send_error({ErrorCode::not_ready, "the metadata logs of the nodes have diverged"});
+  } else if (!handler) [[unlikely]] {
     responder.send_error({ErrorCode::not_ready,
                           fmt::format("{} has no handler for verb {}",
                                       format_endpoint(context_.local_endpoint), frame.verb_id)});
@@ -241,6 +247,40 @@ void Connection::handle_acceptance(Bytes payload) {
   remote_instance_id_ = acceptance->instance_id;
   peer_.protocol_version_ = acceptance->version;
   peer_.handle_established_connection(acceptance->instance_id);
+}
+
+// The frame has only the segments that this connection has not carried yet.
+void Connection::send_history() {
+  LogHistory update = context_.history;
+  std::erase_if(update.segments, [this](const LogHistory::Segment& segment) {
+    return segment.first_epoch <= sent_history_epoch_;
+  });
+  sent_history_epoch_ = update.epoch;
+  send_frame({FrameKind::history}, [&](ByteBuffer& output) { serialize_into(output, update); });
+}
+
+void Connection::handle_history(Bytes payload) {
+  const Result<LogHistory> update = deserialize<LogHistory>(payload);
+  if (!update) return close_for_protocol_error("a malformed history");
+  remote_history_.epoch = update->epoch;
+  std::vector<LogHistory::Segment>& segments = remote_history_.segments;
+  for (const LogHistory::Segment& segment : update->segments) {
+    // Both sides are past the earlier segments.
+    if (segment.first_epoch <= context_.history.epoch) segments.clear();
+    if (segments.size() == LogHistory::kMaxSegmentCount) segments.erase(segments.begin());
+    segments.push_back(segment);
+  }
+  compare_histories();
+}
+
+void Connection::compare_histories() {
+  compared_history_epoch_ = context_.history.epoch;
+  if (remote_history_.segments.empty()) return;
+  has_history_conflict_ |= context_.history.conflicts_with(remote_history_);
+  if (has_history_conflict_) send_history_if_changed();
+  if (context_.history_listener) {
+    context_.history_listener(peer_.get_endpoint(), has_history_conflict_);
+  }
 }
 
 void Connection::close_for_protocol_error(std::string_view description) {

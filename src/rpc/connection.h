@@ -79,6 +79,12 @@ class Connection {
     return append_frame(deferred_output_, header, append_payload);
   }
 
+  // Must precede each request.
+  void send_history_if_changed() {
+    if (sent_history_epoch_ != context_.history.epoch) [[unlikely]]
+      send_history();
+  }
+
   void expedite_output(MonotonicTime deadline = {}) {
     if (!is_output_held_) socket_.expedite_output(deadline);
   }
@@ -129,6 +135,9 @@ class Connection {
   void dispatch_request(const Frame& frame);
   void complete_call(const Frame& frame);
   void handle_acceptance(Bytes payload);
+  void send_history();
+  void handle_history(Bytes payload);
+  void compare_histories();
   void fail_handshake(Error reason);
   void close_for_protocol_error(std::string_view description);
   Task<> fail_pending_calls();
@@ -151,6 +160,11 @@ class Connection {
   std::optional<Error> close_reason_;
   std::vector<CallSlot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
+
+  LogHistory remote_history_;
+  uint64_t sent_history_epoch_ = 0;
+  uint64_t compared_history_epoch_ = 0;  // The local one at the last comparison.
+  bool has_history_conflict_ = false;
 
   // Liveness counts timer ticks and not time, so that a pause of this process expires nothing.
   Timer liveness_timer_;

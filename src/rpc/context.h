@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "rpc/log_history.h"
 #include "rpc/member_directory.h"
 #include "runtime/clock.h"
 #include "runtime/metrics.h"
@@ -54,6 +55,12 @@ using ConnectionListener = std::function<void(const Endpoint& endpoint, uint64_t
 // two sides know different addresses for a host id.
 using AddressConflictListener = std::function<void(const SocketAddress& address)>;
 
+// Runs inline when the LogHistory of `endpoint` has been compared with the local one.
+using HistoryListener = std::function<void(const Endpoint& endpoint, bool has_conflict)>;
+
+// Runs inline when the process at `address` has authenticated itself to one that is no member.
+using ContactListener = std::function<void(const SocketAddress& address)>;
+
 // The state that all peers and connections of one core share.
 struct Context {
   explicit Context(RpcOptions rpc_options) : options(std::move(rpc_options)) {}
@@ -62,6 +69,7 @@ struct Context {
   const Endpoint local_endpoint{options.address, get_core_id()};
   const uint64_t instance_id = get_random()();
   MemberDirectory directory;
+  LogHistory history;
   std::set<Uuid> banned_hosts;
   bool bans_all_hosts = false;
   uint16_t min_protocol_version = kMinProtocolVersion;
@@ -71,6 +79,8 @@ struct Context {
   std::array<RawHandler, 256> handlers;
   ConnectionListener connection_listener;
   AddressConflictListener address_conflict_listener;
+  HistoryListener history_listener;
+  ContactListener contact_listener;
 
   Gauge& connection_count = register_gauge("widecore_rpc_connections", "Internode connections.");
   Counter& sent_frames = register_counter("widecore_rpc_sent_frames_total", "Frames sent.");

@@ -101,6 +101,7 @@ class Peer {
       if (is_backing_off()) return SendStatus::unreachable;
       spawn(SchedulingClass::system, run_outbound_connection());
     }
+    active_->send_history_if_changed();
     if (active_->get_unsent_bytes() < context_.options.max_unsent_bytes) return SendStatus::queued;
     context_.congested_sends.increment();
     return SendStatus::congested;

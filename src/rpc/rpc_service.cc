@@ -195,6 +195,9 @@ Task<> RpcService::run_inbound_connection(Socket socket, Preamble preamble) {
     log_debug("rejected a peer: {}", authenticated.error().message);
     co_return context_.protocol_errors.increment();
   }
+  if (!context_.directory.has_local_identity() && context_.contact_listener) {
+    context_.contact_listener(preamble.source.address);
+  }
   const Result<Endpoint> source = context_.directory.identify_source(preamble);
   if (!source) co_return co_await reject_connection(std::move(*authenticated), source.error());
   Connection connection(context_, get_peer(*source, preamble.lane));

@@ -79,6 +79,16 @@ class RpcService {
   void set_address_conflict_listener(AddressConflictListener listener) {
     context_.address_conflict_listener = std::move(listener);
   }
+  void set_contact_listener(ContactListener listener) {
+    context_.contact_listener = std::move(listener);
+  }
+
+  // Requests carry `history`, and those with a conflicting one are refused. It must stay empty
+  // while a member may have a protocol version below 4.
+  void set_log_history(LogHistory history) { context_.history = std::move(history); }
+  void set_history_listener(HistoryListener listener) {
+    context_.history_listener = std::move(listener);
+  }
 
   // Exchanges no calls, responses or messages with these nodes, except on the control lane.
   void set_banned_hosts(std::set<Uuid> host_ids);

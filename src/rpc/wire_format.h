@@ -70,7 +70,8 @@ enum class FrameKind : uint8_t {
   accept,
   reject,
   challenge,
-  proof
+  proof,
+  history
 };
 
 struct Frame {

@@ -154,10 +154,6 @@ std::vector<Setting> build_settings() {
   };
 }
 
-bool is_loopback_address(const IpAddress& address) {
-  return address.is_ipv6 ? address == parse_ip_address("::1") : address.bytes[0] == 127;
-}
-
 Result<> validate_security(const Configuration& configuration) {
   const auto make_missing_error = [](std::string_view names, std::string_view reason) {
     return make_error(ErrorCode::invalid_configuration, "setting {} is required {}", names, reason);
@@ -246,6 +242,10 @@ std::string format_configuration(const Configuration& configuration) {
     yaml += fmt::format("# {}\n{}: {}\n", setting.description, setting.name, value.c_str());
   }
   return yaml;
+}
+
+bool is_loopback_address(const IpAddress& address) {
+  return address.is_ipv6 ? address == parse_ip_address("::1") : address.bytes[0] == 127;
 }
 
 Result<> validate_configuration(const Configuration& configuration) {

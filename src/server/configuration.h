@@ -116,6 +116,7 @@ Result<Configuration> load_configuration_file(const std::string& path);
 // Returns YAML with every setting and its description.
 std::string format_configuration(const Configuration& configuration);
 
+bool is_loopback_address(const IpAddress& address);
 // Checks the constraints between settings.
 Result<> validate_configuration(const Configuration& configuration);
 // `available_cpus` apply if the setting `cpus` is empty.

@@ -51,6 +51,8 @@ constexpr Duration kReleasePollInterval = 20ms;
 constexpr Duration kDrainGracePeriod = 200ms;
 // Clients send a node its full share of reads as soon as it serves, so it loads its cache first.
 constexpr Duration kMaxCacheLoadDelay = 5s;
+// See ClusterOptions::founding_delay. No connection attempt to a loopback address times out.
+constexpr Duration kLoopbackFoundingDelay = 600ms;
 
 // The division of a core's memory budget, besides storage_memory_percent. The remainder is for
 // socket buffers, internode queues and allocator fragmentation.
@@ -127,6 +129,9 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
       .replica_groupings = configuration.replica_groupings,
       .tokens_per_node = configuration.tokens_per_node,
       .ignore_msb = configuration.sharding_ignore_msb};
+  if (is_loopback_address(configuration.listen_address)) {
+    options.founding_delay = kLoopbackFoundingDelay;
+  }
   if (const Result<> resolved = co_await resolve_peer_addresses(configuration, options);
       !resolved) {
     options.resolution_error =
@@ -134,6 +139,14 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
               resolved.error().message + "; check the settings seeds and replace_address"};
   }
   co_return options;
+}
+
+Task<bool> has_stored_data(Node& node) {
+  const auto has_rows = [&]() -> uint8_t {
+    const storage::Store& store = *node.get_services().store;
+    return store.get_durable_sequence() != 0 || store.get_statistics().sstable_count != 0;
+  };
+  co_return std::ranges::max(co_await run_on_all_cores(has_rows)) != 0;
 }
 
 // Half of the process's descriptors are left to connections and to the commit log.
@@ -310,6 +323,7 @@ Task<Result<>> Node::open_stores() {
 
 Task<Result<>> Node::create_replica_services() {
   cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
+  cluster_options.has_stored_data = co_await has_stored_data(*this);
   CO_ASSIGN_OR_RETURN(cluster_options.host_id,
                       find_configured_host_id(configuration_, get_services().security->tls.get()));
   CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {

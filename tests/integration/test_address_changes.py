@@ -172,13 +172,13 @@ def test_all_nodes_move_and_two_serve_before_the_third(cluster: MovableCluster) 
     session = cluster.open_session()
     session.set_keyspace("ks")
     assert find_wrong_keys(session, range(-200, 0)) == []
-    session.execute("CREATE TABLE other (key int PRIMARY KEY)")
     refusal = run_widecore(
         "admin", "--host", second.address, "remove-node", "--node", first.address, check=False
     )
     assert "give the host id" in refusal.stderr
     cluster.start_nodes(third)
     wait_until_driver_follows(cluster, session)
+    session.execute("CREATE TABLE other (key int PRIMARY KEY)")
     session.execute(SimpleStatement("SELECT * FROM other", consistency_level=ConsistencyLevel.ALL))
     assert_no_rebuild(cluster)
 

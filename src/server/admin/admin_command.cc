@@ -16,6 +16,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_decommission_command(),
       make_remove_node_command(),
       make_cancel_topology_change_command(),
+      make_recover_metadata_quorum_command(),
       make_flush_command(),
       make_compact_command(),
       make_repair_command(),

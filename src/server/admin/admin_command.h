@@ -76,6 +76,7 @@ AdminCommand make_delete_snapshot_command();
 AdminCommand make_decommission_command();
 AdminCommand make_remove_node_command();
 AdminCommand make_cancel_topology_change_command();
+AdminCommand make_recover_metadata_quorum_command();
 AdminCommand make_flush_command();
 AdminCommand make_compact_command();
 AdminCommand make_repair_command();

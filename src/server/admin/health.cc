@@ -85,6 +85,7 @@ Task<NodeHealth> assess_local_health(Node& node) {
                     lead));
     health.is_complete_replica = false;
   }
+  std::ranges::move(cluster.list_problems(), std::back_inserter(health.problems));
   health.wall_microseconds = get_wall_microseconds();
   co_return health;
 }

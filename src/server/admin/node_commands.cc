@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_service.h"
 #include "cluster/replica_groups.h"
+#include "cluster/start_progress.h"
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"
@@ -18,6 +19,7 @@ namespace {
 using cluster::Liveness;
 using storage::StoreStatistics;
 
+constexpr Duration kStartPollInterval = 50ms;
 constexpr std::string_view kRingStateNames[] = {"normal", "joining", "leaving", "removing"};
 
 Task<Json> describe_members(cluster::ClusterService& cluster) {
@@ -85,7 +87,12 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   if (node.get_services().topology != nullptr) {
     status["topology_change"] = co_await node.get_services().topology->describe_transition();
   }
-  if (node.get_state() == NodeState::starting) co_return status;
+  if (node.get_state() == NodeState::starting) {
+    if (const auto& cluster = node.get_services().cluster) {
+      status["start_wait_reason"] = cluster->get_start_progress().get_wait_reason();
+    }
+    co_return status;
+  }
   cluster::ClusterService& cluster = *node.get_services().cluster;
   status["metadata_epoch"] = cluster.get_metadata()->get_epoch();
   const convergence::RecoveryStatus recovery = node.get_services().recovery->get_status();
@@ -121,6 +128,9 @@ std::string format_status(const Json& status) {
                                                    {"Cluster", status.at("cluster_name")}};
   if (!status.value("topology_change", "").empty()) {
     summary.push_back({"Topology", status.at("topology_change")});
+  }
+  if (!status.value("start_wait_reason", "").empty()) {
+    summary.push_back({"Start", status.at("start_wait_reason")});
   }
   if (!status.contains("nodes")) return format_table(summary);
   const auto format_size = [&](const char* key) {
@@ -174,6 +184,14 @@ Task<Result<Json>> execute_drain(AdminCall& call) {
 }
 
 Task<Result<Json>> execute_accept_data_loss(AdminCall& call) {
+  if (call.node.get_state() == NodeState::starting) {
+    const auto& cluster = call.node.get_services().cluster;
+    if (cluster == nullptr || !cluster->get_start_progress().force_takeover()) {
+      co_return make_error(ErrorCode::not_ready, "the node is still starting");
+    }
+    call.report_progress("the node takes the place of the member, and completes its start");
+    while (call.node.get_state() == NodeState::starting) co_await sleep_for(kStartPollInterval);
+  }
   CO_ASSIGN_OR_RETURN(const size_t span_count,
                       co_await call.node.get_services().recovery->accept_data_loss());
   co_return Json{{"incomplete_span_count", span_count}};
@@ -208,10 +226,12 @@ AdminCommand make_accept_data_loss_command() {
       .name = "accept-data-loss",
       .description = "Serve lost ranges again, without what only a missing replica could supply",
       .execute = execute_accept_data_loss,
-      .format_result = [](const Json& result) {
-        return fmt::format("{} spans are served again without a complete copy.\n",
-                           result.at("incomplete_span_count").get<size_t>());
-      }};
+      .format_result =
+          [](const Json& result) {
+            return fmt::format("{} spans are served again without a complete copy.\n",
+                               result.at("incomplete_span_count").get<size_t>());
+          },
+      .is_available_while_starting = true};
 }
 
 AdminCommand make_drain_command() {

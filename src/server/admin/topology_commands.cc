@@ -27,7 +27,7 @@ Task<Result<Json>> execute_decommission(AdminCall& call) {
 }
 
 // A node that is down may have the address that another has claimed since.
-Result<NodeId> find_dead_node(const cluster::ClusterService& cluster, std::string_view text) {
+Result<NodeId> find_member(const cluster::ClusterService& cluster, std::string_view text) {
   const std::optional<Uuid> host_id = parse_uuid(text);
   const Result<IpAddress> address = parse_ip_address(text);
   if (!host_id && !address) {
@@ -50,18 +50,37 @@ Result<NodeId> find_dead_node(const cluster::ClusterService& cluster, std::strin
                       "{} members have the address {}: give the host id that status shows",
                       matches.size(), text);
   }
-  if (!cluster.is_node_up(matches[0])) return matches[0];
-  return make_error(ErrorCode::invalid_argument, "{} is up: run decommission on it instead", text);
+  return matches[0];
+}
+
+// `list` has addresses or host ids, separated by commas. `advice` ends the error for a live node.
+Result<std::vector<NodeId>> parse_dead_nodes(const cluster::ClusterService& cluster,
+                                             std::string_view list, std::string_view advice) {
+  std::vector<NodeId> nodes;
+  for (const auto item : std::views::split(list, ',')) {
+    const std::string_view text(item.begin(), item.end());
+    ASSIGN_OR_RETURN(nodes.emplace_back(), find_member(cluster, text));
+    if (cluster.is_node_up(nodes.back())) {
+      return make_error(ErrorCode::invalid_argument, "{} is up: {}", text, advice);
+    }
+  }
+  return nodes;
 }
 
 Task<Result<Json>> execute_remove_node(AdminCall& call) {
-  cluster::RemoveNodes removal;
-  for (const auto address : std::views::split(call.arguments.at("node"), ',')) {
-    CO_ASSIGN_OR_RETURN(removal.nodes.emplace_back(),
-                        find_dead_node(*call.node.get_services().cluster,
-                                       std::string_view(address.begin(), address.end())));
-  }
-  co_return co_await execute_change(call, std::move(removal));
+  CO_ASSIGN_OR_RETURN(std::vector<NodeId> nodes,
+                      parse_dead_nodes(*call.node.get_services().cluster, call.arguments.at("node"),
+                                       "run decommission on it instead"));
+  co_return co_await execute_change(call, cluster::RemoveNodes{std::move(nodes)});
+}
+
+Task<Result<Json>> execute_quorum_recovery(AdminCall& call) {
+  cluster::ClusterService& cluster = *call.node.get_services().cluster;
+  CO_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes,
+                      parse_dead_nodes(cluster, call.arguments["lost_nodes"], "it is not lost"));
+  CO_RETURN_IF_ERROR(
+      co_await cluster.recover_metadata_quorum(std::set(nodes.begin(), nodes.end())));
+  co_return Json{{"metadata_epoch", cluster.get_metadata()->get_epoch()}};
 }
 
 Task<Result<Json>> execute_cancellation(AdminCall& call) {
@@ -98,6 +117,18 @@ AdminCommand make_cancel_topology_change_command() {
           .description = "Undo the running join, decommission, removal or replication change",
           .execute = execute_cancellation,
           .format_result = format_node_count};
+}
+
+AdminCommand make_recover_metadata_quorum_command() {
+  return {.name = "recover-metadata-quorum",
+          .description = "Start a new metadata quorum after the loss of a majority of its voters",
+          .parameters = {{"lost_nodes",
+                          "The addresses or host ids of all members that are down, separated by "
+                          "commas; none of them may be running with its data"}},
+          .execute = execute_quorum_recovery,
+          .format_result = [](const Json&) {
+            return std::string("The metadata log has a quorum again.\n");
+          }};
 }
 
 }  // namespace widecore::server

@@ -165,8 +165,10 @@ TEST(FormationTest, IgnoresAnotherClusterAtAMembersAddress) {
   const NodeId old_id = foreign_node.get_id();
   wipe_node(foreign_node);
   foreign_node.options.seeds.clear();
+  cluster.simulation.isolate_machine(*foreign_node.machine);  // Otherwise it rejoins.
   TestCluster::start_node(foreign_node);
   ASSERT_OK(cluster.wait_for_start(foreign_node));
+  cluster.simulation.heal_network();
   cluster.simulation.run_for(10s);
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
   EXPECT_FALSE(cluster.nodes[0].services[0]->is_node_up(old_id));

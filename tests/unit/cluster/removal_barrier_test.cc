@@ -334,7 +334,10 @@ TEST_F(RemovalBarrierTest, DropIsRefusedWhileANodeMayRunTheFirstRelease) {
     });
   }
   cluster_->simulation.run_for(1s);
-  restart_nodes({&get_node(0), &get_node(1)});
+  // Node 2 runs long enough to witness the Raft state of the others, but not to confirm an upgrade.
+  for (TestNode& node : cluster_->nodes) TestCluster::start_node(node);
+  cluster_->simulation.run_for(500ms);
+  get_node(2).machine->cut_power();
   EXPECT_EQ(get_error_code(change_schema(DropTable{kTable})), ErrorCode::invalid_argument);
   EXPECT_EQ(get_error_code(change_schema(make_column_drop())), ErrorCode::invalid_argument);
   EXPECT_OK(change_schema(make_ttl_change()));

@@ -554,7 +554,7 @@ TEST_F(RecoveryTest, TableWithoutAnotherReplicaWaitsForTheOperator) {
   }
   machines_[1]->cut_power();
   get_disk().wipe_contents();
-  restart_node(1);
+  restart_with_forced_takeover(1);
   EXPECT_TRUE(can_serve_key("key"));
   EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
   const size_t span_count = get_status().lost_span_count;

@@ -1,5 +1,6 @@
 #include "unit/repair/repair_fixture.h"
 
+#include "cluster/start_progress.h"
 namespace widecore::replication {
 
 using server::CoreServices;
@@ -45,6 +46,13 @@ void RepairFixture::start_node(size_t index) {
 void RepairFixture::restart_node(size_t index) {
   if (machines_[index]->is_running()) machines_[index]->cut_power();
   start_node(index);
+  wait_until_serving();
+}
+
+void RepairFixture::restart_with_forced_takeover(size_t index) {
+  start_node(index);
+  simulation_.run_for(5s);
+  ASSERT_TRUE(first_cores_[index]->cluster->get_start_progress().force_takeover());
   wait_until_serving();
 }
 

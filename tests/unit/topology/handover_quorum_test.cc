@@ -134,7 +134,7 @@ class OnlyReplicaTest : public SafetyFixture {
   }
   void restart_with_empty_disk() {
     machines_[2]->get_disk().wipe_contents();
-    restart_node(2);
+    restart_with_forced_takeover(2);
   }
   void expect_wait_for_accepted_loss() {
     simulation_.run_for(1min);

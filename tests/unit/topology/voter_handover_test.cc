@@ -38,13 +38,12 @@ class VoterHandoverTest : public TopologyFixture {
         << describe_transition();
   }
 
-  // Node 0, which leads, loses its disk before it can change the voters again.
+  // Node 0, which leads, loses its disk before it can change the voters again. The restarted voters
+  // wait to hear of that loss, but it has no vote until their quorum readmits it.
   void expect_quorum_after_disk_loss(const std::vector<size_t>& remaining_nodes) {
     for (SimulatedMachine* machine : machines_) machine->cut_power();
     machines_[0]->get_disk().wipe_contents();
-    for (const size_t index : remaining_nodes) {
-      if (index != 0) start_node(index);
-    }
+    for (const size_t index : remaining_nodes) start_node(index);
     simulation_.run_for(20s);
     const size_t index = remaining_nodes.back();
     ASSERT_TRUE(is_serving(index));

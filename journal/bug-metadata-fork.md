@@ -1,0 +1,26 @@
+# A rolled-back voter forked the metadata log
+
+**Found by** an independent model that tested recovery, from a lead of a code review.
+
+**Symptom.** Node 3 was down while a table was created. Node 1 stopped, and node 2 restarted from an earlier disk beside node 3. After node 1 had
+returned, the next new table returned all rows of the first one, for good, while `status` and `repair` reported nothing.
+
+**Cause.** A restarted voter took part after any one answer, even from a voter that had been down itself. The two elected a leader, whose first
+entry took the index of the lost one. Nothing compared more than epochs, so node 1 applied later entries on top of its own.
+
+**Fix, first part: prevention.** A voter needs an answer from one that is verified itself, or from so many that every majority it can have been in
+includes one of them. Followers do not witness each other, so for 10 s it also supports no candidate whose log ends before a witness's; a permanent
+restriction would block all elections if that witness then lost its disk. A join request for a voter, its replacement and its removal end the wait for it.
+
+**Fix, second part: detection.** One case remains: the third voter kept running but was cut off. For it, that run equals the restart of one peer
+beside a dead one, which must work. So entries carry a nonce of their leader, the state keeps one chained hash for each leader, and the RPC layer refuses
+all requests between nodes that differ at an epoch that both have. The node that differs from a majority of the voters exits.
+
+Rejected: a hash of the last entry alone, which a fetch of the whole state overwrites; the term as the leader's name, because a rollback repeats terms;
+a comparison in gossip, which a catch-up replay overtakes.
+
+**Cost.** After two of three voters have restarted together beside a dead one, schema and topology changes wait for it or for the operator. Each request
+costs one integer comparison on each side, and each connection one frame for each epoch. The writes that only the diverged node has are lost with its
+directory. Clusters below feature level 2 have no detection.
+
+**Tests.** `MetadataForkTest.*`, `FiveVoterForkTest.*`, `DivergedNodeTest.*`, `LogHistoryTest.*`.

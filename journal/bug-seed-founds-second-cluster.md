@@ -1,0 +1,18 @@
+# A sole seed founded a second cluster
+
+**Found by** a review of the documents, and shown by an independent model that tested recovery.
+
+**Symptom.** The only seed restarted with an empty disk and became ready in a cluster of its own, so that each side missed the other's `QUORUM` writes.
+If only its metadata was missing, a new table returned the rows of an old one with the same id.
+
+**Cause.** The decision to found looked only at the other seeds, and not at the stores or at the members that were connecting.
+
+**Fix.** A node with data never founds a cluster, and is never admitted as a new member. A founder also asks every node that has connected to it. The voters
+keep a connection to a sole seed, which waits 3 s for one before it founds.
+
+**What remains.** An empty sole seed that no member reaches in that time has the same disk, settings and input as at the first start of a cluster. Only a
+flag for founding could separate the two, and every existing installation procedure would fail without it. Two seeds avoid the case.
+
+**Cost.** The first start of a cluster with one seed takes 3 s longer, or 0.6 s on a loopback address.
+
+**Tests.** `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.

@@ -1,0 +1,96 @@
+#include "cluster/quorum_recovery.h"
+
+#include "base/logging.h"
+
+namespace widecore::cluster {
+namespace {
+
+struct SurvivingState {
+  raft::PersistentState newest_log;
+  raft::Term max_term = 0;
+};
+
+Task<Result<>> pause_member(const NodeInfo& node, bool is_lost, NodeId requester,
+                            Transport& transport, MetadataReplica& replica,
+                            SurvivingState& survivors) {
+  Result<RaftPauseResponse> response = co_await transport.call(
+      node.get_endpoint(), RaftPauseRequest{requester}, RaftDriver::kRequestTimeout);
+  if (!response) {
+    const Error& error = response.error();
+    if (error.code == ErrorCode::conflict) co_return std::unexpected(error);
+    if (is_lost) co_return Result<>();
+    co_return make_error(ErrorCode::unavailable,
+                         "host id {} does not answer; start it, or name it as a lost node: {}",
+                         format_uuid(node.host_id), error.message);
+  }
+  survivors.max_term = std::max(survivors.max_term, response->state.term);
+  if (response->state.get_log_end() > survivors.newest_log.get_log_end()) {
+    survivors.newest_log = std::move(response->state);
+  }
+  co_return co_await replica.fetch_epoch(node.get_endpoint(), response->epoch);
+}
+
+// The lost voters may have committed any entry of the newest log.
+Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingState& survivors,
+                                         NodeId local_node_id) {
+  const raft::PersistentState& log = survivors.newest_log;
+  std::set<raft::ServerId> old_ids(state.voters.begin(), state.voters.end());
+  if (log.snapshot.index > state.epoch) {
+    ASSIGN_OR_RETURN(state, deserialize<MetadataState>(log.snapshot.data));
+  }
+  for (const raft::LogEntry& entry : log.entries) {
+    if (entry.index == state.epoch + 1) RETURN_IF_ERROR(state.apply_entry(entry));
+  }
+  old_ids.insert(state.voters.begin(), state.voters.end());
+
+  RaftRecord record = generate_raft_record();
+  const raft::Configuration configuration{.voters = {record.incarnation}};
+  const raft::Term term = survivors.max_term + 1;
+  const uint64_t leader_nonce = get_random()();
+  const std::shared_ptr<const Topology> topology = state.topology;
+  for (const NodeInfo& node : topology->nodes) {
+    const bool is_local = node.id == local_node_id;
+    if (!is_local && !old_ids.contains(node.incarnation)) continue;
+    // A node that finds an unknown id for itself discards its Raft state, and registers another.
+    const IncarnationCommand command{
+        node.id, node.incarnation,
+        is_local ? record.incarnation : generate_raft_record().incarnation};
+    RETURN_IF_ERROR(state.apply_entry(
+        {state.epoch + 1, term, encode_command(command), configuration, leader_nonce}));
+  }
+  record.state = {
+      .term = term,
+      .snapshot = {state.epoch, term, configuration, std::string(serialize(state).view())}};
+  return record;
+}
+
+}  // namespace
+
+Task<Result<>> replace_raft_group(std::set<NodeId> lost_nodes, Transport& transport,
+                                  RaftDriver& raft, MetadataReplica& replica) {
+  const MonotonicTime deadline = get_monotonic_time() + RaftDriver::kPauseDuration;
+  const NodeId local_node_id = raft.get_local_node_id();
+  SurvivingState survivors;
+  // The metadata of a member may name further ones.
+  for (size_t id = 0; id < replica.get_topology().nodes.size();) {
+    const std::shared_ptr<const Topology> topology = replica.get_state().topology;
+    std::vector<Task<Result<>>> pauses;
+    for (; id < topology->nodes.size(); ++id) {
+      if (!topology->nodes[id].is_participant()) continue;
+      pauses.push_back(pause_member(topology->nodes[id], lost_nodes.contains(id), local_node_id,
+                                    transport, replica, survivors));
+    }
+    CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(pauses)));
+  }
+  if (!replica.get_topology().nodes[local_node_id].is_participant()) {
+    co_return make_error(ErrorCode::invalid_argument, "this node has been removed");
+  }
+  CO_ASSIGN_OR_RETURN(RaftRecord record,
+                      make_successor_record(replica.get_state(), survivors, local_node_id));
+  const Epoch epoch = record.state.snapshot.index;
+  log_warning("replacing the metadata group at epoch {}, with this node as its first voter", epoch);
+  raft.adopt_record(std::move(record));
+  co_return co_await replica.wait_until_published(epoch, deadline);
+}
+
+}  // namespace widecore::cluster

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/raft_driver.h"
+
+namespace widecore::cluster {
+
+// Replaces a Raft group that has lost its quorum by one whose only voter is the local node. The new
+// log has every entry that a reachable member has, and revokes the server ids of the old group.
+// Errors: unavailable: a participant outside `lost_nodes` does not answer. Nothing has changed.
+//         timeout: the new group is not saved yet.
+Task<Result<>> replace_raft_group(std::set<NodeId> lost_nodes, Transport& transport,
+                                  RaftDriver& raft, MetadataReplica& replica);
+
+}  // namespace widecore::cluster

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "runtime/clock.h"
+
+namespace widecore::cluster {
+
+// What the start of the node waits for, on core 0.
+class StartProgress {
+ public:
+  // Call in each round of a wait. It logs `reason` now and then.
+  void report_wait(std::string reason);
+  // The same for a wait that keeps this process from taking the place of a member's earlier one.
+  void report_takeover_wait(std::string reason);
+  void end_wait();
+  // Empty unless the node waits.
+  const std::string& get_wait_reason() const { return reason_; }
+
+  // Records the operator's word that the earlier process will not return. Returns false, and has no
+  // effect, unless the node is in a wait of report_takeover_wait().
+  bool force_takeover();
+  bool is_takeover_forced() const { return is_takeover_forced_; }
+
+ private:
+  std::string reason_;
+  std::optional<MonotonicTime> next_log_time_;
+  bool is_takeover_wait_ = false;
+  bool is_takeover_forced_ = false;
+};
+
+}  // namespace widecore::cluster

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/serialization.h"
+
+namespace widecore::rpc {
+
+// Identifies the entries of the metadata log that a node has applied. Epochs and table ids mean the
+// same on two nodes only if their histories agree, so a node serves no request of a peer otherwise.
+struct LogHistory {
+  static constexpr size_t kMaxSegmentCount = 128;
+
+  // Consecutive entries of one leader, which never writes two entries with one index.
+  struct Segment {
+    uint64_t first_epoch = 0;
+    uint64_t hash = 0;  // Of `first_epoch`, the leader and all earlier segments.
+    WIDECORE_FIELDS(first_epoch, hash)
+  };
+
+  uint64_t epoch = 0;             // Of the last entry, or 0 without segments.
+  std::vector<Segment> segments;  // The newest ones, in ascending order.
+  WIDECORE_FIELDS(epoch, segments)
+
+  void start_segment(uint64_t first_epoch, uint64_t leader_nonce);
+  // Compares the newest epoch that both have. A missing segment is no difference.
+  bool conflicts_with(const LogHistory& other) const;
+};
+
+}  // namespace widecore::rpc

@@ -1,0 +1,78 @@
+"""Nodes that have lost their metadata, and the operator's commands that bring them back."""
+
+import shutil
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
+from harness.load import create_records_table, find_wrong_keys, write_records
+
+StartCluster = Callable[[ClusterOptions], LocalCluster]
+
+
+def erase_disk(node: Node) -> None:
+    node.kill_process()
+    shutil.rmtree(node.data_directory)
+
+
+def wait_for_status_text(node: Node, text: str) -> None:
+    wait_until(
+        lambda: text in run_widecore("admin", "--host", node.address, "status", check=False).stdout,
+        f"the status of node {node.number} has '{text}'",
+    )
+
+
+def test_survivor_of_two_lost_disks_recovers_the_quorum(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions(3, 1))
+    write_records(create_records_table(cluster.open_session()), range(100))
+    cluster.close_sessions()
+    survivor, *lost_nodes = cluster.nodes
+    survivor.run_admin_command("repair")
+    for node in lost_nodes:
+        erase_disk(node)
+    wait_until(lambda: survivor.sum_metric("widecore_nodes_down") == 2, "two nodes are down")
+    addresses = ",".join(node.address for node in lost_nodes)
+    survivor.run_admin_command("recover-metadata-quorum", "--lost-nodes", addresses)
+    for node in lost_nodes:
+        cluster.start_node(node)
+    for node in lost_nodes:
+        node.wait_until_recovered()
+    wait_until(
+        lambda: all(node.sum_metric("widecore_metadata_group_complete") for node in cluster.nodes),
+        "all nodes vote",
+    )
+    survivor.kill_process()
+    session = cluster.open_session(lost_nodes[0])
+    session.set_keyspace("ks")
+    assert find_wrong_keys(session, range(100)) == []
+    session.execute("CREATE TABLE other (key int PRIMARY KEY)")
+
+
+def test_empty_node_replaces_a_sole_replica_only_on_command(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions(3, 1))
+    session = create_records_table(cluster.open_session(cluster.nodes[0]), replication_factor=1)
+    node = cluster.nodes[2]
+    erase_disk(node)
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_node, node)
+        wait_for_status_text(node, "the only replica")
+        assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] > 0
+        start.result()
+    node.wait_until_recovered()
+    write_records(session, range(100))
+    assert find_wrong_keys(session, range(100)) == []
+
+
+def test_node_founds_no_cluster_over_its_old_data(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1))
+    write_records(create_records_table(cluster.open_session(), replication_factor=1), range(10))
+    cluster.close_sessions()
+    [node] = cluster.nodes
+    node.kill_process()
+    shutil.rmtree(node.data_directory / "metadata")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_node, node)
+        wait_for_status_text(node, "has no metadata")
+        node.kill_process()
+        assert start.exception() is not None
+    assert node.read_log().count("founding cluster") == 1

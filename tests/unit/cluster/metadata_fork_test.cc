@@ -1,0 +1,212 @@
+#include <gmock/gmock.h>
+
+#include "test_cluster.h"
+
+namespace widecore::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class MetadataForkTest : public testing::Test {
+ protected:
+  explicit MetadataForkTest(size_t node_count = 3) : cluster(1, node_count) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster.start_all_nodes());
+    cluster.simulation.run_for(5s);
+  }
+
+  Result<> create_keyspace(size_t index, std::string name) {
+    return cluster.change_schema(nodes[index], make_keyspace(std::move(name)));
+  }
+
+  // Commits the keyspace "acknowledged". Then node 1 stops, with a disk from before that.
+  void commit_and_roll_back() {
+    const auto old_disk = nodes[1].machine->get_disk().take_snapshot();
+    ASSERT_OK(create_keyspace(0, "acknowledged"));
+    nodes[1].machine->cut_power();
+    nodes[1].machine->get_disk().restore_snapshot(old_disk);
+  }
+
+  void restart_nodes(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) TestCluster::start_node(nodes[index]);
+    for (const size_t index : indexes) ASSERT_OK(cluster.wait_for_start(nodes[index]));
+  }
+
+  std::vector<std::string> list_problems(size_t index) {
+    return cluster.simulation.run_task(*nodes[index].machine,
+                                       [&]() -> Task<std::vector<std::string>> {
+                                         co_return nodes[index].services[0]->list_problems();
+                                       });
+  }
+
+  Result<> recover_quorum(size_t index, std::set<NodeId> lost_nodes) {
+    return cluster.simulation.run_task(*nodes[index].machine, [&] {
+      return nodes[index].services[0]->recover_metadata_quorum(lost_nodes);
+    });
+  }
+
+  // Each node also has a vote, so that the log survives the loss of node 0.
+  void expect_one_log_with_keyspace(std::string_view name) {
+    ASSERT_TRUE(cluster.start_all_nodes());
+    cluster.simulation.run_for(15s);
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      ASSERT_TRUE(nodes[index].is_serving());
+      EXPECT_NE(nodes[index].get_metadata().get_schema().find_keyspace(name), nullptr);
+      EXPECT_THAT(list_problems(index), testing::IsEmpty());
+    }
+    nodes[0].machine->cut_power();
+    EXPECT_OK(create_keyspace(1, "last"));
+  }
+
+  TestCluster cluster;
+  std::deque<TestNode>& nodes = cluster.nodes;
+};
+
+TEST_F(MetadataForkTest, RestartedVotersWaitForTheOnlyWitnessOfARollback) {
+  nodes[2].machine->cut_power();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  restart_nodes({1, 2});
+  restart_nodes({1});
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  EXPECT_THAT(list_problems(1), Contains(HasSubstr("until it hears from 10.0.0.1:7000")));
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(MetadataForkTest, VotersRestartInTurnBesideADeadOne) {
+  nodes[0].machine->cut_power();
+  for (const size_t index : {1, 2}) {
+    restart_nodes({index});
+    EXPECT_OK(create_keyspace(index, fmt::format("keyspace{}", index)));
+  }
+}
+
+TEST_F(MetadataForkTest, RestartedVotersDoNotWaitForALostDisk) {
+  ASSERT_OK(create_keyspace(0, "first"));
+  for (TestNode& node : nodes) node.machine->cut_power();
+  nodes[0].machine->get_disk().wipe_contents();
+  expect_one_log_with_keyspace("first");
+}
+
+TEST_F(MetadataForkTest, RestartedVotersDoNotWaitForANodeThatIsRemoved) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
+  for (TestNode& node : nodes) node.machine->cut_power();
+  restart_nodes({1, 2});
+  cluster.simulation.run_for(2s);
+  EXPECT_OK(cluster.simulation.run_task(
+      *nodes[1].machine, [&] { return nodes[1].services[0]->change_topology(removal); }));
+}
+
+// Node 2 cannot tell that its peers ran while it was cut off, so it vouches for node 1.
+class DivergedNodeTest : public MetadataForkTest, public testing::WithParamInterface<int> {};
+
+TEST_P(DivergedNodeTest, OnlyTheNodeThatDiffersFromTheQuorumStops) {
+  cluster.simulation.isolate_machine(*nodes[2].machine);
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  cluster.simulation.run_for(10s);
+  cluster.simulation.heal_network();
+  restart_nodes({1});
+  for (int number = 0; number < GetParam(); ++number) {
+    ASSERT_OK(create_keyspace(1, fmt::format("fork{}", number)));
+  }
+  cluster.simulation.run_for(5s);
+  TestCluster::start_node(nodes[0]);
+  ASSERT_TRUE(cluster.wait_until([&] { return !nodes[0].machine->is_running(); }, 10s));
+  EXPECT_THAT(list_problems(2), Contains(HasSubstr("10.0.0.1:7000, because their metadata logs")));
+  ASSERT_OK(create_keyspace(2, "later"));
+  nodes[0].machine->get_disk().wipe_contents();
+  expect_one_log_with_keyspace("later");
+}
+
+// The number of changes after the fork. After 100, a peer sends its whole state.
+INSTANTIATE_TEST_SUITE_P(ChangeCounts, DivergedNodeTest, testing::Values(0, 1, 100));
+
+class FiveVoterForkTest : public MetadataForkTest {
+ protected:
+  FiveVoterForkTest() : MetadataForkTest(5) {}
+};
+
+TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness) {
+  for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  // Node 2 has the entry, but cannot win an election.
+  for (const size_t index : {3, 4}) {
+    cluster.simulation.partition_machines(*nodes[2].machine, *nodes[index].machine);
+  }
+  restart_nodes({1, 3, 4});
+  cluster.simulation.run_for(5s);
+  EXPECT_FALSE(cluster.get_consensus_status(nodes[1]).leader);
+  cluster.simulation.heal_network();
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+using QuorumRecoveryTest = MetadataForkTest;
+
+TEST_F(QuorumRecoveryTest, SurvivorReadmitsTwoEmptyNodes) {
+  ASSERT_OK(create_keyspace(0, "first"));
+  EXPECT_EQ(get_error_code(recover_quorum(2, {})), ErrorCode::invalid_argument);
+  const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id()};
+  for (const size_t index : {0, 1}) {
+    nodes[index].machine->cut_power();
+    nodes[index].machine->get_disk().wipe_contents();
+    TestCluster::start_node(nodes[index]);
+  }
+  restart_nodes({2});
+  EXPECT_EQ(get_error_code(recover_quorum(2, {*lost_nodes.begin()})), ErrorCode::unavailable);
+  EXPECT_FALSE(nodes[0].start_result);
+  ASSERT_OK(recover_quorum(2, lost_nodes));
+  expect_one_log_with_keyspace("first");
+}
+
+TEST_F(QuorumRecoveryTest, NodeWithoutRaftStateUsesTheLogOfAnother) {
+  nodes[2].machine->cut_power();
+  ASSERT_OK(create_keyspace(0, "first"));
+  nodes[1].machine->cut_power();
+  for (const size_t index : {1, 2}) {
+    nodes[index].machine->get_disk().remove_file(fmt::format("{}/raft", TestCluster::kDirectory));
+  }
+  restart_nodes({1, 2});
+  cluster.simulation.run_for(20s);
+  EXPECT_THAT(list_problems(2), Contains(HasSubstr("run recover-metadata-quorum")));
+  ASSERT_OK(recover_quorum(2, {}));
+  expect_one_log_with_keyspace("first");
+}
+
+TEST_F(QuorumRecoveryTest, OldVotersThatReturnTogetherLoseTheirVotes) {
+  const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id()};
+  for (const size_t index : {0, 1}) nodes[index].machine->cut_power();
+  restart_nodes({2});
+  ASSERT_OK(recover_quorum(2, lost_nodes));
+  ASSERT_OK(create_keyspace(2, "recovered"));
+  cluster.simulation.isolate_machine(*nodes[2].machine);
+  restart_nodes({0, 1});
+  EXPECT_EQ(get_error_code(create_keyspace(0, "fork")), ErrorCode::unavailable);
+  cluster.simulation.heal_network();
+  expect_one_log_with_keyspace("recovered");
+}
+
+TEST_F(FiveVoterForkTest, AtMostOneOfTwoConcurrentRecoveriesSucceeds) {
+  ASSERT_OK(create_keyspace(0, "first"));
+  std::set<NodeId> lost_nodes;
+  for (const size_t index : {0, 1, 2}) {
+    lost_nodes.insert(nodes[index].get_id());
+    nodes[index].machine->cut_power();
+  }
+  int success_count = 0;
+  for (const size_t index : {3, 4}) {
+    nodes[index].machine->spawn_task([&, index]() -> Task<> {
+      if (co_await nodes[index].services[0]->recover_metadata_quorum(lost_nodes)) ++success_count;
+    });
+  }
+  cluster.simulation.run_for(30s);
+  ASSERT_LE(success_count, 1);
+  EXPECT_EQ(recover_quorum(3, lost_nodes).has_value(), success_count == 0);
+  expect_one_log_with_keyspace("first");
+}
+
+}  // namespace
+}  // namespace widecore::cluster

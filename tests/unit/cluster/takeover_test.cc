@@ -1,0 +1,129 @@
+// Nodes that start without metadata, and may be a member or a stranger.
+
+#include <gmock/gmock.h>
+
+#include "cluster/start_progress.h"
+#include "test_cluster.h"
+
+namespace widecore::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+void start_with_table(TestCluster& cluster, uint32_t replication_factor) {
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.simulation.run_for(5s);
+  ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features", replication_factor)));
+  ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_table("features", "users")));
+}
+
+void expect_start_to_wait(TestCluster& cluster, TestNode& node, const char* reason) {
+  TestCluster::start_node(node);
+  cluster.simulation.run_for(30s);
+  ASSERT_FALSE(node.start_result);
+  EXPECT_THAT(node.services[0]->get_start_progress().get_wait_reason(), HasSubstr(reason));
+}
+
+// Nodes 3 and 4 are cut off together. Nodes 5 and 6 have their host ids, and are not started.
+class SuccessorTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    start_with_table(cluster, 3);
+    for (const size_t index : {3, 4}) {
+      cluster.add_node().options.host_id = nodes[index].get_metadata().get_local_node().host_id;
+    }
+    for (const size_t index : {3, 4}) {
+      for (const size_t other : {0, 1, 2, 5, 6}) {
+        cluster.simulation.partition_machines(*nodes[index].machine, *nodes[other].machine);
+      }
+    }
+  }
+
+  TestCluster cluster{1, 5};
+  std::deque<TestNode>& nodes = cluster.nodes;
+};
+
+TEST_F(SuccessorTest, WaitsAcrossRestartsForAReplicaThatAcceptsTheOriginal) {
+  const NodeId id = nodes[3].get_id();
+  for (int start = 0; start < 2; ++start) expect_start_to_wait(cluster, nodes[5], "10.0.0.5:7000");
+  nodes[3].machine->cut_power();
+  cluster.simulation.heal_network();
+  ASSERT_OK(cluster.wait_for_start(nodes[5]));
+  EXPECT_EQ(nodes[4].get_metadata(1).get_node(id).address, nodes[5].get_address());
+}
+
+TEST_F(SuccessorTest, TwoSuccessorsDoNotDisplaceOriginalsThatFormAQuorum) {
+  expect_start_to_wait(cluster, nodes[5], "10.0.0.5:7000");
+  expect_start_to_wait(cluster, nodes[6], "10.0.0.4:7000");
+  cluster.simulation.heal_network();
+  for (const size_t index : {5, 6}) {
+    EXPECT_EQ(get_error_code(cluster.wait_for_start(nodes[index])),
+              ErrorCode::invalid_configuration);
+  }
+  cluster.simulation.run_for(10s);
+  ASSERT_TRUE(nodes[3].is_serving() && nodes[4].is_serving());
+  EXPECT_EQ(cluster.get_consensus_status(nodes[3]).voters.size(), 5);
+}
+
+TEST_F(SuccessorTest, OperatorEndsTheWaitForADeadReplica) {
+  for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
+  expect_start_to_wait(cluster, nodes[5], "accept-data-loss");
+  EXPECT_TRUE(nodes[5].services[0]->get_start_progress().force_takeover());
+  EXPECT_OK(cluster.wait_for_start(nodes[5]));
+  TestCluster::start_node(nodes[5]);
+  EXPECT_OK(cluster.wait_for_start(nodes[5]));
+}
+
+TEST(TakeoverTest, NewNodeAtTheAddressOfASoleReplicaLeavesItsIdentityAlone) {
+  TestCluster cluster(1, 4);
+  start_with_table(cluster, 1);
+  TestNode& member = cluster.nodes[3];
+  const NodeId id = member.get_id();
+  TestNode& new_node = cluster.add_node();
+  member.machine->cut_power();
+  cluster.simulation.swap_addresses(*member.machine, *new_node.machine);
+  std::swap(member.options.client_address, new_node.options.client_address);
+  expect_start_to_wait(cluster, new_node, "the only replica");
+  ASSERT_TRUE(cluster.start_all_nodes());
+  EXPECT_EQ(member.get_id(), id);
+  EXPECT_NE(new_node.get_id(), id);
+}
+
+TEST(TakeoverTest, SoleSeedWithAnEmptyDiskRejoins) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster(seed, 3, 1);
+    TestNode& seed_node = cluster.nodes[0];
+    for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
+    if (seed % 2 == 0) seed_node.options.seeds.clear();
+    start_with_table(cluster, 3);
+    seed_node.machine->cut_power();
+    seed_node.machine->get_disk().wipe_contents();
+    cluster.simulation.run_for(700ms * seed);
+    ASSERT_TRUE(cluster.start_all_nodes());
+    EXPECT_NE(seed_node.get_metadata().get_schema().find_table("features", "users"), nullptr);
+  }
+}
+
+TEST(TakeoverTest, NodeWithDataButNoMetadataFoundsNoCluster) {
+  TestCluster cluster(1, 1);
+  cluster.nodes[0].options.has_stored_data = true;
+  expect_start_to_wait(cluster, cluster.nodes[0], "empty the data directory");
+  EXPECT_FALSE(cluster.nodes[0].services[0]->get_start_progress().force_takeover());
+}
+
+TEST(TakeoverTest, NodeWithForeignDataOrAnotherShardingIsNotAdmitted) {
+  TestCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.add_node().options.has_stored_data = true;
+  cluster.add_node().options.ignore_msb = 12;
+  for (const size_t index : {1, 2}) {
+    TestCluster::start_node(cluster.nodes[index]);
+    EXPECT_EQ(get_error_code(cluster.wait_for_start(cluster.nodes[index])),
+              ErrorCode::invalid_configuration);
+  }
+  EXPECT_EQ(cluster.nodes[0].get_metadata().get_nodes().size(), 1);
+}
+
+}  // namespace
+}  // namespace widecore::cluster
