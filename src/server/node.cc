@@ -406,12 +406,12 @@ Task<Result<>> Node::join_cluster() {
 
 Task<Result<>> Node::join_ring() {
   CoreServices& services = get_services();
+  dropped_tables_ = std::make_unique<DroppedTableService>(*this);
   services.topology = std::make_unique<convergence::TopologyService>(
       services.recovery->get_context(), configuration_.read_timeout_ms);
   co_await services.topology->start_service();
   CO_RETURN_IF_ERROR(co_await services.recovery->start_service());
   // A joining node holds the only copies of its ranges before it serves clients.
-  dropped_tables_ = std::make_unique<DroppedTableService>(*this);
   CO_RETURN_IF_ERROR(co_await dropped_tables_->start_service());
   co_return co_await services.topology->join_ring();
 }

@@ -109,8 +109,9 @@ std::string format_coverage(const Json& result) {
 
 Task<Result<Json>> execute_restore(AdminCall& call) {
   RestoreRequest request{
-      call.arguments.at("name"), get_table_selection(call), find_argument(call, "into"),
-      call.arguments.contains("skip_missing_columns"), make_progress_listener(call)};
+      call.arguments.at("name"),    get_table_selection(call),
+      find_argument(call, "into"),  call.arguments.contains("skip_missing_columns"),
+      make_progress_listener(call), call.arguments.contains("include_damaged_spans")};
   CO_ASSIGN_OR_RETURN(const RestoreSummary summary,
                       co_await restore_snapshot(call.node, std::move(request)));
   CO_ASSIGN_OR_RETURN(Json result, co_await describe_coverage(call.node, summary.targets));
@@ -118,7 +119,8 @@ Task<Result<Json>> execute_restore(AdminCall& call) {
   result.update({{"directory", summary.directory},
                  {"byte_count", summary.byte_count},
                  {"skipped_tables", summary.skipped_tables},
-                 {"skipped_columns", summary.skipped_columns}});
+                 {"skipped_columns", summary.skipped_columns},
+                 {"has_skipped_damaged_spans", summary.has_skipped_damaged_spans}});
   co_return result;
 }
 
@@ -132,7 +134,12 @@ std::string format_restore(const Json& result) {
          format_names("NOT restored, because these tables were dropped",
                       result.at("skipped_tables")) +
          format_names("NOT restored, because these columns are missing",
-                      result.at("skipped_columns"));
+                      result.at("skipped_columns")) +
+         (result.value("has_skipped_damaged_spans", false)
+              ? "NOT restored: the token spans in which the snapshot's node had lost data, because "
+                "they may hold deleted rows. If the other replicas' snapshots are lost or damaged "
+                "too, use --include-damaged-spans.\n"
+              : "");
 }
 
 Task<Result<Json>> execute_check_restore(AdminCall& call) {
@@ -168,6 +175,9 @@ AdminCommand make_restore_command() {
                      get_table_parameter(),
                      {"into", "Write the only selected table to this existing one: KEYSPACE.TABLE"},
                      {"skip_missing_columns", "Omit the columns that the target lacks",
+                      AdminParameter::Kind::flag},
+                     {"include_damaged_spans",
+                      "Also write rows whose deletions the snapshot's node may have lost",
                       AdminParameter::Kind::flag}},
       .execute = execute_restore,
       .format_result = format_restore};

@@ -20,7 +20,7 @@
 namespace widecore::server {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCDROPPD", 2};
+constexpr RecordFormat kStateFormat{"WCDROPPD", 3};
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
 
@@ -45,6 +45,18 @@ DroppedTable describe_dropped_table(const KeyspaceSchema& keyspace,
           drop_time, std::make_shared<Schema>(std::move(schema))};
 }
 
+// Returns whether `table` has changed.
+bool apply_loss(DroppedTable& table, const convergence::Loss& loss) {
+  if (!table.schema ||
+      (loss.table_id != table.table_id && loss.table_id != convergence::Loss::kAllTables) ||
+      std::ranges::count(table.lost_spans, loss.span) != 0) {
+    return false;
+  }
+  table.intact_placement_epoch.reset();
+  table.lost_spans.push_back(loss.span);
+  return true;
+}
+
 }  // namespace
 
 std::optional<uint64_t> find_intact_placement_epoch(Node& node) {
@@ -54,6 +66,12 @@ std::optional<uint64_t> find_intact_placement_epoch(Node& node) {
     return std::nullopt;
   }
   return topology.placement_epoch;
+}
+
+DroppedTableService::DroppedTableService(Node& node) : node_(node) {
+  convergence::RecoveryContext& recovery = node.get_services().recovery->get_context();
+  startup_losses_ = recovery.state.losses;
+  recovery.loss_listener = std::bind_front(&DroppedTableService::record_data_loss, this);
 }
 
 std::string DroppedTableService::get_state_path() const {
@@ -82,12 +100,8 @@ Task<Result<>> DroppedTableService::start_service() {
   }
   cluster::ClusterService& cluster = *node_.get_services().cluster;
   apply_metadata(*cluster.get_metadata());
-  convergence::RecoveryContext& recovery = node_.get_services().recovery->get_context();
-  if (recovery.has_total_loss()) record_data_loss(convergence::Loss::kAllTables);
-  for (const convergence::Loss& loss : recovery.state.losses) record_data_loss(loss.table_id);
-  recovery.loss_listener = [this](const convergence::Loss& loss) {
-    record_data_loss(loss.table_id);
-  };
+  const std::vector<convergence::Loss> losses = *std::exchange(startup_losses_, std::nullopt);
+  for (const convergence::Loss& loss : losses) record_data_loss(loss);
   cluster.add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
     if (&old_metadata.get_schema() != &metadata.get_schema() ||
         metadata.get_topology().placement_epoch != state_.placement_epoch) {
@@ -124,6 +138,10 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
       if (!needs_snapshot(*table)) continue;
       state_.tables.push_back(describe_dropped_table(*keyspace, table, drop_time));
       state_.tables.back().intact_placement_epoch = intact_epoch;
+      for (const convergence::Loss& loss :
+           node_.get_services().recovery->get_context().state.losses) {
+        apply_loss(state_.tables.back(), loss);
+      }
       has_new_tables_.set();
     }
   }
@@ -131,11 +149,11 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   has_unpublished_change_.set();
 }
 
-void DroppedTableService::record_data_loss(TableId table_id) {
+void DroppedTableService::record_data_loss(const convergence::Loss& loss) {
+  if (startup_losses_) return startup_losses_->push_back(loss);
   ++loss_count_;
   for (DroppedTable& table : state_.tables) {
-    if (table_id != table.table_id && table_id != convergence::Loss::kAllTables) continue;
-    if (std::exchange(table.intact_placement_epoch, std::nullopt)) has_unpublished_change_.set();
+    if (apply_loss(table, loss)) has_unpublished_change_.set();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_metadata.h"
+#include "convergence/recovery/recovery_state.h"
 #include "model/cell.h"
 #include "model/schema.h"
 #include "runtime/synchronization.h"
@@ -21,7 +22,8 @@ struct DroppedTable {
   std::shared_ptr<const Schema> schema;
   // The result of find_intact_placement_epoch() at the drop. A later loss of data resets it.
   std::optional<uint64_t> intact_placement_epoch;
-  WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema, intact_placement_epoch)
+  std::vector<storage::TokenSpan> lost_spans;  // For SnapshotOrigin::lost_spans.
+  WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema, intact_placement_epoch, lost_spans)
 };
 
 // Returns the epoch of the node's ranges, unless it lacks data of them or they are moving. Neither
@@ -33,7 +35,8 @@ std::optional<uint64_t> find_intact_placement_epoch(Node& node);
 // Ownership: core 0, until the process ends.
 class DroppedTableService {
  public:
-  explicit DroppedTableService(Node& node) : node_(node) {}
+  // Call before recovery starts, which forgets the losses of dropped tables.
+  explicit DroppedTableService(Node& node);
 
   // The node must have its metadata. Errors: unsupported_version, io_error.
   Task<Result<>> start_service();
@@ -57,8 +60,7 @@ class DroppedTableService {
   };
 
   void apply_metadata(const cluster::ClusterMetadata& metadata);
-  // `table_id` may be Loss::kAllTables.
-  void record_data_loss(TableId table_id);
+  void record_data_loss(const convergence::Loss& loss);
   Task<Result<>> check_is_no_base(std::string name);
   // Saves the state and passes it to the stores, after each change.
   Task<> run_publication_loop();
@@ -70,6 +72,8 @@ class DroppedTableService {
   Node& node_;
   State state_;
   uint64_t loss_count_ = 0;
+  // Present until `state_` is loaded.
+  std::optional<std::vector<convergence::Loss>> startup_losses_;
   Event has_unpublished_change_;
   Event has_new_tables_;
 };

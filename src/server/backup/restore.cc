@@ -32,8 +32,15 @@ struct RestoreTarget {
   std::shared_ptr<const TableSchema> source;
   PartitionConverter converter;
   const SnapshotOrigin* origin = nullptr;  // Null for format version 1.
+  bool includes_damaged_spans = false;
 };
 using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
+
+// What one core has omitted.
+struct RestoreOmissions {
+  bool has_corrupt_blocks = false;
+  bool has_damaged_spans = false;
+};
 
 // For a snapshot without an origin, a table that still exists is the evidence.
 bool is_from_this_cluster(const SnapshotManifest& manifest,
@@ -89,7 +96,8 @@ Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
     }
     summary.targets.push_back(target);
     targets[source->table_id] = {target, source, std::move(converter),
-                                 manifest.origin ? &*manifest.origin : nullptr};
+                                 manifest.origin ? &*manifest.origin : nullptr,
+                                 request.includes_damaged_spans};
   }
   if (!summary.skipped_tables.empty() &&
       (targets.empty() || request.selection.tables || !is_same_cluster)) {
@@ -203,11 +211,10 @@ class FileRestorer {
     co_return Result<>();
   }
 
-  // Returns false if it skipped corrupt data.
-  Task<Result<bool>> restore_archive(const Snapshot& snapshot, size_t archive_index) {
+  Task<Result<>> restore_archive(const Snapshot& snapshot, size_t archive_index) {
     const storage::ManifestTable& archive = snapshot.manifest.archives[archive_index];
     const auto target = targets_.find(archive.id);
-    if (target == targets_.end()) co_return true;
+    if (target == targets_.end()) co_return Result<>();
     convergence::ChunkData chunk;
     size_t chunk_bytes = 0;
     const auto write_chunk = [&]() -> Task<Result<>> {
@@ -224,12 +231,13 @@ class FileRestorer {
     CO_ASSIGN_OR_RETURN(const bool is_intact,
                         co_await storage::read_table_archive(
                             archive, snapshot.get_archive_prefix(archive_index), add_partition));
-    CO_RETURN_IF_ERROR(co_await write_chunk());
-    co_return is_intact;
+    omissions_.has_corrupt_blocks |= !is_intact;
+    co_return co_await write_chunk();
   }
 
   // A mutation that is too large does not keep the others from being written.
   const Result<>& get_size_error() const { return size_error_; }
+  RestoreOmissions get_omissions() const { return omissions_; }
 
  private:
   Task<Result<>> write_partitions(const RestoreTarget& target,
@@ -239,6 +247,11 @@ class FileRestorer {
       CO_RETURN_IF_ERROR(validate_partition(partition.data));
       const PartitionKey key{target.table->table_id, compute_token(partition.key), partition.key};
       if (target.origin && target.origin->is_foreign_token(target.source->keyspace, key.token)) {
+        continue;
+      }
+      if (target.origin && !target.includes_damaged_spans &&
+          target.origin->is_damaged_token(target.source->keyspace, key.token)) {
+        omissions_.has_damaged_spans = true;
         continue;
       }
       for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
@@ -313,6 +326,7 @@ class FileRestorer {
   Semaphore in_flight_bytes_{kMaxInFlightBytes};
   Result<> status_;
   Result<> size_error_;
+  RestoreOmissions omissions_;
 };
 
 RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTargets& targets,
@@ -356,25 +370,23 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
                       co_await hold_purging(node.get_services(), summary.targets));
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
-  for (const Result<bool>& is_intact : co_await run_on_all_cores([&]() -> Task<Result<bool>> {
+  for (const auto& omissions : co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
          const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
          FileRestorer restorer(node.get_services(), targets, min_expiry, progress);
          for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
               index += get_core_count()) {
            CO_RETURN_IF_ERROR(co_await restorer.restore_files(chain, index));
          }
-         bool are_archives_intact = true;
          for (size_t index = get_core_id(); index < manifest.archives.size();
               index += get_core_count()) {
-           CO_ASSIGN_OR_RETURN(const bool is_archive_intact,
-                               co_await restorer.restore_archive(chain[0], index));
-           are_archives_intact &= is_archive_intact;
+           CO_RETURN_IF_ERROR(co_await restorer.restore_archive(chain[0], index));
          }
          CO_RETURN_IF_ERROR(restorer.get_size_error());
-         co_return are_archives_intact;
+         co_return restorer.get_omissions();
        })) {
-    CO_RETURN_IF_ERROR(is_intact);
-    if (!*is_intact && receipt.origin) receipt.origin->is_intact = false;
+    CO_RETURN_IF_ERROR(omissions);
+    summary.has_skipped_damaged_spans |= omissions->has_damaged_spans;
+    if (omissions->has_corrupt_blocks && receipt.origin) receipt.origin->is_intact = false;
   }
   for (const auto& table : summary.targets) {
     CO_RETURN_IF_ERROR(check_target_is_unchanged(node.get_services(), *table));

@@ -18,6 +18,7 @@ struct RestoreRequest {
   std::optional<std::string> target_table;  // For the only selected table, in place of its name.
   bool skips_missing_columns = false;
   ProgressListener report_progress;
+  bool includes_damaged_spans = false;  // See SnapshotOrigin::is_damaged_token().
 };
 
 struct RestoreSummary {
@@ -26,6 +27,7 @@ struct RestoreSummary {
   TableList targets;
   std::vector<std::string> skipped_tables;   // Dropped since the snapshot.
   std::vector<std::string> skipped_columns;  // As KEYSPACE.TABLE.COLUMN.
+  bool has_skipped_damaged_spans = false;
 };
 
 // Writes the snapshot's rows to all of their replicas in this cluster, with their timestamps, and

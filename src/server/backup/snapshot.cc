@@ -185,23 +185,23 @@ Task<Result<>> write_content_files(Node& node, Snapshot& snapshot, const Snapsho
 Task<Result<>> link_table_files(Node& node, Snapshot& snapshot, TableId table_id) {
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot.directory));
   std::vector<storage::ManifestTable> archives;
-  bool is_intact = true;
+  std::vector<storage::TokenSpan>& lost_spans = snapshot.manifest.origin->lost_spans;
   for (auto& archive : co_await run_on_all_cores([&] {
          return storage::create_table_archive(*node.get_services().store, table_id,
                                               snapshot.get_archive_prefix(get_core_id()));
        })) {
     CO_RETURN_IF_ERROR(archive);
-    is_intact &= archive->lost_spans.empty();
+    std::ranges::copy(archive->lost_spans, std::back_inserter(lost_spans));
     archives.push_back(std::move(*archive));
   }
   for (const bool has_lost_data :
        co_await run_on_all_cores([&] { return node.get_services().store->has_lost_data(); })) {
-    is_intact &= !has_lost_data;
+    if (has_lost_data) lost_spans = {storage::TokenSpan{}};
   }
   // This also makes the links durable.
   CO_RETURN_IF_ERROR(co_await write_schema_script(snapshot));
   snapshot.manifest.archives = std::move(archives);
-  snapshot.manifest.origin->is_intact &= is_intact;
+  snapshot.manifest.origin->is_intact &= lost_spans.empty();
   co_return Result<>();
 }
 
@@ -351,11 +351,12 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   SnapshotOrigin& origin = snapshot.manifest.origin.emplace(
       co_await describe_origin(*metadata, *table.schema, table.snapshot_name, drop_microseconds));
   // `table` is a copy, which a loss during the writing does not update.
+  const auto find_entry = [&] {
+    return std::ranges::find(node.get_dropped_tables().get_tables(), table.table_id,
+                             &DroppedTable::table_id);
+  };
   const auto check_ranges_are_intact = [&] {
-    const std::optional<uint64_t> intact_epoch =
-        std::ranges::find(node.get_dropped_tables().get_tables(), table.table_id,
-                          &DroppedTable::table_id)
-            ->intact_placement_epoch;
+    const std::optional<uint64_t> intact_epoch = find_entry()->intact_placement_epoch;
     return intact_epoch && intact_epoch == find_intact_placement_epoch(node);
   };
   origin.is_intact &= is_data_retained && check_ranges_are_intact();
@@ -366,6 +367,7 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
     result = co_await copy_table_rows(node, snapshot, table.table_id);
   }
   origin.is_intact &= check_ranges_are_intact();
+  std::ranges::copy(find_entry()->lost_spans, std::back_inserter(origin.lost_spans));
   if (result) result = co_await write_snapshot_manifest(snapshot);
   co_return co_await remove_if_failed(std::move(result), directory);
 }

@@ -11,7 +11,7 @@
 namespace widecore::server {
 namespace {
 
-constexpr RecordFormat kManifestFormat{"WCSNAPMF", 3};
+constexpr RecordFormat kManifestFormat{"WCSNAPMF", 4};
 // One sync of a whole file could occupy the disk for seconds.
 constexpr uint64_t kSyncStepBytes = 8_MiB;
 constexpr size_t kMaxNameSize = 200;
@@ -66,6 +66,12 @@ Task<Result<Snapshot>> load_snapshot(std::string data_directory, std::string nam
   if (!contents) co_return std::unexpected(contents.error());
   CO_ASSIGN_OR_RETURN(snapshot.manifest,
                       unseal_record<SnapshotManifest>(kManifestFormat, *contents, path));
+  // Format version 3 has lost spans only in its archives.
+  if (auto& origin = snapshot.manifest.origin; origin && origin->lost_spans.empty()) {
+    for (const storage::ManifestTable& archive : snapshot.manifest.archives) {
+      std::ranges::copy(archive.lost_spans, std::back_inserter(origin->lost_spans));
+    }
+  }
   co_return snapshot;
 }
 

@@ -7,6 +7,15 @@
 #include "runtime/scheduler.h"
 
 namespace widecore::server {
+namespace {
+
+const ReplicatedRange* find_range(const KeyspacePlacement& placement, Token token) {
+  const auto range = std::ranges::lower_bound(
+      placement.ranges, token, {}, [](const ReplicatedRange& each) { return each.span.last; });
+  return range == placement.ranges.end() || range->span.first > token ? nullptr : &*range;
+}
+
+}  // namespace
 
 uint64_t SnapshotOrigin::compute_snapshot_id() const {
   return compute_hash(serialize(std::tie(name, cluster_id, node_id, start_microseconds)));
@@ -14,11 +23,17 @@ uint64_t SnapshotOrigin::compute_snapshot_id() const {
 
 bool SnapshotOrigin::is_foreign_token(std::string_view keyspace, Token token) const {
   const auto placement = placements.find(keyspace);
-  if (!is_intact || placement == placements.end()) return false;
-  const std::vector<ReplicatedRange>& ranges = placement->second.ranges;
-  const auto range = std::ranges::lower_bound(
-      ranges, token, {}, [](const ReplicatedRange& each) { return each.span.last; });
-  return range == ranges.end() || range->span.first > token;
+  return is_intact && placement != placements.end() && !find_range(placement->second, token);
+}
+
+bool SnapshotOrigin::is_damaged_token(std::string_view keyspace, Token token) const {
+  const auto has_token = [&](storage::TokenSpan span) {
+    return span.first <= token && token <= span.last;
+  };
+  const auto placement = placements.find(keyspace);
+  if (placement == placements.end() || std::ranges::none_of(lost_spans, has_token)) return false;
+  const ReplicatedRange* range = find_range(placement->second, token);
+  return range != nullptr && range->replicas.size() > 1;
 }
 
 Task<SnapshotOrigin> describe_origin(const cluster::ClusterMetadata& metadata, const Schema& schema,

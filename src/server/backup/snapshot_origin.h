@@ -32,13 +32,17 @@ struct SnapshotOrigin {
   bool is_intact = true;
   std::map<NodeId, IpAddress> node_addresses;
   NameMap<KeyspacePlacement> placements;  // By keyspace.
+  // Where the node had lost data of a dropped table, which recovery neither copies nor discards.
+  std::vector<storage::TokenSpan> lost_spans;
   WIDECORE_FIELDS(name, cluster_id, node_id, start_microseconds, is_intact, node_addresses,
-                  placements)
+                  placements, lost_spans)
 
   uint64_t compute_snapshot_id() const;
   // Whether the node's rows of `token` belong in no backup: it was no replica, so it did not get
   // their deletions. A node that is not intact may hold the last copy of a range that has left it.
   bool is_foreign_token(std::string_view keyspace, Token token) const;
+  // Whether the node may have lost a deletion of `token` that the other replicas have purged.
+  bool is_damaged_token(std::string_view keyspace, Token token) const;
 };
 
 // Describes the local node's part of the keyspaces of `schema`, which need not exist any more.

@@ -175,6 +175,29 @@ TEST_F(RestoreTest, IncrementalSnapshotNeedsItsIndexAndOneCompleteCopyOfItsBase)
   EXPECT_EQ(run_command(0, "list-snapshots").value().at("later").at("state"), "incomplete");
 }
 
+TEST_F(RestoreTest, NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable) {
+  create_table(100, 2000);
+  run_on_all_nodes("compact");
+  SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
+  const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
+  execute_queries({"DELETE FROM ks.t WHERE k = 0"});
+  simulation_.run_for(20s);
+  run_on_all_nodes("compact");
+  cluster_.get_machine(2).cut_power();
+  disk.restore_snapshot(old_disk);
+  simulation_.run_for(10s);
+  execute_queries({"DROP TABLE ks.t"});
+  start_node(2);
+  simulation_.run_for(10s);
+  create_table(0);
+  restore_backup("dropped-ks-t-1");
+  EXPECT_THAT(select_rows("SELECT k FROM ks.t"), SizeIs(99));
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("every QUORUM write"));
+  ASSERT_OK(
+      run_command(2, "restore", {{"name", "dropped-ks-t-1"}, {"include_damaged_spans", "true"}}));
+  EXPECT_THAT(select_rows("SELECT k FROM ks.t"), SizeIs(100));
+}
+
 TEST_F(RestoreTest, CorruptSnapshotOfOneReplicaIsNotComplete) {
   create_table(50, 1000);
   execute_queries({"TRUNCATE ks.t"});

@@ -1,0 +1,26 @@
+# The automatic snapshot of a damaged disk revived deleted rows
+
+## How it showed
+
+An independent model that tested the operator's tools dropped a table while one node was down. That node returned with an old disk, or without the SSTable
+of some tombstones. Restoring the automatic snapshots brought deleted rows back.
+
+## Cause
+
+Recovery discards a damaged span of a live table, because its peers may have purged the tombstones. It only forgets the losses of a dropped one, and could do so
+before the node had noticed the drop.
+
+## Fix
+
+Losses are collected from the start of the node, and the snapshot records their spans. A restore omits them if they had other replicas, and says so.
+They stay in the snapshot, because they may hold the last copy of a write: `--include-damaged-spans` writes them.
+
+A rollback that is noticed only after the snapshot was written is not covered.
+
+## Cost
+
+The manifest has format version 4, and `dropped_tables` version 3.
+
+## Tests
+
+`RestoreTest.NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable`.
