@@ -7,10 +7,11 @@ An independent model that tested the operator's tools ran `drain` and then `deco
 ## Cause
 
 A node counts itself as up when it checks a topology change, although a drained one has announced that it is down.
+The ranges that a node gains counted as lost data for its readiness.
 
 ## Fix
 
-The command is refused unless the node serves.
+The command is refused unless the node serves. A node stays ready while it copies gained ranges.
 
 ## Cost
 
@@ -18,4 +19,4 @@ None.
 
 ## Tests
 
-`DrainedNodeTest.StartsNoDecommissionThatWouldBlockSnapshots`.
+`DrainedNodeTest.StartsNoDecommissionThatWouldBlockSnapshots` and `StopHazardTest.NodeThatCopiesGainedRangesIsReady`.

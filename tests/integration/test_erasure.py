@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from cassandra.concurrent import execute_concurrent_with_args
 
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
@@ -76,3 +77,21 @@ def test_erasure_leaves_no_deleted_value_and_loses_nothing(
     session.execute("INSERT INTO ks.users (id, version) VALUES (-2, 0)")
     expected_count = 3 * (USER_COUNT - len(ERASED_USERS)) + written_count + 1
     assert select_rows(session, "SELECT count(*) FROM ks.users") == [(expected_count,)]
+
+
+@pytest.mark.xfail(strict=True, reason="the SSTables of an automatic snapshot are not rewritten")
+def test_erasure_covers_the_snapshot_of_a_later_truncate(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE users (id int PRIMARY KEY, value blob) WITH compression = {}")
+    session.execute(f"INSERT INTO users (id, value) VALUES (0, 0x{SECRET.hex()})")
+    node.run_admin_command("flush")
+    session.execute("DELETE FROM users WHERE id = 0")
+    session.execute("TRUNCATE users")
+    node.wait_for_snapshots(1)
+    node.run_admin_command("erase-deleted-data")
+    assert find_files_with_secret(cluster) == []

@@ -76,6 +76,7 @@ def test_compare_reports_each_kind_of_difference(session: Session, tmp_path: Pat
     result = run_migrate(session, "compare", tmp_path, "--max-differences=2", "--scans=256")
     assert result.returncode == 1 and "more than --max-differences=2" in result.stderr
     assert "belongs to another command" in run_migrate(session, "copy", tmp_path).stderr
+    assert "or flags" in run_migrate(session, "compare", tmp_path, "--ignore-timestamps").stderr
     result = run_migrate(session, "compare", tmp_path, "--scans=256")
     assert result.returncode == 1 and "Resuming" in result.stderr
     assert sorted(result.stdout.splitlines()[:-1]) == [

@@ -45,8 +45,11 @@ Task<Result<>> run_with_sessions(std::string_view name, Operation operation,
   migrate::TableReader target(target_session, target_layout, options.target.consistency, options);
   CO_RETURN_IF_ERROR(add_context("source", co_await source.prepare_statements()));
   CO_RETURN_IF_ERROR(add_context("target", co_await target.prepare_statements()));
-  migrate::RingTraversal traversal(options,
-                                   std::string(name) + source_layout.id + target_layout.id);
+  // These flags omit data, so a run without them must not count the ranges of one with them.
+  std::string identity = std::string(name) + source_layout.id + target_layout.id;
+  if (options.ignores_timestamps) identity += "--ignore-timestamps";
+  if (options.collection_timestamp) identity += std::to_string(*options.collection_timestamp);
+  migrate::RingTraversal traversal(options, std::move(identity));
   co_return co_await operation({options, source, target, target_session, target_layout, traversal});
 }
 

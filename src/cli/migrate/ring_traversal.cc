@@ -41,11 +41,11 @@ Task<Result<>> RingTraversal::load_checkpoint() {
   if (!saved && saved.error().code == ErrorCode::not_found) co_return {};
   if (!saved || saved->identity != checkpoint_.identity ||
       saved->completed_tokens.size() != kRangeCount) {
-    co_return make_error(
-        ErrorCode::invalid_argument,
-        "cannot resume: {}; delete the file to start again, or choose another "
-        "--checkpoint",
-        saved ? path + " belongs to another command or other tables" : saved.error().message);
+    co_return make_error(ErrorCode::invalid_argument,
+                         "cannot resume: {}; delete the file to start again, or choose another "
+                         "--checkpoint",
+                         saved ? path + " belongs to another command, or to other tables or flags"
+                               : saved.error().message);
   }
   // A crash has left the file of a finished run. Resuming would succeed without reading a row.
   if (saved->completed_tokens == last_tokens) co_return {};

@@ -6,6 +6,7 @@
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/recovery/recovery_service.h"
+#include "convergence/recovery/replicated_spans.h"
 #include "rpc/rpc_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
@@ -40,10 +41,24 @@ struct HealthQuery {
   WIDECORE_FIELDS()
 };
 
+// All nodes may gain ranges at once, and serve their present ones meanwhile.
+bool is_recovering_current_range(CoreServices& services) {
+  const convergence::RecoveryStatus status = services.recovery->get_status();
+  if (!status.is_verified || !status.is_recovering()) return status.is_recovering();
+  const auto spans = convergence::list_replicated_spans(*services.cluster->get_metadata());
+  const auto is_gained = [&](const convergence::Loss& loss) {
+    const auto parts = convergence::find_overlapping_spans(spans, loss);
+    return !parts.empty() && std::ranges::all_of(parts, &convergence::ReplicatedSpan::is_gained);
+  };
+  return !std::ranges::all_of(services.recovery->get_context().state.losses, is_gained);
+}
+
 Task<NodeHealth> assess_local_health(Node& node) {
   NodeHealth health;
   if (std::optional<std::string> reason = find_unreadiness_reason(node)) {
     health.problems.push_back(std::move(*reason));
+  } else if (node.get_services().recovery->get_status().is_recovering()) {
+    health.problems.emplace_back("is copying the ranges that it gains");
   }
   health.is_complete_replica = health.problems.empty();
   const std::vector<storage::StoreStatistics> stores =
@@ -163,7 +178,7 @@ std::optional<std::string> find_unreadiness_reason(Node& node) {
   if (node.get_state() != NodeState::serving) {
     return fmt::format("is {}", get_node_state_name(node.get_state()));
   }
-  if (node.get_services().recovery->get_status().is_recovering()) return "is recovering data";
+  if (is_recovering_current_range(node.get_services())) return "is recovering data";
   const ClusterMetadata& metadata = *node.get_services().cluster->get_metadata();
   if (!metadata.get_topology().is_active(metadata.get_local_node_id())) {
     return "is suspended or removed";

@@ -27,11 +27,12 @@ struct Holder {
 };
 using HoldersByFirstToken = std::map<Token, std::vector<Holder>>;
 
-// The snapshots of a backup have one name. Those whose name no second node used, as with the
-// default name, together count as one backup.
+// The snapshots of a backup have one name. Those with the default name, which is their time, or
+// with one that no second node used, together count as one backup.
 void erase_other_backups(std::vector<Contribution>& contributions, const std::string& name) {
   std::map<std::string, std::set<NodeId>> nodes_by_name;
   for (const Contribution& each : contributions) {
+    if (each.origin->name == std::to_string(each.origin->start_microseconds / 1'000'000)) continue;
     nodes_by_name[each.origin->name].insert(each.origin->node_id);
   }
   std::erase_if(contributions, [&](const Contribution& each) {

@@ -147,6 +147,21 @@ TEST_F(RestoreTest, ColumnThatWasDroppedBetweenSnapshotsIsNotComplete) {
   EXPECT_OK(run_command(0, "check-restore"));
 }
 
+TEST_F(RestoreTest, DefaultNamesFormOneBackupIfSomeAreEqual) {
+  create_table(1);
+  simulation_.run_for(
+      1s - simulation_.run_task(cluster_.get_machine(0), get_wall_time).time_since_epoch() % 1s);
+  std::vector<std::string> names;
+  for (const size_t index : {0, 1, 2}) {
+    if (index == 2) simulation_.run_for(2s);
+    ASSERT_OK(run_command(index, "snapshot"));
+    names.push_back(run_command(index, "list-snapshots").value().begin().key());
+    ASSERT_OK(run_command(index, "restore", {{"name", names.back()}}));
+  }
+  ASSERT_EQ(names[0], names[1]);
+  EXPECT_OK(run_command(0, "check-restore"));
+}
+
 TEST_F(RestoreTest, EarlierBackupOfTheSameNameDoesNotCompleteATable) {
   create_table(1);
   take_backup();

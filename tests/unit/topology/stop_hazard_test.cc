@@ -25,6 +25,19 @@ TEST_F(StopHazardTest, DeadJoiningNodeCountsAsAMissingReplica) {
   EXPECT_THAT(list_stop_hazards(0), testing::Contains("QUORUM requests in keyspace ks"));
 }
 
+TEST_F(StopHazardTest, NodeThatCopiesGainedRangesIsReady) {
+  start_cluster({1, 1, 1, 1});
+  write_all_keys(1);
+  const cluster::TopologyChange change = cluster::DecommissionNode{get_node_id(3)};
+  ASSERT_OK(run_on_node(
+      3, 0, [&](server::CoreServices& node) { return node.cluster->change_topology(change); }));
+  ASSERT_TRUE(simulation_.run_until([&] { return !has_recovered(0); }, 1min));
+  machines_[3]->cut_power();
+  const auto find_reason = [&] { return server::find_unreadiness_reason(*nodes_[0]); };
+  EXPECT_EQ(simulation_.run_task(*machines_[0], find_reason), std::nullopt);
+  EXPECT_FALSE(has_recovered(0));
+}
+
 TEST_F(StopHazardTest, EachDatacenterKeepsItsQuorum) {
   locations_ = {{"a", "r"}, {"a", "r"}, {"a", "r"}, {"b", "r"}, {"b", "r"}, {"b", "r"}};
   replication_ = {.strategy = ReplicationStrategy::network_topology,
