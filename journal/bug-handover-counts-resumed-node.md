@@ -15,4 +15,4 @@ in the datacenter and in total. It is a check of the proposer, because the meani
 **Cost.** The handover waits for a resumed or rebuilding replica of a moving range, and for a gaining replica that goes down if there are only two. `status` now includes why a
 node's copy waits.
 
-**Test.** `SuspendedGainerTest.HandoverWaitsForTheCopyOfAResumedNode`.
+**Tests.** `SuspendedGainerTest.HandoverWaitsForTheCopyOfAResumedNode`, and `OnlyReplicaTest.HandoverKeepsTheRangeOfANodeThatLostItsCopy` for a disk that is lost after the copy.

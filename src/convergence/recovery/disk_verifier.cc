@@ -184,7 +184,7 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
   for (const ReplicatedSpan& part : list_replicated_spans(*context_.get_metadata())) {
     if (part.is_gained) continue;
     const auto has_missed_round = [&](const RangePurgeState& local, const RangePurgeState& remote) {
-      if (context_.has_total_loss()) return remote.epoch > local.epoch;
+      if (context_.is_total_loss_pending) return remote.epoch > local.epoch;
       // This node need not have taken part in rounds from before the table existed.
       return part.table_id < remote.horizon.table_id_limit && remote.min_copy_epoch > local.epoch;
     };

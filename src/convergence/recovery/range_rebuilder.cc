@@ -151,6 +151,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   if (context_.state.losses.empty()) {
     log_info("recovery is complete");
     context_.state.is_rebuilding = false;
+    context_.is_total_loss_pending = false;
   }
   co_await context_.publish_restrictions();
   CO_RETURN_IF_ERROR(co_await context_.save_state());

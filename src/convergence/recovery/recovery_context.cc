@@ -107,6 +107,7 @@ void RecoveryContext::add_total_loss(bool is_damaged, std::string_view reason) {
   log_warning("this node has lost data, and will copy it from the other replicas: {}", reason);
   total_losses_.increment();
   has_total_loss_ = true;
+  is_total_loss_pending = true;
   add_loss_on_all_cores({.is_damaged = is_damaged});
 }
 

@@ -285,6 +285,8 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
   const std::vector<ReplicatedSpan> parts = list_replicated_spans(*metadata);
   // The node counts as a replica with data, but may have resumed or lost a disk since the copy.
   CO_RETURN_IF_ERROR(check_moving_spans_are_complete(context_, parts));
+  // After the cleanup, a restart must not find a loss whose source has discarded the range.
+  CO_RETURN_IF_ERROR(co_await context_.save_state());
   std::set<NodeId> peers;
   for (const ReplicatedSpan& part : parts) {
     if (part.is_moving) peers.insert(part.other_replicas.begin(), part.other_replicas.end());

@@ -152,8 +152,11 @@ Task<Result<>> WriteCoordinator::store_repaired_mutation(Mutation mutation, Muta
     std::ignore =
         directory_.plan_request(*map, key.token, ConsistencyLevel::one, Operation::write, plan);
   }
-  if (plan.replicas.empty() || !plan.replicas[0].replica->is_local() ||
-      !local_replica_.can_serve_reads(key)) {
+  // A former replica would keep the rows for ever, because no deletion reaches it.
+  if (!plan.replicas.empty() && !plan.replicas[0].replica->is_local()) {
+    co_return make_error(ErrorCode::not_ready, "the node is no replica of token {}", key.token);
+  }
+  if (plan.replicas.empty() || !local_replica_.can_serve_reads(key)) {
     // Streamed rows are too many to send on, and the other replicas have nearly all of them.
     for (const PlannedReplica& replica : plan.replicas) {
       if (replica.replica->is_local()) continue;

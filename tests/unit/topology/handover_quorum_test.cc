@@ -166,5 +166,26 @@ TEST_F(OnlyReplicaTest, DecommissionDoesNotSkipACorruptBlock) {
   expect_wait_for_accepted_loss();
 }
 
+TEST_F(OnlyReplicaTest, HandoverKeepsTheRangeOfANodeThatLostItsCopy) {
+  restart_node(2);
+  locations_.push_back(locations_[0]);
+  const size_t joining = add_node();
+  const auto is_handing_over = [this] {
+    const std::optional<cluster::Transition>& transition = get_topology().transition;
+    return transition && transition->stage == cluster::TransitionStage::handover;
+  };
+  const Duration deadline = simulation_.get_elapsed_time() + 1min;
+  while (!is_handing_over()) {
+    ASSERT_LT(simulation_.get_elapsed_time(), deadline);
+    simulation_.run_for(50us);
+  }
+  machines_[joining]->cut_power();
+  machines_[joining]->get_disk().wipe_contents();
+  machines_[joining]->get_disk().get_options().max_latency = 100ms;
+  start_node(joining);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(joining));
+  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::all, 1), 0);
+}
+
 }  // namespace
 }  // namespace widecore::replication

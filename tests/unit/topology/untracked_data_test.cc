@@ -1,6 +1,7 @@
 // Data of which catch-up or recovery does not know yet.
 
 #include "base/sealed_record.h"
+#include "convergence/purge/purge_messages.h"
 #include "convergence/repair/repair_service.h"
 #include "replication/catch_up/cursor_file.h"
 #include "unit/topology/safety_fixture.h"
@@ -73,6 +74,52 @@ TEST_F(UntrackedDataTest, SpanWhoseLossRecoveryHasNotRecordedTakesNoPartInAPull)
                  }).has_value());
   }
   EXPECT_FALSE(read_from_store(0, std::to_string(key)) == make_partition(key, 2));
+}
+
+// A step of a repair can compare before the cleanup, and deliver after it.
+TEST_F(UntrackedDataTest, FormerReplicaRefusesTheRowsOfALateRepair) {
+  change_replication_factor(2);
+  for (int key = 0; key < kKeyCount; ++key) {
+    const std::string key_bytes = std::to_string(key);
+    const std::string partition = make_partition(key, 1);
+    const Result<> stored = run_on_node(1, 0, [&](server::CoreServices& node) {
+      return node.coordinator->store_repaired_mutation(
+          {{table_id_, compute_token(key_bytes), key_bytes}, partition},
+          {.source = MutationSource::repair});
+    });
+    ASSERT_EQ(stored.has_value(), is_replica(1, key_bytes)) << "key " << key;
+  }
+  expect_stored_keys(1, 1);
+}
+
+// A round raises the epochs of the replicas one by one, and may fail in between.
+TEST_F(UntrackedDataTest, UnfinishedPurgeRoundIsNoLossAfterARebuild) {
+  stop_node(2);
+  machines_[2]->get_disk().wipe_contents();
+  start_node(2);
+  wait_for_recovery(2);
+  compact_node(2);
+  simulation_.run_for(10s);
+  ASSERT_OK(run_on_node(1, 0, [&](server::CoreServices& node) -> Task<Result<std::monostate>> {
+    const rpc::Endpoint peer = first_cores_[0]->rpc->get_local_endpoint();
+    const MonotonicTime deadline = get_monotonic_time() + 1s;
+    CO_ASSIGN_OR_RETURN(const auto probe,
+                        co_await node.rpc->call(peer, convergence::PurgeProbeRequest(), deadline));
+    const convergence::PurgeRaiseRequest request{.process_id = probe.process_id,
+                                                 .topology_epoch = get_topology().epoch,
+                                                 .first_token = kMinToken,
+                                                 .last_token = kMaxToken,
+                                                 .range_state = {.epoch = probe.max_epoch + 1}};
+    co_return co_await node.rpc->call(peer, request, deadline);
+  }));
+  constexpr std::string_view kRebuiltSpans = "widecore_recovery_rebuilt_spans_total";
+  const double range_count = read_metric(2, kRebuiltSpans);
+  corrupt_first_blocks(2);
+  scrub_node(2);
+  simulation_.run_for(30s);
+  EXPECT_THAT(read_metric(2, kRebuiltSpans) - range_count,
+              testing::AllOf(testing::Gt(0), testing::Lt(range_count)));
+  expect_stored_keys(2, 1);
 }
 
 }  // namespace
