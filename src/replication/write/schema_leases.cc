@@ -230,7 +230,7 @@ Task<Result<bool>> SchemaLeases::acquire_lease(Write write) {
 SchemaLeases::Lease& SchemaLeases::get_lease(const Write& write, MonotonicTime now) {
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + kEvictionPeriod;
-    absl::erase_if(leases_, [&](const auto& entry) {
+    std::erase_if(leases_, [&](const auto& entry) {
       return entry.second.renewal == nullptr || entry.second.renewal->get_expiry_time() <= now;
     });
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <map>
 
 #include "replication/replica/request_gate.h"
 #include "replication/replication_options.h"
@@ -45,7 +45,8 @@ class SchemaLeases {
 
   ReplicaDirectory& directory_;
   RequestGate& gate_;
-  absl::flat_hash_map<LeaseKey, Lease> leases_;
+  // Eviction cancels calls, whose order must not depend on a hash seed in a simulation.
+  std::map<LeaseKey, Lease> leases_;
   MonotonicTime next_eviction_time_;
 };
 
