@@ -159,10 +159,11 @@ Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
   const MetadataState& state = replica_.get_state();
   const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
   if (!version) co_return Result<>();
-  PendingRemovals added;
-  added.record_removals({state.schema, state.topology}, *version->schema);
+  // A table is also held for the placements of its earlier removals.
+  PendingRemovals pending = replica_.get_removals();
+  pending.record_removals({state.schema, state.topology}, *version->schema);
   // Version 0.1.0 has no leases, and keeps the id of a prepared statement whose types have changed.
-  if (state.schema->type_history == nullptr && !added.by_keyspace.empty() &&
+  if (state.schema->type_history == nullptr && pending != replica_.get_removals() &&
       drops_or_renames(change)) {
     co_return make_error(ErrorCode::invalid_argument,
                          "DROP, TRUNCATE and RENAME are refused until all nodes have been upgraded "
@@ -172,7 +173,8 @@ Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
        replica_.get_removals().list_drops_of_created_names(change, *state.schema)) {
     CO_RETURN_IF_ERROR(co_await check_drop_is_saved(drop));
   }
-  for (const Removal& redefinition : added.list_redefinitions()) {
+  for (const Removal& redefinition : pending.list_redefinitions()) {
+    if (redefinition.change_count != version->schema->change_count) continue;
     CO_RETURN_IF_ERROR(co_await check_quorums_are_up(redefinition));
   }
   co_return Result<>();

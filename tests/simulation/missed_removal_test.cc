@@ -1,9 +1,10 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
 
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
+#include "server/admin/health.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
@@ -278,14 +279,14 @@ class TruncationOrderTest : public MissedRemovalTest {
       truncation_ = co_await send_query(node, "TRUNCATE partial.t", ConsistencyLevel::all);
     });
   }
-  // One write at a time, through all nodes in turn.
-  void insert_rows(int partition_count, Duration duration) {
+  // One write at a time, through `nodes` in turn.
+  void insert_rows(const std::vector<size_t>& nodes, int partition_count, Duration duration) {
     const Duration end_time = simulation.get_elapsed_time() + duration;
     for (int id = 0; simulation.get_elapsed_time() < end_time; ++id) {
       const std::string text =
           fmt::format("INSERT INTO partial.t (k, id) VALUES ({}, {}) USING TIMEOUT 40ms",
                       id % partition_count, id);
-      if (execute_query(id % 5, text)) acknowledged_ids_.push_back(id);
+      if (execute_query(nodes[id % nodes.size()], text)) acknowledged_ids_.push_back(id);
     }
   }
   void expect_suffix_of_rows() {
@@ -305,20 +306,43 @@ class TruncationOrderTest : public MissedRemovalTest {
   std::vector<int> acknowledged_ids_;
 };
 
+// The distant node saves the TRUNCATE first, and its refusals arrive after the others' answers.
 TEST_F(TruncationOrderTest, SlowDisksLoseNoWriteAfterASurvivingOne) {
-  for (size_t fast_node = 0; fast_node < 5; ++fast_node) {
-    for (size_t node = 0; node < 5; ++node) {
-      DiskOptions& options = cluster.get_machine(node).get_disk().get_options();
-      options.min_latency = options.max_latency = node == fast_node ? 100us : 8000us;
-      if (node == fast_node) continue;
-      simulation.set_link_delay(cluster.get_machine(fast_node), cluster.get_machine(node), 10ms);
+  for (size_t distant_node = 0; distant_node < 5; ++distant_node) {
+    for (size_t other_node = 0; other_node < 5; ++other_node) {
+      for (size_t node = 0; node < 5; ++node) {
+        DiskOptions& options = cluster.get_machine(node).get_disk().get_options();
+        options.min_latency = options.max_latency = node == distant_node ? 100us : 8000us;
+        if (node == distant_node) continue;
+        simulation.set_link_delay(cluster.get_machine(distant_node), cluster.get_machine(node),
+                                  12ms);
+      }
+      start_truncation(other_node);
+      insert_rows({distant_node, other_node}, 1, 400ms);
+      simulation.heal_network();
+      expect_suffix_of_rows();
+      EXPECT_OK(truncation_->message);
     }
-    start_truncation(fast_node);
-    insert_rows(1, 500ms);
-    simulation.heal_network();
-    expect_suffix_of_rows();
-    EXPECT_OK(truncation_->message);
   }
+}
+
+TEST_F(TruncationOrderTest, HeldTableIsUnavailableAndReported) {
+  ASSERT_OK(execute_query(0,
+                          "CREATE KEYSPACE single WITH replication = "
+                          "{'class': 'SimpleStrategy', 'replication_factor': 1}"));
+  ASSERT_OK(execute_query(0, "CREATE TABLE single.t (k int PRIMARY KEY)"));
+  cluster.get_machine(4).get_disk().get_options().write_error_probability = 1;
+  ASSERT_FALSE(execute_query(0, "TRUNCATE single.t"));
+  for (const std::string_view text :
+       {"INSERT INTO single.t (k) VALUES (1)", "SELECT * FROM single.t WHERE k = 1",
+        "SELECT * FROM single.t"}) {
+    const Result<ByteBuffer> reply = execute_query(0, text);
+    ASSERT_EQ(get_error_code(reply), ErrorCode::unavailable);
+    EXPECT_THAT(reply.error().message, testing::HasSubstr("last schema change"));
+  }
+  const server::HealthReport report = simulation.run_task(
+      cluster.get_machine(0), [&] { return server::assess_health(cluster.get_node(0)); });
+  EXPECT_THAT(report.problems, testing::Contains(testing::HasSubstr("requests for single.t")));
 }
 
 TEST_F(TruncationOrderTest, PartitionLosesNoWriteAfterASurvivingOne) {
@@ -330,7 +354,7 @@ TEST_F(TruncationOrderTest, PartitionLosesNoWriteAfterASurvivingOne) {
       }
     }
     start_truncation((first + 2) % 5);
-    insert_rows(101, 3s);
+    insert_rows({0, 1, 2, 3, 4}, 101, 3s);
     simulation.heal_network();
     expect_suffix_of_rows();
   }

@@ -295,6 +295,19 @@ TEST_F(RemovalBarrierTest, RedefinitionIsRefusedWhileAQuorumIsDown) {
   EXPECT_FALSE(is_table_held(get_node(0)));
 }
 
+TEST_F(RemovalBarrierTest, RedefinitionIsRefusedWhileAQuorumOfAnEarlierPlacementIsDown) {
+  start_cluster(6, {"features", {ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}}}},
+                3);
+  ASSERT_OK(change_schema(
+      CreateKeyspace{"other", {ReplicationStrategy::network_topology, 0, {{"datacenter2", 3}}}}));
+  ASSERT_OK(change_schema(make_table("other", std::string(kBatchLogTableName))));
+  isolate_nodes({&get_node(4), &get_node(5)});
+  expect_timeout(make_column_drop(), get_node(4));
+  expect_timeout(DropKeyspace{"other"}, get_node(4));
+  expect_error(make_ttl_change(), ErrorCode::unavailable, get_node(4));
+  EXPECT_FALSE(is_table_held(get_node(0)));
+}
+
 TEST_F(RemovalBarrierTest, TableIsHeldAcrossARestartUntilEveryQuorumHasItsRedefinition) {
   start_cluster(7, make_keyspace("features", 1));
   const NodeId leader = cluster_->get_consensus_status(get_node(0)).leader.value();
