@@ -90,7 +90,7 @@ Task<bool> Workload::change_schema() {
   const auto result = co_await clients_.back().session->execute_query(statement.text);
   // The protocol has no timeout error for schema changes, so only the message identifies one.
   const bool is_committed =
-      result || (!is_creation && result.error().message.contains("TRUNCATE is committed"));
+      result || (!is_creation && result.error().message.contains("schema change is committed"));
   if (!is_committed && !result.error().message.contains("may or may not have been applied")) {
     record_failure(statement, result.error());
   }
