@@ -2,8 +2,8 @@
 
 ## How it showed
 
-An independent model that tested the operator's tools found them in the snapshot of a `TRUNCATE` that followed the deletion. It also wrote a case in which
-a node is rebuilt after its own erasure, from peers that have not had theirs.
+An independent model that tested the operator's tools found them in the snapshot of a `TRUNCATE` that followed the deletion. It also found them on
+a node that was rebuilt after its own erasure, from peers that had not had theirs.
 
 ## Cause
 
@@ -20,4 +20,5 @@ None.
 
 ## Tests
 
-`StorageCommandTest.ErasureNamesTheSnapshotOfALaterTruncate`.
+`StorageCommandTest.ErasureNamesTheSnapshotOfALaterTruncate`. Expected to fail: `test_erasure_covers_the_snapshot_of_a_later_truncate` and
+`SmallFileErasureTest.RebuildDuringAnErasureCopiesNoDeletedValue`.

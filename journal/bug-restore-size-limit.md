@@ -19,4 +19,4 @@ None. A range tombstone whose two bounds come from different deletions, and toge
 
 ## Tests
 
-`RestoreTest.ValueAtTheSizeLimitIsRestoredBesideARowMarker`.
+`RestoreTest.ValueAtTheSizeLimitIsRestoredBesideARowMarker`. Expected to fail: `RestoreTest.RangeDeletionsWithLargeBoundsAreRestored`.

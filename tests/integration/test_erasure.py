@@ -6,10 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
 from cassandra.concurrent import execute_concurrent_with_args
 
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+from harness.known_issues import assert_promise, expect_failure
 
 SECRET = b"value-of-the-erased-user"
 USER_COUNT = 2000
@@ -79,7 +79,7 @@ def test_erasure_leaves_no_deleted_value_and_loses_nothing(
     assert select_rows(session, "SELECT count(*) FROM ks.users") == [(expected_count,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the SSTables of an automatic snapshot are not rewritten")
+@expect_failure("the SSTables of an automatic snapshot are not rewritten")
 def test_erasure_covers_the_snapshot_of_a_later_truncate(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
@@ -94,4 +94,5 @@ def test_erasure_covers_the_snapshot_of_a_later_truncate(
     session.execute("TRUNCATE users")
     node.wait_for_snapshots(1)
     node.run_admin_command("erase-deleted-data")
-    assert find_files_with_secret(cluster) == []
+    paths = find_files_with_secret(cluster)
+    assert_promise(not paths, f"the deleted value is in {paths}")

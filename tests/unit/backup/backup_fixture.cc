@@ -8,10 +8,11 @@
 
 namespace widecore::server {
 
-BackupFixture::BackupFixture(size_t node_count, int replication_factor)
+BackupFixture::BackupFixture(size_t node_count, int replication_factor,
+                             uint32_t storage_memory_percent)
     : settings_{.core_counts = std::vector<uint32_t>(node_count, 1),
                 .replication_factor = replication_factor,
-                .storage_memory_percent = 50,
+                .storage_memory_percent = storage_memory_percent,
                 .max_disk_latency = 100us,
                 .request_timeout = 2s,
                 .has_fast_purging = true} {}

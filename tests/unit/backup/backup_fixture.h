@@ -13,7 +13,8 @@ namespace widecore::server {
 // second.
 class BackupFixture : public testing::Test {
  protected:
-  explicit BackupFixture(size_t node_count = 3, int replication_factor = 3);
+  explicit BackupFixture(size_t node_count = 3, int replication_factor = 3,
+                         uint32_t storage_memory_percent = 50);
   void SetUp() override;
 
   Result<ByteBuffer> send_query(std::string_view text,

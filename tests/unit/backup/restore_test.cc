@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -120,6 +122,27 @@ TEST_F(RestoreTest, ValueAtTheSizeLimitIsRestoredBesideARowMarker) {
   restore_backup();
   EXPECT_TRUE(select_rows("SELECT v FROM ks.t") == expected_rows);
   execute_queries({"DELETE v FROM ks.t WHERE k = 1"});
+  EXPECT_THAT(select_rows(kSelectAll), SizeIs(20));
+}
+
+// A known issue: the range between the two bounds does not fit one mutation.
+TEST_F(RestoreTest, RangeDeletionsWithLargeBoundsAreRestored) {
+  execute_queries(
+      {"CREATE TABLE ks.t (k int, a text, b text, c text, d text, e text, PRIMARY KEY (k, a, b, c, "
+       "d, e))"});
+  for (const char letter : {'a', 'b'}) {
+    ASSERT_OK(send_query(fmt::format(
+        "DELETE FROM ks.t WHERE k = 0 AND (a, b, c, d, e) > ('{0}', '{0}', '{0}', '{0}', '{0}')",
+        std::string(60'000, letter))));
+  }
+  for (int key = 0; key < 20; ++key) {
+    ASSERT_OK(send_query(
+        fmt::format("INSERT INTO ks.t (k, a, b, c, d, e) VALUES ({}, 'c', '', '', '', '')", key)));
+  }
+  take_backup();
+  execute_queries({"TRUNCATE ks.t"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(run_command(0, "restore", {{"name", "backup"}})),
+                          "too large, such as in table ks.t at token");
   EXPECT_THAT(select_rows(kSelectAll), SizeIs(20));
 }
 

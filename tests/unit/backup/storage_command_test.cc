@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -40,6 +42,37 @@ TEST_F(StorageCommandTest, ErasureNamesTheSnapshotOfALaterTruncate) {
   simulation_.run_for(5s);
   EXPECT_EQ(run_command(0, "erase-deleted-data").value()["unerased_snapshots"],
             Json::array({"/data/snapshots/dropped-ks-t-1"}));
+}
+
+// With little memory, each range of the ring covers several SSTables.
+class SmallFileErasureTest : public BackupFixture {
+ protected:
+  SmallFileErasureTest() : BackupFixture(3, 3, 2) {}
+
+  SimulatedDisk& disk_ = cluster_.get_machine(0).get_disk();
+};
+
+// A known issue: base files are streamed whole, with the rows that other runs delete.
+TEST_F(SmallFileErasureTest, RebuildDuringAnErasureCopiesNoDeletedValue) {
+  create_table(2000, 10'000);
+  for (int key = 0; key < 2000; key += 20) {
+    ASSERT_OK(send_query(fmt::format("UPDATE ks.t SET v = 'secret' WHERE k = {}", key)));
+  }
+  run_on_all_nodes("compact");
+  for (int key = 0; key < 2000; key += 20) {
+    ASSERT_OK(send_query(fmt::format("DELETE FROM ks.t WHERE k = {}", key)));
+  }
+  ASSERT_OK(run_command(0, "erase-deleted-data"));
+  cluster_.get_machine(0).cut_power();
+  disk_.wipe_contents();
+  start_node(0);
+  simulation_.run_for(5s);
+  for (const size_t index : {1, 2}) ASSERT_OK(run_command(index, "erase-deleted-data"));
+  const auto has_secret = [&](const auto& path) {
+    return disk_.read_file(path)->contains("secret");
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::none_of(disk_.list_files("/data"), has_secret)),
+                          "has_secret");
 }
 
 TEST_F(StorageCommandTest, ErasureLeavesNoKeyOfADeletedRow) {
