@@ -138,6 +138,7 @@ Task<> Flusher::run_loop() {
 
 Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation) {
   co_await tree_.wait_for_capacity();
+  CO_RETURN_IF_ERROR(co_await tree_.discard_failed_commits());
   update_backlog();
   RunWriter writer(tree_, generation.memtable.get_memory_bytes());
   Memtable::Cursor cursor(generation.memtable);

@@ -425,6 +425,7 @@ Task<Result<bool>> Compactor::rewrite_sparse_file() {
 }
 
 Task<Result<Token>> Compactor::run_step(Step step) {
+  CO_RETURN_IF_ERROR(co_await versions_.discard_failed_commits());
   const RunId target_id = step.inputs.front()->id;
   const RunList& current_runs = versions_.get_snapshot(step.table_id)->runs;
   const bool is_base = !current_runs.empty() && target_id == current_runs.front()->id;

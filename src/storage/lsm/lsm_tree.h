@@ -52,6 +52,7 @@ class LsmTree {
 
   // Waits while compaction is too far behind. Call it before each flush.
   Task<> wait_for_capacity();
+  Task<Result<>> discard_failed_commits() { return versions_.discard_failed_commits(); }
   // Waits until compaction has nothing to do.
   Task<> wait_until_idle();
   // Merges the present runs of each table into one. Errors: corruption, disk_full, io_error.

@@ -101,6 +101,11 @@ Task<Result<>> VersionSet::commit_edit(absl::FunctionRef<void(VersionEdit&)> app
   co_return {};
 }
 
+Task<Result<>> VersionSet::discard_failed_commits() {
+  if (uncertain_versions_.empty()) co_return {};
+  co_return co_await commit_edit([](VersionEdit&) {});
+}
+
 Task<Result<>> VersionSet::drop_table(TableId table_id) {
   dropped_tables_.insert(table_id);
   co_return co_await commit_edit([](VersionEdit&) {});

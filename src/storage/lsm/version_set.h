@@ -43,6 +43,8 @@ class VersionSet {
   // publishes the result once it is durable. After an error nothing is published, but a restart
   // may find the edit applied.
   Task<Result<>> commit_edit(absl::FunctionRef<void(VersionEdit&)> apply_edit);
+  // Frees the files of failed commits. Call it before writing new ones, which could fill the disk.
+  Task<Result<>> discard_failed_commits();
   // This and all later commits omit the table.
   Task<Result<>> drop_table(TableId table_id);
 

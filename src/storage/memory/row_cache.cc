@@ -222,9 +222,9 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
   const PartitionView view = parse_partition(contents);
   if (!heads.is_valid()) contents.remove_suffix(view.entries.size());
   // After a purge of the tombstone, cached blocks may hold what it covered.
-  if (Entry* entry = find_link(key);
-      entry && entry->get_header().tombstone != view.header.tombstone) {
-    remove_entry(*entry);
+  if (const PackedPartition* cached = find_partition(key);
+      cached && cached->get_header().tombstone != view.header.tombstone) {
+    remove_partition(key);
   }
   Entry*& entry = find_link(key);
   if (entry == nullptr) {

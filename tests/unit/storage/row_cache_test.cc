@@ -290,5 +290,25 @@ TEST_F(RowCacheTest, AccountingReturnsToEmptySize) {
   EXPECT_EQ(cache_.get_memory_bytes(), empty_bytes);
 }
 
+TEST_F(RowCacheTest, InsertionOfHeadsReadsTheHeaderOfACompressedPartition) {
+  ByteBuffer partition;
+  append_header(partition, {.tombstone = {0, 1}});
+  partition.append(parse_partition(row_).entries);
+  for (int index = 0; index < 2000; ++index) {
+    cache_.insert_partition(cache_.hash_key(make_key(std::to_string(index))), partition);
+  }
+  Simulation simulation(1);
+  simulation.run_task(simulation.add_machine({}),
+                      [&] { return cache_.compress_cold_partitions(); });
+  ASSERT_LT(cache_.get_memory_bytes(), kCapacity / 2);
+  for (int index = 0; index < 2000; index += 10) {
+    const std::string key_bytes = std::to_string(index);
+    const HashedKey key = cache_.hash_key(make_key(key_bytes));
+    if (!read_cached(key, {})) continue;
+    cache_.insert_heads(key, {}, partition);
+    ASSERT_TRUE(read_cached(key, {})) << index;
+  }
+}
+
 }  // namespace
 }  // namespace widecore::storage

@@ -48,5 +48,28 @@ TEST_F(RunWritingTest, FlushWritesTheFilesOfManyTablesConcurrently) {
   }
 }
 
+TEST_F(RunWritingTest, FilesOfAFailedCommitDoNotKeepTheDiskFull) {
+  SimulatedDisk& disk = machine_.get_disk();
+  ASSERT_OK(write_partition(make_key("flushed-key"), encode_row(0, 0)));
+  simulation_.run_for(1s);
+  machine_.spawn_task([&]() -> Task<> {
+    const Result<> flushed = co_await store_->flush_memtables();
+    EXPECT_TRUE(!flushed && flushed.error().message.contains("manifest"));
+  });
+  const auto has_row = [&](const std::string& path) {
+    return disk.read_file(path)->contains("flushed-key");
+  };
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return std::ranges::any_of(disk.list_files("/data/sstables"), has_row); }, 1s));
+  disk.get_options().write_error_probability = 1;
+  simulation_.run_for(500ms);
+  disk.get_options().write_error_probability = 0;
+  disk.get_options().capacity_bytes = disk.get_used_bytes();
+  simulation_.run_for(5s);
+  ASSERT_OK(flush_memtables());
+  ASSERT_OK(reopen_store());
+  EXPECT_EQ(count_rows(make_key("flushed-key")), 1);
+}
+
 }  // namespace
 }  // namespace widecore::storage
