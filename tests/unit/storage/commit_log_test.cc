@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/checksum.h"
 #include "storage/log/log_cursor.h"
@@ -557,6 +558,16 @@ TEST_F(CommitLogTest, FullCopyOnWriteDiskRefusesWritesUntilItHasSpace) {
   disk_.get_options().capacity_bytes = disk_.get_used_bytes();
   ASSERT_OK(reopen_store());
   EXPECT_THAT(find_missing_records(6), testing::IsEmpty());
+}
+
+TEST_F(CommitLogTest, KnownIssueUnreadableFirstSectorsOfAllSegmentsPreventTheStart) {
+  write_records(0, 3);
+  simulation_.run_for(1s);
+  for (const std::string& path : disk_.list_files("/data/log")) {
+    if (path.ends_with(".log")) disk_.make_sector_unreadable(path, 0);
+  }
+  const Result<> opened = reopen_store();
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(opened), "Input/output error");
 }
 
 }  // namespace

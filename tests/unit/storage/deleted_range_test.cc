@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "model/merge.h"
 #include "model/result_builder.h"
@@ -151,6 +152,37 @@ TEST_F(DeletedRangeTest, RequestedCompactionPurgesATombstoneThatNoSampleFinds) {
   ASSERT_OK(run_task([&] { return store_->compact_sstables(); }));
   const ScanCommand command{.table_id = kTestTable};
   EXPECT_EQ(run_task([&] { return store_->scan_partitions(command); })->partitions.size(), 2);
+}
+
+TEST_F(DeletedRangeTest, KnownIssueReadPassesDeletedRowsBesideNewerOnes) {
+  store_rows(4_KiB);
+  ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 3, kRowCount - 3)));
+  const uint64_t initial_count = count_disk_reads();
+  EXPECT_EQ(count_rows(key_), 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_disk_reads() - initial_count, 4), "count_disk_reads");
+}
+
+TEST_F(DeletedRangeTest, KnownIssueRestartForgetsTheSizeOfDeletedRows) {
+  store_rows(4_KiB);
+  ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount, kRowCount + 1)));
+  ASSERT_OK(flush_memtables());
+  ASSERT_OK(reopen_store());
+  run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 0; }); });
+  simulation_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_statistics().sstable_bytes, 2_MiB), "sstable_bytes");
+}
+
+TEST_F(DeletedRangeTest, KnownIssueFewExpiredValuesStayOnDisk) {
+  const ByteBuffer expired_row = encode_changes(
+      {{.position = make_row_position(1, 0), .liveness = {1, 1, 1}, .value = "expired-value"}});
+  ASSERT_OK(write_partition(key_, expired_row));
+  store_rows(100);
+  run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 100; }); });
+  simulation_.run_for(30min);
+  const bool is_on_disk = std::ranges::any_of(
+      disk_.list_files("/data"),
+      [&](const std::string& path) { return disk_.read_file(path)->contains("expired-value"); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_on_disk), "is_on_disk");
 }
 
 TEST(RetainedBlocksTest, DeletedRangeTakesOneBlock) {
