@@ -1,5 +1,6 @@
 // No range is handed over before a quorum of its new replicas has every acknowledged write.
 
+#include "cluster/start_progress.h"
 #include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
@@ -181,8 +182,10 @@ TEST_F(OnlyReplicaTest, HandoverKeepsTheRangeOfANodeThatLostItsCopy) {
   }
   machines_[joining]->cut_power();
   machines_[joining]->get_disk().wipe_contents();
-  machines_[joining]->get_disk().get_options().max_latency = 100ms;
   start_node(joining);
+  simulation_.run_for(5s);
+  machines_[joining]->get_disk().get_options().max_latency = 100ms;
+  ASSERT_TRUE(first_cores_[joining]->cluster->get_start_progress().force_takeover());
   ASSERT_NO_FATAL_FAILURE(wait_for_recovery(joining));
   EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::all, 1), 0);
 }

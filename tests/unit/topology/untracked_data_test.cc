@@ -122,5 +122,22 @@ TEST_F(UntrackedDataTest, UnfinishedPurgeRoundIsNoLossAfterARebuild) {
   expect_stored_keys(2, 1);
 }
 
+// With this many losses, the rebuilder publishes its progress in batches.
+TEST_F(UntrackedDataTest, ManyLossesAreKeptInOrderAndAreAllServedAfterTheirCopy) {
+  constexpr int kSpanCount = 1500;
+  run_on_node(1, 0, [&](server::CoreServices& node) -> Task<> {
+    convergence::RecoveryContext& context = node.recovery->get_context();
+    for (int count = 0; count < 2 * kSpanCount; ++count) {
+      const Token token = compute_token(std::to_string(count % kSpanCount));
+      context.add_loss({0, table_id_, {token, token}});
+    }
+    EXPECT_EQ(context.state.losses.size(), kSpanCount);
+    EXPECT_TRUE(std::ranges::is_sorted(context.state.losses, {}, &convergence::Loss::get_sort_key));
+    EXPECT_OK(co_await context.commit_losses());
+  });
+  wait_for_recovery(1);
+  EXPECT_EQ(count_failed_reads(1, ConsistencyLevel::all, 1), 0);
+}
+
 }  // namespace
 }  // namespace widecore::replication
