@@ -1,5 +1,7 @@
 #include "cluster/log_client.h"
 
+#include "model/schema_size.h"
+
 namespace widecore::cluster {
 namespace {
 
@@ -277,6 +279,7 @@ Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& 
                                                             MonotonicTime deadline) {
   const ProposalCheck check = [&]() -> Task<Result<>> {
     if (precondition) CO_RETURN_IF_ERROR(precondition(*replica_.get_state().schema));
+    CO_RETURN_IF_ERROR(check_schema_growth(*replica_.get_state().schema, change));
     co_return co_await removal_barrier_.check_change(change);
   };
   while (true) {
