@@ -66,6 +66,22 @@ Result<> begin_statement(const ExecutionServices& services, const Session& sessi
 
 }  // namespace
 
+StatementKind get_statement_kind(const PreparedStatement& statement) {
+  if (const auto* select = std::get_if<SelectPlan>(&statement.plan->body)) {
+    const bool is_system_table = statement.replica_maps[0] == nullptr;
+    return select->restrictions.partition_key.empty() && !is_system_table ? StatementKind::scan
+                                                                          : StatementKind::lookup;
+  }
+  const auto* utility = std::get_if<UtilityPlan>(&statement.plan->body);
+  if (utility == nullptr || std::holds_alternative<UseStatement>(utility->statement)) {
+    return StatementKind::without_rows;
+  }
+  return std::holds_alternative<SchemaStatement>(utility->statement) ||
+                 std::holds_alternative<RoleStatement>(utility->statement)
+             ? StatementKind::metadata_change
+             : StatementKind::lookup;
+}
+
 QueryProcessor::QueryProcessor(cluster::ClusterService& cluster,
                                replication::Coordinator& coordinator, QueryOptions options)
     : services_(std::make_unique<ExecutionServices>(cluster, coordinator, options,
@@ -119,14 +135,25 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
   return execute_utility(*services_, arrival, std::move(statement), session, response);
 }
 
+Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& session,
+                                                             const protocol::QueryRequest& request,
+                                                             Response& response) {
+  begin_response(response, request.parameters.consistency, request.text);
+  compiled_query_count_.increment();
+  return statements_->compile_text(request.text,
+                                   std::string(request.keyspace.value_or(session.keyspace)));
+}
+
+StatementKind QueryProcessor::find_statement_kind(Bytes id) {
+  const StatementPointer* const statement = statements_->get_cache().find_statement(id);
+  return statement == nullptr ? StatementKind::without_rows : get_statement_kind(**statement);
+}
+
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::QueryRequest& request,
                                                Response& response, ArrivalInterval arrival) {
-  begin_response(response, request.parameters.consistency, request.text);
-  compiled_query_count_.increment();
-  const std::string keyspace(request.keyspace.value_or(session.keyspace));
   CO_ASSIGN_OR_RETURN(StatementPointer statement,
-                      co_await statements_->compile_text(request.text, keyspace));
+                      co_await compile_query(session, request, response));
   co_return co_await execute_statement(std::move(statement), session, request.parameters, response,
                                        arrival);
 }
@@ -241,26 +268,28 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                                          ? OperationKind::logged_batch
                                          : OperationKind::unlogged_batch;
   const std::string keyspace(request.keyspace.value_or(session.keyspace));
-  std::vector<StatementPointer> statements;
-  statements.reserve(request.entries.size());
+  std::vector<StatementPointer> statements(request.entries.size());
   for (size_t index = 0; index < request.entries.size(); ++index) {
     const protocol::BatchEntry& entry = request.entries[index];
-    if (entry.is_prepared) {
-      CO_ASSIGN_OR_RETURN(
-          statements.emplace_back(),
-          find_executable_statement(session, entry.statement, entry.values, response));
-    } else if (index > 0 && entry.statement == request.entries[index - 1].statement) {
-      statements.push_back(statements.back());
-    } else {
-      compiled_query_count_.increment();
-      CO_ASSIGN_OR_RETURN(statements.emplace_back(),
-                          co_await statements_->compile_text(entry.statement, keyspace));
-      co_await yield_if_needed();
-    }
-    CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements.back()->plan));
+    if (!entry.is_prepared) continue;
+    CO_ASSIGN_OR_RETURN(statements[index], find_executable_statement(session, entry.statement,
+                                                                     entry.values, response));
+    CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements[index]->plan));
   }
-  co_return co_await execute_batch_request(*services_, session.client_clock, arrival, statements,
-                                           request, response);
+  co_return co_await execute_batch_request(
+      *services_, session.client_clock, arrival, statements,
+      [&](std::string_view text) { return compile_batch_entry(session, text, keyspace); }, request,
+      response);
+}
+
+Task<Result<StatementPointer>> QueryProcessor::compile_batch_entry(const Session& session,
+                                                                   std::string_view text,
+                                                                   std::string keyspace) {
+  compiled_query_count_.increment();
+  CO_ASSIGN_OR_RETURN(StatementPointer statement,
+                      co_await statements_->compile_text(text, std::move(keyspace)));
+  CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statement->plan));
+  co_return statement;
 }
 
 }  // namespace widecore::cql

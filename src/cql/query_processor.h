@@ -6,6 +6,7 @@
 
 #include "cql/query_options.h"
 #include "cql/session.h"
+#include "cql/statement_kind.h"
 #include "protocol/request.h"
 #include "runtime/metrics.h"
 #include "runtime/task.h"
@@ -31,6 +32,8 @@ struct PartitionAccess {
   PartitionKey key;
   bool is_write = false;
 };
+
+StatementKind get_statement_kind(const PreparedStatement& statement);
 
 // Executes the CQL requests that arrive on one core, for any key.
 // Ownership: the constructing core. Requests may run concurrently, also on one session.
@@ -65,6 +68,15 @@ class QueryProcessor {
   Task<Result<>> execute_request(Session& session, const protocol::BatchRequest& request,
                                  Response& response, ArrivalInterval arrival = {});
 
+  // The two steps of execute_request() for a QUERY.
+  Task<Result<std::shared_ptr<const PreparedStatement>>> compile_query(
+      const Session& session, const protocol::QueryRequest& request, Response& response);
+  Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,
+                                   Session& session, const protocol::QueryParameters& parameters,
+                                   Response& response, ArrivalInterval arrival);
+  // Returns `without_rows` if `id` is unknown.
+  StatementKind find_statement_kind(Bytes id);
+
   // Like execute_request(), but a SELECT keeps its state in the empty `select`, and may end later
   // through `listener`. Nothing is returned in that case, and a cached read needs no coroutine.
   std::optional<Task<Result<>>> start_request(Session& session,
@@ -85,9 +97,10 @@ class QueryProcessor {
   // The same, after it begins `response`.
   Result<std::shared_ptr<const PreparedStatement>> find_statement(
       Session& session, const protocol::ExecuteRequest& request, Response& response);
-  Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,
-                                   Session& session, const protocol::QueryParameters& parameters,
-                                   Response& response, ArrivalInterval arrival);
+  // Also authorizes the statement.
+  Task<Result<std::shared_ptr<const PreparedStatement>>> compile_batch_entry(const Session& session,
+                                                                             std::string_view text,
+                                                                             std::string keyspace);
   // Makes a statement that another core has prepared known to this one.
   Task<> adopt_statement(Bytes id, StatementIdKind id_kind, std::string_view text,
                          std::string_view keyspace);

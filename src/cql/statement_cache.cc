@@ -10,6 +10,10 @@ std::pair<uint64_t, uint64_t> make_key(Bytes id) {
   return {load_little_endian<uint64_t>(id.data()), load_little_endian<uint64_t>(id.data() + 8)};
 }
 
+size_t get_cached_bytes(const PreparedStatement& statement) {
+  return statement.plan->estimated_bytes + statement.plan->implied_bytes;
+}
+
 }  // namespace
 
 StatementCache::StatementCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {
@@ -25,10 +29,12 @@ const StatementPointer* StatementCache::find_statement(Bytes id) {
 }
 
 Result<> StatementCache::insert_statement(Bytes id, StatementPointer statement) {
-  const size_t size = statement->plan->estimated_bytes;
-  if (size > capacity_bytes_ / 8) {
+  const size_t size = get_cached_bytes(*statement);
+  const size_t limit =
+      std::min(capacity_bytes_ / 8 + statement->plan->implied_bytes, capacity_bytes_);
+  if (size > limit) {
     return make_invalid_error("the prepared statement needs {} bytes; the limit is {}", size,
-                              capacity_bytes_ / 8);
+                              limit);
   }
   erase_statement(id);
   while (used_bytes_ + size > capacity_bytes_) erase_key(entries_.back().key);
@@ -43,7 +49,7 @@ void StatementCache::erase_statement(Bytes id) { erase_key(make_key(id)); }
 void StatementCache::erase_key(Key key) {
   const auto node = index_.extract(key);
   if (node.empty()) return;
-  used_bytes_ -= node.mapped()->statement->plan->estimated_bytes;
+  used_bytes_ -= get_cached_bytes(*node.mapped()->statement);
   entries_.erase(node.mapped());
 }
 

@@ -23,6 +23,7 @@ struct RequestTrace {
   Duration peer_wait{};               // For other nodes, including their queues and disks.
   std::optional<rpc::Endpoint> peer;  // The one that ended the last such wait.
   uint32_t dead_row_count = 0;        // Of a query that succeeded.
+  size_t max_read_bytes = 0;          // Of the largest partition read of a query.
 
   // Of the partitions that were accessed concurrently: their number, and the one that waited
   // longest.

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from cassandra import InvalidRequest
+from cassandra.query import BatchStatement, BatchType
 
 from faults.injection import pause_node
 from harness.cluster import (
@@ -140,18 +141,32 @@ def test_many_large_uncached_reads(node: Node, small_read_count: int) -> None:
         check_responses(connections, depth, size)
 
 
-def test_many_large_unpaged_results(node: Node) -> None:
-    key_count, size = 20, 120_000
+@pytest.mark.parametrize(("connection_count", "key_count"), [(100, 20), (60, 100)])
+def test_many_large_unpaged_results(node: Node, connection_count: int, key_count: int) -> None:
+    size = 120_000
     write_values(node, range(key_count), size)
     node.run_admin_command("flush")
     with ExitStack() as stack:
-        connections = [open_connection(stack, node) for _ in range(100)]
+        connections = [open_connection(stack, node) for _ in range(connection_count)]
         select = prepare_statement(connections[0], "SELECT v FROM ks.t WHERE k IN ? BYPASS CACHE")
         for _ in range(100):
             connections[0].exchange_frame(make_execute_frame(select, [encode_keys([ABSENT_KEY])]))
         frame = make_execute_frame(select, [encode_keys(range(key_count))])
         send_during_pause(node, connections, [frame])
         check_responses(connections, 1, key_count * size)
+
+
+def test_many_small_selections_from_large_listed_partitions(node: Node) -> None:
+    key_count, depth = 30, 100
+    write_values(node, range(key_count), 1_000_000)
+    with ExitStack() as stack:
+        connection = open_connection(stack, node)
+        select = prepare_statement(connection, "SELECT k FROM ks.t WHERE k IN ?")
+        keys = [encode_keys(range(key_count))]
+        connection.exchange_frame(make_execute_frame(select, keys))
+        frames = [make_execute_frame(select, keys, stream) for stream in range(depth)]
+        send_during_pause(node, [connection], frames)
+        check_responses([connection], depth, key_count * 8)
 
 
 def test_many_connections_with_full_socket_buffers(node: Node) -> None:
@@ -207,6 +222,22 @@ def test_many_selectors_of_a_large_value(start_cluster: StartCluster) -> None:
     [node] = cluster.nodes
     create_table(cluster)
     check_many_selectors_are_refused(node, 6_000_000)
+    check_peak_memory(node)
+
+
+def test_batch_of_many_unprepared_statements_on_a_wide_table(start_cluster: StartCluster) -> None:
+    statement_count = 8000
+    cluster = start_cluster(OPTIONS)
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    columns = ", ".join(f"c{index} int" for index in range(300))
+    session.execute(f"CREATE TABLE wide (k int, c int, {columns}, PRIMARY KEY (k, c))")
+    batch = BatchStatement(BatchType.UNLOGGED)
+    for index in range(statement_count):
+        batch.add(f"""INSERT INTO wide JSON '{{"k": 0, "c": {index}}}' DEFAULT UNSET""")
+    session.execute(batch, timeout=120)
+    assert session.execute("SELECT count(*) FROM wide WHERE k = 0").one()[0] == statement_count
     check_peak_memory(node)
 
 

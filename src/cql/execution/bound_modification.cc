@@ -36,7 +36,8 @@ Result<> BoundModification::bind_json_inputs() {
     input = Value();
     if (member.kind == JsonNode::Kind::null) continue;
     ByteBuffer value;
-    if (const Result<> status = convert_from_json(value, column->type, member); !status) {
+    if (const Result<> status = convert_from_json(value, column->type, member, context_.work_bytes);
+        !status) {
       return make_invalid_error("column {}: {}", column->name, status.error().message);
     }
     RETURN_IF_ERROR(charge_work(context_, value.size() * kWorkPerComputedByte));

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cql/value/value_limits.h"
+#include "cql/value/value_order.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -53,6 +54,7 @@ Result<> BoundValues::bind_values(std::span<const BindMarker> markers,
     }
     if (!marker.needs_normalization) continue;
     if (changed_values_.empty()) changed_values_.assign(values.begin(), values.end());
+    RETURN_IF_ERROR(charge_normalization(marker.type, value, context.work_bytes));
     ByteBuffer normalized;
     append_normalized_value(normalized, marker.type, value);
     if (normalize_null_fields(marker.type, {normalized.data(), normalized.size()})) {

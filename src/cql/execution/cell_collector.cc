@@ -4,6 +4,7 @@
 
 #include "cql/value/exact_key.h"
 #include "cql/value/number.h"
+#include "cql/value/value_order.h"
 #include "model/cell_merge.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
@@ -15,6 +16,9 @@ namespace widecore::cql {
 namespace {
 
 using Kind = ColumnOperation::Kind;
+
+// Each operation on the elements of a list sorts its cells.
+constexpr size_t kWorkPerListCell = 4 * kWorkPerItem;
 
 // As in Cassandra, this is ignored for a list or a set, and an error for a map.
 bool is_deletion_of_unset_element(const ColumnOperation& operation,
@@ -71,8 +75,12 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
   if (operation.kind == Kind::assign_element) {
     ASSIGN_OR_RETURN(const Bytes key,
                      evaluate_required_term(operation.key, context, "element key"));
-    column.type.is_collection() ? add_keyed_element(column, key, value)
-                                : add_cell(column, key, value);
+    if (column.type.is_collection()) {
+      RETURN_IF_ERROR(charge_key_encoding(column.type.parameters[0], key, context.work_bytes));
+      add_keyed_element(column, key, value);
+    } else {
+      add_cell(column, key, value);
+    }
     return {};
   }
   // The tombstone of an assignment must not cover the new elements.
@@ -83,6 +91,8 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
   if (value.is_null()) return {};
   // An element of a few bytes becomes a cell and a path.
   RETURN_IF_ERROR(charge_work(context, value.get_bytes().size() * kWorkPerItem / 2));
+  RETURN_IF_ERROR(
+      charge_normalization(operation.value.type, value.get_bytes(), context.work_bytes));
   if (operation.kind == Kind::remove_keys) {
     for (const Value key : split_elements(operation.value.type, value.get_bytes())) {
       add_cell(column, make_key_path(column, key.get_bytes()), Value());
@@ -116,7 +126,7 @@ Result<std::vector<Cell>> CellCollector::collect_list_elements(const ColumnSchem
     }
     if (cell.column_id == column.id && cell.is_live(now)) elements.push_back(cell);
   }
-  RETURN_IF_ERROR(charge_work(context, cell_count * kWorkPerItem));
+  RETURN_IF_ERROR(charge_work(context, cell_count * kWorkPerListCell));
   std::ranges::copy_if(cells_, std::back_inserter(elements),
                        [&](const Cell& cell) { return cell.column_id == column.id; });
   elements.resize(reconcile_cells(elements, {}).size());
@@ -139,15 +149,16 @@ Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, V
     if (!value.is_unset()) add_cell(column, elements[index].path, value);
     return {};
   }
-  ElementList removed = split_elements(column.type, value.get_bytes());
-  const auto is_less = [&](Value left, Value right) {
-    return compare_values(column.type.parameters[0], left.get_bytes(), right.get_bytes()) < 0;
-  };
-  std::ranges::sort(removed, is_less);
+  std::vector<Bytes> values;
+  for (const Value element : split_elements(column.type, value.get_bytes())) {
+    values.push_back(element.get_bytes());
+  }
+  SortedValues removed;
+  RETURN_IF_ERROR(removed.assign_values(column.type.parameters[0], values, context.work_bytes));
   for (const Cell& element : elements) {
-    if (std::ranges::binary_search(removed, Value(element.value), is_less)) {
-      add_cell(column, element.path, Value());
-    }
+    ASSIGN_OR_RETURN(const bool is_removed,
+                     removed.contains_value(element.value, context.work_bytes));
+    if (is_removed) add_cell(column, element.path, Value());
   }
   return {};
 }

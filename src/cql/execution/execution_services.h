@@ -2,11 +2,13 @@
 
 #include "cql/execution/batch_log.h"
 #include "cql/execution/cell_collector.h"
+#include "cql/execution/concurrent_read_limiter.h"
 #include "cql/execution/long_job_runner.h"
 #include "cql/execution/pause_detector.h"
 #include "cql/execution/write_time_estimator.h"
 #include "cql/query_options.h"
 #include "cql/value/uuid_generator.h"
+#include "cql/value/value_limits.h"
 #include "model/schema.h"
 
 namespace widecore::cql {
@@ -22,8 +24,10 @@ struct ExecutionServices {
   PauseDetector pause_detector;
   WriteTimeEstimator write_times{write_clock, pause_detector, options.write_timeout};
   LongJobRunner long_jobs;
-  // While the heap is exhausted, only its holder builds a result that is larger than a page.
+  Semaphore unpaged_result_memory{get_max_computed_bytes()};
+  // While that or the heap is exhausted, only its holder enlarges an unpaged result.
   Semaphore large_result_mutex{1};
+  ConcurrentReadLimiter concurrent_reads{get_max_computed_bytes()};
   BatchLog batch_log{cluster, coordinator, options};
   Counter& dead_rows = register_counter(
       "widecore_cql_dead_rows_total",

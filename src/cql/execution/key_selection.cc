@@ -4,6 +4,7 @@
 
 #include "cql/value/exact_key.h"
 #include "cql/value/number.h"
+#include "cql/value/value_order.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
 #include "model/read_command.h"
@@ -29,13 +30,10 @@ Result<> evaluate_candidate_lists(std::span<const Condition> conditions, Evaluat
                                 kMaxInProduct);
     }
     if (list.size() < 2 || condition.columns[0].kind != ColumnKind::partition_key) continue;
-    const auto compare = [&](Bytes left, Bytes right) {
-      return compare_values(condition.columns[0].type, left, right);
-    };
-    std::ranges::sort(list, [&](Bytes left, Bytes right) { return compare(left, right) < 0; });
-    list.erase(std::unique(list.begin(), list.end(),
-                           [&](Bytes left, Bytes right) { return compare(left, right) == 0; }),
-               list.end());
+    SortedValues sorted;
+    RETURN_IF_ERROR(sorted.assign_values(condition.columns[0].type, list, context.work_bytes));
+    list.clear();
+    for (const SortedValues::Entry& entry : sorted.get_entries()) list.push_back(entry.value);
   }
   return {};
 }
@@ -69,11 +67,13 @@ Result<BytesList> encode_combinations(std::span<const Condition> conditions,
   return keys;
 }
 
-Result<> append_clustering_value(ByteBuffer& prefix, const ColumnSchema& column, Bytes value) {
+Result<> append_clustering_value(ByteBuffer& prefix, const ColumnSchema& column, Bytes value,
+                                 EvaluationContext& context) {
   if (value.size() > kMaxKeySize) {
     return make_invalid_error("the value of clustering column {} has {} bytes; the limit is {}",
                               column.name, value.size(), kMaxKeySize);
   }
+  RETURN_IF_ERROR(charge_key_encoding(column.type, value, context.work_bytes));
   append_key_component(prefix, column.type, column.is_descending, value);
   return {};
 }
@@ -102,7 +102,7 @@ Result<std::vector<SuffixRange>> evaluate_bound(const Condition& bound,
   for (size_t index = 0; index < values.size(); ++index) {
     const std::string parent(prefix.view());
     const ColumnSchema& column = bound.columns[index];
-    RETURN_IF_ERROR(append_clustering_value(prefix, column, values[index].get_bytes()));
+    RETURN_IF_ERROR(append_clustering_value(prefix, column, values[index].get_bytes(), context));
     const bool is_inclusive = bound.is_inclusive() && index + 1 == values.size();
     const bool is_start = bound.is_lower_bound() != column.is_descending;
     std::string boundary(prefix.view());
@@ -186,7 +186,7 @@ Result<ExactKeys> evaluate_exact_keys(const Restrictions& restrictions,
       for (const Value value : split_candidate(condition, candidate)) {
         if (may_have_exact_key(column->type) && needs_exact_key(column->type, value.get_bytes())) {
           ByteBuffer component;
-          RETURN_IF_ERROR(append_clustering_value(component, *column, value.get_bytes()));
+          RETURN_IF_ERROR(append_clustering_value(component, *column, value.get_bytes(), context));
           keys.emplace(std::pair(column->id, std::string(component.view())), value.get_bytes());
         }
         ++column;
@@ -204,7 +204,7 @@ Result<BytesList> evaluate_clustering_prefixes(const Restrictions& restrictions,
         for (size_t index = 0; index < conditions.size(); ++index) {
           const ColumnSchema* column = conditions[index].columns.data();
           for (const Value value : split_candidate(conditions[index], candidates[index])) {
-            RETURN_IF_ERROR(append_clustering_value(prefix, *column++, value.get_bytes()));
+            RETURN_IF_ERROR(append_clustering_value(prefix, *column++, value.get_bytes(), context));
           }
         }
         return {};

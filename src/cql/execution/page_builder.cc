@@ -14,6 +14,13 @@ namespace {
 
 // With its length, a token, a timestamp or any other result of fixed size is at most this large.
 constexpr size_t kMaxFixedSelectorBytes = 32;
+// About a time slice. See cql/value/work_limit.h.
+constexpr size_t kMaxWorkWithoutYield = 1_MiB;
+
+void mark_inputs(const Term& term, std::vector<bool>& is_input_used) {
+  if (term.kind == Term::Kind::input) is_input_used[term.index] = true;
+  for (const Term& operand : term.operands) mark_inputs(operand, is_input_used);
+}
 
 // Writes a [value] and returns the address after it. Most values are too short for a call of
 // memcpy to pay, so two overlapping words copy those of 8 to 16 bytes.
@@ -61,9 +68,8 @@ Slice make_slice(const SelectPlan& plan, const RowFilter& filter, Bytes ranges, 
 
 }  // namespace
 
-PageBuilder::PageBuilder(const SelectPlan& plan, const RowFilter& filter,
-                         EvaluationContext& context, const PageOptions& options, WallSeconds now,
-                         ByteBuffer& output)
+PageBuilder::PageBuilder(const SelectPlan& plan, RowFilter& filter, EvaluationContext& context,
+                         const PageOptions& options, WallSeconds now, ByteBuffer& output)
     : plan_(plan),
       filter_(filter),
       context_(context),
@@ -78,6 +84,9 @@ PageBuilder::PageBuilder(const SelectPlan& plan, const RowFilter& filter,
   plan.metadata.append_rows_prefix(output, options.skips_metadata);
   output.extend(sizeof(int32_t));
   rows_offset_ = output.size();
+  if (plan.aggregates.empty()) return;
+  is_input_selected_.resize(plan.layout.inputs.size());
+  for (const Term& term : plan.outputs) mark_inputs(term, is_input_selected_);
 }
 
 void PageBuilder::begin_partition(Bytes key) {
@@ -235,7 +244,9 @@ void PageBuilder::open_group(Bytes position, std::span<const Value> inputs) {
   group_position_.assign(position);
   group_prefix_ = get_prefix(group_position_, plan_.group_column_count.value_or(0));
   group_inputs_.clear();
-  for (const Value input : inputs) protocol::append_value(group_inputs_, input);
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    protocol::append_value(group_inputs_, is_input_selected_[index] ? inputs[index] : Value());
+  }
   accumulators_.clear();
   for (const Aggregate& aggregate : plan_.aggregates) accumulators_.emplace_back(aggregate);
 }
@@ -345,22 +356,32 @@ Result<> PageBuilder::consume_result(const ReadResult& result, bool is_widened) 
   context_.work_bytes = 0;
   const PartitionView partition = parse_partition(result.partition);
   has_static_values_ = decoder_.decode_static_cells(partition.header.static_cells);
+  filter_.reset_static_results();
   emitted_group_prefix_ = {};
-  bool is_consumed = true;
-  if (plan_.is_reversed) {
-    std::vector<EntryCursor> entries;
-    for (EntryCursor entry(partition.entries); entry.is_valid(); entry.advance()) {
-      entries.push_back(entry);
-    }
-    is_consumed = std::all_of(entries.rbegin(), entries.rend(),
-                              [this](const EntryCursor& entry) { return consume_entry(entry); });
-  } else {
-    for (EntryCursor entry(partition.entries); is_consumed && entry.is_valid(); entry.advance()) {
-      transcode_rows(entry, result.partition);
-      if (!entry.is_valid()) break;
-      is_consumed = consume_entry(entry);
-    }
+  next_entry_ = EntryCursor(partition.entries);
+  reversed_entries_.clear();
+  for (; plan_.is_reversed && next_entry_.is_valid(); next_entry_.advance()) {
+    reversed_entries_.push_back(next_entry_);
   }
+  return resume_result(result);
+}
+
+Result<> PageBuilder::resume_result(const ReadResult& result) {
+  const size_t max_work_bytes = context_.work_bytes + kMaxWorkWithoutYield;
+  bool is_consumed = true;
+  const auto may_continue = [&] { return is_consumed && context_.work_bytes < max_work_bytes; };
+  for (; may_continue() && !reversed_entries_.empty(); reversed_entries_.pop_back()) {
+    is_consumed = consume_entry(reversed_entries_.back());
+  }
+  EntryCursor entry = next_entry_;
+  for (; may_continue() && entry.is_valid(); entry.advance()) {
+    transcode_rows(entry, result.partition);
+    if (!entry.is_valid()) break;
+    is_consumed = consume_entry(entry);
+  }
+  next_entry_ = entry;
+  is_result_suspended_ = is_consumed && (entry.is_valid() || !reversed_entries_.empty());
+  if (is_result_suspended_) return {};
   if (is_consumed && result.has_more) {
     const Bytes resume_position = result.resume_position;
     if (!emitted_group_prefix_.empty() && resume_position.starts_with(emitted_group_prefix_)) {

@@ -32,7 +32,7 @@ struct PageOptions {
 class PageBuilder : public PoolAllocated {
  public:
   // All arguments must outlive the builder. The Rows body replaces the content of `output`.
-  PageBuilder(const SelectPlan& plan, const RowFilter& filter, EvaluationContext& context,
+  PageBuilder(const SelectPlan& plan, RowFilter& filter, EvaluationContext& context,
               const PageOptions& options, WallSeconds now, ByteBuffer& output);
 
   // `key` must stay valid until the next partition begins or the page is finished.
@@ -40,6 +40,10 @@ class PageBuilder : public PoolAllocated {
   void resume_partition(const PagingState& state);
   // With `is_widened`, `result` answers get_slice() without its groups and with a higher row limit.
   Result<> consume_result(const ReadResult& result, bool is_widened = false);
+  // After costly rows, consume_result() returns early so that its caller can yield. The caller then
+  // passes the same result to resume_result() until this is false.
+  bool is_result_suspended() const { return is_result_suspended_; }
+  Result<> resume_result(const ReadResult& result);
 
   size_t get_output_size() const { return output_.size(); }
   bool is_page_complete() const { return is_page_complete_; }
@@ -93,7 +97,7 @@ class PageBuilder : public PoolAllocated {
   void sort_rows();
 
   const SelectPlan& plan_;
-  const RowFilter& filter_;
+  RowFilter& filter_;
   EvaluationContext& context_;
   const PageOptions options_;
   const WallSeconds now_;
@@ -118,11 +122,17 @@ class PageBuilder : public PoolAllocated {
   // Without aggregates and such a result: the group that has had its row, within the read result.
   Bytes emitted_group_prefix_;
 
+  // The unconsumed entries of the read result: in the second member if the plan is reversed.
+  EntryCursor next_entry_{Bytes()};
+  std::vector<EntryCursor> reversed_entries_;
+  bool is_result_suspended_ = false;
+
   // The open group of a query with aggregates.
   bool has_open_group_ = false;
   Bytes group_prefix_;
-  ByteBuffer group_position_;  // That of its first row.
-  ByteBuffer group_inputs_;    // Those of its first row, as [value]s.
+  ByteBuffer group_position_;            // That of its first row.
+  ByteBuffer group_inputs_;              // Those of its first row, as [value]s.
+  std::vector<bool> is_input_selected_;  // By a selector, outside an aggregate.
   std::vector<Accumulator> accumulators_;
 
   std::vector<SortEntry> sort_entries_;

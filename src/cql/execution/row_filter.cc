@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "model/cql_value.h"
-
 namespace widecore::cql {
 namespace {
 
@@ -19,51 +17,65 @@ Result<> RowFilter::bind_values(const SelectPlan& plan, EvaluationContext& conte
   for (size_t index = 0; index < plan.filter_subjects.size(); ++index) {
     const Condition& condition = plan.restrictions.filters[index];
     BoundCondition& bound = conditions_.emplace_back(&condition, &plan.filter_subjects[index]);
-    ASSIGN_OR_RETURN(bound.candidates, evaluate_candidates(condition, context));
-    if (bound.candidates.size() > kMaxInProduct) {
-      return make_invalid_error("IN has {} values; the limit is {}", bound.candidates.size(),
+    ASSIGN_OR_RETURN(const BytesList candidates, evaluate_candidates(condition, context));
+    if (candidates.size() > kMaxInProduct) {
+      return make_invalid_error("IN has {} values; the limit is {}", candidates.size(),
                                 kMaxInProduct);
     }
+    RETURN_IF_ERROR(
+        bound.candidates.assign_values(bound.get_candidate_type(), candidates, context.work_bytes));
     if (!condition.element_key) continue;
-    ASSIGN_OR_RETURN(bound.element_key,
+    ASSIGN_OR_RETURN(const Bytes key,
                      evaluate_required_term(*condition.element_key, context, "map key"));
+    RETURN_IF_ERROR(bound.element_key.assign_values(bound.subject->type.parameters[0], {&key, 1},
+                                                    context.work_bytes));
   }
   return {};
 }
 
+void RowFilter::reset_static_results() {
+  for (BoundCondition& bound : conditions_) bound.static_result.reset();
+}
+
 Result<bool> RowFilter::test_row(EvaluationContext& context,
-                                 std::span<const uint32_t> unknown_inputs) const {
-  for (const BoundCondition& bound : conditions_) {
+                                 std::span<const uint32_t> unknown_inputs) {
+  for (BoundCondition& bound : conditions_) {
     if (!unknown_inputs.empty() && uses_any_input(*bound.subject, unknown_inputs)) continue;
     ASSIGN_OR_RETURN(const Value value, evaluate_term(*bound.subject, context));
-    if (!value.has_bytes() || !bound.test_value(value.get_bytes())) return false;
+    if (!value.has_bytes()) return false;
+    ASSIGN_OR_RETURN(const bool is_match,
+                     bound.static_result ? *bound.static_result
+                                         : bound.test_value(value.get_bytes(), context.work_bytes));
+    if (bound.condition->columns[0].kind == ColumnKind::static_column)
+      bound.static_result = is_match;
+    if (!is_match) return false;
   }
   return true;
 }
 
-bool RowFilter::BoundCondition::test_value(Bytes value) const {
-  if (condition->element_key || condition->op >= RelationOperator::contains) {
-    return test_elements(value);
-  }
-  return std::ranges::any_of(candidates, [&](Bytes candidate) {
-    const std::weak_ordering order = compare_values(subject->type, value, candidate);
-    if (order == 0) return condition->is_inclusive();
-    return order < 0 ? condition->is_upper_bound() : condition->is_lower_bound();
-  });
+const CqlType& RowFilter::BoundCondition::get_candidate_type() const {
+  if (!tests_elements()) return subject->type;
+  const std::vector<CqlType>& types = subject->type.parameters;
+  return condition->op == RelationOperator::contains_key ? types.front() : types.back();
 }
 
-bool RowFilter::BoundCondition::test_elements(Bytes collection) const {
-  const std::vector<CqlType>& types = subject->type.parameters;
-  const size_t offset = condition->op == RelationOperator::contains_key ? 0 : types.size() - 1;
-  const ElementList elements = split_elements(subject->type, collection);
-  for (size_t index = 0; index < elements.size(); index += types.size()) {
-    if (compare_values(types[offset], elements[index + offset].get_bytes(), candidates[0]) == 0 &&
-        (!condition->element_key ||
-         compare_values(types[0], elements[index].get_bytes(), element_key) == 0)) {
-      return true;
-    }
-  }
-  return false;
+Result<bool> RowFilter::BoundCondition::test_value(Bytes value, size_t& work_bytes) const {
+  if (tests_elements()) return test_elements(value, work_bytes);
+  if (condition->is_equality()) return candidates.contains_value(value, work_bytes);
+  ASSIGN_OR_RETURN(const std::weak_ordering order,
+                   candidates.compare_with_first(value, work_bytes));
+  if (order == 0) return condition->is_inclusive();
+  return order < 0 ? condition->is_upper_bound() : condition->is_lower_bound();
+}
+
+Result<bool> RowFilter::BoundCondition::test_elements(Bytes collection, size_t& work_bytes) const {
+  const bool has_key = condition->element_key.has_value();
+  const bool is_key_searched = has_key || condition->op == RelationOperator::contains_key;
+  ASSIGN_OR_RETURN(const std::optional<CollectionEntry> entry,
+                   find_collection_entry(subject->type, collection, is_key_searched,
+                                         has_key ? element_key : candidates, work_bytes));
+  if (!entry || !has_key) return entry.has_value();
+  return candidates.contains_value(entry->value, work_bytes);
 }
 
 }  // namespace widecore::cql

@@ -15,11 +15,12 @@ namespace widecore::cql {
 namespace {
 
 // The partitions of an IN relation are read concurrently, and share this limit of result bytes.
-constexpr size_t kMaxConcurrentReadBytes = 8_MiB;
-constexpr size_t kMaxConcurrentReads = 256;
+constexpr size_t kMaxConcurrentReadBytes = ConcurrentReadLimiter::kMaxRequestBytes;
 // Each step of a long read then takes about one time slice, here and on the replicas.
 constexpr uint32_t kContinuationByteLimit = 64_KiB;
 constexpr uint32_t kScanByteLimit = 128_KiB;
+// An unpaged result reserves memory in these units, from its second one on.
+constexpr size_t kResultMemoryUnitBytes = 128_KiB;
 // The row limits of a scan's next step after one that has met residual rows.
 constexpr uint32_t kMinResidualScanRowLimit = 1024;
 // More rows of a system table are encoded on the auxiliary thread.
@@ -226,9 +227,13 @@ void SelectExecution::handle_result(ReadResult& result) {
     return continue_read(make_ready_task(std::move(result)));
   }
   begin_single_partition();
+  record_read_size(result);
   if (const Result<> status = page_->consume_result(result); !status) [[unlikely]] {
     // Only a request that ends as a task is planned again after stale_metadata.
     return listener_->continue_request(make_failed_task(status.error()));
+  }
+  if (page_->is_result_suspended()) [[unlikely]] {
+    return listener_->continue_request(resume_single_partition(std::move(result)));
   }
   if (page_->needs_partition_rows()) return listener_->continue_request(finish_single_partition());
   listener_->finish_request(finish_page());
@@ -256,6 +261,11 @@ void SelectExecution::begin_single_partition() {
   page_->begin_partition(keys_[0]);
 }
 
+Task<Result<>> SelectExecution::resume_single_partition(ReadResult result) {
+  CO_RETURN_IF_ERROR(co_await resume_result(result));
+  co_return co_await finish_single_partition();
+}
+
 Task<Result<>> SelectExecution::finish_single_partition() {
   CO_RETURN_IF_ERROR(co_await continue_partition());
   co_return finish_page();
@@ -277,27 +287,54 @@ void SelectExecution::end_page_if_slow() {
   if (get_cached_time() >= page_deadline_) page_->end_page_early();
 }
 
-// An admission permit covers one page. Unpaged results that grow side by side could exceed any
+// An admission permit rests on an estimate. Unpaged results that grow side by side could exceed any
 // limit.
-bool SelectExecution::must_wait_for_memory() const {
-  return page_->get_output_size() > services_.options.page_bytes && !page_->is_page_complete() &&
-         !large_result_permit_ && is_heap_exhausted();
+bool SelectExecution::try_reserve_result_memory() {
+  const size_t size = page_->get_output_size();
+  if (page_options_.page_size != kNoRowLimit || page_->is_page_complete() || large_result_permit_) {
+    return true;
+  }
+  if (size > services_.options.page_bytes && is_heap_exhausted()) return false;
+  while (result_memory_permits_.size() < size / kResultMemoryUnitBytes) {
+    // A buffer's capacity is up to twice its size.
+    Semaphore::Permit permit =
+        services_.unpaged_result_memory.try_acquire(2 * kResultMemoryUnitBytes);
+    if (!permit) return false;
+    result_memory_permits_.push_back(std::move(permit));
+  }
+  return true;
 }
 
 Task<Result<>> SelectExecution::wait_for_memory() {
   large_result_permit_ = co_await services_.large_result_mutex.acquire(1, options.deadline);
+  result_memory_permits_.clear();
   if (large_result_permit_) co_return Result<>();
   co_return make_error(ErrorCode::overloaded,
                        "an unpaged result of over {} bytes found no memory before its timeout",
-                       services_.options.page_bytes);
+                       page_->get_output_size());
+}
+
+void SelectExecution::record_read_size(const ReadResult& result) {
+  response_.trace.max_read_bytes =
+      std::max(response_.trace.max_read_bytes, result.partition.size());
+}
+
+Task<Result<>> SelectExecution::resume_result(const ReadResult& result) {
+  while (page_->is_result_suspended()) {
+    co_await yield_if_needed();
+    CO_RETURN_IF_ERROR(page_->resume_result(result));
+  }
+  co_return Result<>();
 }
 
 // Continuing after residual rows would combine two states of the partition, and could show a part
 // of a batch. So the read is repeated from its start, until the query's own count reaches the
 // limit.
 Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
+  record_read_size(result);
   if (!is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[likely]] {
-    co_return page_->consume_result(result);
+    CO_RETURN_IF_ERROR(page_->consume_result(result));
+    co_return co_await resume_result(result);
   }
   ReadCommand widened = command;
   ReadResult latest;
@@ -314,7 +351,8 @@ Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
       break;
     }
   }
-  co_return page_->consume_result(*longest, /*is_widened=*/longest != &result);
+  CO_RETURN_IF_ERROR(page_->consume_result(*longest, /*is_widened=*/longest != &result));
+  co_return co_await resume_result(*longest);
 }
 
 Task<Result<>> SelectExecution::continue_partition() {
@@ -328,7 +366,7 @@ Task<Result<>> SelectExecution::continue_partition() {
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command, response_.trace));
     CO_RETURN_IF_ERROR(co_await consume_result(result));
     end_page_if_slow();
-    if (must_wait_for_memory()) [[unlikely]]
+    if (!try_reserve_result_memory()) [[unlikely]]
       CO_RETURN_IF_ERROR(co_await wait_for_memory());
     co_await yield_if_needed();
   }
@@ -342,10 +380,34 @@ Task<Result<>> SelectExecution::consume_partition(Bytes key, const ReadResult& r
   CO_RETURN_IF_ERROR(co_await consume_result(result));
   if (page_->needs_partition_rows()) CO_RETURN_IF_ERROR(co_await continue_partition());
   end_page_if_slow();
-  if (must_wait_for_memory()) [[unlikely]]
+  if (!try_reserve_result_memory()) [[unlikely]]
     CO_RETURN_IF_ERROR(co_await wait_for_memory());
   co_await yield_if_needed();
   co_return Result<>();
+}
+
+Task<std::vector<Result<ReadResult>>> SelectExecution::read_concurrently(
+    std::span<const ReadCommand> commands, ConcurrentReadLimiter::Reservation& reservation) {
+  std::vector<replication::RequestTrace> traces(commands.size());
+  size_t retained_count = commands.size();
+  const auto read_one_partition = [&](size_t index) -> Task<Result<ReadResult>> {
+    CO_ASSIGN_OR_RETURN(ReadResult result, co_await read_partition(commands[index], traces[index]));
+    const size_t size = result.partition.size();
+    services_.concurrent_reads.record_result(plan_.table->table_id, size);
+    if (index != 0 && index < retained_count &&
+        !services_.concurrent_reads.try_retain_result(reservation, size)) {
+      retained_count = index;
+    }
+    co_return index < retained_count ? std::move(result) : ReadResult();
+  };
+  std::vector<Task<Result<ReadResult>>> reads;
+  reads.reserve(commands.size());
+  for (size_t index = 0; index < commands.size(); ++index)
+    reads.push_back(read_one_partition(index));
+  std::vector<Result<ReadResult>> results = co_await when_all(std::move(reads));
+  response_.trace.add_concurrent_parts(traces);
+  results.resize(retained_count);
+  co_return results;
 }
 
 Task<Result<>> SelectExecution::read_listed_partitions() {
@@ -353,24 +415,20 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
   if (paging_state_) keys = {std::ranges::find(keys, paging_state_->partition_key) + 1, keys.end()};
   const uint32_t isolation_limit = get_isolation_byte_limit(page_->get_slice(ranges_));
   const size_t min_read_count = std::max<size_t>(kMaxConcurrentReadBytes / isolation_limit, 1);
-  size_t max_read_count = kMaxConcurrentReads;
+  size_t max_read_count = ConcurrentReadLimiter::kMaxReadCount;
   while (!keys.empty() && !page_->is_page_complete()) {
-    const size_t read_count = std::min(
-        keys.size(), std::clamp<size_t>(page_->get_row_demand(), min_read_count, max_read_count));
+    const size_t demand =
+        std::clamp<size_t>(page_->get_row_demand(), min_read_count, max_read_count);
+    ConcurrentReadLimiter::Reservation reservation = services_.concurrent_reads.reserve_reads(
+        plan_.table->table_id, std::min(keys.size(), demand));
+    const size_t read_count = reservation.read_count;
     const uint32_t byte_limit =
         read_count <= min_read_count ? isolation_limit : kMaxConcurrentReadBytes / read_count;
     std::vector<ReadCommand> commands;
     for (const Bytes key : keys.first(read_count)) {
       commands.emplace_back(make_command(key, page_->get_slice(ranges_))).byte_limit = byte_limit;
     }
-    std::vector<Task<Result<ReadResult>>> reads;
-    reads.reserve(commands.size());
-    std::vector<replication::RequestTrace> traces(commands.size());
-    for (size_t index = 0; index < commands.size(); ++index) {
-      reads.push_back(read_partition(commands[index], traces[index]));
-    }
-    std::vector<Result<ReadResult>> results = co_await when_all(std::move(reads));
-    response_.trace.add_concurrent_parts(traces);
+    std::vector<Result<ReadResult>> results = co_await read_concurrently(commands, reservation);
     for (Result<ReadResult>& result : results) {
       if (page_->is_page_complete()) break;
       if (!result) co_return std::unexpected(std::move(result.error()));

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cql/execution/bound_values.h"
+#include "cql/execution/concurrent_read_limiter.h"
 #include "cql/execution/legacy_keys.h"
 #include "cql/execution/page_builder.h"
 #include "cql/execution/system_table_reader.h"
@@ -55,19 +56,27 @@ class SelectExecution final : private replication::BatchedRead {
   void continue_read(Task<Result<ReadResult>> remainder) override;
   Task<Result<>> await_single_partition(Task<Result<ReadResult>> first_read);
   void begin_single_partition();
+  Task<Result<>> resume_single_partition(ReadResult result);
   Task<Result<>> finish_single_partition();
 
   void begin_page();
   Result<> finish_page();
   Task<Result<>> read_all_partitions();
+  void record_read_size(const ReadResult& result);
   // Adds `result`, which answers `command`, to the page.
   Task<Result<>> consume_result(const ReadResult& result);
+  // Consumes the rows of `result` that the page has suspended, and yields between them.
+  Task<Result<>> resume_result(const ReadResult& result);
   Task<Result<>> continue_partition();
   Task<Result<>> consume_partition(Bytes key, const ReadResult& result);
+  // Returns the results of the first commands: at least one, and as many as `reservation` retains.
+  Task<std::vector<Result<ReadResult>>> read_concurrently(
+      std::span<const ReadCommand> commands, ConcurrentReadLimiter::Reservation& reservation);
   Task<Result<>> read_listed_partitions();
   bool has_residual_rows(const ScanCommand& scan_command, const ScanResult& result) const;
   Task<Result<>> scan_token_range();
-  bool must_wait_for_memory() const;
+  // If this returns false, await wait_for_memory() before the result grows further.
+  bool try_reserve_result_memory();
   Task<Result<>> wait_for_memory();
   // Lets a query that finds few rows return a short page instead of a timeout error.
   void end_page_if_slow();
@@ -90,6 +99,7 @@ class SelectExecution final : private replication::BatchedRead {
   Bytes ranges_;
   RowFilter filter_;
   bool has_more_partitions_ = false;
+  std::vector<Semaphore::Permit> result_memory_permits_;
   Semaphore::Permit large_result_permit_;
   std::optional<PagingState> paging_state_;
   std::unique_ptr<SystemTableReader> system_table_;

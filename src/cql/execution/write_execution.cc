@@ -1,6 +1,7 @@
 #include "cql/execution/write_execution.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/cluster_service.h"
 #include "cql/execution/bound_modification.h"
@@ -43,6 +44,13 @@ class WriteSet {
   void record_epoch(const PreparedStatement& statement) {
     schema_epoch_ = std::min(schema_epoch_, statement.metadata_epoch);
   }
+  // Makes the mutations that are added from now on independent of the plan of `statement`.
+  void retain_table(const PreparedStatement& statement) {
+    retained_objects_.insert(statement.plan->tables[0]);
+    retained_objects_.insert(statement.replica_maps[0]);
+  }
+  // Excludes `duration` from the write timeout.
+  void extend_deadline(Duration duration) { start_time_ += duration; }
   // Whether `plan` needs no read with the current values.
   bool is_blind(const ModificationPlan& plan) const {
     return !plan.needs_current_lists && bound_values_.get_legacy_values().empty();
@@ -66,6 +74,8 @@ class WriteSet {
     if (timestamp && !modification.has_ttl()) return {};
     return check_time_precision();
   }
+  Result<> add_mutation(const ModificationPlan& plan, const ReplicaMap& replica_map, Bytes key,
+                        Bytes partition);
   // Merges the result into `partition`.
   Task<Result<>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
                                   ByteBuffer& partition);
@@ -89,7 +99,8 @@ class WriteSet {
   EvaluationContext context_;
   BoundValues bound_values_;
   ConsistencyLevel consistency_;
-  const MonotonicTime start_time_;
+  std::set<std::shared_ptr<const void>> retained_objects_;
+  MonotonicTime start_time_;
   std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
   MutationSet mutations_;
   std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
@@ -134,6 +145,14 @@ Result<> WriteSet::check_time_precision() const {
                     imprecision / 1ms);
 }
 
+Result<> WriteSet::add_mutation(const ModificationPlan& plan, const ReplicaMap& replica_map,
+                                Bytes key, Bytes partition) {
+  // `key` may point to a constant of `plan`.
+  if (!retained_objects_.empty()) key = arena_.store_buffer(ByteBuffer(key));
+  return mutations_.add_mutation(
+      {plan.table, &replica_map, {make_partition_key(plan, key), partition}});
+}
+
 Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
                                        const ReplicaMap& replica_map) {
   BoundModification modification(plan, context_, services_.write_clock);
@@ -145,8 +164,7 @@ Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
     if (plan.generates_uuids && &key != keys.data()) {
       ASSIGN_OR_RETURN(partition, modification.encode_partition(mutations_.get_remaining_bytes()));
     }
-    RETURN_IF_ERROR(mutations_.add_mutation(
-        {plan.table, &replica_map, {make_partition_key(plan, key), partition}}));
+    RETURN_IF_ERROR(add_mutation(plan, replica_map, key, partition));
   }
   return {};
 }
@@ -173,8 +191,7 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
     CO_ASSIGN_OR_RETURN(const Bytes partition,
                         modification.encode_partition(mutations_.get_remaining_bytes(), current));
     for (const Bytes target : targets) {
-      CO_RETURN_IF_ERROR(mutations_.add_mutation(
-          {plan.table, &replica_map, {make_partition_key(plan, target), partition}}));
+      CO_RETURN_IF_ERROR(add_mutation(plan, replica_map, target, partition));
     }
   }
   co_return Result<>();
@@ -278,16 +295,28 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock&
 Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
                                      ArrivalInterval arrival,
                                      std::span<const StatementPointer> statements,
+                                     BatchEntryCompiler compile_entry,
                                      const protocol::BatchRequest& request, Response& response) {
   WriteSet writes(services, client, arrival, request.consistency, request.default_timestamp,
                   response);
+  StatementPointer compiled;
+  std::string_view compiled_text;
   for (size_t index = 0; index < statements.size(); ++index) {
-    const PreparedStatement& statement = *statements[index];
+    const std::string_view text = request.entries[index].statement;
+    if (statements[index] == nullptr && (compiled == nullptr || text != compiled_text)) {
+      const MonotonicTime start_time = get_monotonic_time();
+      CO_ASSIGN_OR_RETURN(compiled, co_await compile_entry(text));
+      compiled_text = text;
+      co_await yield_if_needed();
+      writes.extend_deadline(get_monotonic_time() - start_time);
+    }
+    const PreparedStatement& statement = statements[index] ? *statements[index] : *compiled;
     const auto* plan = std::get_if<ModificationPlan>(&statement.plan->body);
     if (plan == nullptr) {
       co_return make_invalid_error("a batch may contain only INSERT, UPDATE and DELETE statements");
     }
     writes.record_epoch(statement);
+    if (statements[index] == nullptr) writes.retain_table(statement);
     CO_RETURN_IF_ERROR(writes.bind_values(statement.plan->markers, request.entries[index].values));
     CO_RETURN_IF_ERROR(co_await writes.add_statement(*plan, *statement.replica_maps[0]));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "cql/execution/execution_services.h"
@@ -26,10 +27,15 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock&
                                        const protocol::QueryParameters& parameters,
                                        Response& response);
 
-// `statements` has one for each entry of `request`.
+using BatchEntryCompiler = std::function<Task<Result<StatementPointer>>(std::string_view text)>;
+
+// `statements` has one for each entry of `request`, which is null for an unprepared entry. Those
+// are compiled one at a time, since a plan can be far larger than its text. After an error of
+// `compile_entry`, nothing was applied.
 Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
                                      ArrivalInterval arrival,
                                      std::span<const StatementPointer> statements,
+                                     BatchEntryCompiler compile_entry,
                                      const protocol::BatchRequest& request, Response& response);
 
 }  // namespace widecore::cql

@@ -7,6 +7,21 @@
 namespace widecore::cql {
 namespace {
 
+// TermCompiler counts a wildcard column or a filtered one without its name and its nested types.
+size_t estimate_implied_bytes(const SelectPlan& plan) {
+  size_t type_count = 0;
+  for (const Term& subject : plan.filter_subjects)
+    type_count += count_nested_types(subject.type) - 1;
+  size_t bytes = plan.layout.cell_targets.size() * sizeof(RowLayout::CellTarget);
+  if (plan.is_wildcard) {
+    for (const ColumnSchema& column : plan.table->columns) {
+      type_count += count_nested_types(column.type) - 1;
+      bytes += 2 * column.name.size();
+    }
+  }
+  return bytes + type_count * 2 * sizeof(Term);
+}
+
 class StatementCompiler {
  public:
   StatementCompiler(std::string_view session_keyspace, const Schema& schema,
@@ -19,6 +34,7 @@ class StatementCompiler {
   Result<> compile_body(const SelectStatement& statement) {
     ASSIGN_OR_RETURN(TermCompiler compiler, add_table(statement.table));
     ASSIGN_OR_RETURN(plan_.body, compile_select(statement, compiler));
+    plan_.implied_bytes = estimate_implied_bytes(std::get<SelectPlan>(plan_.body));
     return record_terms(compiler);
   }
 
@@ -96,6 +112,7 @@ class StatementCompiler {
     // A term usually comes with a marker, a condition or a column specification of similar size.
     plan_.estimated_bytes += compiler.get_term_count() * 2 * sizeof(Term);
     term_count_ += compiler.get_term_count();
+    RETURN_IF_ERROR(add_work(work_bytes_, compiler.get_work_bytes()));
     return check_term_count(term_count_);
   }
 
@@ -104,6 +121,7 @@ class StatementCompiler {
   const Schema& system_schema_;
   StatementPlan& plan_;
   size_t term_count_ = 0;
+  size_t work_bytes_ = 0;
 };
 
 const Restrictions& get_first_restrictions(const StatementPlan& plan) {

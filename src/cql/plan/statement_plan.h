@@ -32,7 +32,9 @@ struct StatementPlan {
   // The marker of each partition key column of the first table, or empty unless each has one.
   std::vector<uint16_t> routing_markers;
   bool uses_session_keyspace = false;
+  // The memory that follows from the text, and that which follows from the table, as for SELECT *.
   size_t estimated_bytes = 0;
+  size_t implied_bytes = 0;
 };
 
 // `system_schema` must outlive the result.

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "cql/value/value_order.h"
 #include "model/cql_value.h"
 
 namespace widecore::cql {
@@ -28,6 +29,7 @@ Result<> Accumulator::add_row(EvaluationContext& context) {
     RETURN_IF_ERROR(charge_work(context, estimate_arithmetic_work(type.kind, value.get_bytes())));
     RETURN_IF_ERROR(add_to_sum(type.kind, value.get_bytes()));
   } else if (kind != AggregateKind::count) {
+    RETURN_IF_ERROR(charge_comparison(type, value.get_bytes(), extreme_value_, context.work_bytes));
     const auto order = value_count_ == 0 ? std::weak_ordering::equivalent
                                          : compare_values(type, value.get_bytes(), extreme_value_);
     if (value_count_ == 0 || (kind == AggregateKind::min ? order < 0 : order > 0)) {

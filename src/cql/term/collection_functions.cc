@@ -2,7 +2,7 @@
 
 #include "cql/term/aggregate.h"
 #include "cql/term/functions.h"
-#include "model/cql_value.h"
+#include "cql/value/value_order.h"
 
 namespace widecore::cql {
 namespace {
@@ -38,16 +38,6 @@ Result<Value> aggregate_elements(const Term& call, Arguments arguments,
   return accumulator.compute_result(context.arena);
 }
 
-std::optional<size_t> find_key_index(const CqlType& type, const ElementList& elements, Bytes key) {
-  const size_t stride = type.parameters.size();
-  for (size_t index = 0; index * stride < elements.size(); ++index) {
-    if (compare_values(type.parameters[0], elements[index * stride].get_bytes(), key) == 0) {
-      return index;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::optional<Term> make_collection_call(std::string_view name, Term operand) {
@@ -73,34 +63,55 @@ std::optional<Term> make_collection_call(std::string_view name, Term operand) {
   return make_call(aggregate_elements, type.parameters[0], std::to_underlying(*kind));
 }
 
-Result<Value> select_member(const Term& call, Arguments arguments, EvaluationContext&) {
+Result<Value> select_member(const Term& call, Arguments arguments, EvaluationContext& context) {
   const CqlType& type = call.operands[0].type;
-  const ElementList elements = split_elements(type, arguments[0].get_bytes());
   const bool has_key = type.is_collection();
-  const std::optional<size_t> index =
-      has_key ? find_key_index(type, elements, arguments.back().get_bytes()) : call.index;
-  if (!index) return Value();
-  const Value member = elements[has_key ? (*index + 1) * type.parameters.size() - 1 : *index];
+  size_t index = call.index;
+  Value member;
+  if (has_key) {
+    SortedValues key;
+    RETURN_IF_ERROR(key.assign_values(type.parameters[0], std::array{arguments.back().get_bytes()},
+                                      context.work_bytes));
+    ASSIGN_OR_RETURN(const std::optional<CollectionEntry> entry,
+                     find_collection_entry(type, arguments[0].get_bytes(), /*is_key_searched=*/true,
+                                           key, context.work_bytes));
+    if (!entry) return Value();
+    index = entry->index;
+    member = entry->value;
+  } else {
+    member = split_elements(type, arguments[0].get_bytes())[index];
+  }
   if (member.is_null() || arguments.size() == (has_key ? 2 : 1)) return member;
   const CqlType& attribute_type = call.operands[1].type;
   if (attribute_type.is_native()) return arguments[1];
-  return split_elements(attribute_type, arguments[1].get_bytes())[*index];
+  return split_elements(attribute_type, arguments[1].get_bytes())[index];
 }
 
 Result<Value> select_slice(const Term& call, Arguments arguments, EvaluationContext& context) {
   const CqlType& type = call.type;
   const ElementList elements = split_elements(type, arguments[0].get_bytes());
-  const auto is_ordered = [&](Value lower, Value upper) {
-    return lower.is_null() || upper.is_null() ||
-           compare_values(type.parameters[0], lower.get_bytes(), upper.get_bytes()) <= 0;
-  };
-  ElementList selected;
-  for (size_t index = 0; index < elements.size(); ++index) {
-    const Value key = elements[index - index % type.parameters.size()];
-    if (is_ordered(arguments[1], key) && is_ordered(key, arguments[2])) {
-      selected.push_back(elements[index]);
+  const size_t stride = type.parameters.size();
+  size_t& work_bytes = context.work_bytes;
+  // Returns the index of the first key that is above `bound`, or equal to it if `is_inclusive`.
+  const auto find_first_key = [&](Bytes bound, bool is_inclusive) -> Result<size_t> {
+    SortedValues bounds;
+    RETURN_IF_ERROR(bounds.assign_values(type.parameters[0], {&bound, 1}, work_bytes));
+    for (size_t index = 0; index < elements.size(); index += stride) {
+      ASSIGN_OR_RETURN(const std::weak_ordering order,
+                       bounds.compare_with_first(elements[index].get_bytes(), work_bytes));
+      if (order > 0 || (order == 0 && is_inclusive)) return index;
     }
+    return elements.size();
+  };
+  size_t start = 0;
+  size_t end = elements.size();
+  if (!arguments[1].is_null()) {
+    ASSIGN_OR_RETURN(start, find_first_key(arguments[1].get_bytes(), /*is_inclusive=*/true));
   }
+  if (!arguments[2].is_null()) {
+    ASSIGN_OR_RETURN(end, find_first_key(arguments[2].get_bytes(), /*is_inclusive=*/false));
+  }
+  const Arguments selected = Arguments(elements).first(end).subspan(std::min(start, end));
   if (arguments[0].is_null() || (selected.empty() && !type.is_frozen)) return Value();
   return build_composite_value(call, selected, context);
 }

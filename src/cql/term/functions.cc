@@ -8,6 +8,7 @@
 #include "cql/value/temporal.h"
 #include "cql/value/uuid_generator.h"
 #include "cql/value/value_limits.h"
+#include "cql/value/value_order.h"
 #include "model/big_integer.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
@@ -193,6 +194,7 @@ Result<Value> build_composite_value(const Term& call, Arguments arguments,
   if (type.kind != TypeKind::set && type.kind != TypeKind::map) {
     return store_value(context, std::move(output));
   }
+  RETURN_IF_ERROR(charge_normalization(type, output, context.work_bytes));
   ByteBuffer normalized;
   append_normalized_value(normalized, type, output);
   return store_value(context, std::move(normalized));
@@ -223,7 +225,7 @@ Result<Value> decode_json_value(const Term& call, Arguments arguments, Evaluatio
   if (!node) return make_call_failure("from_json", call, node.error());
   if (node->kind == JsonNode::Kind::null) return Value();
   ByteBuffer output;
-  const Result<> status = convert_from_json(output, call.type, *node);
+  const Result<> status = convert_from_json(output, call.type, *node, context.work_bytes);
   if (!status) return make_call_failure("from_json", call, status.error());
   return store_value(context, std::move(output));
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cql/value/work_limit.h"
 #include "model/cql_type.h"
 #include "protocol/notation.h"
 
@@ -54,22 +55,9 @@ struct EvaluationContext {
   size_t work_bytes = 0;
 };
 
-// Evaluation does not yield, so its work is limited. The unit is a byte that a function reads.
-constexpr size_t kMaxWorkBytes = 1024_MiB;
-// The work of a call or of a cell, besides its bytes.
-constexpr size_t kWorkPerItem = 64;
-// The work of a byte that a function computes. This also bounds the memory of intermediate values.
-constexpr size_t kWorkPerComputedByte = 8;
-
 // Errors: invalid_argument: the context's total exceeds kMaxWorkBytes.
 inline Result<> charge_work(EvaluationContext& context, size_t work_bytes) {
-  context.work_bytes += work_bytes;
-  if (context.work_bytes <= kMaxWorkBytes) [[likely]]
-    return {};
-  return make_invalid_error(
-      "the expressions exceed the limit of {} processed bytes for one write or one part of a "
-      "result; use fewer or smaller expressions",
-      kMaxWorkBytes);
+  return add_work(context.work_bytes, work_bytes);
 }
 
 struct Term;

@@ -15,6 +15,9 @@ namespace {
 
 using Attribute = RowInput::Attribute;
 
+// In characters. A name is copied for each element of a literal, and no column name is longer.
+constexpr size_t kMaxSelectorNameLength = 1026;
+
 bool is_composite_literal(ExpressionKind kind) {
   return kind >= ExpressionKind::list && kind <= ExpressionKind::user_type;
 }
@@ -30,7 +33,8 @@ bool needs_normalization(const CqlType& type) {
   return !type.is_native() && type.kind != TypeKind::vector;
 }
 
-// A long field name counts as several terms.
+}  // namespace
+
 size_t count_nested_types(const CqlType& type) {
   size_t count = 1 + type.name.size() / sizeof(Term);
   for (const std::string& name : type.field_names) count += name.size() / sizeof(Term);
@@ -38,21 +42,19 @@ size_t count_nested_types(const CqlType& type) {
   return count;
 }
 
-// Evaluates the composite at once if all of its operands are constants.
-Result<Term> make_composite(const CqlType& type, std::vector<Term> operands) {
+Result<Term> TermCompiler::make_composite(const CqlType& type, std::vector<Term> operands) {
   const bool is_constant = std::ranges::all_of(
       operands, [](const Term& operand) { return operand.kind <= Term::Kind::constant; });
   Term call = make_call_term(build_composite_value, type, std::move(operands));
   call.propagates_null = false;
   if (!is_constant) return call;
   ValueArena arena;
-  EvaluationContext context{arena};
+  EvaluationContext context{.arena = arena, .work_bytes = work_bytes_};
   ASSIGN_OR_RETURN(const Value value, evaluate_call(call, context));
+  work_bytes_ = context.work_bytes;
   return Term{
       .kind = Term::Kind::constant, .constant = std::string(value.get_bytes()), .type = type};
 }
-
-}  // namespace
 
 Result<> check_term_count(size_t term_count) {
   if (term_count <= kMaxTermCount) return {};
@@ -98,6 +100,7 @@ Result<Term> TermCompiler::compile_term(const Expression& expression, const CqlT
   RETURN_IF_ERROR(count_term(type));
   if (expression.kind == ExpressionKind::null) return Term{.type = type};
   if (expression.kind == ExpressionKind::bind_marker) {
+    term_count_ += receiver_name.size() / sizeof(Term);
     markers_[expression.marker_index] = {
         expression.text.empty() ? std::string(receiver_name) : expression.text, type, &table_,
         needs_normalization(type)};
@@ -287,8 +290,9 @@ Result<Term> TermCompiler::compile_member_selection(const Expression& expression
     return make_invalid_error("element selection requires a set or a map, not {}",
                               format_type(type));
   }
-  const std::string name = fmt::format("{}({})", type.kind == TypeKind::map ? "key" : "value",
-                                       format_selector(expression.operands[0]));
+  const std::string name =
+      fmt::format("{}({:.{}})", type.kind == TypeKind::map ? "key" : "value",
+                  format_selector(expression.operands[0]), kMaxSelectorNameLength);
   for (const Expression& key : std::span(expression.operands).subspan(1)) {
     ASSIGN_OR_RETURN(call.operands.emplace_back(), compile_term(key, type.parameters[0], name));
   }

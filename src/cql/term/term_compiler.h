@@ -34,6 +34,9 @@ constexpr size_t kMaxTermCount = 1'000'000;
 // Errors: invalid_argument: `term_count` exceeds kMaxTermCount.
 Result<> check_term_count(size_t term_count);
 
+// A long field name counts as several types.
+size_t count_nested_types(const CqlType& type);
+
 // Type-checks the expressions of one statement on one table, and collects what they refer to.
 // Errors of all functions: invalid_argument.
 class TermCompiler {
@@ -65,8 +68,12 @@ class TermCompiler {
   // Those that contain a user type.
   const std::vector<CqlType>& get_hinted_types() const { return hinted_types_; }
   size_t get_term_count() const { return term_count_; }
+  // The work of evaluating constants; see cql/value/work_limit.h.
+  size_t get_work_bytes() const { return work_bytes_; }
 
  private:
+  // Evaluates the composite at once if all of its operands are constants.
+  Result<Term> make_composite(const CqlType& type, std::vector<Term> operands);
   Result<Term> compile_uncounted_selector(const Expression& expression);
   Result<Term> compile_composite(const Expression& expression, const CqlType& type,
                                  std::string_view receiver_name);
@@ -94,6 +101,7 @@ class TermCompiler {
   std::vector<Aggregate> aggregates_;
   std::vector<CqlType> hinted_types_;
   size_t term_count_ = 0;
+  size_t work_bytes_ = 0;
 };
 
 }  // namespace widecore::cql

@@ -11,6 +11,7 @@
 #include "cql/value/number.h"
 #include "cql/value/temporal.h"
 #include "cql/value/value_limits.h"
+#include "cql/value/value_order.h"
 #include "model/cql_text.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
@@ -88,10 +89,11 @@ std::unexpected<Error> make_mismatch_error(const CqlType& type) {
                     format_type(type));
 }
 
-Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& node);
+Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& node,
+                      size_t& work_bytes);
 
 Result<> append_child(ByteBuffer& output, const CqlType& type, const JsonNode* node,
-                      bool is_nullable) {
+                      bool is_nullable, size_t& work_bytes) {
   if (node == nullptr || node->kind == Kind::null) {
     if (!is_nullable) {
       return make_error(ErrorCode::invalid_argument, "null is not supported inside collections");
@@ -100,7 +102,7 @@ Result<> append_child(ByteBuffer& output, const CqlType& type, const JsonNode* n
     return {};
   }
   Result<> status;
-  append_element_with(output, [&] { status = append_value(output, type, *node); });
+  append_element_with(output, [&] { status = append_value(output, type, *node, work_bytes); });
   RETURN_IF_ERROR(std::move(status));
   return check_value_size(output.size());
 }
@@ -116,7 +118,8 @@ Result<> append_native_value(ByteBuffer& output, const CqlType& type, const Json
   return parse_native_value(output, type, type.kind == TypeKind::blob ? text.substr(2) : text);
 }
 
-Result<> append_user_type_value(ByteBuffer& output, const CqlType& type, const JsonNode& node) {
+Result<> append_user_type_value(ByteBuffer& output, const CqlType& type, const JsonNode& node,
+                                size_t& work_bytes) {
   std::vector<const JsonNode*> fields(type.parameters.size());
   for (const JsonNode& child : node.children) {
     const auto index = type.find_field(parse_json_identifier(child.key));
@@ -131,7 +134,7 @@ Result<> append_user_type_value(ByteBuffer& output, const CqlType& type, const J
     fields[*index] = &child;
   }
   for (size_t index = 0; index < fields.size(); ++index) {
-    RETURN_IF_ERROR(append_child(output, type.parameters[index], fields[index], true));
+    RETURN_IF_ERROR(append_child(output, type.parameters[index], fields[index], true, work_bytes));
   }
   return {};
 }
@@ -146,22 +149,24 @@ Result<> append_vector_value(ByteBuffer& output, const CqlType& type, const Json
 
 // `previous_keys` has the key components of the map's other keys.
 Result<> append_map_key(ByteBuffer& output, const CqlType& type, const std::string& text,
-                        absl::flat_hash_set<std::string>& previous_keys) {
+                        absl::flat_hash_set<std::string>& previous_keys, size_t& work_bytes) {
   ByteBuffer key;
-  RETURN_IF_ERROR(convert_from_json(key, type, {Kind::string, text}));
+  RETURN_IF_ERROR(convert_from_json(key, type, {Kind::string, text}, work_bytes));
   append_element(output, key.view());
+  RETURN_IF_ERROR(charge_key_encoding(type, key, work_bytes));
   ByteBuffer component;
   append_key_component(component, type, /*is_descending=*/false, key);
   if (previous_keys.emplace(component.view()).second) return {};
   return make_error(ErrorCode::invalid_argument, "key '{:.80}' is repeated in a JSON object", text);
 }
 
-Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& node) {
+Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& node,
+                      size_t& work_bytes) {
   if (type.is_native()) return append_native_value(output, type, node);
   if (node.kind == Kind::string) {
     ASSIGN_OR_RETURN(const JsonNode nested, parse_json(node.text));
     if (nested.kind == Kind::string) return make_mismatch_error(type);
-    return append_value(output, type, nested);
+    return append_value(output, type, nested, work_bytes);
   }
   const bool is_object = type.kind == TypeKind::map || type.kind == TypeKind::user_type;
   const bool is_tuple = type.kind == TypeKind::tuple;
@@ -169,17 +174,18 @@ Result<> append_value(ByteBuffer& output, const CqlType& type, const JsonNode& n
       (is_tuple && node.children.size() != type.parameters.size())) {
     return make_mismatch_error(type);
   }
-  if (type.kind == TypeKind::user_type) return append_user_type_value(output, type, node);
+  if (type.kind == TypeKind::user_type)
+    return append_user_type_value(output, type, node, work_bytes);
   if (type.kind == TypeKind::vector) return append_vector_value(output, type, node);
   if (!is_tuple) append_big_endian<int32_t>(output, node.children.size());
   absl::flat_hash_set<std::string> map_keys;
   for (size_t index = 0; index < node.children.size(); ++index) {
     const JsonNode& child = node.children[index];
     if (type.kind == TypeKind::map) {
-      RETURN_IF_ERROR(append_map_key(output, type.parameters[0], child.key, map_keys));
+      RETURN_IF_ERROR(append_map_key(output, type.parameters[0], child.key, map_keys, work_bytes));
     }
     RETURN_IF_ERROR(append_child(output, is_tuple ? type.parameters[index] : type.parameters.back(),
-                                 &child, is_tuple));
+                                 &child, is_tuple, work_bytes));
   }
   return {};
 }
@@ -276,9 +282,11 @@ std::string format_json_identifier(std::string_view name) {
   return parse_json_identifier(name) == name ? std::string(name) : format_identifier(name);
 }
 
-Result<> convert_from_json(ByteBuffer& output, const CqlType& type, const JsonNode& node) {
+Result<> convert_from_json(ByteBuffer& output, const CqlType& type, const JsonNode& node,
+                           size_t& work_bytes) {
   ByteBuffer value;
-  RETURN_IF_ERROR(append_value(value, type, node));
+  RETURN_IF_ERROR(append_value(value, type, node, work_bytes));
+  RETURN_IF_ERROR(charge_normalization(type, value, work_bytes));
   append_normalized_value(output, type, value);
   return {};
 }

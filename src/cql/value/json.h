@@ -31,8 +31,9 @@ std::string parse_json_identifier(std::string_view key);
 // The inverse of parse_json_identifier().
 std::string format_json_identifier(std::string_view name);
 
-// Appends the normalized wire form of `node`, which must not be null.
-Result<> convert_from_json(ByteBuffer& output, const CqlType& type, const JsonNode& node);
+// Appends the normalized wire form of `node`, which must not be null. See add_work().
+Result<> convert_from_json(ByteBuffer& output, const CqlType& type, const JsonNode& node,
+                           size_t& work_bytes);
 
 // Appends the JSON text of the valid `value`; nullopt is null.
 Result<> convert_to_json(ByteBuffer& output, const CqlType& type, std::optional<Bytes> value);

@@ -12,6 +12,10 @@ constexpr size_t kMaxExecutingWritesOfShedKey = 64;
 constexpr size_t kRequestsPerTurn = 8;
 // How often admission resumes for a key that KeyPacer limits.
 constexpr Duration kPacingInterval = 250us;
+// A node executes metadata changes one at a time.
+constexpr size_t kMetadataMemoryDivisor = 8;
+// A client with this many requests in a suspended class is not read, so it cannot fill the queue.
+constexpr size_t kMaxSuspendedFlowLength = 64;
 
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
@@ -26,7 +30,16 @@ AdmissionQueue::AdmissionQueue(Options options)
                                       "Time from the arrival of a CQL request to its admission.")),
       admission_waits_(register_counter("widecore_cql_admission_waits_total",
                                         "Times that admission waited for request memory.")) {
+  for (Pool& pool : pools_) pool.max_executing_bytes = options.max_executing_bytes;
+  get_pool(RequestClass::metadata_change).max_executing_bytes /= kMetadataMemoryDivisor;
   spawn(SchedulingClass::read, dispatch_requests());
+}
+
+AdmissionQueue::Flow& AdmissionQueue::get_flow(Client& client, RequestClass request_class) {
+  Flow& flow = client.flows_[std::to_underlying(request_class)];
+  flow.pool = &get_pool(request_class);
+  flow.group = &flow.pool->group;
+  return flow;
 }
 
 void AdmissionQueue::enqueue_request(Client& client, std::unique_ptr<Request> request) {
@@ -34,9 +47,9 @@ void AdmissionQueue::enqueue_request(Client& client, std::unique_ptr<Request> re
   request->arrival_time = get_cached_time();
   ++client.queued_count_;
   set_queued_bytes(queued_bytes_ + get_queued_bytes(*request));
-  client.flow_.group = &ordinary_group_;
   const HeavyKey* const heavy_key = client.find_heavy_key(*request);
-  Flow& flow = heavy_key == nullptr ? client.flow_ : find_or_add_heavy_flow(*heavy_key);
+  Flow& flow = heavy_key == nullptr ? get_flow(client, RequestClass::ordinary)
+                                    : find_or_add_heavy_flow(*heavy_key);
   push_request(flow, *request.release());
   if (flow.group->rule.is_shedding()) [[unlikely]]
     reject_expired_requests(flow);
@@ -47,6 +60,7 @@ AdmissionQueue::Flow& AdmissionQueue::find_or_add_heavy_flow(const HeavyKey& key
   if (existing != heavy_flows_.end()) return existing->flow;
   HeavyFlow& added = heavy_flows_.emplace_back();
   added.key = key;
+  added.flow.pool = &get_pool(RequestClass::ordinary);
   added.flow.group = &added.group;
   added.flow.heavy_key = &added.key;
   if (!check_timer_.is_armed()) check_timer_.arm_after(get_check_interval());
@@ -56,10 +70,10 @@ AdmissionQueue::Flow& AdmissionQueue::find_or_add_heavy_flow(const HeavyKey& key
 
 void AdmissionQueue::collect_requests(HeavyFlow& heavy) {
   IntrusiveList<Flow> flows;
-  flows.splice_back(active_flows_);
+  flows.splice_back(heavy.flow.pool->active_flows);
   while (!flows.empty()) {
     Flow& flow = flows.pop_front();
-    active_flows_.push_back(flow);
+    flow.pool->active_flows.push_back(flow);
     for (size_t count = flow.heavy_key == nullptr ? flow.length : 0; count > 0; --count) {
       Request& request = pop_request(flow);
       const HeavyKey* const key = request.client->find_heavy_key(request);
@@ -76,7 +90,7 @@ void AdmissionQueue::push_request(Flow& flow, Request& request) {
     check_timer_.arm_after({});
   }
   if (flow.is_linked()) return;
-  active_flows_.push_back(flow);
+  flow.pool->active_flows.push_back(flow);
   work_available_.notify_all();
 }
 
@@ -101,33 +115,47 @@ void AdmissionQueue::set_queued_bytes(size_t bytes) {
 }
 
 bool AdmissionQueue::has_space_for(const Client& client) const {
-  return client.queued_count_ == 0 ||
-         (queued_bytes_ < options_.max_queued_bytes && !client.flow_.is_suspended);
+  const auto is_full = [&](const Flow& flow) {
+    return flow.is_suspended &&
+           (&flow == &client.flows_[std::to_underlying(RequestClass::ordinary)] ||
+            flow.length >= kMaxSuspendedFlowLength);
+  };
+  return client.queued_count_ == 0 || (queued_bytes_ < options_.max_queued_bytes &&
+                                       std::ranges::none_of(client.flows_, is_full));
 }
 
 void AdmissionQueue::release_permit(Permit permit) {
-  executing_bytes_ -= permit.bytes;
+  Pool& pool = *permit.flow->pool;
+  pool.executing_bytes -= permit.bytes;
   permit.flow->executing_bytes -= permit.bytes;
   --permit.flow->executing_count;
-  if (!active_flows_.empty()) work_available_.notify_all();
+  if (!pool.active_flows.empty()) work_available_.notify_all();
 }
 
 void AdmissionQueue::suspend_client(Client& client) {
-  Flow& flow = client.flow_;
+  for (size_t index = 0; index < kRequestClassCount; ++index) {
+    suspend_class(client, static_cast<RequestClass>(index));
+  }
+}
+
+void AdmissionQueue::suspend_class(Client& client, RequestClass request_class) {
+  Flow& flow = get_flow(client, request_class);
   if (std::exchange(flow.is_suspended, true)) return;
-  ordinary_group_.length -= flow.length;
+  flow.group->length -= flow.length;
   flow.unlink();
   work_available_.notify_all();
 }
 
 void AdmissionQueue::resume_client(Client& client) {
-  Flow& flow = client.flow_;
-  if (!std::exchange(flow.is_suspended, false)) return;
-  client.resume_time_ = get_cached_time();
-  if (flow.length == 0) return;
-  ordinary_group_.length += flow.length;
-  active_flows_.push_back(flow);
-  work_available_.notify_all();
+  for (Flow& flow : client.flows_) {
+    if (!std::exchange(flow.is_suspended, false)) continue;
+    client.resume_time_ = get_cached_time();
+    if (flow.length == 0) continue;
+    flow.group->length += flow.length;
+    flow.pool->active_flows.push_back(flow);
+    work_available_.notify_all();
+  }
+  client.request_dequeued_.notify_all();
 }
 
 Task<> AdmissionQueue::dispatch_requests() {
@@ -138,7 +166,7 @@ Task<> AdmissionQueue::dispatch_requests() {
                                                         : kNoDeadline);
     do {
       co_await wait_for_admission_turn();
-    } while (serve_next_flow());
+    } while (serve_pools());
   }
 }
 
@@ -151,46 +179,60 @@ bool AdmissionQueue::can_execute_more(const Flow& flow) const {
            !flow.group->rule.is_shedding()));
 }
 
-bool AdmissionQueue::serve_next_flow() {
-  if (active_flows_.empty()) return false;
-  for (const Flow* const first = &active_flows_.front();
-       !can_execute_more(active_flows_.front());) {
-    active_flows_.push_back(active_flows_.pop_front());
-    if (&active_flows_.front() == first) return false;
+bool AdmissionQueue::serve_pools() {
+  bool may_continue = false;
+  for (Pool& pool : pools_) may_continue |= serve_next_flow(pool);
+  return may_continue;
+}
+
+bool AdmissionQueue::serve_next_flow(Pool& pool) {
+  IntrusiveList<Flow>& flows = pool.active_flows;
+  if (flows.empty()) return false;
+  for (const Flow* const first = &flows.front(); !can_execute_more(flows.front());) {
+    flows.push_back(flows.pop_front());
+    if (&flows.front() == first) return false;
   }
-  Flow& flow = active_flows_.front();
+  Flow& flow = flows.front();
   if (flow.group->rule.is_shedding()) [[unlikely]] {
     const bool is_complete = reject_expired_requests(flow);
     if (!flow.is_linked()) return true;
     if (!is_complete) {
-      active_flows_.push_back(active_flows_.pop_front());
+      flows.push_back(flows.pop_front());
       return true;
     }
   }
-  Client& client = *flow.requests.front().client;
-  // One request never takes all of the memory, so that it cannot wait for an idle core.
-  const size_t bytes =
-      std::min(client.prepare_request(flow.requests.front()), options_.max_executing_bytes / 2);
-  if (client.flow_.is_suspended) [[unlikely]] {
-    if (&flow != &client.flow_) push_request(client.flow_, pop_request(flow));
+  Request& next = flow.requests.front();
+  Client& client = *next.client;
+  const bool is_ordinary_pool = &pool == &get_pool(RequestClass::ordinary);
+  if (is_ordinary_pool) next.request_class = client.classify_request(next);
+  Flow& client_flow = get_flow(client, next.request_class);
+  if (&flow != &client_flow && flow.heavy_key == nullptr) [[unlikely]] {
+    push_request(client_flow, pop_request(flow));
     return true;
   }
-  if (executing_bytes_ + bytes > options_.max_executing_bytes) [[unlikely]] {
+  // One request never takes all of the memory, so that it cannot wait for an idle core.
+  const size_t bytes = std::min(client.prepare_request(next), pool.max_executing_bytes / 2);
+  if (client_flow.is_suspended) [[unlikely]] {
+    if (&flow != &client_flow) push_request(client_flow, pop_request(flow));
+    return true;
+  }
+  if (pool.executing_bytes + bytes > pool.max_executing_bytes) [[unlikely]] {
     admission_waits_.increment();
     return false;
   }
-  executing_bytes_ += bytes;
+  pool.executing_bytes += bytes;
   flow.executing_bytes += bytes;
   ++flow.executing_count;
   flow.group->rule.count_admission();
   if (flow.heavy_key != nullptr) flow.pacer.record_admission(get_cached_time());
-  if (++flow.admitted_count % kRequestsPerTurn == 0) {
-    active_flows_.push_back(active_flows_.pop_front());
+  if (++flow.admitted_count % kRequestsPerTurn == 0 || !is_ordinary_pool) {
+    flows.push_back(flows.pop_front());
   }
   std::unique_ptr<Request> request = dequeue_request(flow);
   queue_delay_.record_value(to_microseconds(get_cached_time() - request->arrival_time));
   client.execute_request(std::move(request), {bytes, &flow});
-  return !active_flows_.empty();
+  // The request may have been enqueued again, in another pool.
+  return std::ranges::any_of(pools_, [](const Pool& each) { return !each.active_flows.empty(); });
 }
 
 bool AdmissionQueue::reject_expired_requests(Flow& flow) {
@@ -233,18 +275,20 @@ void AdmissionQueue::check_queues() {
     heavy.flow.pacer.update_limit(rule.get_admission_count(), rule.get_rejection_count(), elapsed);
     check_group(heavy.group);
   }
-  if (check_group(ordinary_group_) || !heavy_flows_.empty()) {
-    check_timer_.arm_after(get_check_interval());
+  bool needs_check = !heavy_flows_.empty();
+  for (Pool& pool : pools_) {
+    needs_check |= check_group(pool.group);
+    // Rejections do not wait for memory.
+    IntrusiveList<Flow> unchecked_flows;
+    unchecked_flows.splice_back(pool.active_flows);
+    while (!unchecked_flows.empty()) {
+      Flow& flow = unchecked_flows.pop_front();
+      pool.active_flows.push_back(flow);
+      if (!reject_expired_requests(flow)) break;
+    }
+    pool.active_flows.splice_back(unchecked_flows);
   }
-  // Rejections do not wait for memory.
-  IntrusiveList<Flow> unchecked_flows;
-  unchecked_flows.splice_back(active_flows_);
-  while (!unchecked_flows.empty()) {
-    Flow& flow = unchecked_flows.pop_front();
-    active_flows_.push_back(flow);
-    if (!reject_expired_requests(flow)) break;
-  }
-  active_flows_.splice_back(unchecked_flows);
+  if (needs_check) check_timer_.arm_after(get_check_interval());
   work_available_.notify_all();
 }
 

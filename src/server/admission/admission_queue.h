@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <memory>
 #include <string>
 
 #include "base/block_pool.h"
 #include "cql/session.h"
+#include "cql/statement_kind.h"
 #include "model/token.h"
 #include "protocol/frame.h"
 #include "runtime/metrics.h"
@@ -25,9 +27,13 @@ struct HeavyKey {
   bool operator==(const HeavyKey&) const = default;
 };
 
+// Requests wait only for the memory of their own class, so that a slow one delays no lookup.
+enum class RequestClass : uint8_t { ordinary, large, scan, metadata_change };
+inline constexpr size_t kRequestClassCount = 4;
+
 // Holds one core's requests from their arrival until the core has time and memory for them. Each
-// client and each heavy key has a flow of its own, and the flows take turns. One SheddingRule
-// applies to each heavy key, and one to all other requests. See docs/overload.md.
+// heavy key has a flow of its own, each client has one for each class, and the flows take turns.
+// One SheddingRule applies to each heavy key, and one to each class. See docs/overload.md.
 // Ownership: the constructing core, until the process ends.
 class AdmissionQueue {
   struct Flow;
@@ -36,6 +42,7 @@ class AdmissionQueue {
   class Client;
 
   struct Options {
+    // Of each class. Metadata changes get a fraction of it.
     size_t max_executing_bytes = 32_MiB;
     // Beyond this, each client can queue only one request.
     size_t max_queued_bytes = 16_MiB;
@@ -51,9 +58,11 @@ class AdmissionQueue {
     size_t known_response_size = 0;  // Of an earlier execution, whose response was discarded.
     // The connection's keyspace at the first execution, which a later USE must not change.
     std::optional<std::string> keyspace;
+    std::optional<cql::StatementKind> statement_kind;  // Absent while it is unknown.
     // Set by enqueue_request().
     Client* client = nullptr;
     MonotonicTime arrival_time;
+    RequestClass request_class = RequestClass::ordinary;  // Set before prepare_request().
   };
 
   // The memory of an admitted request. Pass it to release_permit() exactly once.
@@ -76,6 +85,8 @@ class AdmissionQueue {
 
   // The requests of a suspended client wait. That time is no sign of overload.
   void suspend_client(Client& client);
+  void suspend_class(Client& client, RequestClass request_class);
+  // Ends both kinds of suspension.
   void resume_client(Client& client);
 
  private:
@@ -85,13 +96,22 @@ class AdmissionQueue {
     size_t length = 0;  // Without suspended flows.
   };
 
-  // It is linked into `active_flows_` while it has requests and is not suspended.
+  // The memory of one class, and the flows that wait for it.
+  struct Pool {
+    size_t max_executing_bytes = 0;
+    size_t executing_bytes = 0;
+    Group group;  // Without heavy keys.
+    IntrusiveList<Flow> active_flows;
+  };
+
+  // It is linked into `pool->active_flows` while it has requests and is not suspended.
   struct Flow : ListNode {
     IntrusiveList<Request> requests;
     size_t length = 0;
     size_t admitted_count = 0;
     size_t executing_count = 0;
     size_t executing_bytes = 0;
+    Pool* pool = nullptr;
     Group* group = nullptr;
     const HeavyKey* heavy_key = nullptr;
     KeyPacer pacer;  // Only for a heavy key.
@@ -104,6 +124,8 @@ class AdmissionQueue {
     Flow flow;
   };
 
+  Pool& get_pool(RequestClass request_class) { return pools_[std::to_underlying(request_class)]; }
+  Flow& get_flow(Client& client, RequestClass request_class);
   Flow& find_or_add_heavy_flow(const HeavyKey& key);
   // Moves the requests of a new heavy key that arrived before it was known.
   void collect_requests(HeavyFlow& heavy);
@@ -112,8 +134,9 @@ class AdmissionQueue {
   std::unique_ptr<Request> dequeue_request(Flow& flow);
   void set_queued_bytes(size_t bytes);
   Task<> dispatch_requests();
-  // Returns false if nothing can be done before a request arrives or ends.
-  bool serve_next_flow();
+  // Both return false if nothing can be done before a request arrives or ends.
+  bool serve_pools();
+  bool serve_next_flow(Pool& pool);
   bool can_execute_more(const Flow& flow) const;
   // Returns false if it stopped before the last such request, in order not to stall the core.
   bool reject_expired_requests(Flow& flow);
@@ -121,12 +144,10 @@ class AdmissionQueue {
   void check_queues();
 
   Options options_;
-  Group ordinary_group_;
+  std::array<Pool, kRequestClassCount> pools_;
   std::list<HeavyFlow> heavy_flows_;
-  IntrusiveList<Flow> active_flows_;
   size_t queued_bytes_ = 0;
   bool is_congested_ = false;
-  size_t executing_bytes_ = 0;
   ConditionVariable work_available_;
   Timer check_timer_;
   MonotonicTime last_check_time_;
@@ -144,6 +165,8 @@ class AdmissionQueue::Client {
 
   // Returns null for an ordinary request. The result is valid until the next call on any client.
   virtual const HeavyKey* find_heavy_key(const Request& request) = 0;
+  // Called when `request` is the first of an ordinary flow, so that it uses current estimates.
+  virtual RequestClass classify_request(Request& request) = 0;
   // The memory that `request` will need until it ends. This may suspend the client.
   virtual size_t prepare_request(const Request& request) = 0;
   virtual void execute_request(std::unique_ptr<Request> request, Permit permit) = 0;
@@ -152,7 +175,7 @@ class AdmissionQueue::Client {
 
  private:
   friend class AdmissionQueue;
-  Flow flow_;
+  std::array<Flow, kRequestClassCount> flows_;
   size_t queued_count_ = 0;  // In all flows.
   ConditionVariable request_dequeued_;
   MonotonicTime resume_time_;

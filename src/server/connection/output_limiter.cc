@@ -8,18 +8,22 @@ constexpr Duration kOutputStallTimeout = 1s;
 
 }  // namespace
 
-Task<> OutputLimiter::wait_for_backlog() {
-  if (!co_await socket_.drain_output(kMaxUnsentBytes / 2, get_client_deadline())) {
+Task<> OutputLimiter::wait_for_backlog(size_t max_unsent_bytes) {
+  if (!co_await socket_.drain_output(max_unsent_bytes, get_client_deadline())) {
     disconnect_client();
   }
 }
 
-void OutputLimiter::suspend_client_if_needed(size_t response_size) {
+void OutputLimiter::suspend_client_if_needed(RequestClass request_class, size_t response_size) {
   const bool needs_memory =
       memory_.is_full() && (is_waiting_for_output_ || response_size >= kMinAccountedOutputBytes);
   if (is_client_disconnected_ || (!is_backlogged() && !needs_memory)) [[likely]]
     return;
-  admission_.suspend_client(client_);
+  if (is_backlogged() || is_waiting_for_output_) {
+    admission_.suspend_client(client_);
+  } else {
+    admission_.suspend_class(client_, request_class);
+  }
   if (!is_waiting_for_output_) {
     pending_tasks_.spawn(is_backlogged() ? wait_for_output() : wait_for_output_memory());
   }

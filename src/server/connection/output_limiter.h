@@ -26,6 +26,9 @@ struct OutputMemory {
 // in reading, and closes the connection of one that has stalled.
 class OutputLimiter {
  public:
+  // From this size on, the unsent output of a connection counts against the server's limit.
+  static constexpr size_t kMinAccountedOutputBytes = 128_KiB;
+
   // `pending_tasks` counts the tasks that this object starts, and it must outlive them.
   OutputLimiter(Socket& socket, OutputMemory& memory, AdmissionQueue& admission,
                 AdmissionQueue::Client& client, WaitGroup& pending_tasks)
@@ -40,11 +43,12 @@ class OutputLimiter {
   bool is_backlogged() const {
     return socket_.get_unsent_bytes() > kMaxUnsentBytes && !is_client_disconnected_;
   }
-  // Completes when is_backlogged() is false.
-  Task<> wait_for_backlog();
+  // Completes when at most `max_unsent_bytes` are unsent, or is_client_disconnected().
+  Task<> wait_for_backlog(size_t max_unsent_bytes = kMaxUnsentBytes / 2);
 
-  // Suspends the client unless a response of `response_size` bytes may be produced now.
-  void suspend_client_if_needed(size_t response_size);
+  // Suspends the client, or only its requests of `request_class`, unless a response of
+  // `response_size` bytes may be produced now.
+  void suspend_client_if_needed(RequestClass request_class, size_t response_size);
   // Whether a response of this size would add to unsent output that exceeds its limit already.
   bool would_exceed_limit(size_t response_size) const {
     return memory_.is_full() && response_size >= kMinAccountedOutputBytes;
@@ -55,8 +59,6 @@ class OutputLimiter {
  private:
   // Above this, a connection's requests wait until the client has consumed its responses.
   static constexpr size_t kMaxUnsentBytes = 512_KiB;
-  // From this size on, the unsent output of a connection counts against the server's limit.
-  static constexpr size_t kMinAccountedOutputBytes = 128_KiB;
 
   // Accounts for the unsent output until the client has read most of it, or stalls. Both then end
   // the suspension of its requests.

@@ -12,6 +12,7 @@
 namespace widecore::server {
 namespace {
 
+using cql::StatementKind;
 using protocol::Opcode;
 using protocol::OperationKind;
 
@@ -19,7 +20,15 @@ using protocol::OperationKind;
 constexpr size_t kRequestOverheadBytes = 8_KiB;
 // A result exists as disk blocks or a replica's message, as rows, as a response and as output.
 constexpr size_t kResponseCopyCount = 4;
-// A read whose permit was this many times too small may be executed again.
+// A statement that has had no response yet is assumed to return a full page.
+constexpr size_t kUnknownResponseSize = 1_MiB;
+// A response of this size needs output memory, and a scan reads as much in each step.
+constexpr size_t kMinLargeResponseSize = OutputLimiter::kMinAccountedOutputBytes;
+// A longer QUERY is not compiled twice in order to be classified.
+constexpr size_t kMaxClassifiedQuerySize = 16_KiB;
+// Bounds the output of a client without credentials.
+constexpr size_t kMaxUnsentHandshakeBytes = 4_KiB;
+// A read whose estimate was this many times too small may be executed again.
 constexpr size_t kMaxUnderestimate = 2;
 // Each refusal for stale metadata starts a fetch, so a request is repeated if that takes too long.
 constexpr Duration kReplanInterval = 100ms;
@@ -27,6 +36,22 @@ constexpr Duration kReplanTimeout = 2s;
 
 bool is_read(const cql::Response& response) {
   return response.error_context.operation == OperationKind::read;
+}
+
+size_t find_size_entry(const QueuedRequest& request) {
+  return ResponseSizeEstimator::find_entry(request.header.opcode, request.body,
+                                           request.statement_kind == StatementKind::scan);
+}
+
+bool may_return_rows(const QueuedRequest& request) {
+  return request.statement_kind != StatementKind::without_rows &&
+         request.statement_kind != StatementKind::metadata_change;
+}
+
+// Such a request is admitted as ordinary for its compilation, and classified afterwards.
+bool is_unclassified_query(const QueuedRequest& request) {
+  return request.header.opcode == Opcode::query && !request.statement_kind &&
+         get_uncompressed_size(request) <= kMaxClassifiedQuerySize;
 }
 
 }  // namespace
@@ -39,7 +64,16 @@ RequestExecutor::RequestExecutor(RequestServices& services, Socket& socket, Hand
       writer_(writer),
       output_limiter_(socket, services.output_memory, services.admission, *this, pending_tasks_) {}
 
+bool RequestExecutor::can_accept_request() {
+  if (!handshake_.is_complete()) [[unlikely]]
+    return socket_.get_unsent_bytes() <= kMaxUnsentHandshakeBytes;
+  // The connection itself may have answered the previous frame.
+  output_limiter_.account_unsent_output();
+  return services_.admission.has_space_for(*this) && !output_limiter_.is_backlogged();
+}
+
 Task<> RequestExecutor::wait_for_capacity() {
+  if (!handshake_.is_complete()) co_return co_await output_limiter_.wait_for_backlog(0);
   while (!services_.admission.has_space_for(*this)) co_await wait_for_dequeue();
   if (output_limiter_.is_backlogged()) co_await output_limiter_.wait_for_backlog();
 }
@@ -71,12 +105,53 @@ const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
   return &key;
 }
 
+std::optional<StatementKind> RequestExecutor::find_statement_kind(const QueuedRequest& request) {
+  if (request.header.opcode != Opcode::execute) return StatementKind::without_rows;
+  if (is_compressed(request)) return std::nullopt;
+  ByteReader reader(get_message(request).value_or(Bytes()));
+  return services_.processor.find_statement_kind(protocol::read_string(reader));
+}
+
+std::optional<size_t> RequestExecutor::estimate_response_size(const QueuedRequest& request) const {
+  if (!may_return_rows(request)) return 0;
+  if (request.known_response_size != 0) return request.known_response_size;
+  return services_.response_sizes.estimate_size(find_size_entry(request));
+}
+
+void RequestExecutor::record_response_size(const RequestState& state, bool is_successful) {
+  if (!may_return_rows(*state.request)) return;
+  const cql::Response& response = state.response;
+  const size_t read_bytes = is_read(response) ? response.trace.max_read_bytes : 0;
+  if (is_successful || read_bytes > state.expected_response_size) {
+    services_.response_sizes.record_size(state.size_entry,
+                                         std::max(read_bytes, response.body.size()));
+  }
+}
+
+RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
+  if (request.header.opcode != Opcode::query) request.statement_kind = find_statement_kind(request);
+  if (request.statement_kind == StatementKind::scan) return RequestClass::scan;
+  if (request.statement_kind == StatementKind::metadata_change)
+    return RequestClass::metadata_change;
+  if (!request.statement_kind && request.header.opcode == Opcode::query) {
+    return is_unclassified_query(request) ? RequestClass::ordinary : RequestClass::large;
+  }
+  // A compressed EXECUTE of unknown kind is probably a write, which later ones should not overtake.
+  const size_t default_size = request.statement_kind ? kUnknownResponseSize : 0;
+  return estimate_response_size(request).value_or(default_size) < kMinLargeResponseSize
+             ? RequestClass::ordinary
+             : RequestClass::large;
+}
+
 size_t RequestExecutor::prepare_request(const QueuedRequest& request) {
+  std::optional<size_t> estimate = estimate_response_size(request);
+  if (is_unclassified_query(request) && estimate.value_or(SIZE_MAX) >= kMinLargeResponseSize) {
+    estimate = 0;
+  }
+  output_limiter_.suspend_client_if_needed(request.request_class, estimate.value_or(0));
   const size_t response_size =
-      std::max(request.known_response_size,
-               services_.response_sizes.estimate_size(
-                   ResponseSizeEstimator::find_entry(request.header.opcode, request.body)));
-  output_limiter_.suspend_client_if_needed(response_size);
+      std::max(estimate.value_or(kUnknownResponseSize),
+               request.request_class == RequestClass::scan ? kMinLargeResponseSize : 0);
   // The estimates of the executing requests may have been too low, and so may this one.
   if (is_heap_exhausted()) [[unlikely]]
     return SIZE_MAX;
@@ -112,6 +187,11 @@ void RequestExecutor::reject_request(const QueuedRequest& request, const HeavyKe
   pending_tasks_.mark_done();
 }
 
+void RequestExecutor::store_estimate(RequestState& state) const {
+  state.size_entry = find_size_entry(*state.request);
+  state.expected_response_size = estimate_response_size(*state.request).value_or(0);
+}
+
 Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
   if (is_client_disconnected()) [[unlikely]]
     return std::unexpected(socket_.get_error());
@@ -121,7 +201,7 @@ Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
     return make_error(ErrorCode::not_ready, "the node is draining; send requests to another node");
   }
   QueuedRequest& request = *state->request;
-  state->size_entry = ResponseSizeEstimator::find_entry(request.header.opcode, request.body);
+  store_estimate(*state);
   RETURN_IF_ERROR(decompress_request(request, services_.options.max_frame_size));
   // The admission permit covers the body from here on.
   request.frame_permit.release();
@@ -157,8 +237,26 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
   const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
   if (result) {
     const cql::ArrivalInterval arrival = state->request->socket_arrival;
-    result = co_await services_.processor.execute_request(handshake_.get_session(), request,
-                                                          response, arrival);
+    cql::QueryProcessor& processor = services_.processor;
+    cql::Session& session = handshake_.get_session();
+    if constexpr (std::is_same_v<Request, protocol::QueryRequest>) {
+      auto statement = co_await processor.compile_query(session, request, response);
+      if (!statement) {
+        finish_request(std::move(state), std::unexpected(statement.error()));
+        co_return;
+      }
+      QueuedRequest& queued = *state->request;
+      const bool needs_classification = is_unclassified_query(queued);
+      queued.statement_kind = cql::get_statement_kind(**statement);
+      if (needs_classification && classify_request(queued) != RequestClass::ordinary) {
+        requeue_request(std::move(state));
+        co_return;
+      }
+      result = co_await processor.execute_statement(std::move(*statement), session,
+                                                    request.parameters, response, arrival);
+    } else {
+      result = co_await processor.execute_request(session, request, response, arrival);
+    }
     if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
       result = co_await replan_request(request, arrival, result.error(), epoch, response);
   }
@@ -243,13 +341,14 @@ Task<Result<>> RequestExecutor::replan_request(const Request& request, cql::Arri
 void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const Result<>& result) {
   cql::Response& response = state->response;
   const QueuedRequest& request = *state->request;
+  record_response_size(*state, result.has_value());
   if (result) [[likely]] {
-    services_.response_sizes.record_size(state->size_entry, response.body.size());
     if (output_limiter_.would_exceed_limit(response.body.size()) && is_read(response) &&
         request.known_response_size == 0 &&
-        kResponseCopyCount * response.body.size() > kMaxUnderestimate * state->permit.bytes)
-        [[unlikely]] {
-      return requeue_read(std::move(state));
+        response.body.size() > kMaxUnderestimate * state->expected_response_size) [[unlikely]] {
+      state->request->known_response_size = response.body.size();
+      services_.metrics.requeued_reads.increment();
+      return requeue_request(std::move(state));
     }
     if (request.header.flags & protocol::kTracingFlag) [[unlikely]] {
       response.warnings.push_back(services_.slow_requests.format_trace(
@@ -257,10 +356,10 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
            response, result, socket_.get_remote_address()}));
     }
     writer_.send_result(request.header.stream, response);
-    output_limiter_.account_unsent_output();
   } else {
     writer_.send_error(request.header.stream, result.error(), response.error_context);
   }
+  output_limiter_.account_unsent_output();
   if (is_read(response)) {
     writer_.expedite_read_response(state->start_time, unfinished_read_count_ != 0);
   }
@@ -271,10 +370,8 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
   pending_tasks_.mark_done();
 }
 
-void RequestExecutor::requeue_read(std::unique_ptr<RequestState> state) {
+void RequestExecutor::requeue_request(std::unique_ptr<RequestState> state) {
   std::unique_ptr<QueuedRequest> request = std::move(state->request);
-  request->known_response_size = state->response.body.size();
-  services_.metrics.requeued_reads.increment();
   services_.release_request_state(std::move(state));
   services_.requests_in_flight.mark_done();
   services_.admission.enqueue_request(*this, std::move(request));

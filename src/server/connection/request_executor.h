@@ -17,9 +17,7 @@ class RequestExecutor final : private AdmissionQueue::Client {
 
   // Whether submit_request() may be called. Errors and rejections are output too, so a backlog of
   // output also stops the reading of requests.
-  bool can_accept_request() const {
-    return services_.admission.has_space_for(*this) && !output_limiter_.is_backlogged();
-  }
+  bool can_accept_request();
   // Waits until a request may be submitted, or is_client_disconnected().
   Task<> wait_for_capacity();
   bool is_client_disconnected() const { return output_limiter_.is_client_disconnected(); }
@@ -42,10 +40,18 @@ class RequestExecutor final : private AdmissionQueue::Client {
   friend struct RequestState;
 
   const HeavyKey* find_heavy_key(const QueuedRequest& queued) override;
+  RequestClass classify_request(QueuedRequest& request) override;
   size_t prepare_request(const QueuedRequest& request) override;
   void execute_request(std::unique_ptr<QueuedRequest> request,
                        AdmissionQueue::Permit permit) override;
   void reject_request(const QueuedRequest& request, const HeavyKey* heavy_key) override;
+
+  // `request` is not a QUERY. Returns nothing if it is a compressed EXECUTE.
+  std::optional<cql::StatementKind> find_statement_kind(const QueuedRequest& request);
+  // Of the response, or of the largest partition read if that is more. Nothing: it is unknown.
+  std::optional<size_t> estimate_response_size(const QueuedRequest& request) const;
+  void store_estimate(RequestState& state) const;
+  void record_response_size(const RequestState& state, bool is_successful);
 
   // Takes `state` unless it fails.
   Result<> start_request(std::unique_ptr<RequestState>& state);
@@ -63,7 +69,7 @@ class RequestExecutor final : private AdmissionQueue::Client {
   // Sends the response, and ends the request.
   void finish_request(std::unique_ptr<RequestState> state, const Result<>& result);
   // Discards the response, and lets the request wait for the memory that it has turned out to need.
-  void requeue_read(std::unique_ptr<RequestState> state);
+  void requeue_request(std::unique_ptr<RequestState> state);
   void record_latency(const RequestState& state, const Result<>& result);
 
   RequestServices& services_;

@@ -1,6 +1,5 @@
 #include "server/connection/request_services.h"
 
-#include "cql/query_options.h"
 #include "cql/query_processor.h"
 
 namespace widecore::server {
@@ -23,8 +22,7 @@ RequestServices::RequestServices(cql::QueryProcessor& query_processor,
       options(server_options),
       admission({.max_executing_bytes = options.request_memory_bytes,
                  .max_queued_bytes = options.request_memory_bytes / 2,
-                 .max_queue_delay = options.max_queue_delay}),
-      response_sizes(cql::QueryOptions().page_bytes) {}
+                 .max_queue_delay = options.max_queue_delay}) {}
 
 std::unique_ptr<RequestState> RequestServices::acquire_request_state() {
   if (free_request_states_.empty()) return std::make_unique<RequestState>();

@@ -59,7 +59,8 @@ struct RequestState final : cql::RequestListener {
   RequestExecutor* executor = nullptr;
   std::unique_ptr<AdmissionQueue::Request> request;
   AdmissionQueue::Permit permit;
-  size_t size_entry = 0;  // In RequestServices::response_sizes.
+  size_t size_entry = 0;              // In RequestServices::response_sizes.
+  size_t expected_response_size = 0;  // At the admission. 0 if it was unknown.
   MonotonicTime start_time;
   cql::Response response;
   // Of an EXECUTE request.

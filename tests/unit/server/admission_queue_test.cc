@@ -46,6 +46,9 @@ class TestClient final : public AdmissionQueue::Client {
   const HeavyKey* find_heavy_key(const AdmissionQueue::Request& request) override {
     return knows_heavy_key && !request.body.empty() ? key_ : nullptr;
   }
+  RequestClass classify_request(AdmissionQueue::Request& /*request*/) override {
+    return RequestClass::ordinary;
+  }
   size_t prepare_request(const AdmissionQueue::Request& /*request*/) override {
     return kRequestBytes;
   }

@@ -53,6 +53,13 @@ Task<bool> execute_query(Socket& socket, std::string_view text) {
   return read_result(socket);
 }
 
+// Returns the simulated time in which `text` succeeds.
+Task<Duration> measure_query(Socket& socket, std::string_view text) {
+  const MonotonicTime start_time = get_monotonic_time();
+  EXPECT_TRUE(co_await execute_query(socket, text)) << text;
+  co_return get_monotonic_time() - start_time;
+}
+
 class NodeTest : public testing::Test {
  protected:
   // Starts nodes of one core each, and waits until all serve.
@@ -250,6 +257,69 @@ TEST_F(NodeTest, UnderestimatedReadsWaitForOutputMemoryAndAllComplete) {
     co_await when_all(std::move(readers));
   });
   EXPECT_GT(read_metric("widecore_cql_requeued_reads_total"), 0);
+}
+
+TEST_F(NodeTest, ClientInTheHandshakeCanLeaveLittleOutputUnsent) {
+  constexpr int kRequestCount = 30'000;
+  start_nodes(1);
+  Socket socket;
+  run_client([&]() -> Task<> {
+    socket = (co_await connect_to(get_address(Configuration().cql_port))).value();
+    for (int stream = 0; stream < kRequestCount; ++stream) send_query(socket, "", stream);
+    co_await sleep_for(500ms);
+  });
+  const double response_count = read_metric("widecore_cql_errors_total");
+  run_client([&]() -> Task<> {
+    constexpr size_t kWindowAndReadAheadBytes = 512_KiB;
+    const size_t frame_size =
+        protocol::kFrameHeaderSize + (co_await read_frame(socket)).value().body.size();
+    EXPECT_NEAR(response_count * frame_size, kWindowAndReadAheadBytes, 32_KiB);
+    for (int count = 1; count < kRequestCount; ++count) CO_ASSERT_TRUE(co_await read_frame(socket));
+    socket.close();
+  });
+}
+
+class WaitingStatementTest : public NodeTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(WaitingStatementTest, DelaysNoLookupOfAnyConnection) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+  });
+  machines_[1]->pause_process();
+  run_client([&]() -> Task<> {
+    Socket waiting_socket = co_await open_connection();
+    Socket other_socket = co_await open_connection();
+    for (int stream = 1; stream <= 1000; ++stream) send_query(waiting_socket, GetParam(), stream);
+    co_await sleep_for(100ms);
+    EXPECT_LT(co_await measure_query(other_socket, kLocalQuery), 50ms);
+    EXPECT_LT(co_await measure_query(waiting_socket, kLocalQuery), 50ms);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeTest, WaitingStatementTest,
+                         testing::Values("SELECT count(*) FROM ks.t",
+                                         "CREATE TABLE ks.other (k int PRIMARY KEY)"));
+
+TEST_F(NodeTest, SlowReadersDelayNoNewSmallStatement) {
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    EXPECT_TRUE(co_await execute_query(socket, "ALTER TABLE ks.t ADD v text"));
+    EXPECT_TRUE(co_await execute_query(
+        socket,
+        fmt::format("INSERT INTO ks.t (k, v) VALUES (1, '{}')", std::string(600_KiB, 'v'))));
+    std::vector<Socket> readers(20);
+    for (Socket& reader : readers) {
+      reader = co_await open_connection();
+      send_query(reader, "SELECT v, v, v, v, v FROM ks.t WHERE k = 1");
+    }
+    co_await sleep_for(200ms);
+    EXPECT_LT(co_await measure_query(socket, "UPDATE ks.t SET v = '' WHERE k = 2"), 100ms);
+    EXPECT_LT(co_await measure_query(socket, "SELECT k FROM ks.t WHERE k = 2"), 100ms);
+  });
 }
 
 TEST_F(NodeTest, StalledLargeFramesDoNotBlockSmallRequests) {

@@ -1,0 +1,125 @@
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include "cql/execution/concurrent_read_limiter.h"
+#include "unit/cql/query_fixture.h"
+
+namespace widecore::cql {
+namespace {
+
+using testing::HasSubstr;
+
+// Formats each index below `count` with `pattern`.
+std::string join_items(std::string_view pattern, int count, std::string_view separator = ", ") {
+  std::vector<std::string> items(count);
+  for (int index = 0; index < count; ++index) {
+    items[index] = fmt::format(fmt::runtime(pattern), index);
+  }
+  return fmt::to_string(fmt::join(items, separator));
+}
+
+class RequestLimitTest : public QueryTest {
+ protected:
+  std::string get_error_message(std::string_view text) {
+    const Result<std::string> result = send_query(text);
+    return result ? "no error" : result.error().message;
+  }
+};
+
+TEST_F(RequestLimitTest, NestedLiteralSharesOneWorkLimit) {
+  const std::string set =
+      fmt::format("(set<decimal>){{{}}}", join_items("1{}" + std::string(4800, '7'), 10));
+  const auto make_query = [&](size_t depth) {
+    return fmt::format("SELECT collection_count({}{}{}) AS n FROM system.local",
+                       std::string(depth, '{'), set, std::string(depth, '}'));
+  };
+  EXPECT_EQ(fetch_all_pages(make_query(1), 0), "1");
+  EXPECT_THAT(get_error_message(make_query(20)), HasSubstr("processed bytes"));
+}
+
+TEST_F(RequestLimitTest, SearchesOfACollectionAreCharged) {
+  execute_statements(
+      {"CREATE TABLE t (k int PRIMARY KEY, s frozen<set<int>>)",
+       fmt::format("INSERT INTO t (k, s) VALUES (1, {{{}}})", join_items("{}", 20'000))});
+  const auto make_query = [](int relation_count) {
+    return fmt::format("SELECT k FROM t WHERE k = 1 AND {} ALLOW FILTERING",
+                       join_items("s CONTAINS 19{:03}", relation_count, " AND "));
+  };
+  EXPECT_EQ(fetch_all_pages(make_query(10), 0), "1");
+  EXPECT_THAT(get_error_message(make_query(990)), HasSubstr("processed bytes"));
+}
+
+// Each decimal costs about a time slice, so the page is suspended after nearly every row.
+TEST_F(RequestLimitTest, CostlyFilterReturnsEachRowOnce) {
+  const std::string digits(4800, '7');
+  execute_statements({"CREATE TABLE t (k int, c int, d decimal, PRIMARY KEY (k, c))"});
+  for (int row = 1; row <= 6; ++row) {
+    execute_statements(
+        {fmt::format("INSERT INTO t (k, c, d) VALUES (1, {0}, {0}{1})", row, digits)});
+  }
+  const std::string filter = fmt::format("WHERE k = 1 AND d IN (6{0}, 1{0}, 4{0}, 1{0})", digits);
+  EXPECT_EQ(select_rows(fmt::format("SELECT c FROM t {} ALLOW FILTERING", filter)), "1; 4; 6");
+  EXPECT_EQ(select_rows(fmt::format("SELECT c FROM t {} ORDER BY c DESC ALLOW FILTERING", filter)),
+            "6; 4; 1");
+}
+
+TEST_F(RequestLimitTest, MarkerNamesDoNotCopyALongSelector) {
+  const protocol::PreparedResult prepared = prepare_statement(
+      fmt::format("SELECT {{[(text)'{}']}}[[?, ?]] FROM system.local", std::string(20'000, 'a')));
+  EXPECT_LT(prepared.bind_columns.at(0).name.size(), 2000);
+}
+
+TEST_F(RequestLimitTest, WildcardStatementsAreChargedForTheirTypes) {
+  execute_statements({fmt::format("CREATE TYPE wide ({})", join_items("f{} int", 1000)),
+                      "CREATE TABLE t (k int PRIMARY KEY, v frozen<wide>)"});
+  restart_processors({.statement_cache_bytes = 1_MiB});
+  std::vector<std::string> ids(10);
+  for (size_t key = 0; key < ids.size(); ++key) {
+    ids[key] = prepare_statement(fmt::format("SELECT * FROM t WHERE k = {}", key)).statement_id;
+  }
+  EXPECT_TRUE(send_request(protocol::ExecuteRequest{ids.back()}));
+  const Result<std::string> evicted = send_request(protocol::ExecuteRequest{ids.front()});
+  ASSERT_FALSE(evicted);
+  EXPECT_EQ(evicted.error().code, ErrorCode::unprepared);
+}
+
+TEST_F(RequestLimitTest, ExpandedTypesOfExistingAndDroppedTablesAreLimited) {
+  execute_statements(
+      {fmt::format("CREATE TYPE inner_type ({})",
+                   join_items(std::string(1000, 'f') + "{} int", 30)),
+       fmt::format("CREATE TYPE outer_type ({})", join_items("f{} frozen<inner_type>", 32))});
+  const auto create_table = [&](int index, int column_count) {
+    return get_error_message(fmt::format("CREATE TABLE t{} (k int PRIMARY KEY, {})", index,
+                                         join_items("c{} frozen<outer_type>", column_count)));
+  };
+  EXPECT_THAT(create_table(0, 10), HasSubstr("would add"));
+  for (int index = 1; index <= 4; ++index) EXPECT_EQ(create_table(index, 7), "no error");
+  EXPECT_THAT(get_error_message("ALTER TYPE outer_type ADD added int"), HasSubstr("would add"));
+  execute_statements({"DROP TABLE t1"});
+  EXPECT_THAT(create_table(5, 7), HasSubstr("would have"));
+  execute_statements({"CREATE TABLE small (k int PRIMARY KEY)"});
+}
+
+TEST(ConcurrentReadLimiterTest, BoundsAllRequestsAndLeavesEachOneRead) {
+  constexpr TableId kTableId = 1;
+  ConcurrentReadLimiter limiter(32_MiB);
+  limiter.record_result(kTableId, 100);
+  ConcurrentReadLimiter::Reservation underestimated = limiter.reserve_reads(kTableId, 200);
+  EXPECT_EQ(underestimated.read_count, 200);
+  EXPECT_TRUE(limiter.try_retain_result(underestimated, 20_MiB));
+  EXPECT_FALSE(limiter.try_retain_result(underestimated, 20_MiB));
+  underestimated = {};
+
+  limiter.record_result(kTableId, 1_MiB);
+  std::vector<ConcurrentReadLimiter::Reservation> reservations(100);
+  size_t added_count = 0;
+  for (ConcurrentReadLimiter::Reservation& reservation : reservations) {
+    reservation = limiter.reserve_reads(kTableId, 200);
+    added_count += reservation.read_count - 1;
+  }
+  EXPECT_THAT(added_count, testing::AllOf(testing::Gt(16), testing::Le(32)));
+  EXPECT_EQ(reservations.back().read_count, 1);
+}
+
+}  // namespace
+}  // namespace widecore::cql
