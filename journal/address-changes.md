@@ -32,7 +32,7 @@ A copy that replaces a dead original is a rollback, which the witnesses already 
 - A superseded process exits instead of claiming again, because a disk is verified only at a start.
 - Requiring all other replicas, or all other voters, to confirm a move would exclude two quorums in every partition. It would also leave a cluster
   of three without a metadata quorum for good if one disk is lost while the others move, which is the ordinary failure of a StatefulSet. A moved node beside a dead
-  peer cannot be told from a copy beside an unreachable one. Availability was chosen, and the case is documented.
+  peer cannot be told from a copy beside an unreachable one. Availability was chosen at first; the wait was [added later](bug-copy-second-quorum.md).
 
 ## Simulation
 

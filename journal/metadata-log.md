@@ -25,7 +25,7 @@ that follows a change.
 At first the voters were asked only at the start. Followers send each other nothing, so a rollback passed if the leader was down then,
 and the next restart exposed it. In one of 19,410 biased simulation seeds that restart coincided with the loss of another voter's disk, and the
 group never had a quorum again. A node now also asks each voter that it has not heard, once that is up. Until then it votes with its old state:
-waiting for all voters would let one dead node stop every restarted one.
+waiting for all voters would let one dead node stop every restarted one. That [forked the log](bug-metadata-fork.md), so the rule is now stricter.
 
 **What the tests found.** The randomized Raft test (1,500 seeds of 5,000 steps) found a group without a leader
 at seed 132: a server that had appended its own removal and restarted did not campaign, because the

@@ -47,15 +47,18 @@ Task<Result<>> AddressTracker::claim_identity() {
   co_return Result<>();
 }
 
-// An early claim would stop a predecessor that has completed writes with other superseded nodes.
-Task<Result<>> AddressTracker::fence_predecessor() {
+Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
+                                                 const std::set<NodeId>& lost_nodes) {
+  // Nodes that have moved find each other only by their claims. The early claim of an empty node
+  // would stop a predecessor that has completed writes with other superseded nodes.
+  if (has_data) CO_RETURN_IF_ERROR(co_await claim_identity());
   while (!progress_.is_takeover_forced()) {
     const bool has_claimed = owns_identity();
     CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
-    const ReplicaSets replica_sets =
-        co_await list_replica_sets(replica_.get_state(), local_node_id_);
-    const std::set<NodeId> missing_nodes = list_unfenced_quorum_peers(
-        replica_.get_topology(), replica_sets, local_node_id_, probe.confirming_nodes);
+    if (probe.has_predecessor_drained) break;
+    if (has_data) probe.confirming_nodes.insert(lost_nodes.begin(), lost_nodes.end());
+    const std::set<NodeId> missing_nodes =
+        co_await list_missing_nodes(has_data, probe.confirming_nodes);
     if (!missing_nodes.empty()) {
       progress_.report_takeover_wait(fmt::format(
           "waiting for {}, with which an earlier process of host id {} could form a quorum; if "
@@ -71,6 +74,16 @@ Task<Result<>> AddressTracker::fence_predecessor() {
     }
   }
   co_return co_await claim_identity();
+}
+
+Task<std::set<NodeId>> AddressTracker::list_missing_nodes(bool has_data,
+                                                          const std::set<NodeId>& fenced_nodes) {
+  ReplicaSets replica_sets = co_await list_replica_sets(replica_.get_state(), local_node_id_);
+  const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
+  // An empty node does not share the vote of its predecessor.
+  if (has_data && voters.contains(local_node_id_)) replica_sets.insert(voters);
+  co_return list_unfenced_quorum_peers(replica_.get_topology(), replica_sets, local_node_id_,
+                                       fenced_nodes);
 }
 
 Task<> AddressTracker::publish_claim(std::vector<rpc::Endpoint> peers) {
@@ -117,6 +130,7 @@ Task<Result<AddressTracker::ProbeResult>> AddressTracker::probe_for_other_proces
           options_.directory);
     }
     if (response) probe.peers.push_back(*peer);
+    probe.has_predecessor_drained |= response && response->has_probed_node_drained;
     const NodeInfo* member = replica_.get_topology().find_node_by_address(peer->address);
     if (response && response->is_confirmation && member != nullptr) {
       probe.confirming_nodes.insert(member->id);
@@ -220,8 +234,10 @@ Task<Result<AddressResponse>> AddressTracker::answer_request(rpc::Endpoint sourc
   co_await replica_.merge_address_claims(std::move(request.claims));
   const bool is_running =
       request.probed_node && co_await is_running_elsewhere(*request.probed_node, source.address);
-  co_return AddressResponse{replica_.get_epoch(), replica_.get_address_claims().list_claims(),
-                            is_running, owns_identity() && replica_.has_saved_address_claims()};
+  co_return AddressResponse{
+      replica_.get_epoch(), replica_.get_address_claims().list_claims(), is_running,
+      owns_identity() && replica_.has_saved_address_claims(),
+      request.probed_node && failure_detector_.has_announced_stop(*request.probed_node)};
 }
 
 Task<bool> AddressTracker::is_running_elsewhere(NodeId id, SocketAddress address) {

@@ -31,9 +31,11 @@ class AddressTracker {
   // one other member, without a time limit.
   // Errors: invalid_configuration: another process runs as this node, or a member is too old.
   Task<Result<>> claim_identity();
-  // Like claim_identity(), but waits until so many replicas have saved the claim that the earlier
-  // process of this node can complete no quorum. It makes no claim before those are reachable.
-  Task<Result<>> fence_predecessor();
+  // Like claim_identity(), but waits until so many nodes have saved the claim that the earlier
+  // process of this node can complete no quorum, unless that process has announced its stop. If
+  // this one `has_data`, it waits for none of `lost_nodes`, which may need its vote to be
+  // succeeded.
+  Task<Result<>> fence_predecessor(bool has_data, const std::set<NodeId>& lost_nodes);
   // Completes when the exchanges that were requested before the call have ended.
   Task<> wait_for_exchanges();
   // From now on, the process ends when owns_identity() becomes false. Its peers have then fenced
@@ -54,9 +56,11 @@ class AddressTracker {
   struct ProbeResult {
     std::vector<rpc::Endpoint> peers;   // The processes that have answered.
     std::set<NodeId> confirming_nodes;  // See AddressResponse::is_confirmation.
+    bool has_predecessor_drained = false;
   };
 
   Task<Result<ProbeResult>> probe_for_other_process();
+  Task<std::set<NodeId>> list_missing_nodes(bool has_data, const std::set<NodeId>& fenced_nodes);
   Task<> publish_claim(std::vector<rpc::Endpoint> peers);
   bool has_older_version(const rpc::Endpoint& peer) const;
   Task<Result<AddressResponse>> exchange_claims(rpc::Endpoint peer,

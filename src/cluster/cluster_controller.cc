@@ -75,7 +75,6 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   const std::set<TableId> held_tables =
       stored.removals.value_or(PendingRemovals()).list_held_tables(*stored.metadata->schema);
   co_await publisher_->publish_metadata(*stored.metadata, held_tables);
-  if (is_new_member) co_await publisher_->admit_peers();
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;
   const NodeIdentity identity = stored.identity;
@@ -85,15 +84,12 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     member_->address_tracker.handle_publication();
   });
   member_->address_tracker.start();
-  if (identity.has_unfenced_predecessor) {
-    CO_RETURN_IF_ERROR(co_await member_->address_tracker.fence_predecessor());
-    CO_RETURN_IF_ERROR(co_await storage_.save_identity({identity.cluster_id}));
-  }
-  CO_RETURN_IF_ERROR(co_await member_->address_tracker.claim_identity());
+  member_->membership_manager.start();
+  CO_RETURN_IF_ERROR(co_await take_over_identity(identity));
+  if (is_new_member) co_await publisher_->admit_peers();
   member_->raft.start(is_incarnation_new);
   member_->failure_detector.start(
       std::bind_front(&AddressTracker::request_exchange, &member_->address_tracker));
-  member_->membership_manager.start();
   member_->log_client.start();
   register_metric_function(
       "widecore_metadata_group_complete",
@@ -111,6 +107,27 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   co_return Result<>();
 }
 
+Task<Result<>> ClusterController::take_over_identity(NodeIdentity identity) {
+  // A full disk must not prevent a move.
+  const auto save_identity = [&]() -> Task<> {
+    const Result<> saved = co_await storage_.save_identity(identity);
+    if (!saved) log_warning("cannot save the state of the move: {}", saved.error().message);
+  };
+  const NodeId id = member_->raft.get_local_node_id();
+  if (!identity.has_unfenced_predecessor) {
+    if (member_->replica.get_topology().nodes[id].address == transport_.get_local_address()) {
+      co_return co_await member_->address_tracker.claim_identity();
+    }
+    identity.has_unfenced_predecessor = identity.has_predecessor_data = true;
+    co_await save_identity();
+  }
+  CO_RETURN_IF_ERROR(co_await member_->address_tracker.fence_predecessor(
+      identity.has_predecessor_data, member_->raft.get_witnesses().get_lost_nodes()));
+  identity = {identity.cluster_id};
+  co_await save_identity();
+  co_return Result<>();
+}
+
 // The peers may know a later address of this node than its disk does.
 Task<Result<>> ClusterController::announce_start() {
   AddressTracker& tracker = member_->address_tracker;
@@ -118,7 +135,7 @@ Task<Result<>> ClusterController::announce_start() {
     const uint64_t address_digest = member_->replica.get_address_claims().get_digest();
     co_await member_->failure_detector.announce_liveness(Liveness::up);
     co_await tracker.wait_for_exchanges();
-    CO_RETURN_IF_ERROR(co_await tracker.claim_identity());
+    CO_RETURN_IF_ERROR(co_await take_over_identity({member_->replica.get_topology().cluster_id}));
     if (address_digest == member_->replica.get_address_claims().get_digest()) break;
   }
   tracker.enforce_ownership();
@@ -141,13 +158,13 @@ Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, Epoch epo
   co_return co_await member_->replica.fetch_and_publish(source, epoch, deadline);
 }
 
-// Restarted voters may be waiting for the nodes to remove: see RaftWitnesses.
+// Voters that have restarted or moved may be waiting for the nodes to remove.
 Task<Result<>> ClusterController::change_topology(const TopologyChange& change) {
   if (const auto* removal = std::get_if<RemoveNodes>(&change)) {
     WaitGroup calls;
     const ConsensusStatus status = get_consensus_status();
     for (const NodeId voter : status.voters) {
-      if (!member_->failure_detector.is_node_up(voter)) continue;
+      if (std::ranges::count(removal->nodes, voter) != 0) continue;
       calls.spawn(transport_.call(member_->replica.get_topology().nodes[voter].get_endpoint(),
                                   LostNodesRequest{removal->nodes},
                                   options_.failure_detector.probe_timeout));

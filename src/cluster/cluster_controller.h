@@ -52,6 +52,8 @@ class ClusterController {
   Result<NodeId> find_local_node_id(const StoredNodeState& stored,
                                     const NodeInfo& local_node) const;
   std::vector<SocketAddress> list_voter_addresses() const;
+  // See AddressTracker::fence_predecessor(). `identity` is the one that is saved.
+  Task<Result<>> take_over_identity(NodeIdentity identity);
   Task<Result<>> announce_start();
   bool has_all_voters() const;
   Task<> wait_for_voters();

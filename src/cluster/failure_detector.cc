@@ -159,6 +159,11 @@ bool FailureDetector::is_node_up(NodeId id) const {
   return id < members_.size() && members_[id].status.liveness != Liveness::down;
 }
 
+bool FailureDetector::has_announced_stop(NodeId id) const {
+  return id < members_.size() && members_[id].entry.version != 0 &&
+         members_[id].entry.liveness == Liveness::down;
+}
+
 Duration FailureDetector::get_downtime(NodeId id) const {
   if (is_node_up(id)) return {};
   return get_monotonic_time() -

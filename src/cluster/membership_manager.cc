@@ -197,8 +197,11 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   const auto is_member = [&] {
     return replica_.get_topology().find_node_by_incarnation(node.incarnation) != nullptr;
   };
-  for (const NodeInfo* lost_node : {find_predecessor(replica_.get_topology(), request),
-                                    find_replaced_node(replica_.get_topology(), request)}) {
+  // The requester needs the quorum, which must not wait for the member that it succeeds.
+  const Topology& topology = replica_.get_topology();
+  const NodeInfo* member = topology.find_node_by_incarnation(node.incarnation);
+  if (member == nullptr) member = find_predecessor(topology, request);
+  for (const NodeInfo* lost_node : {member, find_replaced_node(topology, request)}) {
     if (lost_node != nullptr) raft_.get_witnesses().mark_node_lost(lost_node->id);
   }
   CO_RETURN_IF_ERROR(co_await raft_.confirm_read());

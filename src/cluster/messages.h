@@ -189,7 +189,8 @@ struct AddressResponse {
   bool is_probed_node_running = false;
   // The responder is the member that `claims` have at its address, and a restart keeps `claims`.
   bool is_confirmation = true;
-  WIDECORE_FIELDS(epoch, claims, is_probed_node_running, is_confirmation)
+  bool has_probed_node_drained = false;  // See FailureDetector::has_announced_stop().
+  WIDECORE_FIELDS(epoch, claims, is_probed_node_running, is_confirmation, has_probed_node_drained)
 };
 
 // To any member, also anonymously. It answers when all its cores have the claims of both sides.

@@ -93,6 +93,14 @@ void MetadataState::start_history() {
   history.start_segment(epoch, hash);
 }
 
+std::set<NodeId> MetadataState::list_voter_nodes() const {
+  std::set<NodeId> ids;
+  for (const raft::ServerId voter : voters) {
+    if (const NodeInfo* node = topology->find_node_by_incarnation(voter)) ids.insert(node->id);
+  }
+  return ids;
+}
+
 const ChangeOutcome* MetadataState::find_outcome(const Uuid& request_id) const {
   const auto outcome = std::ranges::find(outcomes, request_id, &ChangeOutcome::request_id);
   return outcome == outcomes.end() ? nullptr : &*outcome;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <variant>
 
 #include "cluster/topology_change.h"
@@ -90,6 +91,8 @@ struct MetadataState {
   // Errors: corruption: the command cannot be decoded. The state is unchanged.
   Result<> apply_entry(const raft::LogEntry& entry);
 
+  // Omits the voters that are removed or have lost their Raft state.
+  std::set<NodeId> list_voter_nodes() const;
   const ChangeOutcome* find_outcome(const Uuid& request_id) const;
   // The result of `change` as the entry `entry_epoch`. Errors: see cluster/topology_change.h.
   Result<MetadataVersion> evaluate_change(const SchemaChange& change, Epoch entry_epoch) const;

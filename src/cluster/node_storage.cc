@@ -9,9 +9,7 @@
 namespace widecore::cluster {
 namespace {
 
-constexpr RecordFormat kFormat{"WCMD", 1};
-// For metadata with a history, which a release that cannot maintain it must not load.
-constexpr RecordFormat kHistoryFormat{"WCMD", 2};
+constexpr RecordFormat kFormat{"WCMD", 2};
 constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftFile = "raft";
 constexpr std::string_view kMetadataFile = "metadata";
@@ -20,7 +18,7 @@ constexpr std::string_view kRemovalsFile = "removals";
 // Returns nothing if the file does not exist or is damaged.
 template <typename T>
 Task<Result<std::optional<T>>> read_value(std::string path) {
-  Result<T> value = co_await load_record_file<T>(kHistoryFormat, std::move(path));
+  Result<T> value = co_await load_record_file<T>(kFormat, std::move(path));
   if (value) co_return std::optional(std::move(*value));
   if (value.error().code == ErrorCode::not_found) co_return std::optional<T>();
   if (value.error().code != ErrorCode::corruption) co_return std::unexpected(value.error());
@@ -28,9 +26,8 @@ Task<Result<std::optional<T>>> read_value(std::string path) {
   co_return std::optional<T>();
 }
 
-Task<Result<>> save_value(std::string path, ByteBuffer serialized_value,
-                          RecordFormat format = kFormat) {
-  const ByteBuffer contents = seal_serialized_value(format, std::exchange(serialized_value, {}));
+Task<Result<>> save_value(std::string path, ByteBuffer serialized_value) {
+  const ByteBuffer contents = seal_serialized_value(kFormat, std::exchange(serialized_value, {}));
   co_return co_await replace_reserved_file(std::move(path), contents);
 }
 
@@ -78,8 +75,7 @@ Task<Result<>> NodeStorage::save_raft_record(const RaftRecord& record) {
 Task<Result<>> NodeStorage::save_metadata(MetadataState state) {
   state.file_owner = local_node_id_;
   ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state);
-  co_return co_await save_value(get_path(kMetadataFile), std::move(serialized),
-                                state.history.segments.empty() ? kFormat : kHistoryFormat);
+  co_return co_await save_value(get_path(kMetadataFile), std::move(serialized));
 }
 
 Task<Result<>> NodeStorage::save_removals(const PendingRemovals& removals) {

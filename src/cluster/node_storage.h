@@ -13,10 +13,10 @@ struct NodeIdentity {
   // Recorded before the node founds or asks to join that cluster, and never changed.
   std::optional<Uuid> cluster_id;
   bool is_founding = false;  // The node chose cluster_id and is not a member yet.
-  // The node was admitted without data as a member whose earlier process, at another address, may
-  // still be able to complete quorums.
+  // An earlier process of the member, at another address, may still be able to complete quorums.
   bool has_unfenced_predecessor = false;
-  WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor)
+  bool has_predecessor_data = false;  // This is the data directory of that process, or a copy.
+  WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor, has_predecessor_data)
 };
 
 // The id is stored with the state that it names, so that they can only be lost together.

@@ -45,11 +45,6 @@ void RaftDriver::start(bool is_incarnation_new) {
         co_return WitnessResponse{known == record_.witnessed_versions.end() ? 0 : known->second,
                                   replica_.get_epoch(), is_verified(), record_.state.get_log_end()};
       });
-  transport_.register_call_handler<LostNodesRequest>(
-      [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
-        for (const NodeId node : request.nodes) witnesses_.mark_node_lost(node);
-        co_return std::monostate();
-      });
   transport_.register_call_handler<RaftPauseRequest>(
       [this](rpc::Endpoint, RaftPauseRequest request) -> Task<Result<RaftPauseResponse>> {
         co_return pause_server(request.requester);

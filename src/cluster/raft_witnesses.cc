@@ -11,6 +11,16 @@ constexpr Duration kVoteRestrictionDuration = 10s;
 
 }  // namespace
 
+RaftWitnesses::RaftWitnesses(Transport& transport, MetadataReplica& replica,
+                             const FailureDetector& failure_detector)
+    : transport_(transport), replica_(replica), failure_detector_(failure_detector) {
+  transport_.register_call_handler<LostNodesRequest>(
+      [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
+        for (const NodeId node : request.nodes) mark_node_lost(node);
+        co_return std::monostate();
+      });
+}
+
 Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
   std::set<NodeId> asked_nodes;
   while (true) {
@@ -65,11 +75,10 @@ bool RaftWitnesses::is_outdated_candidacy(const raft::Message& message) const {
 }
 
 std::set<NodeId> RaftWitnesses::list_other_voters() const {
-  std::set<NodeId> ids;
-  for (const raft::ServerId voter : replica_.get_state().voters) {
-    const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
-    if (node != nullptr && !transport_.is_local(node->get_endpoint())) ids.insert(node->id);
-  }
+  std::set<NodeId> ids = replica_.get_state().list_voter_nodes();
+  std::erase_if(ids, [this](NodeId id) {
+    return transport_.is_local(replica_.get_topology().nodes[id].get_endpoint());
+  });
   return ids;
 }
 

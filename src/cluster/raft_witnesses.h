@@ -10,8 +10,7 @@ namespace widecore::cluster {
 class RaftWitnesses {
  public:
   RaftWitnesses(Transport& transport, MetadataReplica& replica,
-                const FailureDetector& failure_detector)
-      : transport_(transport), replica_(replica), failure_detector_(failure_detector) {}
+                const FailureDetector& failure_detector);
 
   // Returns the greatest RaftRecord::version that the other voters have received from `server`, the
   // local one. It waits, without a time limit, for every voter that is up. Voters that have all
@@ -22,6 +21,7 @@ class RaftWitnesses {
   const std::set<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }
   // The Raft state of `node` will not return, so nothing waits for it.
   void mark_node_lost(NodeId node) { lost_nodes_.insert(node); }
+  const std::set<NodeId>& get_lost_nodes() const { return lost_nodes_; }
 
   // Returns true once a voter that has not answered is up, or false if there is none.
   Task<bool> wait_for_unheard_voter();

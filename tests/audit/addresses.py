@@ -3,11 +3,11 @@
 import dataclasses
 import random
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from audit.context import MAX_NODE_COUNT, Context, sleep_between
 from faults.injection import copy_data_directory, kill_nodes, replace_data_directory
-from harness.cluster import Node
+from harness.cluster import Node, run_widecore
 
 
 def draw_unused_address(context: Context) -> str:
@@ -35,6 +35,18 @@ def start_moved_nodes(context: Context, *nodes: Node) -> None:
         list(executor.map(lambda node: start_moved_node(context, node), nodes))
 
 
+def start_beside_absent_node(context: Context, *nodes: Node) -> None:
+    """Tells each node that waits for the absent one that its earlier process has stopped."""
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(start_moved_nodes, context, *nodes)
+        while not wait([start], timeout=1).done:
+            for node in nodes:
+                command = ("admin", "--host", node.address)
+                if "could form a quorum" in run_widecore(*command, "status", check=False).stdout:
+                    run_widecore(*command, "accept-data-loss", check=False)
+        start.result()
+
+
 def move_during_replay(context: Context) -> None:
     receiver, holder, _ = context.draw_members()
     with context.isolate_node(receiver):
@@ -53,7 +65,7 @@ def swap_with_backlog(context: Context) -> None:
     holder.kill_process()
     moved_stale = set_address(context, stale, holder.address)
     moved_holder = set_address(context, holder, stale.address)
-    start_moved_node(context, moved_stale)
+    start_beside_absent_node(context, moved_stale)
     sleep_between(0, 2)
     other_holder.kill_process()
     start_moved_nodes(context, moved_holder, other_holder)
@@ -69,7 +81,7 @@ def rotate_all_addresses(context: Context) -> None:
     stale, holder, absent = (
         set_address(context, node, address) for node, address in zip(nodes, addresses, strict=True)
     )
-    start_moved_nodes(context, stale, holder)
+    start_beside_absent_node(context, stale, holder)
     sleep_between(3, 6)
     start_moved_node(context, absent)
 

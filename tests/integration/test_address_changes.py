@@ -82,6 +82,11 @@ class MovableCluster(LocalCluster):
 
         wait_until(is_ready, f"node {node.number} is ready")
 
+    def end_takeover_wait(self, node: Node) -> None:
+        """For a launched node that has moved after a crash, and cannot tell that it is no copy."""
+        wait_until(lambda: "could form a quorum" in node.read_log(), f"node {node.number} waits")
+        assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] == 0
+
     def expect_refusal(self, node: Node, message: str, *flags: str) -> None:
         assert self.launch_node(node, *flags).wait(timeout=60) == 1
         assert message in node.read_log().splitlines()[-1]
@@ -167,8 +172,11 @@ def test_all_nodes_move_and_two_serve_before_the_third(cluster: MovableCluster) 
     first, second, third = (cluster.set_address(*move) for move in enumerate((3, 5, 6)))
     cluster.launch_node(first)
     wait_until(lambda: "waiting for another member" in first.read_log(), "node 1 is alone")
-    cluster.start_nodes(second)
-    cluster.wait_until_ready(first)
+    cluster.launch_node(second)
+    for node in (first, second):
+        cluster.end_takeover_wait(node)
+    for node in (first, second):
+        cluster.wait_until_ready(node)
     session = cluster.open_session()
     session.set_keyspace("ks")
     assert find_wrong_keys(session, range(-200, 0)) == []
@@ -217,7 +225,8 @@ def test_node_moves_without_the_metadata_quorum(cluster: MovableCluster) -> None
     cluster.start_nodes(*cluster.nodes)
     session = create_records_table(cluster.open_session(), replication_factor=5)
     cluster.close_sessions()
-    for node in cluster.nodes[1:]:
+    cluster.stop_node_safely(cluster.nodes[4])
+    for node in cluster.nodes[1:4]:
         node.kill_process()
     cluster.start_nodes(cluster.set_address(4, 6))
     session = cluster.open_session(cluster.nodes[0])
@@ -320,7 +329,9 @@ def test_dead_node_is_named_by_its_host_id(cluster: MovableCluster) -> None:
     for node in cluster.nodes[2:]:
         node.kill_process()
     del cluster.nodes[3]
-    cluster.start_nodes(cluster.set_address(2, 4))
+    cluster.launch_node(cluster.set_address(2, 4))
+    cluster.end_takeover_wait(cluster.nodes[2])
+    cluster.wait_until_ready(cluster.nodes[2])
     wait_until(lambda: cluster.nodes[0].sum_metric("widecore_nodes_down") == 1, "node 4 is down")
     result = cluster.nodes[0].run_admin_command("remove-node", "--node", dead_host_id)
     assert result["node_count"] == 3 and dead_host_id not in cluster.get_host_ids().values()

@@ -24,17 +24,16 @@ def wait_for_status_text(node: Node, text: str) -> None:
 
 def test_survivor_of_two_lost_disks_recovers_the_quorum(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(3, 1))
-    write_records(create_records_table(cluster.open_session()), range(100))
-    cluster.close_sessions()
     survivor, *lost_nodes = cluster.nodes
-    survivor.run_admin_command("repair")
+    write_records(create_records_table(cluster.open_session(survivor)), range(100))
+    cluster.close_sessions()
     for node in lost_nodes:
         erase_disk(node)
     wait_until(lambda: survivor.sum_metric("widecore_nodes_down") == 2, "two nodes are down")
     addresses = ",".join(node.address for node in lost_nodes)
     survivor.run_admin_command("recover-metadata-quorum", "--lost-nodes", addresses)
-    for node in lost_nodes:
-        cluster.start_node(node)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(cluster.start_node, lost_nodes))
     for node in lost_nodes:
         node.wait_until_recovered()
     wait_until(

@@ -20,6 +20,7 @@ class DiskClone {
     SimulatedMachine& copy = cluster_.add_spare_machine(node_);
     copy.get_disk().restore_snapshot(original.get_disk().take_snapshot());
     if (random_.draw_bool(0.7)) send_requests(original, draw_duration(random_, 1ms, kMaxStep));
+    if (cluster_.get_node_count() == 3 && random_.draw_bool(0.3)) return start_in_partition(copy);
     if (random_.draw_bool(0.3)) {
       // The other nodes then have to tell that the original runs.
       if (random_.draw_bool(0.5)) simulation_.partition_machines(original, copy);
@@ -75,6 +76,23 @@ class DiskClone {
     log_info("starting a second copy of node{} on {}", node_, machine.get_name());
     cluster_.start_copy(node_, machine);
     return expect_exit(machine);
+  }
+
+  // Each copy reaches one of the two other nodes. Then the original fails, and the partition ends.
+  Result<> start_in_partition(SimulatedMachine& copy) {
+    log_info("a copy of node{} starts in a partition", node_);
+    SimulatedMachine& original = cluster_.get_machine(node_);
+    for (const SimulatedMachine* first : {&original, &cluster_.get_machine((node_ + 1) % 3)}) {
+      for (const SimulatedMachine* second : {&copy, &cluster_.get_machine((node_ + 2) % 3)}) {
+        simulation_.partition_machines(*first, *second);
+      }
+    }
+    cluster_.start_copy(node_, copy);
+    for (int step = 0; step < 5; ++step) send_requests(copy, kMaxStep);
+    original.cut_power();
+    copy.cut_power();
+    simulation_.heal_network();
+    return start_as_member(copy, original);
   }
 
   Result<> take_over(SimulatedMachine& copy) {

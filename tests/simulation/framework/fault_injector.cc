@@ -85,6 +85,7 @@ Result<> FaultInjector::restart_exited_nodes() {
     }
     cluster_.start_node(node);
   }
+  cluster_.force_takeovers_beside_stopped_nodes();
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/logging.h"
+#include "cluster/start_progress.h"
 #include "convergence/recovery/recovery_service.h"
 #include "storage/store.h"
 
@@ -166,6 +167,16 @@ void TestCluster::start_node(size_t index) {
 
 void TestCluster::start_all_nodes() {
   for (size_t index = 0; index < members_.size(); ++index) start_node(index);
+}
+
+void TestCluster::force_takeovers_beside_stopped_nodes() {
+  const auto is_running = [](const Member& member) { return member.machine->is_running(); };
+  if (std::ranges::all_of(members_, is_running)) return;
+  for (const Member& member : members_) {
+    if (is_running(member) && member.node != nullptr && member.first_core->cluster) {
+      member.first_core->cluster->get_start_progress().force_takeover();
+    }
+  }
 }
 
 void TestCluster::terminate_node(size_t index) {

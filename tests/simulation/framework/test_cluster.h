@@ -49,6 +49,8 @@ class TestCluster {
   // Does nothing if the node's process runs or the node is retired.
   void start_node(size_t index);
   void start_all_nodes();
+  // While a node is stopped, ends the waits of moved nodes for it, as an operator would.
+  void force_takeovers_beside_stopped_nodes();
   // Sends SIGTERM.
   void terminate_node(size_t index);
   void reset_internode_connections(size_t index);

@@ -102,6 +102,59 @@ TEST_F(AddressChangeTest, IsolatedCopyDoesNotDisplaceTheOriginal) {
   EXPECT_TRUE(node.is_serving());
 }
 
+TEST_F(AddressChangeTest, CopyWaitsForAPeerThatFormsAQuorumWithTheOriginal) {
+  TestNode& copy = cluster.add_node();
+  copy.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
+  for (const TestNode* first : {&cluster.nodes[0], &node}) {
+    for (const TestNode* second : {&cluster.nodes[1], &copy}) {
+      cluster.simulation.partition_machines(*first->machine, *second->machine);
+    }
+  }
+  for (int start = 0; start < 2; ++start) {
+    TestCluster::start_node(copy);
+    cluster.simulation.run_for(20s);
+    ASSERT_FALSE(copy.start_result);
+    EXPECT_FALSE(cluster.change_schema(cluster.nodes[1], make_keyspace("minority")));
+  }
+  ASSERT_OK(cluster.change_schema(node, make_keyspace("majority")));
+  node.machine->cut_power();
+  cluster.simulation.heal_network();
+  ASSERT_OK(cluster.wait_for_start(copy));
+  EXPECT_OK(cluster.change_schema(copy, make_table("majority", "users")));
+}
+
+TEST_F(AddressChangeTest, DrainedNodeMovesBesideADeadOne) {
+  cluster.nodes[0].machine->cut_power();
+  cluster.simulation.run_task(*node.machine,
+                              [&] { return node.services[0]->announce_liveness(Liveness::down); });
+  move_node(node);
+  TestCluster::start_node(node);
+  ASSERT_OK(cluster.wait_for_start(node));
+  EXPECT_OK(cluster.change_schema(node, make_keyspace("features")));
+}
+
+TEST_F(AddressChangeTest, RemovalOfADeadNodeEndsTheWaitOfAMovedVoter) {
+  const TopologyChange removal = RemoveNodes{{cluster.nodes[0].get_id()}};
+  cluster.nodes[0].machine->cut_power();
+  move_node(node);
+  TestCluster::start_node(node);
+  cluster.simulation.run_for(20s);
+  ASSERT_FALSE(node.start_result);
+  TestNode& survivor = cluster.nodes[1];
+  EXPECT_OK(cluster.simulation.run_task(
+      *survivor.machine, [&] { return survivor.services[0]->change_topology(removal); }));
+  EXPECT_OK(cluster.wait_for_start(node));
+}
+
+TEST_F(AddressChangeTest, AllNodesCrashAndMoveWhileOneLosesItsDisk) {
+  ASSERT_OK(cluster.change_schema(node, make_keyspace("features")));
+  ASSERT_OK(cluster.change_schema(node, make_table("features", "users")));
+  node.options.host_id = node.get_metadata().get_local_node().host_id;
+  for (TestNode& moved_node : cluster.nodes) move_node(moved_node);
+  node.machine->get_disk().wipe_contents();
+  expect_known_addresses();
+}
+
 TEST_F(AddressChangeTest, EmptyNodeWithAHostIdTakesOverOnlyThatMemberAndOnlyWhenItIsDown) {
   TestNode& successor = cluster.add_node();
   successor.options.host_id = node.get_metadata().get_local_node().host_id;

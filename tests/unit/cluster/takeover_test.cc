@@ -1,6 +1,7 @@
 // Nodes that start without metadata, and may be a member or a stranger.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/start_progress.h"
 #include "test_cluster.h"
@@ -123,6 +124,39 @@ TEST(TakeoverTest, NodeWithForeignDataOrAnotherShardingIsNotAdmitted) {
               ErrorCode::invalid_configuration);
   }
   EXPECT_EQ(cluster.nodes[0].get_metadata().get_nodes().size(), 1);
+}
+
+// Known issues: the nodes that start have the same input as in a run in which they must serve.
+TEST(IndistinguishableStartTest, UnreachableSoleSeedWithAnEmptyDiskFoundsACluster) {
+  TestCluster cluster(1, 3);
+  TestNode& seed_node = cluster.nodes[0];
+  for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
+  start_with_table(cluster, 3);
+  seed_node.machine->cut_power();
+  seed_node.machine->get_disk().wipe_contents();
+  cluster.simulation.isolate_machine(*seed_node.machine);
+  TestCluster::start_node(seed_node);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.wait_for_start(seed_node)), "wait_for_start");
+}
+
+TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
+  TestCluster cluster(1, 3);
+  std::deque<TestNode>& nodes = cluster.nodes;
+  start_with_table(cluster, 3);
+  for (const size_t index : {1, 2}) {
+    cluster.add_node().machine->get_disk().restore_snapshot(
+        nodes[index].machine->get_disk().take_snapshot());
+  }
+  for (const size_t index : {1, 2}) {
+    for (const size_t other : {0, 3, 4}) {
+      cluster.simulation.partition_machines(*nodes[index].machine, *nodes[other].machine);
+    }
+    TestCluster::start_node(nodes[index + 2]);
+  }
+  cluster.simulation.run_for(20s);
+  ASSERT_OK(cluster.change_schema(nodes[1], make_keyspace("first")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.change_schema(nodes[0], make_keyspace("second"))),
+                          "change_schema");
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+# A copied data directory formed a second quorum
+
+**Found by** the design of [address changes](address-changes.md), which accepted it, and shown by an independent model that tested recovery.
+
+**Symptom.** A partition separated nodes 1 and 2 from node 3, beside which a copy of node 2 started. Both sides completed `QUORUM` writes and created a table. After the
+healing, each table had the rows of the other.
+
+**Cause.** A moved node needed the answer of only one member.
+
+**Fix.** It now waits like an [empty successor](bug-successor-second-quorum.md), also for the voters, before it votes or serves. Three rules keep ordinary moves working:
+
+- It claims its address first, because nodes that have all moved find each other only by their claims.
+- It does not wait for a member whose successor asks to join, or that is being removed. Those need its vote, so a StatefulSet that lost one volume would never start.
+- It does not wait if a peer has seen the earlier process drain, as in a rolling restart beside a dead node.
+
+**What remains.** Second processes of two cut-off members confirm each other; every node on their side has the same input as when both have crashed and moved. Likewise for
+a node that drained, and then restarted behind the partition. An isolated original still serves `ONE`, because it has the same input as an isolated node without a copy.
+
+**Cost.** A node that moves after a crash, or after a stop of all nodes, does not start while a neighbor is down, until that node is removed or `accept-data-loss` is run.
+
+**Tests.** `AddressChangeTest.CopyWaitsForAPeerThatFormsAQuorumWithTheOriginal`, and the simulation's `disk_clone`, which now also starts a copy in a partition.
+`IndistinguishableStartTest.*` shows what remains.
