@@ -10,6 +10,8 @@ namespace widecore::replication {
 namespace {
 
 constexpr Duration kSpareReplicaTimeout = 100ms;
+// Enough to omit any two of six replicas.
+constexpr int kMaxAlternativeReadCount = 21;
 // Fits the smallest commit log segment.
 constexpr size_t kRepairPartBytes = 16_KiB;
 
@@ -70,8 +72,16 @@ Task<Result<ReadResult>> MismatchResolver::resolve_answers(const PartitionRound&
       co_return reconciled;
     }
     if (!is_repaired) {
-      CO_RETURN_IF_ERROR(
-          co_await repair_result(attempt.reconciled, attempt.results, attempt.slice));
+      const Result<> repaired =
+          co_await repair_result(attempt.reconciled, attempt.results, attempt.slice);
+      if (!repaired) {
+        // Replicas whose disks are full refuse the repair, but still serve reads.
+        int read_count =
+            repaired.error().code == ErrorCode::replica_failure ? kMaxAlternativeReadCount : 0;
+        std::optional<ReadResult> result = co_await read_agreeing_replicas(0, read_count);
+        if (!result) co_return std::unexpected(repaired.error());
+        attempt.reconciled = std::move(*result);
+      }
     }
     // A replica that was counted may have lost its copy since.
     const uint64_t fence_count = repairer_.write_rounds_.get_fence_count();
@@ -187,24 +197,60 @@ Task<bool> MismatchResolver::check_other_replicas(Slice slice, Bytes required,
                                                   const Differences& differences) {
   const size_t stalest_index =
       std::ranges::max_element(differences, {}, &ByteBuffer::size) - differences.begin();
-  if (plan_.quorum.get_group_count() != 1) co_return false;
-  ReplicaPlan others{.replicas = plan_.replicas, .versions = plan_.versions};
-  others.quorum.add_group(plan_.quorum.get_missing_count(0));
-  for (size_t index = 0; index < others.replicas.size(); ++index) {
-    PlannedReplica& target = others.replicas[index];
-    if (index == stalest_index || !target.is_live) target.group = Quorum::kNoGroup;
-    others.quorum.add_member(target.group, target.is_live);
-    target.is_preferred = results[index].has_value();
+  std::optional<ReplicaPlan> others = exclude_replica(stalest_index);
+  if (!others) co_return false;
+  for (size_t index = 0; index < results.size(); ++index) {
+    others->replicas[index].is_preferred = results[index].has_value();
   }
-  if (!others.quorum.is_available()) co_return false;
   // The repair must still succeed if a replica that was not read is unresponsive.
   const MonotonicTime now = get_cached_time();
   RequestOptions options = options_;
   options.deadline = now + std::min(kSpareReplicaTimeout, (options_.deadline - now) / 4);
-  MismatchResolver resolver(repairer_, others, command_, options, start_);
+  MismatchResolver resolver(repairer_, *others, command_, options, start_);
   const Result<bool> is_stored =
       co_await resolver.check_result_is_stored(slice, required, results, differences);
   co_return is_stored.value_or(false);
+}
+
+std::optional<ReplicaPlan> MismatchResolver::exclude_replica(size_t excluded_index) const {
+  ReplicaPlan others{.replicas = plan_.replicas, .versions = plan_.versions};
+  for (Quorum::GroupIndex group = 0; group < plan_.quorum.get_group_count(); ++group) {
+    others.quorum.add_group(plan_.quorum.get_missing_count(group));
+  }
+  for (size_t index = 0; index < others.replicas.size(); ++index) {
+    PlannedReplica& target = others.replicas[index];
+    if (index == excluded_index || !target.is_live) target.group = Quorum::kNoGroup;
+    target.is_preferred = others.quorum.add_member(target.group, target.is_live);
+  }
+  if (!others.quorum.is_available()) return std::nullopt;
+  return others;
+}
+
+// Each of these reads satisfies the level by itself, and every later read meets one of its
+// replicas.
+Task<std::optional<ReadResult>> MismatchResolver::read_agreeing_replicas(
+    size_t first_index, int& remaining_read_count) {
+  for (size_t index = first_index; index < plan_.replicas.size(); ++index) {
+    if (remaining_read_count == 0 || get_monotonic_time() >= options_.deadline) break;
+    if (plan_.replicas[index].group == Quorum::kNoGroup || !plan_.replicas[index].is_live) continue;
+    const std::optional<ReplicaPlan> others = exclude_replica(index);
+    if (!others) continue;
+    --remaining_read_count;
+    MismatchResolver resolver(repairer_, *others, command_, options_, start_);
+    Result<ReplicaResults> results =
+        co_await resolver.read_replicas({command_}, RequestKind::repair_read);
+    if (!results) continue;
+    Result<Attempt> attempt = co_await resolver.complete_short_read(std::move(*results));
+    if (!attempt) continue;
+    const ByteBuffer required = get_required_data(attempt->reconciled.partition);
+    const Differences differences = co_await compute_differences(required, attempt->results);
+    if (std::ranges::all_of(differences, &ByteBuffer::empty))
+      co_return std::move(attempt->reconciled);
+    if (auto result = co_await resolver.read_agreeing_replicas(index + 1, remaining_read_count)) {
+      co_return result;
+    }
+  }
+  co_return std::nullopt;
 }
 
 Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconciled) {
@@ -292,7 +338,7 @@ Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaRe
   Result<> written;
   if (required.size() <= get_atomic_repair_limit(repairer_.store_)) {
     written = co_await write_repair(repair_plan, {&required, 1});
-    // A replica with smaller log segments may have refused it.
+    // A replica of an earlier release with smaller log segments may have refused it.
     if (!written && required.size() > kRepairPartBytes &&
         written.error().code == ErrorCode::invalid_argument) {
       written = co_await write_repair_in_parts(repair_plan, required);

@@ -49,6 +49,12 @@ class MismatchResolver {
   // The same without the replica that lacks the most. Returns false if too few others answer.
   Task<bool> check_other_replicas(Slice slice, Bytes required, const ReplicaResults& results,
                                   const Differences& differences);
+  // Returns the plan in which one more replica does not count, if it is still available.
+  std::optional<ReplicaPlan> exclude_replica(size_t excluded_index) const;
+  // Returns a result on which the level's number of replicas agree. It tries up to
+  // `remaining_read_count` sets of replicas, which omit some of those from `first_index` on.
+  Task<std::optional<ReadResult>> read_agreeing_replicas(size_t first_index,
+                                                         int& remaining_read_count);
   // Returns false if the partition is too large.
   Task<Result<bool>> repair_whole_partition(ReadResult& reconciled);
   // Gives the replicas the merge of those `results` that are whole partitions, and returns it.

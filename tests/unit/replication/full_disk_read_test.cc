@@ -1,0 +1,40 @@
+#include <gmock/gmock.h>
+
+#include "unit/replication/replica_cluster.h"
+
+namespace widecore::replication {
+namespace {
+
+// The parameter is the replication factor.
+class FullDiskReadTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(FullDiskReadTest, QuorumThatAgreesAnswersIfNoReplicaAcceptsARepair) {
+  const uint32_t node_count = GetParam();
+  // Tracked reads know nothing of writes that bypass replication.
+  ReplicaCluster cluster(std::vector(node_count, NodeLayout{1}), {.replication_factor = node_count},
+                         1, {.uses_tracked_reads = false});
+  for (size_t node = 0; node < node_count; ++node) {
+    cluster.write_to_store(node, node <= node_count / 2 ? "acknowledged" : "failed",
+                           make_row_write(1, 1, 10, "value"));
+    auto& disk = cluster.get_machine(node).get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes();
+  }
+  cluster.simulation.run_for(5s);
+  for (size_t node = 0; node < node_count; ++node) {
+    ASSERT_FALSE(cluster.write_partition(node, "other", make_row_write(1, 1, 10, "value"),
+                                         ConsistencyLevel::one));
+    for (const Slice slice : {Slice{}, Slice{.row_limit = 1}}) {
+      const auto read_values = [&](Bytes key) {
+        return cluster.read_rows(node, key, ConsistencyLevel::quorum, slice)
+            .value_or(RowValues{"error"});
+      };
+      EXPECT_THAT(read_values("acknowledged"), testing::ElementsAre("value"));
+      EXPECT_THAT(read_values("failed"), testing::IsEmpty());
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Factors, FullDiskReadTest, testing::Values(3, 5));
+
+}  // namespace
+}  // namespace widecore::replication
