@@ -74,9 +74,10 @@ struct Coordinator::Components {
   Forwarder forwarder{planner, read_rounds};
 
   SchemaLeases schema_leases{rpc, directory, gate};
+  SizeLimits size_limits{rpc, cluster, store};
   WriteRoundFactory write_rounds{options, rpc, deliveries, gate, local_replica, metrics};
-  WriteCoordinator writes{cluster, store,     directory,     deliveries,   local_replica, hot_keys,
-                          planner, forwarder, schema_leases, write_rounds, metrics};
+  WriteCoordinator writes{cluster, store,     directory,     deliveries,  local_replica, hot_keys,
+                          planner, forwarder, schema_leases, size_limits, write_rounds,  metrics};
 
   ReadPlanner read_planner{options, planner, directory, deliveries};
   ReadCoalescer coalescer{hot_keys};
@@ -115,8 +116,9 @@ void Coordinator::connect_cores(std::vector<Coordinator*> coordinators_by_core) 
   components_->relay.connect_cores(std::move(relays_by_core));
 }
 
-Result<> Coordinator::validate_write(const Mutation& mutation) const {
-  return components_->writes.validate_write(mutation);
+Task<Result<>> Coordinator::validate_write(const ReplicaMap& replica_map, Mutation mutation,
+                                           MonotonicTime deadline) {
+  return components_->size_limits.validate_size(replica_map, mutation, deadline);
 }
 
 Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutation,

@@ -57,7 +57,8 @@ class Coordinator {
   void connect_cores(std::vector<Coordinator*> coordinators_by_core);
 
   // Errors: invalid_argument, if write() would refuse `mutation` for its size.
-  Result<> validate_write(const Mutation& mutation) const;
+  Task<Result<>> validate_write(const ReplicaMap& replica_map, Mutation mutation,
+                                MonotonicTime deadline);
 
   // Sends `mutation` to all replicas, and completes when the required number have synced it.
   Task<Result<>> write(const ReplicaMap& replica_map, Mutation mutation, RequestOptions options);

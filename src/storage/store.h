@@ -54,14 +54,14 @@ class Store {
   static Task<Result<std::unique_ptr<Store>>> open(StoreOptions options);
 
   bool owns_token(Token token) const;
-  // The limit of the encoded size of a mutation and its origin.
+  // A mutation and its origin whose encoded size exceeds this delay all writes while a log segment
+  // is created for them.
   size_t get_max_record_size() const;
 
   // Copies `mutation` and `origin` into the next log write. The write then cannot fail (a failed
   // sync aborts the process), but waits while the memtables are full. `listener`, if not null, is
   // called with `tag`. `mutation.partition` must be valid: see validate_partition().
-  // Errors, with nothing written and no call: overloaded (the queue is full), disk_full,
-  // invalid_argument (the mutation does not fit a log segment).
+  // Errors, with nothing written and no call: overloaded (the queue is full), disk_full.
   Result<LogSequence> submit_write(const Mutation& mutation, Bytes origin, WriteListener* listener,
                                    uint64_t tag = 0);
   // Syncs the queued writes without waiting for StoreOptions::min_sync_interval. Call it when a

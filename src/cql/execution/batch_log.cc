@@ -113,9 +113,16 @@ void BatchLog::start_replay(convergence::PurgeService& purge) {
   spawn(SchedulingClass::catch_up, replay_periodically());
 }
 
-ConsistencyLevel BatchLog::raise_consistency(ConsistencyLevel requested) {
+ConsistencyLevel BatchLog::raise_consistency(ConsistencyLevel requested,
+                                             const ReplicaMap& replica_map) {
   if (requested == ConsistencyLevel::local_one) return ConsistencyLevel::local_quorum;
-  return requested <= ConsistencyLevel::one ? ConsistencyLevel::quorum : requested;
+  if (requested <= ConsistencyLevel::one) return ConsistencyLevel::quorum;
+  if (requested > ConsistencyLevel::three) return requested;
+  uint32_t factor = replica_map.get_settings().get_total_factor();
+  if (const ReplicaMap* next_placement = replica_map.get_next_placement()) {
+    factor = std::max(factor, next_placement->get_settings().get_total_factor());
+  }
+  return 2 * static_cast<uint32_t>(requested) > factor ? requested : ConsistencyLevel::quorum;
 }
 
 replication::RequestOptions BatchLog::make_background_options() const {
@@ -143,6 +150,7 @@ Task<Result<>> BatchLog::write_row(const RowKey& row, Bytes partition,
   const auto replica_map = cluster_.get_metadata()->find_replica_map(row.keyspace);
   if (replica_map == nullptr) co_return make_invalid_error("keyspace {} was dropped", row.keyspace);
   const PartitionKey key{row.table_id, compute_token(row.bucket_key), row.bucket_key};
+  options.consistency = row.write_consistency;
   co_return co_await coordinator_.write(*replica_map, {key, partition}, options);
 }
 
@@ -153,6 +161,7 @@ Task<Result<>> BatchLog::confirm_schema(const TableSchema& table,
   const auto replica_map = cluster_.get_metadata()->find_replica_map(table.keyspace);
   if (replica_map == nullptr)
     co_return make_invalid_error("keyspace {} was dropped", table.keyspace);
+  options.consistency = raise_consistency(options.consistency, *replica_map);
   // No bucket has a key of this size, so the partition is empty.
   const std::string key = make_bucket_key(0) + make_bucket_key(draw_bucket());
   CO_RETURN_IF_ERROR(co_await coordinator_.read(
@@ -166,7 +175,9 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   StoredBatch batch{.creation_time = options.creation_time};
   // The first row decides whether the batch is applied, so it must be the most durable.
   std::set<std::pair<uint32_t, std::string_view>, std::greater<>> keyspaces_by_factor;
+  std::map<std::string_view, const ReplicaMap*> replica_maps;
   for (const TableMutation& item : mutations) {
+    replica_maps.emplace(item.table->keyspace, item.replica_map);
     batch.mutations.push_back({item.table->keyspace, item.table->name, item.mutation.key.table_id,
                                item.mutation.key.bytes, item.mutation.partition});
     keyspaces_by_factor.emplace(item.replica_map->get_settings().get_total_factor(),
@@ -194,15 +205,22 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   append_number_component(position, static_cast<int64_t>(get_random()()));
   position.push_back(kRowSuffix);
   const ByteBuffer value = serialize(batch);
+  // All batch logs have one definition, and so the same column ids.
+  Cell cell{.column_id = tables[0]->columns.back().id, .liveness = {kRowTimestamp}, .value = value};
+  const ByteBuffer partition = encode_row(position, {&cell, 1}, {});
   Record record;
   for (const auto& table : tables) {
-    record.push_back({table->keyspace, table->table_id, make_bucket_key(draw_bucket()),
-                      std::string(position.view())});
-    Cell cell{.column_id = table->columns.back().id, .liveness = {kRowTimestamp}, .value = value};
-    Result<> status =
-        co_await write_row(record.back(), encode_row(position, {&cell, 1}, {}), options);
+    const ReplicaMap& replica_map = *replica_maps.at(table->keyspace);
+    const std::string key = make_bucket_key(draw_bucket());
+    record.push_back({table->keyspace, table->table_id, key, std::string(position.view()),
+                      raise_consistency(options.consistency, replica_map)});
+    CO_RETURN_IF_ERROR(co_await coordinator_.validate_write(
+        replica_map, {{table->table_id, compute_token(key), key}, partition}, options.deadline));
+  }
+  for (const RowKey& row : record) {
+    Result<> status = co_await write_row(row, partition, options);
     // The earlier rows will be replayed.
-    if (!status && record.size() > 1) status.error().code = ErrorCode::timeout;
+    if (!status && &row != &record.front()) status.error().code = ErrorCode::timeout;
     CO_RETURN_IF_ERROR(std::move(status));
   }
   co_return record;
@@ -254,7 +272,7 @@ Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, TableId
 }
 
 Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
-                                         TableId log_table_id) {
+                                         TableId log_table_id, ConsistencyLevel consistency) {
   const auto metadata = cluster_.get_metadata();
   const auto table = metadata->get_schema().find_table(stored.keyspace, stored.table);
   if (table == nullptr || table->table_id != stored.table_id) {
@@ -267,6 +285,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
   replication::RequestOptions options = make_background_options();
   options.creation_time = creation_time;
   options.is_replay = true;
+  options.consistency = consistency;
   const Result<> status = co_await coordinator_.write(*replica_map, mutation, options);
   if (status || status.error().code != ErrorCode::replica_failure) co_return status;
 
@@ -290,6 +309,38 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
   co_return Result<>();
 }
 
+// Neither an unavailable range nor another datacenter that is down delays the other parts. The
+// record then stays, and later passes repeat only what is missing.
+Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey& row) {
+  std::vector<ReplayProgress> progress;
+  if (auto entry = unfinished_replays_.extract(row.position)) progress = std::move(entry.mapped());
+  progress.resize(batch.mutations.size());
+  Result<> status;
+  for (size_t index = 0; index < progress.size(); ++index) {
+    co_await yield_if_needed();
+    if (progress[index] == ReplayProgress::quorum) continue;
+    const auto replay_at_level = [&](ConsistencyLevel consistency) {
+      return replay_mutation(batch.mutations[index], batch.creation_time, row.table_id,
+                             consistency);
+    };
+    const Result<> outcome = co_await replay_at_level(ConsistencyLevel::quorum);
+    if (outcome) {
+      progress[index] = ReplayProgress::quorum;
+      continue;
+    }
+    status = outcome;
+    // Each further mutation might wait as long.
+    if (status.error().code == ErrorCode::timeout) break;
+    if (status.error().code == ErrorCode::unavailable && progress[index] == ReplayProgress::none) {
+      if (co_await replay_at_level(ConsistencyLevel::local_quorum)) {
+        progress[index] = ReplayProgress::local_quorum;
+      }
+    }
+  }
+  if (!status) unfinished_replays_[row.position] = std::move(progress);
+  co_return status;
+}
+
 Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch) {
   CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(encoded_batch));
   CO_ASSIGN_OR_RETURN(const bool is_obsolete, co_await is_batch_obsolete(batch, row.table_id));
@@ -299,9 +350,7 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch) {
     discarded_mutation_count_.increment(batch.mutations.size());
     co_return co_await delete_record(Record(1, row));
   }
-  for (const StoredMutation& mutation : batch.mutations) {
-    CO_RETURN_IF_ERROR(co_await replay_mutation(mutation, batch.creation_time, row.table_id));
-  }
+  CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row));
   replayed_batch_count_.increment();
   co_return co_await delete_record(Record(1, row));
 }
@@ -348,11 +397,12 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
         metadata->get_owning_core(node, token) != get_core_id()) {
       continue;
     }
-    if (Result<> outcome =
-            co_await replay_bucket(std::move(row), *replica_map, ranges, ConsistencyLevel::quorum);
-        !outcome) {
-      status = outcome;
+    Result<> outcome = co_await replay_bucket(row, *replica_map, ranges, ConsistencyLevel::quorum);
+    if (!outcome && outcome.error().code == ErrorCode::unavailable &&
+        replica_map->get_settings().datacenter_factors.size() > 1) {
+      outcome = co_await replay_bucket(row, *replica_map, ranges, ConsistencyLevel::local_quorum);
     }
+    if (!outcome) status = outcome;
     co_await yield_if_needed();
   }
   co_return status;
@@ -369,6 +419,7 @@ Task<> BatchLog::replay_periodically() {
     const int64_t previous_time = std::exchange(pass_time, get_wall_microseconds());
     if (has_new_buckets || pass_time < previous_time || pass_count % kPassesPerFullPass == 0) {
       replayed_times_.clear();
+      unfinished_replays_.clear();
     }
     for (const auto& table : list_batch_logs(metadata->get_schema())) {
       int64_t& replayed_time = replayed_times_[table->table_id];

@@ -46,6 +46,7 @@ class BatchLog {
     TableId table_id = 0;
     std::string bucket_key;
     std::string position;
+    ConsistencyLevel write_consistency = ConsistencyLevel::quorum;
   };
   // A stored batch has a row in each of its keyspaces, so that dropping one leaves the others
   // whole.
@@ -58,9 +59,10 @@ class BatchLog {
   // batches for the rounds of `purge`.
   void start_replay(convergence::PurgeService& purge);
 
-  // Returns the level for the record and the mutations of a batch. It is at least a quorum, so
-  // that no single failure loses a part of the batch.
-  static ConsistencyLevel raise_consistency(ConsistencyLevel requested);
+  // Returns the level for the record and the mutations of a batch in one keyspace. It is at least a
+  // quorum, so that no single failure loses a part of the batch.
+  static ConsistencyLevel raise_consistency(ConsistencyLevel requested,
+                                            const ReplicaMap& replica_map);
 
   // On success, all of `mutations` will be applied, whatever happens to this node. After an error
   // all or none will, and none after `unavailable` or `invalid_argument`.
@@ -74,6 +76,8 @@ class BatchLog {
  private:
   struct StoredMutation;
   struct StoredBatch;
+  // The replicas that have acknowledged a replayed mutation.
+  enum class ReplayProgress : uint8_t { none, local_quorum, quorum };
 
   Task<Result<std::shared_ptr<const TableSchema>>> ensure_table(std::string keyspace);
   // Reads from replicas of the batch log `table`, which check `options.schema_epoch`.
@@ -96,7 +100,9 @@ class BatchLog {
   // Whether a mutation of `batch` may resurrect rows, so that none must be replayed.
   Task<Result<bool>> is_batch_obsolete(const StoredBatch& batch, TableId log_table_id);
   Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
-                                 TableId log_table_id);
+                                 TableId log_table_id, ConsistencyLevel consistency);
+  // Succeeds once a quorum has each mutation.
+  Task<Result<>> replay_mutations(const StoredBatch& batch, const RowKey& row);
 
   cluster::ClusterService& cluster_;
   replication::Coordinator& coordinator_;
@@ -107,6 +113,8 @@ class BatchLog {
   std::map<TableId, WallSeconds> settled_times_;
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
+  // By row position: the progress of each mutation of a batch whose replay has failed.
+  std::map<std::string, std::vector<ReplayProgress>> unfinished_replays_;
   Counter& replayed_batch_count_ =
       register_counter("widecore_cql_replayed_batches_total",
                        "Logged batches that were completed from the batch log.");

@@ -100,7 +100,8 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   if (mutations_.size() > 1) {
     co_await merge_mutations();
     for (const TableMutation& pending : mutations_) {
-      CO_RETURN_IF_ERROR(services_.coordinator.validate_write(pending.mutation));
+      CO_RETURN_IF_ERROR(co_await services_.coordinator.validate_write(
+          *pending.replica_map, pending.mutation, options_.deadline));
     }
   }
   // One mutation is atomic by itself.
@@ -197,12 +198,14 @@ Task<Result<>> MutationSet::write_mutation(const TableMutation& pending,
   trace.table_id = pending.mutation.key.table_id;
   trace.token = pending.mutation.key.token;
   options.trace = &trace;
+  if (operation_ == OperationKind::logged_batch) {
+    options.consistency = BatchLog::raise_consistency(options.consistency, *pending.replica_map);
+  }
   return services_.coordinator.write(*pending.replica_map, pending.mutation, options);
 }
 
 Task<Result<>> MutationSet::write_logged_batch() {
   replication::RequestOptions options = options_;
-  options.consistency = BatchLog::raise_consistency(options.consistency);
   CO_ASSIGN_OR_RETURN(BatchLog::Record record,
                       co_await services_.batch_log.store_batch(mutations_, options));
   operation_ = OperationKind::logged_batch;

@@ -20,6 +20,7 @@ inline constexpr rpc::Verb kReplayVerb{69, rpc::Lane::bulk, SchedulingClass::cat
 inline constexpr rpc::Verb kCheckVerb{70, rpc::Lane::foreground, SchedulingClass::read};
 inline constexpr rpc::Verb kSchemaLeaseVerb{71, rpc::Lane::foreground, SchedulingClass::write};
 inline constexpr rpc::Verb kDiskLatencyVerb{75, rpc::Lane::foreground, SchedulingClass::read};
+inline constexpr rpc::Verb kSizeLimitVerb{76, rpc::Lane::foreground, SchedulingClass::write};
 
 inline uint64_t compute_digest(const ReadResult& result) {
   return compute_hash(result.partition,

@@ -8,8 +8,6 @@ namespace {
 
 // The share of its time for which a write waits for the local log, if the other replicas suffice.
 constexpr int kOptionalLogWaitDivisor = 8;
-// Covers the header and the WriteMetadata of a log record.
-constexpr size_t kMaxRecordOverheadBytes = 96;
 constexpr Duration kRepairedMutationTimeout = 1min;
 
 bool needs_local_replica(const ReplicaPlan& plan) {
@@ -48,7 +46,11 @@ Task<Result<>> WriteCoordinator::repeat_write(Mutation mutation, RequestOptions 
 
 Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mutation mutation,
                                                RequestOptions options) {
-  CO_RETURN_IF_ERROR(validate_write(mutation));
+  // A stored batch must be completed, also if a limit has become lower.
+  if (!SizeLimits::is_within_all_limits(mutation) && !options.is_replay) [[unlikely]] {
+    CO_RETURN_IF_ERROR(
+        co_await size_limits_.validate_size(replica_map, mutation, options.deadline));
+  }
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(
       planner_.plan_request(replica_map, mutation.key, options, Operation::write, plan));
@@ -121,17 +123,6 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     co_await round->wait_for_lagging_replicas(options.deadline);
   }
   co_return {};
-}
-
-Result<> WriteCoordinator::validate_write(const Mutation& mutation) const {
-  const size_t size = mutation.key.bytes.size() + mutation.partition.size();
-  const size_t limit = store_.get_max_record_size() - kMaxRecordOverheadBytes;
-  if (size <= limit) [[likely]]
-    return {};
-  return make_error(ErrorCode::invalid_argument,
-                    "mutation of {} bytes exceeds the commit log segment size, which admits {} "
-                    "bytes and grows with memory_per_core",
-                    size, limit);
 }
 
 Task<Result<>> WriteCoordinator::coordinate_write(const ReplicaMap& replica_map, Mutation mutation,

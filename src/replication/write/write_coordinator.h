@@ -3,6 +3,7 @@
 #include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/request/forwarder.h"
 #include "replication/write/schema_leases.h"
+#include "replication/write/size_limits.h"
 #include "replication/write/write_round.h"
 
 namespace widecore::replication {
@@ -14,8 +15,8 @@ class WriteCoordinator {
   WriteCoordinator(cluster::ClusterService& cluster, storage::Store& store,
                    ReplicaDirectory& directory, DeliveryTracker& deliveries,
                    LocalReplica& local_replica, HotKeyMonitor& hot_keys, RequestPlanner& planner,
-                   Forwarder& forwarder, SchemaLeases& schema_leases, WriteRoundFactory& rounds,
-                   ReplicationMetrics& metrics)
+                   Forwarder& forwarder, SchemaLeases& schema_leases, SizeLimits& size_limits,
+                   WriteRoundFactory& rounds, ReplicationMetrics& metrics)
       : cluster_(cluster),
         store_(store),
         directory_(directory),
@@ -25,10 +26,10 @@ class WriteCoordinator {
         planner_(planner),
         forwarder_(forwarder),
         schema_leases_(schema_leases),
+        size_limits_(size_limits),
         rounds_(rounds),
         metrics_(metrics) {}
 
-  Result<> validate_write(const Mutation& mutation) const;
   Task<Result<>> coordinate_write(const ReplicaMap& replica_map, Mutation mutation,
                                   RequestOptions options);
   Task<Result<>> store_repaired_mutation(Mutation mutation, MutationStamp stamp);
@@ -48,6 +49,7 @@ class WriteCoordinator {
   RequestPlanner& planner_;
   Forwarder& forwarder_;
   SchemaLeases& schema_leases_;
+  SizeLimits& size_limits_;
   WriteRoundFactory& rounds_;
   ReplicationMetrics& metrics_;
 };

@@ -199,12 +199,6 @@ Result<LogSequence> CommitLog::append_record(const Mutation& mutation, Bytes ori
 Result<> CommitLog::start_batch(size_t record_size) {
   const size_t capacity =
       std::max(batch_capacity_, get_padded_size(kLogBatchHeaderSize + record_size));
-  if (capacity > options_.segment_bytes) {
-    return make_error(ErrorCode::invalid_argument,
-                      "mutation of {} bytes exceeds the commit log segment size of {} bytes, which "
-                      "grows with memory_per_core",
-                      record_size, options_.segment_bytes);
-  }
   if (!has_queue_space()) {
     return make_error(ErrorCode::overloaded, "commit log queue is full: {} bytes are waiting",
                       queued_bytes_);
@@ -229,7 +223,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   QueuedBatch& batch = queue_.front();
   if (segments_.empty() || segments_.back().is_marked_for_erasure ||
       append_offset_ + get_padded_size(batch.size) > segments_.back().size_bytes) {
-    co_await switch_segment(batch.first_sequence);
+    co_await switch_segment(batch.first_sequence, batch.buffer.size());
   }
   if (queue_.size() == 1) is_last_batch_open_ = false;
   LogSegment& segment = segments_.back();
@@ -294,10 +288,27 @@ void CommitLog::release_batch() {
   queue_progress_.notify_all();
 }
 
-Task<> CommitLog::switch_segment(LogSequence first_sequence) {
-  while (spare_segments_.empty()) co_await spares_changed_.wait();
-  append_segment(segments_, std::move(spare_segments_.front()));
-  spare_segments_.pop_front();
+// For a record that was accepted by a node with larger segments, or before this one's shrank.
+Task<LogSegment> CommitLog::create_large_segment(size_t size_bytes) {
+  while (true) {
+    Result<LogSegment> segment = co_await create_log_segment(options_.directory, size_bytes);
+    if (segment) {
+      if (!spare_segments_.empty()) spare_error_.reset();
+      co_return std::move(*segment);
+    }
+    refuse_records(std::move(segment.error()));
+    co_await sleep_for(kSegmentRetryDelay);
+  }
+}
+
+Task<> CommitLog::switch_segment(LogSequence first_sequence, size_t min_size_bytes) {
+  if (min_size_bytes > options_.segment_bytes) {
+    append_segment(segments_, co_await create_large_segment(min_size_bytes));
+  } else {
+    while (spare_segments_.empty()) co_await spares_changed_.wait();
+    append_segment(segments_, std::move(spare_segments_.front()));
+    spare_segments_.pop_front();
+  }
   segments_.back().first_sequence = first_sequence;
   append_offset_ = 0;
   spares_changed_.notify_all();

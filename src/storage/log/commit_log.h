@@ -72,8 +72,8 @@ class CommitLog {
                                  absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
                                  LossRecorder record_loss);
 
-  // Queues a record. Errors: invalid_argument (larger than a segment), overloaded, and the error
-  // of segment creation while there is no spare segment.
+  // Queues a record. Errors: overloaded, and the error of segment creation while there is no spare
+  // segment.
   Result<LogSequence> append_record(const Mutation& mutation, Bytes origin,
                                     QueuedBatch::Completion completion);
   // If true, no record is refused as `overloaded`. That does not depend on its size, so that small
@@ -81,7 +81,7 @@ class CommitLog {
   bool has_queue_space() const {
     return queue_.empty() || queued_bytes_ + batch_capacity_ <= options_.max_queued_bytes;
   }
-  // The limit of get_log_record_size().
+  // The largest get_log_record_size() that fits a pre-written segment.
   size_t get_max_record_size() const {
     return get_batch_size_limit(options_.segment_bytes) - kLogBatchHeaderSize;
   }
@@ -144,7 +144,8 @@ class CommitLog {
   uint64_t find_start_offset(const LogSegment& segment, LogSequence sequence) const;
   void release_segments();
   void retire_segment(LogSegment segment);
-  Task<> switch_segment(LogSequence first_sequence);
+  Task<> switch_segment(LogSequence first_sequence, size_t min_size_bytes);
+  Task<LogSegment> create_large_segment(size_t size_bytes);
   Task<> add_spare_segment();
   Task<> maintain_spare_segments();
   Task<> remove_obsolete_segments();

@@ -470,12 +470,17 @@ TEST_F(CommitLogTest, CursorCountsReleasedAndDamagedRecords) {
   EXPECT_EQ(cursor.get_missing_record_count(), 256 + 2);
 }
 
-TEST_F(CommitLogTest, RefusesMutationLargerThanSegment) {
-  EXPECT_EQ(get_error_code(write_partition(make_key("key"), encode_row(0, 0, 64_KiB))),
-            ErrorCode::invalid_argument);
-  ASSERT_OK(write_partition(make_key("key"), encode_row(0, 0, 63_KiB)));
+TEST_F(CommitLogTest, MutationLargerThanASegmentIsDurableAndInOrder) {
+  run_task([&] { store_->set_log_retention(1); });
+  int record_count = 0;
+  for (const size_t size : {63_KiB, 64_KiB, 1_KiB, 2_MiB, 65_KiB}) {
+    ASSERT_OK(write_partition(make_key(get_key_bytes(record_count++)), encode_row(0, 0, size)));
+  }
+  EXPECT_EQ(drain_cursor(*store_->open_log_cursor(1).release()), record_count);
   ASSERT_OK(reopen_store());
-  EXPECT_EQ(count_rows(make_key("key")), 1);
+  EXPECT_FALSE(store_->has_lost_data());
+  write_records(record_count, record_count + 1);
+  EXPECT_TRUE(find_missing_records(record_count + 1).empty());
 }
 
 TEST_F(CommitLogTest, LongBacklogKeepsFewFilesOpen) {
