@@ -30,6 +30,7 @@ from harness.frames import (
     make_query_frame,
     prepare_statement,
 )
+from harness.known_issues import assert_promise, expect_failure
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
 
@@ -44,13 +45,18 @@ ABSENT_KEY = 999
 INVALID_ERROR = 0x2200
 
 
-def check_peak_memory(node: Node) -> None:
+def measure_peak_excess(node: Node) -> float | None:
+    """Returns the bytes above the limit, or None in a sanitizer build, which has no budget."""
     if node.sum_metric("widecore_process_allocated_bytes") == 0:
-        return  # A sanitizer build uses the system allocator.
+        return None
     status = Path(f"/proc/{node.get_pid()}/status").read_text()
     [peak_kib] = re.findall(r"VmHWM:\s*(\d+)", status)
     print(f"peak resident memory: {int(peak_kib) // 1024} MiB")
-    assert int(peak_kib) * 1024 <= 1.05 * node.sum_metric("widecore_memory_budget_bytes") + 2**25
+    return int(peak_kib) * 1024 - (1.05 * node.sum_metric("widecore_memory_budget_bytes") + 2**25)
+
+
+def check_peak_memory(node: Node) -> None:
+    assert (measure_peak_excess(node) or 0) <= 0
 
 
 def raise_descriptor_limit() -> None:
@@ -105,6 +111,15 @@ def node(full_node: Node) -> Iterator[Node]:
     check_peak_memory(full_node)
 
 
+@pytest.fixture
+def empty_node(start_cluster: StartCluster) -> Iterator[Node]:
+    """Beside a full cache, the peak with large buffers depends on fragmentation."""
+    cluster = start_cluster(replace(OPTIONS, memory_per_core="256M"))
+    create_table(cluster)
+    yield cluster.nodes[0]
+    check_peak_memory(cluster.nodes[0])
+
+
 def send_during_pause(node: Node, connections: list[RawConnection], frames: list[Frame]) -> None:
     """All requests arrive before the first response."""
     with pause_node(node):
@@ -141,8 +156,7 @@ def test_many_large_uncached_reads(node: Node, small_read_count: int) -> None:
         check_responses(connections, depth, size)
 
 
-@pytest.mark.parametrize(("connection_count", "key_count"), [(100, 20), (60, 100)])
-def test_many_large_unpaged_results(node: Node, connection_count: int, key_count: int) -> None:
+def read_unpaged_results(node: Node, connection_count: int, key_count: int) -> None:
     size = 120_000
     write_values(node, range(key_count), size)
     node.run_admin_command("flush")
@@ -156,8 +170,12 @@ def test_many_large_unpaged_results(node: Node, connection_count: int, key_count
         check_responses(connections, 1, key_count * size)
 
 
-def test_many_small_selections_from_large_listed_partitions(node: Node) -> None:
-    key_count, depth = 30, 100
+def test_many_large_unpaged_results(node: Node) -> None:
+    read_unpaged_results(node, connection_count=100, key_count=20)
+
+
+def test_many_small_selections_from_large_listed_partitions(empty_node: Node) -> None:
+    node, key_count, depth = empty_node, 30, 100
     write_values(node, range(key_count), 1_000_000)
     with ExitStack() as stack:
         connection = open_connection(stack, node)
@@ -215,6 +233,26 @@ def check_many_selectors_are_refused(node: Node, value_size: int) -> None:
 
 def test_many_selectors_beside_a_full_cache(node: Node) -> None:
     check_many_selectors_are_refused(node, 3_000_000)
+
+
+def test_many_unpaged_results_near_the_size_limit(empty_node: Node) -> None:
+    read_unpaged_results(empty_node, connection_count=100, key_count=60)
+
+
+@expect_failure("the limit on the terms of a statement does not depend on memory_per_core")
+def test_statement_near_the_term_limit(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(replace(OPTIONS, memory_per_core="128M"))
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    fields = ", ".join(f"{'f' * 150}{index} int" for index in range(1000))
+    session.execute(f"CREATE TYPE wide ({fields})")
+    session.execute("CREATE TABLE t (k int PRIMARY KEY, v frozen<wide>)")
+    with pytest.raises(InvalidRequest, match="terms"):
+        session.execute(f"SELECT {', '.join(['v'] * 1000)} FROM t", timeout=120)
+    excess_bytes = measure_peak_excess(cluster.nodes[0])
+    if excess_bytes is None:
+        pytest.skip("a sanitizer build has no memory budget")
+    assert_promise(excess_bytes <= 0, f"the peak exceeds the limit by {excess_bytes} bytes")
 
 
 def test_many_selectors_of_a_large_value(start_cluster: StartCluster) -> None:

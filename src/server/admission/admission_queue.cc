@@ -16,6 +16,14 @@ constexpr Duration kPacingInterval = 250us;
 constexpr size_t kMetadataMemoryDivisor = 8;
 // A client with this many requests in a suspended class is not read, so it cannot fill the queue.
 constexpr size_t kMaxSuspendedFlowLength = 64;
+// A pool uses its reserve after this long without an admission, before any request would be shed.
+constexpr Duration kReserveInterval = 1500us;
+static_assert(kReserveInterval < SheddingRule::kTargetDelay);
+// Of a pool's memory: its reserve, and the most that a flow may hold in order to use it.
+constexpr size_t kReserveDivisor = 4;
+constexpr size_t kReserveFlowDivisor = 128;
+// This covers a statement of unknown response size.
+constexpr size_t kMaxReserveRequestBytes = 5_MiB;
 
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
@@ -126,7 +134,7 @@ bool AdmissionQueue::has_space_for(const Client& client) const {
 
 void AdmissionQueue::release_permit(Permit permit) {
   Pool& pool = *permit.flow->pool;
-  pool.executing_bytes -= permit.bytes;
+  (permit.is_from_reserve ? pool.used_reserve_bytes : pool.executing_bytes) -= permit.bytes;
   permit.flow->executing_bytes -= permit.bytes;
   --permit.flow->executing_count;
   if (!pool.active_flows.empty()) work_available_.notify_all();
@@ -162,8 +170,10 @@ Task<> AdmissionQueue::dispatch_requests() {
   while (true) {
     const bool is_shedding_key = std::ranges::any_of(
         heavy_flows_, [](const HeavyFlow& heavy) { return heavy.group.rule.is_shedding(); });
-    co_await work_available_.wait_until(is_shedding_key ? get_cached_time() + kPacingInterval
-                                                        : kNoDeadline);
+    MonotonicTime deadline =
+        has_active_flows() ? get_cached_time() + kReserveInterval : kNoDeadline;
+    if (is_shedding_key) deadline = get_cached_time() + kPacingInterval;
+    co_await work_available_.wait_until(deadline);
     do {
       co_await wait_for_admission_turn();
     } while (serve_pools());
@@ -177,6 +187,10 @@ bool AdmissionQueue::can_execute_more(const Flow& flow) const {
           flow.executing_bytes < options_.max_executing_bytes / 2 &&
           (!flow.heavy_key->is_write || flow.executing_count < kMaxExecutingWritesOfShedKey ||
            !flow.group->rule.is_shedding()));
+}
+
+bool AdmissionQueue::has_active_flows() const {
+  return std::ranges::any_of(pools_, [](const Pool& pool) { return !pool.active_flows.empty(); });
 }
 
 bool AdmissionQueue::serve_pools() {
@@ -201,38 +215,76 @@ bool AdmissionQueue::serve_next_flow(Pool& pool) {
       return true;
     }
   }
-  Request& next = flow.requests.front();
-  Client& client = *next.client;
-  const bool is_ordinary_pool = &pool == &get_pool(RequestClass::ordinary);
-  if (is_ordinary_pool) next.request_class = client.classify_request(next);
-  Flow& client_flow = get_flow(client, next.request_class);
-  if (&flow != &client_flow && flow.heavy_key == nullptr) [[unlikely]] {
-    push_request(client_flow, pop_request(flow));
+  const std::optional<size_t> needed_bytes = prepare_first_request(flow);
+  if (!needed_bytes) [[unlikely]]
     return true;
-  }
   // One request never takes all of the memory, so that it cannot wait for an idle core.
-  const size_t bytes = std::min(client.prepare_request(next), pool.max_executing_bytes / 2);
-  if (client_flow.is_suspended) [[unlikely]] {
-    if (&flow != &client_flow) push_request(client_flow, pop_request(flow));
-    return true;
-  }
+  const size_t bytes = std::min(*needed_bytes, pool.max_executing_bytes / 2);
   if (pool.executing_bytes + bytes > pool.max_executing_bytes) [[unlikely]] {
     admission_waits_.increment();
-    return false;
+    if (get_cached_time() < pool.next_reserve_time) return false;
+    serve_from_reserve(pool);
+    return true;
   }
   pool.executing_bytes += bytes;
-  flow.executing_bytes += bytes;
+  pool.next_reserve_time = get_cached_time() + kReserveInterval;
+  if (++flow.admitted_count % kRequestsPerTurn == 0 || &pool != &get_pool(RequestClass::ordinary)) {
+    flows.push_back(flows.pop_front());
+  }
+  admit_first_request({bytes, &flow});
+  // The request may have been enqueued again, in another pool.
+  return has_active_flows();
+}
+
+void AdmissionQueue::serve_from_reserve(Pool& pool) {
+  pool.next_reserve_time = get_cached_time() + kReserveInterval;
+  IntrusiveList<Flow> unserved_flows;
+  unserved_flows.splice_back(pool.active_flows);
+  while (!unserved_flows.empty() &&
+         pool.used_reserve_bytes < pool.max_executing_bytes / kReserveDivisor && !should_yield()) {
+    Flow& flow = unserved_flows.front();
+    if (flow.executing_bytes <= pool.max_executing_bytes / kReserveFlowDivisor &&
+        can_execute_more(flow)) {
+      const std::optional<size_t> needed_bytes = prepare_first_request(flow);
+      if (!needed_bytes) continue;
+      if (*needed_bytes <= kMaxReserveRequestBytes) {
+        const size_t bytes = std::min(*needed_bytes, pool.max_executing_bytes / 2);
+        pool.used_reserve_bytes += bytes;
+        admit_first_request({bytes, &flow, /*is_from_reserve=*/true});
+        continue;
+      }
+    }
+    pool.active_flows.push_back(unserved_flows.pop_front());
+  }
+  pool.active_flows.splice_back(unserved_flows);
+}
+
+std::optional<size_t> AdmissionQueue::prepare_first_request(Flow& flow) {
+  Request& request = flow.requests.front();
+  Client& client = *request.client;
+  if (flow.pool == &get_pool(RequestClass::ordinary)) {
+    request.request_class = client.classify_request(request);
+  }
+  Flow& client_flow = get_flow(client, request.request_class);
+  if (&flow == &client_flow || flow.heavy_key != nullptr) [[likely]] {
+    const size_t bytes = client.prepare_request(request);
+    if (!client_flow.is_suspended) [[likely]]
+      return bytes;
+  }
+  if (&flow != &client_flow) push_request(client_flow, pop_request(flow));
+  return std::nullopt;
+}
+
+void AdmissionQueue::admit_first_request(Permit permit) {
+  Flow& flow = *permit.flow;
+  flow.executing_bytes += permit.bytes;
   ++flow.executing_count;
   flow.group->rule.count_admission();
   if (flow.heavy_key != nullptr) flow.pacer.record_admission(get_cached_time());
-  if (++flow.admitted_count % kRequestsPerTurn == 0 || !is_ordinary_pool) {
-    flows.push_back(flows.pop_front());
-  }
   std::unique_ptr<Request> request = dequeue_request(flow);
   queue_delay_.record_value(to_microseconds(get_cached_time() - request->arrival_time));
-  client.execute_request(std::move(request), {bytes, &flow});
-  // The request may have been enqueued again, in another pool.
-  return std::ranges::any_of(pools_, [](const Pool& each) { return !each.active_flows.empty(); });
+  Client& client = *request->client;
+  client.execute_request(std::move(request), permit);
 }
 
 bool AdmissionQueue::reject_expired_requests(Flow& flow) {

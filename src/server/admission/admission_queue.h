@@ -69,6 +69,7 @@ class AdmissionQueue {
   struct Permit {
     size_t bytes = 0;
     Flow* flow = nullptr;
+    bool is_from_reserve = false;
   };
 
   explicit AdmissionQueue(Options options);
@@ -100,6 +101,9 @@ class AdmissionQueue {
   struct Pool {
     size_t max_executing_bytes = 0;
     size_t executing_bytes = 0;
+    // While no request ends, flows that hold little memory are admitted from a separate reserve.
+    size_t used_reserve_bytes = 0;
+    MonotonicTime next_reserve_time;
     Group group;  // Without heavy keys.
     IntrusiveList<Flow> active_flows;
   };
@@ -137,6 +141,13 @@ class AdmissionQueue {
   // Both return false if nothing can be done before a request arrives or ends.
   bool serve_pools();
   bool serve_next_flow(Pool& pool);
+  // It keeps the order of the flows, so that a large request keeps its turn.
+  void serve_from_reserve(Pool& pool);
+  // Returns the memory for the first request of `flow`, or nothing if it must wait in another flow
+  // or for its client.
+  std::optional<size_t> prepare_first_request(Flow& flow);
+  void admit_first_request(Permit permit);
+  bool has_active_flows() const;
   bool can_execute_more(const Flow& flow) const;
   // Returns false if it stopped before the last such request, in order not to stall the core.
   bool reject_expired_requests(Flow& flow);

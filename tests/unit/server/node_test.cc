@@ -1,6 +1,7 @@
 #include "server/node.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/error.h"
 #include "protocol/event.h"
@@ -106,6 +107,16 @@ class NodeTest : public testing::Test {
                             "{{'class': 'SimpleStrategy', 'replication_factor': {}}}",
                             nodes_.size())));
     EXPECT_TRUE(co_await execute_query(socket, "CREATE TABLE ks.t (k int PRIMARY KEY)"));
+  }
+
+  // Requests for ks.t, and schema changes, then wait for their timeouts.
+  void start_nodes_and_pause_replica() {
+    start_nodes(2);
+    run_client([&]() -> Task<> {
+      Socket socket = co_await open_connection();
+      co_await create_table(socket);
+    });
+    machines_[1]->pause_process();
   }
 
   double read_metric(std::string_view name) {
@@ -282,12 +293,7 @@ TEST_F(NodeTest, ClientInTheHandshakeCanLeaveLittleOutputUnsent) {
 class WaitingStatementTest : public NodeTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(WaitingStatementTest, DelaysNoLookupOfAnyConnection) {
-  start_nodes(2);
-  run_client([&]() -> Task<> {
-    Socket socket = co_await open_connection();
-    co_await create_table(socket);
-  });
-  machines_[1]->pause_process();
+  start_nodes_and_pause_replica();
   run_client([&]() -> Task<> {
     Socket waiting_socket = co_await open_connection();
     Socket other_socket = co_await open_connection();
@@ -301,6 +307,41 @@ TEST_P(WaitingStatementTest, DelaysNoLookupOfAnyConnection) {
 INSTANTIATE_TEST_SUITE_P(NodeTest, WaitingStatementTest,
                          testing::Values("SELECT count(*) FROM ks.t",
                                          "CREATE TABLE ks.other (k int PRIMARY KEY)"));
+
+TEST_F(NodeTest, ConnectionThatHoldsAllRequestMemoryStopsNoOther) {
+  start_nodes_and_pause_replica();
+  run_client([&]() -> Task<> {
+    Socket waiting_socket = co_await open_connection();
+    Socket other_socket = co_await open_connection();
+    for (int stream = 0; stream < 4500; ++stream) {
+      send_query(
+          waiting_socket,
+          fmt::format("{} FROM ks.t WHERE k = {}", stream < 20 ? "SELECT k" : "DELETE", stream),
+          stream);
+    }
+    co_await sleep_for(200ms);
+    EXPECT_LT(co_await measure_query(other_socket, kLocalQuery), 50ms);
+  });
+}
+
+// A known issue: the reserve of a class is finite, and a queued request has no deadline.
+TEST_F(NodeTest, ScanWaitsBehindSlowScansOfManyConnections) {
+  start_nodes_and_pause_replica();
+  Duration latency{};
+  run_client([&]() -> Task<> {
+    std::vector<Socket> sockets(12);
+    for (Socket& socket : sockets) {
+      socket = co_await open_connection();
+      send_query(socket, "SELECT k FROM ks.t USING TIMEOUT 5s");
+    }
+    Socket other_socket = co_await open_connection();
+    const MonotonicTime start_time = get_monotonic_time();
+    send_query(other_socket, "SELECT k FROM ks.t USING TIMEOUT 10ms");
+    EXPECT_TRUE(co_await read_frame(other_socket));
+    latency = get_monotonic_time() - start_time;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 100ms), "latency");
+}
 
 TEST_F(NodeTest, SlowReadersDelayNoNewSmallStatement) {
   start_nodes(1);

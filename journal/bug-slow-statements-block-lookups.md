@@ -1,0 +1,28 @@
+# A few slow statements stopped all requests of a core
+
+## How it showed
+
+An independent model that tested resource limits started 16 `count(*)` scans, and a lookup took 4.8 s. With 24 `CREATE TABLE`
+statements and no metadata quorum, a read at ONE took 24 s.
+
+## Cause
+
+Any statement without an earlier response was charged for a page, 4 MiB of the 32 MiB that all requests shared. The eighth
+did not fit, and all connections waited behind it.
+
+## Fix
+
+Ordinary requests, large reads, scans and metadata changes have separate memory, and each connection has a queue for each. The class comes
+from the plan, so an unprepared statement is compiled first and then queued again if it is not ordinary.
+
+Classes alone left one connection able to fill a class, with 4,096 writes to a paused replica. A class that has admitted nothing for 1.5 ms
+now serves the connections that hold little from a reserve. Letting small requests pass the first one was rejected on paper: a large one would starve.
+
+## Cost
+
+All classes together may hold about 12% of a core's memory instead of 3%; the measured heap still limits them. An EXECUTE looks its statement up once more,
+and an unprepared scan, large read or schema statement is compiled twice. Throughput was not measured. Scans still take turns with other scans.
+
+## Tests
+
+`WaitingStatementTest.DelaysNoLookupOfAnyConnection`, `NodeTest.ConnectionThatHoldsAllRequestMemoryStopsNoOther`.

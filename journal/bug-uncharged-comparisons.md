@@ -1,0 +1,26 @@
+# One filter held a core for seconds
+
+## How it showed
+
+An independent model that tested resource limits filtered 5,000 rows with an `IN` of 10,000 values, and a set of 300,000 elements with
+990 `CONTAINS` relations. Lookups waited 2 to 12 s. So they did for `count` of a large static column with `GROUP BY`.
+
+## Cause
+
+Filters compared each candidate and encoded both operands each time, without a charge, and a read result was consumed without yielding.
+Each group copied all inputs of its first row.
+
+## Fix
+
+`cql/value/value_order.h` charges the key encodings, comparisons and normalizations of a request before they run, and encodes and sorts candidates once.
+A condition on a static column is tested once for each read. The page builder yields between costly rows, and a group copies only the inputs that it returns.
+A first charge of 16 bytes for a comparison still let `CONTAINS` run for 2 s; it is 64.
+
+## Cost
+
+A write or one read of rows is refused above about 15 million comparisons. The work on a single row or write still does not yield:
+the `CONTAINS` case held an unoptimized build for 0.3 s before it was refused.
+
+## Tests
+
+`RequestLimitTest.SearchesOfACollectionAreCharged`, `RequestLimitTest.CostlyFilterReturnsEachRowOnce`.
