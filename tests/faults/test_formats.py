@@ -176,7 +176,14 @@ def test_node_refuses_state_files_of_an_unknown_version(tmp_path: Path) -> None:
     ) as cluster:
         node = cluster.nodes[0]
         cluster.run_cluster_command("stop")
-        names = ["sharding", "purge_state", "recovery_state", "dropped_tables", "metadata/*"]
+        names = [
+            "sharding",
+            "clock_state",
+            "purge_state",
+            "recovery_state",
+            "dropped_tables",
+            "metadata/*",
+        ]
         paths = [path for name in names for path in node.data_directory.glob(name)]
         for path in [path for path in paths if path.suffix != ".reserve"]:
             original = path.read_bytes()
