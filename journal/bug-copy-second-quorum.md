@@ -19,4 +19,4 @@ a node that drained, and then restarted behind the partition. An isolated origin
 **Cost.** A node that moves after a crash, or after a stop of all nodes, does not start while a neighbor is down, until that node is removed or `accept-data-loss` is run.
 
 **Tests.** `AddressChangeTest.CopyWaitsForAPeerThatFormsAQuorumWithTheOriginal`, and the simulation's `disk_clone`, which now also starts a copy in a partition.
-`IndistinguishableStartTest.*` shows what remains.
+`IndistinguishableStartTest.*` and `SupersededNodeTest.*` show what remains.

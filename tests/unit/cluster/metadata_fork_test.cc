@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "test_cluster.h"
 
@@ -32,6 +33,16 @@ class MetadataForkTest : public testing::Test {
   void restart_nodes(const std::vector<size_t>& indexes) {
     for (const size_t index : indexes) TestCluster::start_node(nodes[index]);
     for (const size_t index : indexes) ASSERT_OK(cluster.wait_for_start(nodes[index]));
+  }
+
+  // Node 2 cannot tell that its peers ran while it was cut off, so it vouches for node 1.
+  void roll_back_beside_isolated_voter() {
+    cluster.simulation.isolate_machine(*nodes[2].machine);
+    commit_and_roll_back();
+    nodes[0].machine->cut_power();
+    cluster.simulation.run_for(10s);
+    cluster.simulation.heal_network();
+    restart_nodes({1});
   }
 
   std::vector<std::string> list_problems(size_t index) {
@@ -99,16 +110,16 @@ TEST_F(MetadataForkTest, RestartedVotersDoNotWaitForANodeThatIsRemoved) {
       *nodes[1].machine, [&] { return nodes[1].services[0]->change_topology(removal); }));
 }
 
-// Node 2 cannot tell that its peers ran while it was cut off, so it vouches for node 1.
+// A known issue.
+TEST_F(MetadataForkTest, RollbackBesideAnIsolatedVoterLosesAChange) {
+  roll_back_beside_isolated_voter();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+}
+
 class DivergedNodeTest : public MetadataForkTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DivergedNodeTest, OnlyTheNodeThatDiffersFromTheQuorumStops) {
-  cluster.simulation.isolate_machine(*nodes[2].machine);
-  commit_and_roll_back();
-  nodes[0].machine->cut_power();
-  cluster.simulation.run_for(10s);
-  cluster.simulation.heal_network();
-  restart_nodes({1});
+  roll_back_beside_isolated_voter();
   for (int number = 0; number < GetParam(); ++number) {
     ASSERT_OK(create_keyspace(1, fmt::format("fork{}", number)));
   }
@@ -130,14 +141,16 @@ class FiveVoterForkTest : public MetadataForkTest {
 };
 
 TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness) {
-  for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
+  for (const size_t index : {3, 4}) cluster.simulation.isolate_machine(*nodes[index].machine);
   commit_and_roll_back();
   nodes[0].machine->cut_power();
+  cluster.simulation.run_for(10s);
+  cluster.simulation.heal_network();
   // Node 2 has the entry, but cannot win an election.
   for (const size_t index : {3, 4}) {
     cluster.simulation.partition_machines(*nodes[2].machine, *nodes[index].machine);
   }
-  restart_nodes({1, 3, 4});
+  restart_nodes({1});
   cluster.simulation.run_for(5s);
   EXPECT_FALSE(cluster.get_consensus_status(nodes[1]).leader);
   cluster.simulation.heal_network();
