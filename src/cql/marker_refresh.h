@@ -3,8 +3,10 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
+#include "model/cql_type.h"
 #include "protocol/notation.h"
 
 namespace widecore::cql {
@@ -20,11 +22,10 @@ class MarkerRefresh {
   explicit MarkerRefresh(std::string_view driver_name = {});
 
   // Errors: unprepared: the client may have earlier marker types.
-  //         invalid_argument: it has loaded the current ones, but `values` were encoded before
-  //         that.
+  //         invalid_argument: `values` may have lost a field that was added or renamed.
   Result<> check_values(const PreparedStatement& statement,
                         std::span<const protocol::Value> values);
-  void record_prepare(Bytes statement_id);
+  void record_prepare(const PreparedStatement& statement);
 
  private:
   enum class Driver : uint8_t { other, nodejs, scylla_python };
@@ -32,7 +33,12 @@ class MarkerRefresh {
     uint64_t marker_digest = 0;
     uint8_t prepare_count = 0;  // Of those that followed an Unprepared error.
     bool is_prepare_requested = false;
+    // Of the markers, when this connection first used the statement.
+    std::vector<CqlType> initial_types;
   };
+
+  bool is_tracked(const PreparedStatement& statement) const;
+  Progress& get_progress(const PreparedStatement& statement);
 
   Driver driver_ = Driver::other;
   std::map<std::string, Progress, std::less<>> progress_by_statement_id_;

@@ -245,7 +245,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   const Bytes id = statement->id;
   CO_RETURN_IF_ERROR(validate_prepared_id(session, id));
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
-  session.marker_refresh.record_prepare(id);
+  session.marker_refresh.record_prepare(*statement);
   co_await run_on_all_cores([&] {
     return processors_by_core_[get_core_id()]->adopt_statement(id, id_kind, request.text, keyspace);
   });

@@ -158,9 +158,9 @@ class MarkerRefreshTest : public StatementIdTest {
     id_ = prepare_statement(kWritePoint).statement_id;
   }
 
-  std::optional<ErrorCode> write_point(int field_count) {
+  std::optional<ErrorCode> write_point(int field_count, int32_t field_size = -1) {
     std::string value;
-    for (int index = 0; index < field_count; ++index) value += encode_integer(-1);
+    for (int index = 0; index < field_count; ++index) value += encode_integer(field_size);
     return get_error_code(send_request(protocol::ExecuteRequest{id_, {.values = {Value(value)}}}));
   }
 
@@ -182,10 +182,14 @@ TEST_F(MarkerRefreshTest, NodejsWritesOnlyAfterItHasLoadedTheCurrentType) {
   execute_statements({"ALTER TYPE point ADD z int"});
   expect_refresh();
   EXPECT_EQ(write_point(2), ErrorCode::invalid_argument);
+  constexpr int32_t kUndefinedSize = -2;
+  EXPECT_EQ(write_point(3, kUndefinedSize), std::nullopt);
   execute_statements({"ALTER TYPE point RENAME x TO w"});
   expect_refresh();
+  EXPECT_EQ(write_point(3, kUndefinedSize), ErrorCode::invalid_argument);
   connect_driver(kDriverName);
   expect_refresh();
+  EXPECT_EQ(write_point(3, kUndefinedSize), std::nullopt);
 }
 
 TEST_F(MarkerRefreshTest, ScyllaDriverGetsOneUnpreparedErrorForANewField) {
