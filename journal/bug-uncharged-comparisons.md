@@ -14,7 +14,8 @@ Each group copied all inputs of its first row.
 
 `cql/value/value_order.h` charges the key encodings, comparisons and normalizations of a request before they run, and encodes and sorts candidates once.
 A condition on a static column is tested once for each read. The page builder yields between costly rows, and a group copies only the inputs that it returns.
-A first charge of 16 bytes for a comparison still let `CONTAINS` run for 2 s; it is 64.
+A first charge of 16 bytes for a comparison still let `CONTAINS` run for 2 s; it is 64. Charging a linear search for `m[key]` refused a query that selects
+from a large static map in each row, so that is a binary search.
 
 ## Cost
 

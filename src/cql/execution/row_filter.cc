@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/cql_value.h"
+
 namespace widecore::cql {
 namespace {
 
@@ -69,13 +71,21 @@ Result<bool> RowFilter::BoundCondition::test_value(Bytes value, size_t& work_byt
 }
 
 Result<bool> RowFilter::BoundCondition::test_elements(Bytes collection, size_t& work_bytes) const {
-  const bool has_key = condition->element_key.has_value();
-  const bool is_key_searched = has_key || condition->op == RelationOperator::contains_key;
-  ASSIGN_OR_RETURN(const std::optional<CollectionEntry> entry,
-                   find_collection_entry(subject->type, collection, is_key_searched,
-                                         has_key ? element_key : candidates, work_bytes));
-  if (!entry || !has_key) return entry.has_value();
-  return candidates.contains_value(entry->value, work_bytes);
+  const bool is_map = subject->type.kind == TypeKind::map;
+  ByteReader reader(collection);
+  reader.read_bytes(sizeof(int32_t));
+  while (!reader.is_at_end()) {
+    const Bytes key = read_element(reader).value_or(Bytes());
+    const Bytes value = is_map ? read_element(reader).value_or(Bytes()) : key;
+    if (condition->element_key) {
+      ASSIGN_OR_RETURN(const bool has_key, element_key.contains_value(key, work_bytes));
+      if (!has_key) continue;
+    }
+    const Bytes operand = condition->op == RelationOperator::contains_key ? key : value;
+    ASSIGN_OR_RETURN(const bool is_match, candidates.contains_value(operand, work_bytes));
+    if (is_match) return true;
+  }
+  return false;
 }
 
 }  // namespace widecore::cql

@@ -38,6 +38,33 @@ Result<Value> aggregate_elements(const Term& call, Arguments arguments,
   return accumulator.compute_result(context.arena);
 }
 
+struct KeySearchResult {
+  size_t index = 0;  // Of the first entry whose key is not below the searched one.
+  bool is_found = false;
+};
+
+// `elements` are those of a set or map, which are sorted.
+Result<KeySearchResult> search_key(const CqlType& type, const ElementList& elements, Bytes key,
+                                   EvaluationContext& context) {
+  SortedValues searched;
+  RETURN_IF_ERROR(searched.assign_values(type.parameters[0], {&key, 1}, context.work_bytes));
+  const size_t stride = type.parameters.size();
+  size_t start = 0;
+  for (size_t end = elements.size() / stride; start < end;) {
+    const size_t middle = (start + end) / 2;
+    ASSIGN_OR_RETURN(
+        const std::weak_ordering order,
+        searched.compare_with_first(elements[middle * stride].get_bytes(), context.work_bytes));
+    if (order == 0) return KeySearchResult{middle, true};
+    if (order < 0) {
+      start = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return KeySearchResult{start, false};
+}
+
 }  // namespace
 
 std::optional<Term> make_collection_call(std::string_view name, Term operand) {
@@ -67,20 +94,14 @@ Result<Value> select_member(const Term& call, Arguments arguments, EvaluationCon
   const CqlType& type = call.operands[0].type;
   const bool has_key = type.is_collection();
   size_t index = call.index;
-  Value member;
+  const ElementList elements = split_elements(type, arguments[0].get_bytes());
   if (has_key) {
-    SortedValues key;
-    RETURN_IF_ERROR(key.assign_values(type.parameters[0], std::array{arguments.back().get_bytes()},
-                                      context.work_bytes));
-    ASSIGN_OR_RETURN(const std::optional<CollectionEntry> entry,
-                     find_collection_entry(type, arguments[0].get_bytes(), /*is_key_searched=*/true,
-                                           key, context.work_bytes));
-    if (!entry) return Value();
-    index = entry->index;
-    member = entry->value;
-  } else {
-    member = split_elements(type, arguments[0].get_bytes())[index];
+    ASSIGN_OR_RETURN(const KeySearchResult result,
+                     search_key(type, elements, arguments.back().get_bytes(), context));
+    if (!result.is_found) return Value();
+    index = result.index;
   }
+  const Value member = elements[has_key ? (index + 1) * type.parameters.size() - 1 : index];
   if (member.is_null() || arguments.size() == (has_key ? 2 : 1)) return member;
   const CqlType& attribute_type = call.operands[1].type;
   if (attribute_type.is_native()) return arguments[1];
@@ -91,25 +112,17 @@ Result<Value> select_slice(const Term& call, Arguments arguments, EvaluationCont
   const CqlType& type = call.type;
   const ElementList elements = split_elements(type, arguments[0].get_bytes());
   const size_t stride = type.parameters.size();
-  size_t& work_bytes = context.work_bytes;
-  // Returns the index of the first key that is above `bound`, or equal to it if `is_inclusive`.
-  const auto find_first_key = [&](Bytes bound, bool is_inclusive) -> Result<size_t> {
-    SortedValues bounds;
-    RETURN_IF_ERROR(bounds.assign_values(type.parameters[0], {&bound, 1}, work_bytes));
-    for (size_t index = 0; index < elements.size(); index += stride) {
-      ASSIGN_OR_RETURN(const std::weak_ordering order,
-                       bounds.compare_with_first(elements[index].get_bytes(), work_bytes));
-      if (order > 0 || (order == 0 && is_inclusive)) return index;
-    }
-    return elements.size();
-  };
   size_t start = 0;
   size_t end = elements.size();
   if (!arguments[1].is_null()) {
-    ASSIGN_OR_RETURN(start, find_first_key(arguments[1].get_bytes(), /*is_inclusive=*/true));
+    ASSIGN_OR_RETURN(const KeySearchResult lower,
+                     search_key(type, elements, arguments[1].get_bytes(), context));
+    start = lower.index * stride;
   }
   if (!arguments[2].is_null()) {
-    ASSIGN_OR_RETURN(end, find_first_key(arguments[2].get_bytes(), /*is_inclusive=*/false));
+    ASSIGN_OR_RETURN(const KeySearchResult upper,
+                     search_key(type, elements, arguments[2].get_bytes(), context));
+    end = (upper.index + (upper.is_found ? 1 : 0)) * stride;
   }
   const Arguments selected = Arguments(elements).first(end).subspan(std::min(start, end));
   if (arguments[0].is_null() || (selected.empty() && !type.is_frozen)) return Value();

@@ -117,20 +117,4 @@ Result<std::weak_ordering> SortedValues::compare_with_first(Bytes value, size_t&
   return compare_sort_keys(*type_, sort_key, entries_[0].sort_key);
 }
 
-Result<std::optional<CollectionEntry>> find_collection_entry(const CqlType& type, Bytes collection,
-                                                             bool is_key_searched,
-                                                             const SortedValues& candidates,
-                                                             size_t& work_bytes) {
-  ByteReader reader(collection);
-  reader.read_bytes(sizeof(int32_t));
-  for (size_t index = 0; !reader.is_at_end(); ++index) {
-    const Bytes key = read_element(reader).value_or(Bytes());
-    const Bytes value = type.kind == TypeKind::map ? read_element(reader).value_or(Bytes()) : key;
-    ASSIGN_OR_RETURN(const bool is_match,
-                     candidates.contains_value(is_key_searched ? key : value, work_bytes));
-    if (is_match) return CollectionEntry{index, value};
-  }
-  return std::nullopt;
-}
-
 }  // namespace widecore::cql

@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <compare>
-#include <optional>
 #include <span>
 
 #include "cql/value/work_limit.h"
@@ -46,16 +45,5 @@ class SortedValues {
   size_t max_sort_key_size_ = 0;
   mutable ByteBuffer operand_buffer_;
 };
-
-struct CollectionEntry {
-  size_t index = 0;
-  Bytes value;  // For a list or set, the element.
-};
-
-// Returns the first entry of `collection` whose key, or else whose value, is among `candidates`.
-Result<std::optional<CollectionEntry>> find_collection_entry(const CqlType& type, Bytes collection,
-                                                             bool is_key_searched,
-                                                             const SortedValues& candidates,
-                                                             size_t& work_bytes);
 
 }  // namespace widecore::cql

@@ -49,6 +49,15 @@ TEST_F(RequestLimitTest, SearchesOfACollectionAreCharged) {
   EXPECT_THAT(get_error_message(make_query(990)), HasSubstr("processed bytes"));
 }
 
+TEST_F(RequestLimitTest, EachRowMaySelectFromALargeStaticMap) {
+  execute_statements(
+      {"CREATE TABLE t (k int, c int, v int, m map<int, int> static, PRIMARY KEY (k, c))",
+       fmt::format("UPDATE t SET v = 0, m = {{{}}} WHERE k = 1 AND c IN ({})",
+                   join_items("{0}: {0}", 5000), join_items("{}", 4000))});
+  EXPECT_EQ(fetch_all_pages("SELECT count(m[4999]), max(m[4999..]) FROM t WHERE k = 1", 0),
+            "4000 {'4999': 4999}");
+}
+
 // Each decimal costs about a time slice, so the page is suspended after nearly every row.
 TEST_F(RequestLimitTest, CostlyFilterReturnsEachRowOnce) {
   const std::string digits(4800, '7');
