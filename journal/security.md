@@ -71,3 +71,19 @@ Verifying a reloaded certificate with the node's own `tls_ca_file` is not enough
 once passes that check, and still cuts the node off. So the authorities in use and each running peer
 verify it too. The peers are asked by an RPC over the existing connections and not by a trial handshake,
 whose failure under TLS 1.3 gives the client no reason. A peer that is down, or runs 0.1.0, is not asked.
+
+## Limits that stay
+
+**TLS is off by default.** It needs an authority that only the operator can provide: generated certificates that nobody verifies would not stop whoever
+can alter packets. Requiring it would keep every existing cluster from upgrading. A password and a cluster secret are required on a network address, and a
+running cluster can [enable TLS](bug-secret-change-needs-outage.md) one node at a time.
+
+**Any certificate from `tls_ca_file` is a member, and members are trusted.** A joining node is in no list yet, so the authority is the list. Where it also
+signs for others, the cluster secret is the second factor. Raft does not tolerate malicious members, and each member can read and write the data anyway.
+A host id certificate omits the address on purpose; one that lists it too can be verified by stock drivers.
+
+**A new password closes no connection.** A role has one password, so closing them would turn each routine change into an outage of all clients that still
+have the old one. `LOGIN = false` disables stolen sessions while it is set, and dropping and creating the role ends them for good.
+
+**Handshakes share a thread with hashes.** Each core queues at most two hashes, and pauses after a wrong password, so the delay is bounded. Another
+thread would take CPU time from the cores, on behalf of peers without credentials.

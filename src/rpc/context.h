@@ -28,8 +28,13 @@ struct RpcOptions {
   std::optional<IpAddress> bind_address;
   // If not empty, both sides of a connection prove that they know it.
   std::string cluster_secret;
-  // If not null, connections use mutual TLS. It belongs to this core.
-  security::TlsContext* tls = nullptr;
+  // If not empty, a peer that connects may prove this secret instead.
+  std::string alternate_cluster_secret;
+  // Each is null for plaintext, or belongs to this core and adds mutual TLS.
+  security::TlsContext* outbound_tls = nullptr;
+  security::TlsContext* inbound_tls = nullptr;
+  // A peer that connects may omit TLS if it proves the cluster secret.
+  bool is_inbound_tls_optional = false;
   // A connection refuses new calls and messages while this many bytes are unsent.
   size_t max_unsent_bytes = 4_MiB;
   // On the foreground lane, see Connection::get_read_send_time() and BatchingIntervals.

@@ -44,8 +44,8 @@ struct Transcript {
   std::string connector_nonce;
   WIDECORE_FIELDS(preamble, target, acceptor_nonce, connector_nonce)
 
-  std::string compute_proof(const RpcOptions& options, Bytes side) const {
-    return security::compute_mac(options.cluster_secret, serialize(std::tie(side, *this)));
+  std::string compute_proof(Bytes secret, Bytes side) const {
+    return security::compute_mac(secret, serialize(std::tie(side, *this)));
   }
 };
 
@@ -54,17 +54,24 @@ Result<> check_proof(Bytes received, Bytes expected) {
   return make_error(ErrorCode::unauthorized, "the nodes have different cluster secrets");
 }
 
-Task<Result<Socket>> add_tls(const RpcOptions& options, Socket socket, TlsRole role, Uuid host_id,
+Task<Result<Socket>> add_tls(security::TlsContext* tls, Socket socket, TlsRole role, Uuid host_id,
                              MonotonicTime deadline) {
-  if (options.tls == nullptr) co_return socket;
-  co_return co_await options.tls->perform_handshake(std::move(socket), role, deadline, host_id);
+  if (tls == nullptr) co_return socket;
+  co_return co_await tls->perform_handshake(std::move(socket), role, deadline, host_id);
 }
 
 }  // namespace
 
 SecurityMode get_security_mode(const RpcOptions& options) {
-  if (options.tls != nullptr) return SecurityMode::tls;
+  if (options.outbound_tls != nullptr) return SecurityMode::tls;
   return options.cluster_secret.empty() ? SecurityMode::none : SecurityMode::secret;
+}
+
+bool accepts_security_mode(const RpcOptions& options, SecurityMode mode) {
+  if (options.inbound_tls == nullptr) return mode == get_security_mode(options);
+  return mode == SecurityMode::tls ||
+         (mode == SecurityMode::secret && options.is_inbound_tls_optional &&
+          !options.cluster_secret.empty());
 }
 
 Task<Result<Socket>> authenticate_outbound(const RpcOptions& options, Socket socket,
@@ -74,19 +81,23 @@ Task<Result<Socket>> authenticate_outbound(const RpcOptions& options, Socket soc
   Transcript transcript{preamble, target, {}, security::generate_random_bytes(kNonceSize)};
   CO_ASSIGN_OR_RETURN(transcript.acceptor_nonce,
                       co_await receive_frame(socket, FrameKind::challenge, kNonceSize, deadline));
-  CO_ASSIGN_OR_RETURN(socket, co_await add_tls(options, std::move(socket), TlsRole::client,
-                                               preamble.identities.target_host_id, deadline));
-  send_frame(socket, FrameKind::proof,
-             transcript.connector_nonce + transcript.compute_proof(options, "connector"));
+  CO_ASSIGN_OR_RETURN(socket,
+                      co_await add_tls(options.outbound_tls, std::move(socket), TlsRole::client,
+                                       preamble.identities.target_host_id, deadline));
+  send_frame(
+      socket, FrameKind::proof,
+      transcript.connector_nonce + transcript.compute_proof(options.cluster_secret, "connector"));
   Result<std::string> proof =
       co_await receive_frame(socket, FrameKind::proof, security::kMacSize, deadline);
   // A TLS 1.3 client completes its handshake before the server has verified its certificate.
-  if (!proof && proof.error().code == ErrorCode::connection_failed && options.tls != nullptr) {
+  if (!proof && proof.error().code == ErrorCode::connection_failed &&
+      options.outbound_tls != nullptr) {
     co_return make_error(ErrorCode::unauthorized,
                          "the peer stopped, or rejected this node's certificate");
   }
   CO_RETURN_IF_ERROR(proof);
-  CO_RETURN_IF_ERROR(check_proof(*proof, transcript.compute_proof(options, "acceptor")));
+  CO_RETURN_IF_ERROR(
+      check_proof(*proof, transcript.compute_proof(options.cluster_secret, "acceptor")));
   co_return socket;
 }
 
@@ -96,21 +107,29 @@ Task<Result<Socket>> authenticate_inbound(const RpcOptions& options, Socket sock
   const MonotonicTime deadline = get_monotonic_time() + kTimeout;
   Transcript transcript{preamble, options.address, security::generate_random_bytes(kNonceSize)};
   send_frame(socket, FrameKind::challenge, transcript.acceptor_nonce);
-  CO_ASSIGN_OR_RETURN(socket, co_await add_tls(options, std::move(socket), TlsRole::mutual_server,
+  security::TlsContext* tls =
+      preamble.security_mode == SecurityMode::tls ? options.inbound_tls : nullptr;
+  CO_ASSIGN_OR_RETURN(socket, co_await add_tls(tls, std::move(socket), TlsRole::mutual_server,
                                                preamble.identities.source_host_id, deadline));
   CO_ASSIGN_OR_RETURN(
       const std::string response,
       co_await receive_frame(socket, FrameKind::proof, kNonceSize + security::kMacSize, deadline));
   transcript.connector_nonce = response.substr(0, kNonceSize);
-  const Result<> validity = check_proof(Bytes(response).substr(kNonceSize),
-                                        transcript.compute_proof(options, "connector"));
+  const auto check_secret = [&](Bytes candidate) {
+    return check_proof(Bytes(response).substr(kNonceSize),
+                       transcript.compute_proof(candidate, "connector"));
+  };
+  const std::string& alternate = options.alternate_cluster_secret;
+  const std::string& secret =
+      !alternate.empty() && check_secret(alternate) ? alternate : options.cluster_secret;
+  const Result<> validity = check_secret(secret);
   if (!validity) {
     append_frame(socket.get_output(), {FrameKind::reject},
                  [&](ByteBuffer& output) { append_error(output, validity.error()); });
     co_await socket.drain_output(0, deadline);
     co_return std::unexpected(validity.error());
   }
-  send_frame(socket, FrameKind::proof, transcript.compute_proof(options, "acceptor"));
+  send_frame(socket, FrameKind::proof, transcript.compute_proof(secret, "acceptor"));
   co_return socket;
 }
 

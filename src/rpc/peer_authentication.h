@@ -8,7 +8,9 @@
 // empty if get_security_mode() is `none`. docs/internode-protocol.md specifies it.
 namespace widecore::rpc {
 
+// The mode of outbound connections.
 SecurityMode get_security_mode(const RpcOptions& options);
+bool accepts_security_mode(const RpcOptions& options, SecurityMode mode);
 
 // Both return the socket for frames, after the preamble has been sent or received on `socket`.
 // Errors: unauthorized, connection_failed, timeout, and the reason for which the peer rejected.

@@ -1,5 +1,9 @@
 #include "rpc/rpc_service.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+
 #include "base/assert.h"
 #include "base/logging.h"
 #include "rpc/peer_authentication.h"
@@ -14,6 +18,11 @@ constexpr size_t kHandlerOverheadBytes = 4_KiB;
 constexpr Verb kProbeVerb{0, Lane::control, SchedulingClass::system};
 // Shorter than a machine takes to boot.
 constexpr Duration kMaxUnprobedIdleTime = 2s;
+
+// The number of inbound connections that may be unauthenticated.
+size_t get_max_handshake_count() {
+  return std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 16, 64, 1024);
+}
 
 class AwaitedCall final : public Call {
  public:
@@ -59,7 +68,8 @@ Task<> probe_connection(Peer& peer, MonotonicTime deadline) {
 
 }  // namespace
 
-RpcService::RpcService(RpcOptions options) : context_(std::move(options)) {
+RpcService::RpcService(RpcOptions options)
+    : context_(std::move(options)), handshake_limiter_(get_max_handshake_count()) {
   register_raw_handler(kProbeVerb, [](const Responder& responder, Bytes /*payload*/) {
     responder.send_response([](ByteBuffer&) {});
   });
@@ -138,11 +148,17 @@ Semaphore::Permit RpcService::admit_call(const Responder& responder, size_t payl
 
 Task<> RpcService::accept_connections(Listener listener) {
   while (Result<AcceptedConnection> connection = co_await listener.accept_connection()) {
-    spawn(route_connection(std::move(*connection)));
+    auto slot = co_await handshake_limiter_.admit_connection(*connection);
+    // After a restart all cores of all members connect at once, and must not evict each other.
+    slot->set_evictable(std::ranges::none_of(context_.directory.members, [&](const auto& member) {
+      return member.address.ip == connection->get_remote_address().ip;
+    }));
+    spawn(route_connection(std::move(*connection), std::move(slot)));
   }
 }
 
-Task<> RpcService::route_connection(AcceptedConnection connection) {
+Task<> RpcService::route_connection(AcceptedConnection connection,
+                                    std::unique_ptr<security::ConnectionLimiter::Slot> /*slot*/) {
   const Result<ByteBuffer> input =
       co_await connection.read_preamble(kPreambleSize, kPreambleTimeout);
   if (!input) co_return;
@@ -155,7 +171,7 @@ Task<> RpcService::route_connection(AcceptedConnection connection) {
   }
   RpcService* target = services_by_core_[preamble->target_core];
   co_await run_on_core(preamble->target_core, [&] {
-    spawn(target->run_inbound_connection(Socket(std::move(connection)), *preamble));
+    return target->admit_peer(Socket(std::move(connection)), *preamble);
   });
 }
 
@@ -172,7 +188,7 @@ Result<> RpcService::validate_preamble(const Preamble& preamble) const {
                       "protocol version {} instead of {}; upgrade widecore on this node",
                       context_.min_protocol_version, preamble.max_version);
   }
-  if (preamble.security_mode != get_security_mode(context_.options)) {
+  if (!accepts_security_mode(context_.options, preamble.security_mode)) {
     return make_error(ErrorCode::invalid_configuration,
                       "the nodes differ in their use of cluster_secret_file or internode_tls");
   }
@@ -188,7 +204,7 @@ Result<> RpcService::validate_preamble(const Preamble& preamble) const {
   return {};
 }
 
-Task<> RpcService::run_inbound_connection(Socket socket, Preamble preamble) {
+Task<> RpcService::admit_peer(Socket socket, Preamble preamble) {
   Result<Socket> authenticated =
       co_await authenticate_inbound(context_.options, std::move(socket), preamble);
   if (!authenticated) {
@@ -200,8 +216,12 @@ Task<> RpcService::run_inbound_connection(Socket socket, Preamble preamble) {
   }
   const Result<Endpoint> source = context_.directory.identify_source(preamble);
   if (!source) co_return co_await reject_connection(std::move(*authenticated), source.error());
-  Connection connection(context_, get_peer(*source, preamble.lane));
-  co_await connection.run_inbound(std::move(*authenticated), preamble);
+  spawn(run_inbound_connection(std::move(*authenticated), preamble, *source));
+}
+
+Task<> RpcService::run_inbound_connection(Socket socket, Preamble preamble, Endpoint source) {
+  Connection connection(context_, get_peer(source, preamble.lane));
+  co_await connection.run_inbound(std::move(socket), preamble);
 }
 
 }  // namespace widecore::rpc

@@ -7,6 +7,7 @@
 #include "base/serialization.h"
 #include "rpc/peer.h"
 #include "runtime/task.h"
+#include "security/connection_limiter.h"
 
 namespace widecore::rpc {
 
@@ -138,14 +139,18 @@ class RpcService {
   }
 
   Task<> accept_connections(Listener listener);
-  Task<> route_connection(AcceptedConnection connection);
+  Task<> route_connection(AcceptedConnection connection,
+                          std::unique_ptr<security::ConnectionLimiter::Slot> slot);
   Result<> validate_preamble(const Preamble& preamble) const;
-  Task<> run_inbound_connection(Socket socket, Preamble preamble);
+  // Returns when the peer is rejected, or its connection runs in another task.
+  Task<> admit_peer(Socket socket, Preamble preamble);
+  Task<> run_inbound_connection(Socket socket, Preamble preamble, Endpoint source);
 
   Context context_;
   std::map<std::pair<Endpoint, Lane>, Peer> peers_;
   std::vector<RpcService*> services_by_core_;
   Semaphore handler_memory_{kHandlerMemoryBytes};
+  security::ConnectionLimiter handshake_limiter_;
 };
 
 }  // namespace widecore::rpc

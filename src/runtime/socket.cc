@@ -49,6 +49,10 @@ Task<Result<ByteBuffer>> AcceptedConnection::read_preamble(size_t size, Duration
   co_return preamble;
 }
 
+std::function<void()> AcceptedConnection::make_abort_function() const {
+  return socket_->make_abort_function();
+}
+
 bool Socket::InputAwaiter::await_ready() {
   // Moving the staged input resumes receiving, so it waits until the reader needs it.
   if (stream.get_input_size() < min_bytes) stream.prepare_input();

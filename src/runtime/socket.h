@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -51,6 +52,8 @@ class AcceptedConnection {
   const SocketAddress& get_remote_address() const;
   // Reads exactly `size` bytes and no more. Errors: timeout, connection_failed.
   Task<Result<ByteBuffer>> read_preamble(size_t size, Duration timeout);
+  // The function ends the connection, if it still exists, whichever core has adopted it by then.
+  std::function<void()> make_abort_function() const;
 
  private:
   friend class Socket;

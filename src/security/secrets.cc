@@ -61,17 +61,23 @@ bool verify_password(const std::string& hash, Bytes password) {
   return argon2id_verify(hash.c_str(), password.data(), password.size()) == ARGON2_OK;
 }
 
-Result<std::string> read_secret_file(const std::string& path, size_t min_size) {
-  std::ifstream file(path);
+Result<> check_secret_file_mode(const std::string& path) {
   struct stat status{};
-  if (!file || stat(path.c_str(), &status) != 0) {
-    return make_error(ErrorCode::invalid_configuration, "cannot read {}: {}", path,
-                      std::strerror(errno));
-  }
-  if (S_ISREG(status.st_mode) && (status.st_mode & (S_IROTH | S_IWOTH)) != 0) {
+  if (stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
+      (status.st_mode & (S_IROTH | S_IWOTH)) != 0) {
     return make_error(ErrorCode::invalid_configuration,
                       "{0} is accessible to every user; run 'chmod o= {0}'", path);
   }
+  return {};
+}
+
+Result<std::string> read_secret_file(const std::string& path, size_t min_size) {
+  std::ifstream file(path);
+  if (!file) {
+    return make_error(ErrorCode::invalid_configuration, "cannot read {}: {}", path,
+                      std::strerror(errno));
+  }
+  RETURN_IF_ERROR(check_secret_file_mode(path));
   std::string secret(2 * kMaxPasswordSize, '\0');
   secret.resize(file.read(secret.data(), secret.size()).gcount());
   if (secret.starts_with(kByteOrderMark)) secret.erase(0, kByteOrderMark.size());

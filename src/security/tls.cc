@@ -4,6 +4,7 @@
 
 #include "runtime/cross_core.h"
 #include "security/node_certificate.h"
+#include "security/secrets.h"
 #include "security/tls_stream.h"
 
 namespace widecore::security {
@@ -60,6 +61,7 @@ Result<TlsCredentials> load_tls_credentials_blocking(const TlsFiles& files) {
                                  "authorities", files.ca_file));
   }
   if (!files.certificate_file.empty()) {
+    RETURN_IF_ERROR(check_secret_file_mode(files.key_file));
     RETURN_IF_ERROR(
         check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
                      "certificate", files.certificate_file));

@@ -127,6 +127,8 @@ class AttachedSocket final : public UnattachedSocket {
     co_return std::unexpected(EOPNOTSUPP);
   }
   SocketStream* attach_to_core() override { return stream_; }
+  // A Socket adopts this object at once.
+  std::function<void()> make_abort_function() const override { return nullptr; }
 
  private:
   SocketStream* stream_;

@@ -28,7 +28,7 @@ class Authenticator {
   // Client addresses take turns.
   // Errors: unauthorized. overloaded: too many other passwords await verification.
   Task<Result<Role>> authenticate_role(std::shared_ptr<const Schema> schema, std::string name,
-                                       std::string password, IpAddress client_address = {});
+                                       std::string password, IpAddress client_address);
 
  private:
   bool is_verified(const std::string& name, Bytes fingerprint) const;

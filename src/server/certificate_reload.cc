@@ -82,7 +82,8 @@ Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, rpc::Endpoi
 Task<Result<>> check_with_peers(Node& node, TlsCredentials candidate) {
   const auto& cluster = node.get_services().cluster;
   const auto metadata = cluster ? cluster->get_metadata() : nullptr;
-  if (!node.get_configuration().internode_tls || metadata == nullptr) co_return Result<>();
+  if (!node.get_configuration().accepts_internode_tls() || metadata == nullptr)
+    co_return Result<>();
   std::vector<Task<Result<>>> checks;
   for (const cluster::NodeInfo& peer : metadata->get_nodes()) {
     if (peer.id != metadata->get_local_node_id() && peer.is_participant() &&
@@ -121,7 +122,7 @@ Task<Result<TlsCredentials>> load_verified_credentials(
 }  // namespace
 
 void register_certificate_handler(Node& node) {
-  if (!node.get_configuration().internode_tls) return;
+  if (!node.get_configuration().accepts_internode_tls()) return;
   node.get_services().rpc->register_call_handler<CertificateQuery>(
       [&node](rpc::Endpoint source, CertificateQuery query) -> Task<Result<CertificateResponse>> {
         const TlsCredentials credentials = get_credentials(node);

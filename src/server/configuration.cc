@@ -80,10 +80,13 @@ std::vector<Setting> build_settings() {
                      "Holds the password of the role 'admin'. If set, clients must log in."),
       define_setting("cluster_secret_file", &C::cluster_secret_file,
                      "Holds the secret with which nodes prove their membership."),
+      define_setting("alternate_cluster_secret_file", &C::alternate_cluster_secret_file,
+                     "Holds a second secret that peers may prove, while the secret is replaced."),
       define_setting("cql_tls", &C::cql_tls, "Whether the CQL ports use TLS."),
       define_setting("http_tls", &C::http_tls, "Whether the HTTP port uses TLS."),
-      define_setting("internode_tls", &C::internode_tls,
-                     "Whether nodes use mutual TLS. Equal on all nodes."),
+      define_setting("internode_tls", &C::internode_tls, "Whether nodes use mutual TLS."),
+      define_setting("internode_tls_optional", &C::internode_tls_optional,
+                     "Whether peers may connect with or without TLS, while internode_tls changes."),
       define_setting(
           "tls_certificate_file", &C::tls_certificate_file,
           "The PEM certificate chain of this node, which names its IP address or host id."),
@@ -167,6 +170,14 @@ Result<> validate_security(const Configuration& configuration) {
       return make_missing_error("'cluster_secret_file' or 'internode_tls'", kReason);
     }
   }
+  if (configuration.cluster_secret_file.empty()) {
+    if (configuration.internode_tls_optional) {
+      return make_missing_error("'cluster_secret_file'", "for internode_tls_optional");
+    }
+    if (!configuration.alternate_cluster_secret_file.empty()) {
+      return make_missing_error("'cluster_secret_file'", "for alternate_cluster_secret_file");
+    }
+  }
   if (!configuration.uses_tls()) return {};
   if (configuration.tls_certificate_file.empty()) {
     return make_missing_error("'tls_certificate_file'", "for TLS");
@@ -225,9 +236,9 @@ Result<Configuration> load_configuration_file(const std::string& path) {
   if (const Result<> result = apply_yaml_settings(configuration, yaml); !result) {
     return make_error(ErrorCode::invalid_configuration, "{}: {}", path, result.error().message);
   }
-  for (const auto member :
-       {&C::data_directory, &C::superuser_password_file, &C::cluster_secret_file,
-        &C::tls_certificate_file, &C::tls_key_file, &C::tls_ca_file}) {
+  for (const auto member : {&C::data_directory, &C::superuser_password_file,
+                            &C::cluster_secret_file, &C::alternate_cluster_secret_file,
+                            &C::tls_certificate_file, &C::tls_key_file, &C::tls_ca_file}) {
     std::string& value = configuration.*member;
     if (!value.empty()) value = std::filesystem::path(path).parent_path() / value;
   }

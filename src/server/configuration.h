@@ -37,9 +37,11 @@ struct Configuration {
 
   std::string superuser_password_file;
   std::string cluster_secret_file;
+  std::string alternate_cluster_secret_file;
   bool cql_tls = false;
   bool http_tls = false;
   bool internode_tls = false;
+  bool internode_tls_optional = false;
   std::string tls_certificate_file;
   std::string tls_key_file;
   std::string tls_ca_file;
@@ -76,7 +78,8 @@ struct Configuration {
   LogLevel log_level = LogLevel::info;
 
   IpAddress get_advertised_address() const { return advertised_address.value_or(listen_address); }
-  bool uses_tls() const { return cql_tls || http_tls || internode_tls; }
+  bool accepts_internode_tls() const { return internode_tls || internode_tls_optional; }
+  bool uses_tls() const { return cql_tls || http_tls || accepts_internode_tls(); }
   // Without http_tls, the HTTP port then accepts both TLS and, except for the admin API, plaintext.
   bool requires_tls_for_admin_api() const {
     return http_tls || (uses_tls() && !superuser_password_file.empty());

@@ -19,9 +19,12 @@ Task<Result<>> reload_secret_files(Node& node) {
                       co_await run_on_auxiliary_thread([configuration = node.get_configuration()] {
                         return read_secrets(configuration);
                       }));
-  if (material.cluster_secret != node.get_services().security->cluster_secret) {
-    log_warning(
-        "the content of cluster_secret_file has changed, which needs a restart of all nodes");
+  const CoreSecurity& current = *node.get_services().security;
+  if (material.cluster_secret != current.cluster_secret) {
+    log_warning("the content of cluster_secret_file has changed, which needs a restart");
+  }
+  if (material.alternate_cluster_secret != current.alternate_cluster_secret) {
+    log_warning("the content of alternate_cluster_secret_file has changed, which needs a restart");
   }
   if (material.built_in_role_hash.empty()) co_return Result<>();
   co_await run_on_all_cores([&] {

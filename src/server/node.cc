@@ -98,7 +98,10 @@ rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreS
           .address = {configuration.get_advertised_address(), configuration.internode_port},
           .bind_address = configuration.listen_address,
           .cluster_secret = security.cluster_secret,
-          .tls = configuration.internode_tls ? security.tls.get() : nullptr,
+          .alternate_cluster_secret = security.alternate_cluster_secret,
+          .outbound_tls = configuration.internode_tls ? security.tls.get() : nullptr,
+          .inbound_tls = configuration.accepts_internode_tls() ? security.tls.get() : nullptr,
+          .is_inbound_tls_optional = configuration.internode_tls_optional,
           .max_send_interval = configuration.internode_send_interval_us * 1us};
 }
 

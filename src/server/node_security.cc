@@ -28,6 +28,11 @@ Result<SecurityMaterial> read_secrets(const Configuration& configuration) {
     // OpenSSL takes milliseconds to load its algorithms on first use, which would stall a core.
     static_cast<void>(security::compute_mac(material.cluster_secret, {}));
   }
+  if (!configuration.alternate_cluster_secret_file.empty()) {
+    ASSIGN_OR_RETURN(material.alternate_cluster_secret,
+                     security::read_secret_file(configuration.alternate_cluster_secret_file,
+                                                kMinClusterSecretSize));
+  }
   return material;
 }
 
@@ -76,6 +81,7 @@ Result<std::optional<Uuid>> find_configured_host_id(const Configuration& configu
 
 CoreSecurity::CoreSecurity(const SecurityMaterial& material)
     : cluster_secret(material.cluster_secret),
+      alternate_cluster_secret(material.alternate_cluster_secret),
       authenticator(material.built_in_role_hash.empty()
                         ? nullptr
                         : std::make_unique<Authenticator>(material.built_in_role_hash)),

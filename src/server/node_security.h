@@ -13,6 +13,7 @@ namespace widecore::server {
 struct SecurityMaterial {
   std::string built_in_role_hash;
   std::string cluster_secret;
+  std::string alternate_cluster_secret;
   security::TlsCredentials tls_credentials;
 };
 
@@ -33,6 +34,7 @@ struct CoreSecurity {
   explicit CoreSecurity(const SecurityMaterial& material);
 
   const std::string cluster_secret;
+  const std::string alternate_cluster_secret;
   const std::unique_ptr<Authenticator> authenticator;  // Null if clients need not log in.
   const std::unique_ptr<security::TlsContext> tls;     // Null if no port uses TLS.
 };

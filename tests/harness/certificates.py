@@ -1,7 +1,13 @@
-"""TLS certificates for test clusters."""
+"""TLS certificates and secret files for test clusters."""
 
 import subprocess
 from pathlib import Path
+
+
+def write_secret(path: Path, text: str) -> Path:
+    path.touch(mode=0o600)
+    path.write_text(text + "\r\n")
+    return path
 
 
 def create_certificate(directory: Path, name: str, *options: object) -> None:

@@ -19,7 +19,7 @@ from cassandra.auth import PlainTextAuthProvider
 from cassandra.cluster import NoHostAvailable, Session
 from cassandra.query import BatchStatement, BatchType
 
-from harness.certificates import create_certificate, create_node_certificate
+from harness.certificates import create_certificate, create_node_certificate, write_secret
 from harness.cluster import (
     BINARY,
     HTTP_OPENER,
@@ -40,12 +40,6 @@ PASSWORD = secrets.token_hex(8)
 CLUSTER_SECRET = secrets.token_hex(16)
 BAD_CREDENTIALS_ERROR = 0x0100
 PROTOCOL_ERROR = 0x000A
-
-
-def write_secret(path: Path, text: str) -> Path:
-    path.touch(mode=0o600)
-    path.write_text(text + "\r\n")
-    return path
 
 
 @dataclass

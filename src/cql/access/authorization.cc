@@ -71,13 +71,18 @@ class Authorizer {
 
 }  // namespace
 
-Result<> authorize_statement(const Schema& schema, const RoleLogin& login,
-                             const StatementPlan& plan) {
+Result<const Role*> find_login_role(const Schema& schema, const RoleLogin& login) {
   const Role* role = schema.find_role(login.name);
   if (role == nullptr || role->id != login.role_id || !role->can_login) {
     return make_error(ErrorCode::unauthorized, "role {} was dropped or may no longer log in",
                       login.name);
   }
+  return role;
+}
+
+Result<> authorize_statement(const Schema& schema, const RoleLogin& login,
+                             const StatementPlan& plan) {
+  ASSIGN_OR_RETURN(const Role* role, find_login_role(schema, login));
   if (role->is_superuser) return {};
   const Authorizer authorizer(login.name, *role);
   if (const auto* utility = std::get_if<UtilityPlan>(&plan.body)) {

@@ -40,6 +40,9 @@ Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleSta
     if (password->empty() || password->size() > security::kMaxPasswordSize) {
       co_return make_invalid_error("a password has 1 to {} bytes", security::kMaxPasswordSize);
     }
+    const Semaphore::Permit permit = co_await services.password_hash_mutex.acquire();
+    // The statement may have expired, or lost its permission, in that queue.
+    CO_RETURN_IF_ERROR(precondition(services.cluster.get_metadata()->get_schema()));
     change.password_hash =
         co_await run_on_auxiliary_thread([&] { return security::hash_password(*password); });
   }

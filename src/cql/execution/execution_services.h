@@ -24,6 +24,8 @@ struct ExecutionServices {
   PauseDetector pause_detector;
   WriteTimeEstimator write_times{write_clock, pause_detector, options.write_timeout};
   LongJobRunner long_jobs;
+  // Keeps new passwords from queueing on the auxiliary thread ahead of logins.
+  Semaphore password_hash_mutex{1};
   Semaphore unpaged_result_memory{get_max_computed_bytes()};
   // While that or the heap is exhausted, only its holder enlarges an unpaged result.
   Semaphore large_result_mutex{1};

@@ -79,6 +79,8 @@ class UnattachedSocket {
                                             MonotonicTime deadline) = 0;
   // Transfers the connection to a new stream on the current core.
   virtual SocketStream* attach_to_core() = 0;
+  // See AcceptedConnection.
+  virtual std::function<void()> make_abort_function() const = 0;
 
   SocketAddress local_address;
   SocketAddress remote_address;

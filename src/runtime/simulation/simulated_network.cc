@@ -155,6 +155,11 @@ void SimulatedNetwork::close_endpoint(SimulatedEndpoint& endpoint) {
   send_segment(endpoint, endpoint.input.empty() ? SegmentType::end_of_stream : SegmentType::reset);
 }
 
+void SimulatedNetwork::abort_connection(SimulatedEndpoint& endpoint) {
+  send_segment(endpoint, SegmentType::reset);
+  send_segment(*endpoint.peer, SegmentType::reset);
+}
+
 void SimulatedNetwork::close_port(SimulatedHost& host, uint16_t port_number) {
   const std::shared_ptr<SimulatedPort> port = host.listening_ports.at(port_number);
   host.listening_ports.erase(port_number);

@@ -97,6 +97,8 @@ class SimulatedNetwork {
     return events_.get_time() - endpoint.last_input_time;
   }
   void close_endpoint(SimulatedEndpoint& endpoint);
+  // Sends a reset to both ends.
+  void abort_connection(SimulatedEndpoint& endpoint);
   void close_port(SimulatedHost& host, uint16_t port_number);
   uint16_t allocate_port(SimulatedHost& host);
 

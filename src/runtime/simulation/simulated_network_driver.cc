@@ -88,6 +88,12 @@ class SimulatedSocket final : public UnattachedSocket {
 
   SocketStream* attach_to_core() override { return new SimulatedStream(std::move(endpoint_)); }
 
+  std::function<void()> make_abort_function() const override {
+    return [endpoint = endpoint_] {
+      if (!endpoint->is_closed) endpoint->network->abort_connection(*endpoint);
+    };
+  }
+
  private:
   EndpointPointer endpoint_;
   ConditionVariable has_changed_;

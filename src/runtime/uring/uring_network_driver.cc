@@ -80,7 +80,8 @@ UringNetworkDriver& get_current_driver() {
 
 class UringStream final : public SocketStream {
  public:
-  UringStream(FileDescriptor socket, const SocketAddress& local, const SocketAddress& remote)
+  UringStream(std::shared_ptr<FileDescriptor> socket, const SocketAddress& local,
+              const SocketAddress& remote)
       : SocketStream(local, remote), socket_(std::move(socket)) {
     resume_receiving();
   }
@@ -103,7 +104,7 @@ class UringStream final : public SocketStream {
     send_.is_pending = true;
     ++driver_.get_statistics().send_count;
     driver_.get_ring().queue_request(&send_, [&](io_uring_sqe* entry) {
-      io_uring_prep_send(entry, socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+      io_uring_prep_send(entry, socket_->get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     });
   }
 
@@ -118,7 +119,7 @@ class UringStream final : public SocketStream {
     receive_.is_pending = true;
     is_receive_cancelled_ = false;
     driver_.get_ring().queue_request(&receive_, [&](io_uring_sqe* entry) {
-      io_uring_prep_recv(entry, socket_.get(), nullptr, 0, 0);
+      io_uring_prep_recv(entry, socket_->get(), nullptr, 0, 0);
       // The first receive starts before the owner can enable batching.
       if (has_received_ && !batches_receives() && !is_read_ahead_disabled()) {
         entry->ioprio |= IORING_RECV_MULTISHOT;
@@ -154,7 +155,7 @@ class UringStream final : public SocketStream {
   ArrivedInput get_arrived_input() const override {
     tcp_info info{};
     socklen_t size = sizeof(info);
-    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size);
     return {std::max<uint64_t>(info.tcpi_bytes_received, get_delivered_offset()),
             std::max<Duration>(info.tcpi_last_data_recv * 1ms - kMaxKernelTickError, {})};
   }
@@ -162,7 +163,7 @@ class UringStream final : public SocketStream {
   // Ends the pending requests. The descriptor stays open until then, so that its number is not
   // reused while a queued request names it.
   void close_transport() override {
-    shutdown(socket_.get(), SHUT_RDWR);
+    shutdown(socket_->get(), SHUT_RDWR);
     is_shut_down_ = true;
     release_if_unused();
   }
@@ -174,12 +175,12 @@ class UringStream final : public SocketStream {
 
   void release_if_unused() {
     if (!is_shut_down_ || receive_.is_pending || send_.is_pending) return;
-    socket_ = FileDescriptor();
+    socket_.reset();
     if (is_released_) delete this;
   }
 
   UringNetworkDriver& driver_ = get_current_driver();
-  FileDescriptor socket_;
+  std::shared_ptr<FileDescriptor> socket_;
   Request<&UringStream::handle_receive> receive_{*this};
   Request<&UringStream::handle_send> send_{*this};
   bool has_received_ = false;
@@ -190,15 +191,16 @@ class UringStream final : public SocketStream {
 
 class UringSocket final : public UnattachedSocket {
  public:
-  UringSocket(FileDescriptor socket, const SocketAddress& remote) : socket_(std::move(socket)) {
-    local_address = get_bound_address(socket_);
+  UringSocket(FileDescriptor socket, const SocketAddress& remote)
+      : socket_(std::make_shared<FileDescriptor>(std::move(socket))) {
+    local_address = get_bound_address(*socket_);
     remote_address = remote;
   }
 
   Task<SystemResult<>> read_exactly(std::span<char> destination, MonotonicTime deadline) override {
     while (!destination.empty()) {
       const auto prepare = [&](io_uring_sqe* entry) {
-        io_uring_prep_recv(entry, socket_.get(), destination.data(), destination.size(), 0);
+        io_uring_prep_recv(entry, socket_->get(), destination.data(), destination.size(), 0);
       };
       const int result = co_await RingRequest(get_current_driver().get_ring(), prepare, deadline);
       if (result <= 0) co_return std::unexpected(result == 0 ? ECONNRESET : -result);
@@ -211,8 +213,14 @@ class UringSocket final : public UnattachedSocket {
     return new UringStream(std::move(socket_), local_address, remote_address);
   }
 
+  std::function<void()> make_abort_function() const override {
+    return [reference = std::weak_ptr(socket_)] {
+      if (const auto socket = reference.lock()) shutdown(socket->get(), SHUT_RDWR);
+    };
+  }
+
  private:
-  FileDescriptor socket_;
+  std::shared_ptr<FileDescriptor> socket_;
 };
 
 class UringListener final : public ListenerHandle {

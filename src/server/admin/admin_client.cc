@@ -74,6 +74,14 @@ class AdminClient {
     CO_ASSIGN_OR_RETURN(int status,
                         co_await start_command(name, arguments, uses_tls ? authorization : ""));
     if (status == kStatusUnauthorized && !uses_tls && !authorization.empty()) {
+      if (const Result<std::string> reason = co_await read_line();
+          !reason || *reason != kCredentialsRequiredText) {
+        co_return make_error(
+            ErrorCode::unauthorized,
+            "{} answered with an HTTP status 401 that is not from a widecore node, "
+            "so the password was not sent; check --host and --tls-ca-file",
+            host_);
+      }
       CO_ASSIGN_OR_RETURN(status, co_await start_command(name, arguments, authorization));
     }
     if (status == kStatusOk) co_return co_await read_result();

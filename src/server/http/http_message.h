@@ -10,6 +10,11 @@
 // response body that ends with the connection.
 namespace widecore::server {
 
+// The body of a node's 401 response to a request without credentials. The admin client recognizes
+// nodes of all releases by it, so it must not change.
+constexpr std::string_view kCredentialsRequiredText =
+    "admin commands need the credentials of a superuser; use --password-file";
+
 struct HttpMessage {
   std::string method;
   std::string path;                            // Without its query.

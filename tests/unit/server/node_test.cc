@@ -626,6 +626,32 @@ TEST_F(NodeTest, StatusNamesAPeerWhoseClockIsWrong) {
   });
 }
 
+TEST_F(NodeTest, IdleConnectionsAreBoundedAndEvictOnlyThoseOfTheirAddress) {
+  constexpr size_t kConnectionCount = 1500;
+  start_nodes(1);
+  auto& other_machine = simulation_.add_machine();
+  for (const uint16_t port : {Configuration().http_port, Configuration().internode_port}) {
+    Socket other_socket;
+    simulation_.run_task(other_machine, [&]() -> Task<> {
+      other_socket = (co_await connect_to(get_address(port))).value();
+    });
+    run_client([&]() -> Task<> {
+      const MonotonicTime start_time = get_monotonic_time();
+      std::vector<Socket> sockets(kConnectionCount);
+      for (Socket& socket : sockets) socket = (co_await connect_to(get_address(port))).value();
+      EXPECT_OK(co_await call_admin_command(get_address(Configuration().http_port), "status"));
+      co_await sleep_for(500ms);
+      EXPECT_LE(std::ranges::count_if(sockets, &Socket::is_open), 1024) << port;
+      EXPECT_TRUE(sockets.back().is_open()) << port;
+      EXPECT_LT(get_monotonic_time() - start_time, 4s) << "idle connections may have timed out";
+    });
+    simulation_.run_task(other_machine, [&]() -> Task<> {
+      EXPECT_TRUE(std::exchange(other_socket, {}).is_open()) << port;
+      co_return;
+    });
+  }
+}
+
 TEST_F(NodeTest, AdminApiReturnsResultsProgressAndErrors) {
   start_nodes(1);
   run_client([&]() -> Task<> {

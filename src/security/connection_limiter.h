@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "runtime/socket.h"
+
+namespace widecore::security {
+
+// Bounds the connections of a port that anyone can reach. A new connection replaces the oldest
+// evictable one of the address that has the most, so idle connections cannot keep others out.
+// Ownership: the accepting core. It must outlive its slots.
+class ConnectionLimiter {
+ public:
+  // Counts one connection, which may move to another core, until it is destroyed.
+  class Slot {
+   public:
+    Slot(ConnectionLimiter& limiter, const AcceptedConnection& connection,
+         Semaphore::Permit permit);
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot();
+
+    void set_evictable(bool is_evictable) { is_evictable_ = is_evictable; }
+
+   private:
+    friend class ConnectionLimiter;
+    ConnectionLimiter& limiter_;
+    const std::function<void()> abort_connection_;
+    const Semaphore::Permit permit_;
+    const std::list<Slot*>::iterator position_;
+    const std::map<IpAddress, size_t>::iterator address_count_;
+    bool is_evictable_ = true;
+  };
+
+  explicit ConnectionLimiter(size_t max_connection_count) : permits_(max_connection_count) {}
+
+  // Waits for a free slot. One task at a time.
+  Task<std::unique_ptr<Slot>> admit_connection(const AcceptedConnection& connection);
+
+ private:
+  void evict_connection();
+
+  Semaphore permits_;
+  std::list<Slot*> slots_;  // Oldest first.
+  std::map<IpAddress, size_t> counts_by_address_;
+};
+
+}  // namespace widecore::security
