@@ -148,6 +148,8 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
   co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
+  // A settling may have failed during the repair.
+  round.min_replay_time = std::min(round.min_replay_time, settled_.time);
   state.min_copy_epoch = state.epoch;
   state.min_replay_time = round.min_replay_time;
   state.fenced_table_id_limit = round.metadata->get_schema().next_table_id;
@@ -173,6 +175,8 @@ Task<PurgeHorizon> PurgeService::settle_batches(WallSeconds time) {
     if (const Result<WallSeconds> settled_time = co_await settle_batches_(time)) {
       if (process_id == process_id_) settled_ = std::max(settled_, {*settled_time, table_id_limit});
     } else {
+      // A replica may return with a disk that has records from before the last settling.
+      settled_ = {};
       failed_settle_count_.increment();
       log_info("the purge horizon is held back, because a logged batch may be unfinished: {}",
                settled_time.error().message);
@@ -190,6 +194,10 @@ Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, Wal
     }
   }
   CO_ASSIGN_OR_RETURN(const Probes probes, co_await probe_nodes(std::move(nodes), {}));
+  for (const auto& [node, probe] : probes) {
+    fenced_process_count_ +=
+        std::exchange(fenced_process_ids_[node], probe.process_id) != probe.process_id;
+  }
   time = std::min(time, choose_fence_time(probes));
   CO_RETURN_IF_ERROR(
       co_await raise_nodes(probes, {.topology_epoch = topology_epoch, .min_write_time = time}));

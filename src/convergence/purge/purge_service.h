@@ -80,6 +80,8 @@ class PurgeService {
   //         Those of a call.
   Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
                                          cluster::Epoch topology_epoch);
+  // Counts the processes that fence_writes() has met. Each may have started with another disk.
+  uint64_t get_fenced_process_count() const { return fenced_process_count_; }
   // Prepares writes of data that may have died before the horizon, and must still hide older data
   // that is written later. It starts a hold of the tables on all of their replicas, and returns 0.
   // If a replica's release has no holds, it returns a time that is past by the clocks of all of
@@ -127,7 +129,7 @@ class PurgeService {
   Task<Result<>> raise_nodes(const Probes& probes, PurgeRaiseRequest request);
   Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
   // Returns the latest time, up to `time`, before which all logged batches are known to be settled,
-  // and the limit of the table ids that existed then.
+  // and the limit of the table ids that existed then. Both are 0 after a failure.
   Task<PurgeHorizon> settle_batches(WallSeconds time);
   Task<Result<PurgeState>> fetch_state(NodeId node);
   Task<Result<>> merge_state(PurgeState addition);
@@ -146,6 +148,8 @@ class PurgeService {
   Semaphore settle_mutex_{1};
   uint64_t settle_attempt_count_ = 0;
   PurgeHorizon settled_;
+  std::map<NodeId, uint64_t> fenced_process_ids_;
+  uint64_t fenced_process_count_ = 0;
   Counter& failed_settle_count_ = register_counter(
       "widecore_purge_batch_delays_total",
       "Times that the purge horizon was held back because a logged batch might be unfinished.");

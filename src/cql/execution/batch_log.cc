@@ -455,6 +455,9 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
     co_await yield_if_needed();
   }
   CO_ASSIGN_OR_RETURN(time, co_await purge_->fence_writes(std::move(nodes), time, topology_epoch));
+  // A restarted replica may have another disk, with records that no settling has read.
+  const uint64_t process_count = purge_->get_fenced_process_count();
+  if (std::exchange(fenced_process_count_, process_count) != process_count) settled_times_.clear();
 
   std::map<TableId, WallSeconds> settled_times;
   for (const auto& table : tables) {

@@ -111,6 +111,7 @@ class BatchLog {
   convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
   // By batch log table: the last result of settle_batches().
   std::map<TableId, WallSeconds> settled_times_;
+  uint64_t fenced_process_count_ = 0;  // That of `purge_` at the time.
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
   // By row position: the progress of each mutation of a batch whose replay has failed.

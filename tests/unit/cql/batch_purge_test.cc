@@ -1,4 +1,6 @@
 // Logged batches and other writes that stay unfinished while purge rounds run.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "convergence/purge/purge_service.h"
@@ -42,6 +44,7 @@ class BatchPurgeTest : public testing::Test {
         configuration.replica_groupings = 0;
         nodes_[index] = new server::Node(configuration);
         EXPECT_OK(co_await nodes_[index]->start());
+        if (is_settling_failed_[index]) inject_settle_failure(index);
       });
     }
     simulation_.run_for(60s);
@@ -160,11 +163,90 @@ class BatchPurgeTest : public testing::Test {
     simulation_.run_for(delay);
   }
   // Makes node 0 lead rounds without regard to batches, as nodes of earlier releases do.
-  void ignore_batches_in_rounds() {
+  void ignore_batches_in_rounds(WallSeconds lag_seconds = 0) {
     simulation_.run_task(*machines_[0], [&] {
       nodes_[0]->get_services().purge->set_settle_function(
-          [](WallSeconds time) -> Task<Result<WallSeconds>> { co_return time; });
+          [=](WallSeconds time) -> Task<Result<WallSeconds>> { co_return time - lag_seconds; });
     });
+  }
+  void inject_settle_failure(int node, Duration delay = 0s) {
+    nodes_[node]->get_services().purge->set_settle_function(
+        [delay](WallSeconds /*time*/) -> Task<Result<WallSeconds>> {
+          co_await sleep_for(delay);
+          co_return make_error(ErrorCode::unavailable, "injected failure");
+        });
+  }
+  // It lasts across restarts.
+  void fail_settling(std::initializer_list<int> indexes) {
+    for (const int node : indexes) {
+      is_settling_failed_[node] = true;
+      simulation_.run_task(*machines_[node], [&] { inject_settle_failure(node); });
+    }
+  }
+  // Calls `use_copy` while node 4 is stopped and has a copy of its disk that lacks the only records
+  // of some batches. Node 4 is then stopped, and has the original disk again.
+  void hide_records_during(absl::FunctionRef<void()> use_copy) {
+    SimulatedMachine& machine = *machines_[4];
+    const auto disk_without_records = machine.get_disk().take_snapshot();
+    store_records_on_stopped_node();
+    const auto disk_with_records = machine.get_disk().take_snapshot();
+    machine.get_disk().restore_snapshot(disk_without_records);
+    use_copy();
+    machine.cut_power();
+    machine.get_disk().restore_snapshot(disk_with_records);
+  }
+  // Starts node 4, and cuts its power once it has replayed a part of a batch.
+  void interrupt_replay() {
+    restart_stopped_nodes(0s);
+    for (int attempt = 0; count_rows("b > 0") % kPartitionCount == 0; ++attempt) {
+      ASSERT_LT(attempt, 3000);
+      simulation_.run_for(10ms);
+    }
+    machines_[4]->cut_power();
+  }
+  // Rounds of node 0 begin while the records are hidden, and end after a part is replayed. The next
+  // settling of node 0 fails after `settle_delay`.
+  void run_rounds_across_disk_return(Duration settle_delay) {
+    fail_settling({0, 1, 2, 3, 4});
+    std::vector<convergence::PurgeRound> rounds;
+    hide_records_during([&] {
+      restart_stopped_nodes(70s);
+      // No scheduled round may use the next settling: it lies between two, and before their times.
+      const double delay_count = get_metric("widecore_purge_batch_delays_total");
+      while (get_metric("widecore_purge_batch_delays_total") == delay_count)
+        simulation_.run_for(10ms);
+      simulation_.run_for(200ms);
+      ignore_batches_in_rounds(/*lag_seconds=*/10);
+      for (int key = kPartitionCount - 10; key < kPartitionCount; ++key) {
+        rounds.push_back(simulation_
+                             .run_task(*machines_[0],
+                                       [&] {
+                                         return nodes_[0]->get_services().purge->begin_round(
+                                             get_key_token(key), get_key_token(key));
+                                       })
+                             .value());
+      }
+      simulation_.run_task(*machines_[0], [&] { inject_settle_failure(0, settle_delay); });
+    });
+    ASSERT_NO_FATAL_FAILURE(interrupt_replay());
+    for (const convergence::PurgeRound& round : rounds) {
+      // It fails if node 4 is a replica.
+      std::ignore = simulation_.run_task(
+          *machines_[0], [&] { return nodes_[0]->get_services().purge->complete_round(round); });
+    }
+    restart_stopped_nodes();
+  }
+  int count_partial_batches() {
+    int batch_count = 0;
+    for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+      batch_count += count_rows(fmt::format("b = {}", batch_id)) % kPartitionCount != 0;
+    }
+    return batch_count;
+  }
+  static Token get_key_token(int32_t key) {
+    char bytes[sizeof(key)];
+    store_big_endian(bytes, key);
+    return compute_token({bytes, sizeof(bytes)});
   }
   // Deletes and purges partitions while node 4 is paused. `timestamp` is from before that.
   void purge_during_pause(Timestamp& timestamp, std::vector<int>& deleted_keys) {
@@ -202,6 +284,7 @@ class BatchPurgeTest : public testing::Test {
   Simulation simulation_{1};
   std::array<SimulatedMachine*, kNodeCount> machines_{};
   std::array<server::Node*, kNodeCount> nodes_{};
+  std::array<bool, kNodeCount> is_settling_failed_{};
   Response response_;
 };
 
@@ -234,26 +317,53 @@ TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
 
 // The rounds read the batch logs from a copy of the data directory that lacks the records.
 TEST_F(BatchPurgeTest, RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere) {
-  SimulatedMachine& machine = *machines_[4];
-  const auto disk_without_records = machine.get_disk().take_snapshot();
-  store_records_on_stopped_node();
-  const auto disk_with_records = machine.get_disk().take_snapshot();
-  machine.get_disk().restore_snapshot(disk_without_records);
-  // Only the rounds of nodes 0 and 4 pass the batches.
-  for (const int node : {1, 2, 3}) {
-    simulation_.run_task(*machines_[node], [&] {
-      nodes_[node]->get_services().purge->set_settle_function(
-          [](WallSeconds /*time*/) -> Task<Result<WallSeconds>> {
-            co_return make_error(ErrorCode::unavailable, "injected failure");
-          });
-    });
-  }
-  restart_stopped_nodes();
-  machine.cut_power();
-  machine.get_disk().restore_snapshot(disk_with_records);
+  hide_records_during([&] {
+    // Only the rounds of nodes 0 and 4 pass the batches.
+    fail_settling({1, 2, 3});
+    restart_stopped_nodes();
+  });
   restart_stopped_nodes();
   EXPECT_EQ(count_rows("b > 0"), 0);
   EXPECT_GE(count_discarded_mutations(), kPartitionCount);
+}
+
+TEST_F(BatchPurgeTest, LaterRoundsCompleteTheBatchesOfADiskThatHasReturned) {
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 180"));
+  // A round in the range of a record would fence that record.
+  fail_settling({1, 2, 3, 4});
+  // The periodic replay of the other nodes no longer reads rows of this age.
+  hide_records_during([&] { restart_stopped_nodes(70s); });
+  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
+  simulation_.run_for(120s);
+  restart_stopped_nodes();
+  EXPECT_EQ(count_partial_batches(), 0);
+}
+
+TEST_F(BatchPurgeTest, FailedSettlingHoldsBackTheRoundsInProgress) {
+  run_rounds_across_disk_return(0s);
+  EXPECT_EQ(count_partial_batches(), 0);
+}
+
+// A known issue.
+TEST_F(BatchPurgeTest, DiskThatReturnsBetweenTwoSettlingsLeavesNoPartialBatch) {
+  run_rounds_across_disk_return(1h);
+  const int partial_batch_count = count_partial_batches();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(partial_batch_count, 0), "partial_batch_count");
+}
+
+// A known issue.
+TEST_F(BatchPurgeTest, RangesWhoseReplicasAreUpArePurgedWhileANodeIsDown) {
+  machines_[4]->kill_process();
+  const WallSeconds stop_time = simulation_.run_task(*machines_[0], get_wall_seconds);
+  simulation_.run_for(30s);
+  WallSeconds horizon_time = 0;
+  simulation_.run_task(*machines_[0], [&] {
+    const convergence::PurgeState& state = nodes_[0]->get_services().purge->get_state();
+    for (int key = 0; key < kPartitionCount; ++key) {
+      horizon_time = std::max(horizon_time, state.get_range_state(get_key_token(key)).horizon.time);
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(horizon_time, stop_time), "horizon_time");
 }
 
 TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
