@@ -12,6 +12,7 @@ namespace widecore::storage {
 namespace {
 
 constexpr size_t kSampledFilterWordCount = 512;
+constexpr BlockIndex kSampledBlockCount = 64;
 constexpr uint64_t kMinListedBytes = 1_MiB;
 constexpr size_t kMaxListedCount = 100;
 
@@ -25,6 +26,45 @@ double estimate_token_count(const BloomFilter& filter) {
   const double set_share = set_bit_count / (64 * static_cast<double>(word_count) + 1);
   return -64 * static_cast<double>(filter.words.size()) * std::log1p(-set_share) /
          filter.probe_count;
+}
+
+// A partition that is in n SSTables counts 1/n in each. Returns the mean of that over a sample of
+// the tokens in `file`.
+double estimate_partition_weight(const TableVersion& version, const RunFile& file) {
+  const SSTableIndex& index = file.sstable->get_index();
+  std::vector<Token> tokens;
+  const BlockIndex step = (file.blocks.end - file.blocks.first) / kSampledBlockCount + 1;
+  for (BlockIndex block = file.blocks.first; block < file.blocks.end; block += step) {
+    tokens.push_back(index.first_tokens[block]);
+  }
+  tokens.push_back(index.last_token);
+  tokens.erase(std::ranges::unique(tokens).begin(), tokens.end());
+  std::erase_if(tokens, [&](Token token) { return !file.span.overlaps_span({token, token}); });
+  double weight_sum = 0;
+  for (const Token token : tokens) {
+    weight_sum += 1 / std::max(1.0, static_cast<double>(version.find_sstables(token).size()));
+  }
+  return tokens.empty() ? 1 : weight_sum / static_cast<double>(tokens.size());
+}
+
+double count_tokens(TokenSpan span) {
+  return static_cast<double>(static_cast<uint64_t>(span.last) - static_cast<uint64_t>(span.first)) +
+         1;
+}
+
+// The first and the last block count in proportion to their tokens within `span`.
+double estimate_bytes(const SSTableIndex& index, TokenSpan span) {
+  const auto estimate_block_bytes = [&](BlockIndex block) {
+    const TokenSpan block_span = index.get_token_span(block);
+    if (!block_span.overlaps_span(span)) return 0.0;
+    return static_cast<double>(index.get_size({block, block + 1})) *
+           count_tokens(block_span.intersect_with(span)) / count_tokens(block_span);
+  };
+  const auto [first, end] = index.find_blocks(span);
+  if (first >= end) return 0;
+  if (first + 1 == end) return estimate_block_bytes(first);
+  return estimate_block_bytes(first) + static_cast<double>(index.get_size({first + 1, end - 1})) +
+         estimate_block_bytes(end - 1);
 }
 
 uint64_t get_partition_bytes(const TableVersion& version, Token token, Bytes key) {
@@ -48,14 +88,14 @@ Task<std::vector<SizeEstimate>> estimate_sizes(Store& store, TableId table_id,
   for (const auto& run : snapshot->runs) {
     for (const RunFile& file : run->files) {
       const SSTableIndex& sstable = file.sstable->get_index();
-      const double partitions_per_byte =
-          estimate_token_count(sstable.filter) / static_cast<double>(sstable.data_size);
+      const double partitions_per_byte = estimate_token_count(sstable.filter) *
+                                         estimate_partition_weight(*snapshot, file) /
+                                         static_cast<double>(sstable.data_size);
       for (size_t index = 0; index < spans.size(); ++index) {
         if (!file.span.overlaps_span(spans[index])) continue;
-        const uint64_t bytes =
-            RunFile(file.sstable, file.span.intersect_with(spans[index])).size_bytes;
-        estimates[index].bytes += bytes;
-        estimates[index].partition_count += static_cast<double>(bytes) * partitions_per_byte;
+        const double bytes = estimate_bytes(sstable, file.span.intersect_with(spans[index]));
+        estimates[index].bytes += static_cast<uint64_t>(std::llround(bytes));
+        estimates[index].partition_count += bytes * partitions_per_byte;
       }
       co_await yield_if_needed();
     }

@@ -13,7 +13,7 @@ class Store;
 
 struct SizeEstimate {
   uint64_t bytes = 0;
-  double partition_count = 0;  // A partition counts once in each run that has it.
+  double partition_count = 0;
 };
 
 struct PartitionSize {

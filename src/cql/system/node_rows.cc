@@ -75,15 +75,20 @@ Task<> write_size_estimate_rows(SystemRowWriter& writer, NodeInspector& inspecto
     const std::vector<TokenSpan> spans =
         list_primary_spans(metadata, *metadata.find_replica_map(table->keyspace));
     const auto estimates = co_await inspector.estimate_sizes(table->table_id, spans);
+    // A range may have less than one partition, so each passes its rounding error to the next.
+    double remainder = 0;
     for (size_t index = 0; index < spans.size(); ++index) {
-      const auto count = static_cast<int64_t>(std::ceil(estimates[index].partition_count));
+      const auto [bytes, partition_count] = estimates[index];
+      remainder += partition_count;
+      const auto count = static_cast<int64_t>(std::ceil(remainder));
+      remainder -= static_cast<double>(count);
       start_table_row(writer, *table);
       writer.set_value("range_start", std::to_string(spans[index].first - 1));
       writer.set_value("range_end", std::to_string(spans[index].last));
       writer.set_integer<int64_t>("partitions_count", count);
       writer.set_integer<int64_t>(
           "mean_partition_size",
-          count == 0 ? 0 : static_cast<int64_t>(estimates[index].bytes) / count);
+          count == 0 ? 0 : std::llround(static_cast<double>(bytes) / partition_count));
     }
     co_await yield_if_needed();
   }
