@@ -26,6 +26,23 @@ void prefer_upgraded_replicas(std::span<const NodeId> current_replicas, ReplicaP
   }
 }
 
+// Removes the target that has answered `round` from those that `plan` yields. Returns whether a
+// live one remains.
+bool exclude_answering_replica(const ReadRound& round, const ReplicaPlan& targets,
+                               ReplicaPlan& plan) {
+  bool has_live_target = false;
+  for (size_t index = 0; index < targets.replicas.size(); ++index) {
+    const PlannedReplica& target = targets.replicas[index];
+    if (round.find_answer(index) == nullptr) {
+      has_live_target |= target.is_live;
+    } else {
+      std::ranges::find(plan.replicas, target.node, &PlannedReplica::node)->group =
+          Quorum::kNoGroup;
+    }
+  }
+  return has_live_target;
+}
+
 }  // namespace
 
 ReplicaPlan make_forwarding_plan(const ReplicaMap& replica_map, const ReplicaPlan& plan,
@@ -54,7 +71,6 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(planner_.plan_request(replica_map, key, options, operation, plan));
   if (options.is_replay) prefer_upgraded_replicas(replica_map.get_replicas(key.token), plan);
-  const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, key.token);
   const bool is_write = operation == Operation::write;
 
   size_t send_count = 0;
@@ -72,8 +88,11 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
       .kind = is_write ? RequestKind::forwarded_write : RequestKind::forwarded_read,
       .deadline = options.deadline,
       .trace = options.trace};
+  const MonotonicTime retry_deadline =
+      options.deadline - (options.deadline - get_cached_time()) / 8;
   Error error;
   for (int round_count = 1;;) {
+    const ReplicaPlan targets = make_forwarding_plan(replica_map, plan, key.token);
     ReadRound round = rounds_.create_round(targets, settings, request);
     if (co_await round) {
       const Bytes response = round.get_first_answer();
@@ -82,6 +101,12 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
       }
       error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
       if (response.starts_with(static_cast<char>(ForwardedOutcome::refusal))) --send_count;
+      // This node reaches enough replicas, so another of them may too. A write that has lost its
+      // connections ends as a timeout, but long before its deadline.
+      const bool lacks_replicas = error.code == ErrorCode::unavailable ||
+                                  (error.code == ErrorCode::timeout && error.replicas.failed != 0 &&
+                                   get_cached_time() < retry_deadline);
+      if (lacks_replicas && exclude_answering_replica(round, targets, plan)) continue;
       break;
     }
     error = round.report_failure().error();
