@@ -12,7 +12,10 @@ constexpr size_t kMaxResponseSize = 256_MiB;
 }  // namespace
 
 PendingRequest::~PendingRequest() {
-  if (connection_ != nullptr) connection_->streams_[stream_].request = nullptr;
+  if (connection_ == nullptr) return;
+  connection_->streams_[stream_].request = nullptr;
+  --connection_->awaited_count_;
+  connection_->close_if_drained();
 }
 
 void PendingRequest::complete(Result<Response> outcome) {
@@ -45,12 +48,14 @@ Task<Result<>> Connection::perform_handshake(const protocol::Credentials& creden
   CO_ASSIGN_OR_RETURN(Response response, co_await call(frame, deadline));
   CO_ASSIGN_OR_RETURN(const auto supported, protocol::decode_supported(response.message));
   sharding_ = supported.sharding.value_or(protocol::ShardingInfo());
+  cluster_id_ = supported.cluster_id;
 
   frame.clear();
   protocol::append_startup_frame(
       frame, 0,
       {.accepts_rate_limit_error = supported.rate_limit_error_code == protocol::kRateLimitErrorCode,
        .accepts_hot_key_hint = true,
+       .accepts_drain_notice = true,
        .driver_name = "widecore"});
   CO_ASSIGN_OR_RETURN(response, co_await call(frame, deadline));
   if (response.opcode == protocol::Opcode::authenticate && !credentials.username.empty()) {
@@ -66,8 +71,21 @@ Task<Result<>> Connection::perform_handshake(const protocol::Credentials& creden
   co_return {};
 }
 
+void Connection::start_draining() {
+  is_draining_ = true;
+  close_if_drained();
+}
+
+void Connection::close_if_drained() {
+  if (is_draining_ && awaited_count_ == 0) close();
+}
+
 void Connection::send_request(Bytes frame, PendingRequest& request,
                               std::optional<RequestClass> request_class) {
+  if (is_draining_) {
+    return request.complete(
+        make_error(ErrorCode::not_ready, "{} is draining", format_socket_address(address_)));
+  }
   if (!is_open()) return request.complete(std::unexpected(socket_.get_error()));
   if (free_streams_.empty()) {
     if (streams_.size() == kStreamCount) {
@@ -81,9 +99,12 @@ void Connection::send_request(Bytes frame, PendingRequest& request,
   request.stream_ = free_streams_.back();
   free_streams_.pop_back();
   LatencyTracker* latency = request_class ? &score_->get_latency(*request_class) : nullptr;
-  if (latency != nullptr) latency->record_request(get_cached_time());
-  streams_[request.stream_] = {true, &request, latency, get_cached_time()};
-  if (in_flight_count_++ == 0) last_progress_time_ = get_cached_time();
+  // The cached time omits the application's computation in the calling task.
+  const MonotonicTime now = get_monotonic_time();
+  if (latency != nullptr) latency->record_request(now);
+  streams_[request.stream_] = {true, &request, latency, now};
+  ++awaited_count_;
+  if (in_flight_count_++ == 0) last_progress_time_ = now;
   protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
 }
 
@@ -100,6 +121,10 @@ Task<Result<Response>> Connection::call(Bytes frame, MonotonicTime deadline) {
 Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes body) {
   ASSIGN_OR_RETURN(const protocol::FrameBody parts, protocol::split_frame_body(header, body));
   if (header.stream == protocol::kEventStream) {
+    if (protocol::is_drain_notice(parts.message)) {
+      is_draining_ = true;
+      return {};
+    }
     ASSIGN_OR_RETURN(const protocol::ServerEvent event, protocol::decode_event(parts.message));
     if (event_handler_) event_handler_(event);
     return {};
@@ -118,6 +143,7 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
   free_streams_.push_back(header.stream);
   --in_flight_count_;
   if (request == nullptr) return {};
+  --awaited_count_;
   if (header.opcode == protocol::Opcode::error) {
     request->complete(std::unexpected(protocol::decode_error(parts.message)));
   } else {
@@ -152,6 +178,7 @@ Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
       input.remove_prefix(needed_size);
     }
     socket.consume_input(socket.get_input().size() - input.size());
+    connection->close_if_drained();
   }
   const auto failure = make_error(ErrorCode::connection_failed, "connection to {} ended: {}",
                                   format_socket_address(connection->address_),

@@ -56,6 +56,8 @@ class Connection {
   explicit Connection(Socket socket);
 
   bool is_open() const { return socket_.is_open(); }
+  bool accepts_requests() const { return is_open() && !is_draining_; }
+  std::optional<uint64_t> get_cluster_id() const { return cluster_id_; }
   const SocketAddress& get_address() const { return address_; }
   const protocol::ShardingInfo& get_sharding() const { return sharding_; }
   CoreScore& get_score() const { return *score_; }
@@ -70,7 +72,8 @@ class Connection {
   }
 
   // Sends a whole frame under a stream id of this connection.
-  // Errors, through `request`: connection_failed; overloaded: all stream ids are in use.
+  // Errors, through `request`: connection_failed; overloaded: all stream ids are in use;
+  // not_ready: the connection is draining, and nothing was sent.
   // The score includes the request's latency if it has a class, also if it is abandoned.
   void send_request(Bytes frame, PendingRequest& request,
                     std::optional<RequestClass> request_class = std::nullopt);
@@ -79,6 +82,8 @@ class Connection {
   void set_event_handler(EventHandler handler) { event_handler_ = std::move(handler); }
   // Pending requests fail with connection_failed.
   void close() { socket_.close(); }
+  // Refuses further requests, and closes the connection when no request awaits a response.
+  void start_draining();
 
  private:
   friend class PendingRequest;
@@ -93,13 +98,17 @@ class Connection {
   Task<Result<>> perform_handshake(const protocol::Credentials& credentials,
                                    MonotonicTime deadline);
   Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body);
+  void close_if_drained();
 
   Socket socket_;
   const SocketAddress address_;
   protocol::ShardingInfo sharding_;
+  std::optional<uint64_t> cluster_id_;
   std::vector<Stream> streams_;
   std::vector<int16_t> free_streams_;
   size_t in_flight_count_ = 0;
+  size_t awaited_count_ = 0;  // The requests in flight that are not abandoned.
+  bool is_draining_ = false;
   MonotonicTime last_progress_time_;
   std::shared_ptr<CoreScore> score_ = std::make_shared<CoreScore>();
   EventHandler event_handler_;

@@ -1,5 +1,7 @@
 #include "client/connector.h"
 
+#include "client/topology.h"
+
 namespace widecore::client {
 
 Task<Result<std::shared_ptr<Connector>>> Connector::create(SessionOptions options) {
@@ -22,7 +24,33 @@ Task<Result<std::shared_ptr<Connection>>> Connector::open_connection(
     CO_ASSIGN_OR_RETURN(socket, co_await tls_->perform_handshake(
                                     std::move(socket), security::TlsRole::client, deadline));
   }
-  co_return co_await Connection::open(std::move(socket), credentials_, deadline);
+  CO_ASSIGN_OR_RETURN(auto connection,
+                      co_await Connection::open(std::move(socket), credentials_, deadline));
+  if (Result<> result = co_await verify_cluster(*connection, deadline); !result) {
+    connection->close();
+    co_return std::unexpected(std::move(result.error()));
+  }
+  co_return connection;
+}
+
+// Clusters often have the same name, but Cassandra, ScyllaDB and earlier versions report no id.
+Task<Result<>> Connector::verify_cluster(Connection& connection, MonotonicTime deadline) {
+  const std::optional<uint64_t> id = connection.get_cluster_id();
+  if (!id || !cluster_id_) {
+    CO_ASSIGN_OR_RETURN(const std::string name, co_await fetch_cluster_name(connection, deadline));
+    if (!cluster_name_) cluster_name_ = name;
+    if (name != *cluster_name_) {
+      co_return make_error(ErrorCode::invalid_configuration, "{} is in cluster '{}'; expected '{}'",
+                           format_socket_address(connection.get_address()), name, *cluster_name_);
+    }
+  }
+  if (!cluster_id_) cluster_id_ = id;
+  if (id && id != cluster_id_) {
+    co_return make_error(ErrorCode::invalid_configuration,
+                         "{} has another cluster id than the first node of the session",
+                         format_socket_address(connection.get_address()));
+  }
+  co_return {};
 }
 
 }  // namespace widecore::client

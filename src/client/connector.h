@@ -9,20 +9,26 @@
 
 namespace widecore::client {
 
-// Opens connections with the TLS settings and the credentials of one session.
+// Opens connections with the TLS settings and the credentials of one session. All of them lead to
+// the cluster of the first one, even if a node of another cluster takes the address of a member.
 class Connector {
  public:
   // Errors: invalid_configuration: `options.tls_ca_file` cannot be loaded.
   static Task<Result<std::shared_ptr<Connector>>> create(SessionOptions options);
 
-  // Errors: unauthorized, and those of connect_to().
+  // Errors: unauthorized; invalid_configuration: the node is in another cluster; and those of
+  // connect_to().
   Task<Result<std::shared_ptr<Connection>>> open_connection(
       SocketAddress address, std::optional<SocketAddress> source = std::nullopt);
 
  private:
+  Task<Result<>> verify_cluster(Connection& connection, MonotonicTime deadline);
+
   protocol::Credentials credentials_;
   Duration timeout_{};
   std::optional<security::TlsContext> tls_;
+  std::optional<std::string> cluster_name_;
+  std::optional<uint64_t> cluster_id_;
 };
 
 }  // namespace widecore::client

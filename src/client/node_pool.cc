@@ -7,7 +7,7 @@ constexpr uint32_t kFirstSourcePort = 49152;
 constexpr uint32_t kSourcePortCount = 16384;
 constexpr int kMaxBindAttempts = 32;
 
-bool is_open(const std::shared_ptr<Connection>& slot) { return slot && slot->is_open(); }
+bool is_open(const std::shared_ptr<Connection>& slot) { return slot && slot->accepts_requests(); }
 
 }  // namespace
 
@@ -25,7 +25,7 @@ const std::shared_ptr<Connection>* NodePool::find_connection(Token token, uint32
 void NodePool::close() {
   is_closed_ = true;
   for (const auto& slot : slots_) {
-    if (slot) slot->close();
+    if (slot) slot->start_draining();
   }
 }
 
@@ -87,7 +87,7 @@ bool NodePool::add_connection(const std::shared_ptr<Connection>& connection) {
       if (slot) slot->close();
     }
   }
-  if (sharding_.shard >= sharding_.shard_count || !connection->is_open()) return false;
+  if (sharding_.shard >= sharding_.shard_count || !is_open(connection)) return false;
   const auto core_slots =
       std::span(slots_).subspan(sharding_.shard * connections_per_core_, connections_per_core_);
   const auto free_slot = std::ranges::find_if_not(core_slots, is_open);

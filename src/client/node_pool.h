@@ -26,6 +26,7 @@ class NodePool {
   // Closes connections that have been silent for `max_silence`, and opens the missing ones. It
   // returns at once while an earlier call is still running.
   static Task<Result<>> restore_connections(std::shared_ptr<NodePool> pool, Duration max_silence);
+  // Requests in flight still get their responses.
   void close();
 
  private:

@@ -23,16 +23,29 @@ constexpr size_t kMaxHotKeyCount = 16;
 // This many consecutive reads go to one core, so that they can share a send and an execution.
 constexpr uint32_t kSpreadRunLength = 32;
 
+// Omits the names that do not resolve, unless none does. A malformed host is an error.
+Task<Result<std::vector<SocketAddress>>> resolve_contact_points(const SessionOptions& options) {
+  std::vector<SocketAddress> addresses;
+  Error last_error;
+  for (const std::string& host : options.hosts) {
+    Result<SocketAddress> address = co_await resolve_address(host, options.port);
+    if (address) {
+      addresses.push_back(*address);
+      continue;
+    }
+    last_error = std::move(address.error());
+    if (last_error.code != ErrorCode::not_found) co_return std::unexpected(std::move(last_error));
+  }
+  if (addresses.empty()) co_return std::unexpected(std::move(last_error));
+  co_return addresses;
+}
+
 }  // namespace
 
 Task<Result<>> Router::start() {
   if (options_.hosts.empty() || options_.connections_per_core == 0) {
     co_return make_error(ErrorCode::invalid_argument,
                          "hosts must not be empty and connections_per_core must not be 0");
-  }
-  for (const std::string& host : options_.hosts) {
-    CO_ASSIGN_OR_RETURN(contact_points_.emplace_back(),
-                        co_await resolve_address(host, options_.port));
   }
   CO_ASSIGN_OR_RETURN(connector_, co_await Connector::create(options_));
   local_datacenter_ = options_.local_datacenter;
@@ -57,25 +70,33 @@ Task<> Router::close() {
 }
 
 // If all nodes have changed their addresses, only the names of the contact points lead to them.
-Task<Result<>> Router::open_control_connection() {
+Task<Result<Topology>> Router::fetch_topology_from_any_node() {
+  if (control_connection_ && control_connection_->is_open()) {
+    if (Result<Topology> topology = co_await query_control_connection()) co_return topology;
+  }
   std::vector<SocketAddress> candidates = topology_.addresses;
   std::ranges::shuffle(candidates, get_random());
   candidates.insert(candidates.end(), contact_points_.begin(), contact_points_.end());
-  const Result<> opened = co_await register_for_events(std::move(candidates));
-  if (opened) co_return opened;
-  std::vector<SocketAddress> new_addresses;
-  for (size_t index = 0; index < contact_points_.size(); ++index) {
-    const Result<SocketAddress> address =
-        co_await resolve_address(options_.hosts[index], options_.port);
-    if (address && *address != contact_points_[index]) {
-      new_addresses.push_back(contact_points_[index] = *address);
-    }
-  }
-  if (new_addresses.empty()) co_return opened;
-  co_return co_await register_for_events(std::move(new_addresses));
+  Result<Topology> topology = co_await open_control_connection(candidates);
+  if (topology) co_return topology;
+  CO_ASSIGN_OR_RETURN(contact_points_, co_await resolve_contact_points(options_));
+  std::vector<SocketAddress> new_addresses = contact_points_;
+  std::erase_if(new_addresses, [&](const SocketAddress& address) {
+    return std::ranges::count(candidates, address) != 0;
+  });
+  if (new_addresses.empty()) co_return topology;
+  co_return co_await open_control_connection(std::move(new_addresses));
 }
 
-Task<Result<>> Router::register_for_events(std::vector<SocketAddress> candidates) {
+Task<Result<Topology>> Router::query_control_connection() {
+  Result<Topology> topology =
+      co_await fetch_topology(control_connection_, control_connection_->get_address().port,
+                              get_monotonic_time() + options_.connect_timeout);
+  if (!topology) control_connection_->close();
+  co_return topology;
+}
+
+Task<Result<Topology>> Router::open_control_connection(std::vector<SocketAddress> candidates) {
   ByteBuffer frame;
   protocol::append_register_frame(
       frame, 0, {.topology_changes = true, .status_changes = true, .schema_changes = true});
@@ -90,9 +111,14 @@ Task<Result<>> Router::register_for_events(std::vector<SocketAddress> candidates
     control_connection_->set_event_handler([this](const auto& event) { handle_event(event); });
     auto ready =
         co_await control_connection_->call(frame, get_monotonic_time() + options_.connect_timeout);
-    if (ready) co_return {};
-    control_connection_->close();
-    last_error = std::move(ready.error());
+    if (!ready) {
+      control_connection_->close();
+      last_error = std::move(ready.error());
+      continue;
+    }
+    Result<Topology> topology = co_await query_control_connection();
+    if (topology) co_return topology;
+    last_error = std::move(topology.error());
   }
   co_return make_error(last_error.code, "no node accepts a CQL connection: {}", last_error.message);
 }
@@ -115,17 +141,8 @@ void Router::handle_event(const protocol::ServerEvent& event) {
 Task<Result<>> Router::refresh_topology() {
   const Semaphore::Permit permit = co_await refresh_mutex_.acquire();
   next_refresh_time_ = get_monotonic_time() + kRefreshInterval;
-  if (!control_connection_ || !control_connection_->is_open()) {
-    CO_RETURN_IF_ERROR(co_await open_control_connection());
-  }
-  auto topology =
-      co_await fetch_topology(control_connection_, control_connection_->get_address().port,
-                              get_monotonic_time() + options_.connect_timeout);
-  if (!topology) {
-    control_connection_->close();
-    co_return std::unexpected(std::move(topology.error()));
-  }
-  const std::span<const RingNode> nodes = topology->ring->get_nodes();
+  CO_ASSIGN_OR_RETURN(topology_, co_await fetch_topology_from_any_node());
+  const std::span<const RingNode> nodes = topology_.ring->get_nodes();
   if (local_datacenter_.empty()) local_datacenter_ = nodes[0].datacenter;
   std::map<SocketAddress, std::shared_ptr<NodePool>> old_pools;
   for (auto& pool : std::exchange(pools_, {nodes.size(), nullptr})) {
@@ -133,13 +150,12 @@ Task<Result<>> Router::refresh_topology() {
   }
   for (size_t node = 0; node < nodes.size(); ++node) {
     if (nodes[node].datacenter != local_datacenter_) continue;
-    const SocketAddress& address = topology->addresses[node];
+    const SocketAddress& address = topology_.addresses[node];
     pools_[node] =
         old_pools.contains(address)
             ? old_pools[address]
             : std::make_shared<NodePool>(address, options_.connections_per_core, connector_);
   }
-  topology_ = std::move(*topology);
   co_return {};
 }
 

@@ -48,15 +48,18 @@ class Router {
   // `missing_count` replicas have no connection.
   void move_avoided_connections_back(Route& route, size_t missing_count, Token token,
                                      RequestClass request_class) const;
-  Task<Result<>> open_control_connection();
+  // Opens another control connection if necessary.
+  Task<Result<Topology>> fetch_topology_from_any_node();
   // Makes the first of `candidates` that answers the control connection.
-  Task<Result<>> register_for_events(std::vector<SocketAddress> candidates);
+  Task<Result<Topology>> open_control_connection(std::vector<SocketAddress> candidates);
+  // Closes the control connection if it fails.
+  Task<Result<Topology>> query_control_connection();
   void handle_event(const protocol::ServerEvent& event);
   Task<> maintain_connections();
 
   const SessionOptions& options_;
   std::shared_ptr<Connector> connector_;
-  std::vector<SocketAddress> contact_points_;
+  std::vector<SocketAddress> contact_points_;  // Those that the last resolution found.
   std::string local_datacenter_;
   Topology topology_;
   std::vector<std::shared_ptr<NodePool>> pools_;  // By NodeId; null in other datacenters.

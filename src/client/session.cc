@@ -53,7 +53,12 @@ Task<Result<>> prepare_again(Connection& connection,
   for (const PreparedStatement* statement : statements) {
     ByteBuffer frame;
     protocol::append_request_frame(frame, 0, protocol::PrepareRequest{statement->get_text()});
-    CO_ASSIGN_OR_RETURN(const Response response, co_await connection.call(frame, deadline));
+    Result<Response> outcome = co_await connection.call(frame, deadline);
+    // The text was valid once, so something that it names is gone.
+    if (!outcome && outcome.error().code == ErrorCode::invalid_argument) {
+      outcome.error().code = ErrorCode::unprepared;
+    }
+    CO_ASSIGN_OR_RETURN(const Response response, std::move(outcome));
     CO_ASSIGN_OR_RETURN(const auto metadata, protocol::decode_prepared_result(response.message));
     if (!is_compatible(statement->get_metadata(), metadata)) {
       co_return make_error(ErrorCode::unprepared,
@@ -88,7 +93,8 @@ protocol::QueryParameters Session::create_parameters(std::span<const Value> valu
 Session::Request Session::create_request(const RequestOptions& options,
                                          const PreparedStatement* statement,
                                          std::span<const Value> values) {
-  Request request{.deadline = get_cached_time() + options.timeout,
+  // The cached time omits the application's computation in the calling task.
+  Request request{.deadline = get_monotonic_time() + options.timeout,
                   .is_idempotent = options.is_idempotent};
   request.frame.reserve(256);
   std::optional<Token> token;
@@ -113,7 +119,7 @@ void Session::select_route(Request& request) {
 Task<Result<Response>> Session::send_request(const Request& request) {
   if (request.route.empty())
     co_return make_error(ErrorCode::connection_failed, "no node is connected");
-  const MonotonicTime start_time = get_cached_time();
+  const MonotonicTime start_time = get_monotonic_time();
   Event completion;
   PendingRequest attempts[] = {PendingRequest(completion), PendingRequest(completion)};
   Connection* connections[2] = {};
@@ -132,9 +138,10 @@ Task<Result<Response>> Session::send_request(const Request& request) {
     const bool can_hedge = request.is_idempotent && connections[1] == nullptr &&
                            next_route_index < request.route.size();
     // At a constant interval, the timers of queued requests would add to an overload.
-    const Duration hedge_delay = std::max(router_.get_min_hedge_delay(request.get_class()),
-                                          (get_cached_time() - start_time) / 4);
-    const MonotonicTime hedge_time = get_cached_time() + (can_hedge ? hedge_delay : kNever);
+    const MonotonicTime now = std::max(start_time, get_cached_time());
+    const Duration hedge_delay =
+        std::max(router_.get_min_hedge_delay(request.get_class()), (now - start_time) / 4);
+    const MonotonicTime hedge_time = now + (can_hedge ? hedge_delay : kNever);
     if (!co_await completion.wait_until(std::min(request.deadline, hedge_time))) {
       if (get_cached_time() >= request.deadline) {
         co_return make_error(ErrorCode::timeout, "no response from {} before the deadline",
@@ -163,14 +170,19 @@ Task<Result<Response>> Session::send_request(const Request& request) {
       if (code == ErrorCode::unprepared && remaining_prepare_count-- > 0) {
         Result<> prepared =
             co_await prepare_again(*connections[index], request.statements, request.deadline);
-        if (prepared && connections[index]->is_open()) {
+        if (prepared && !connections[index]->accepts_requests()) {
+          prepared = make_error(ErrorCode::not_ready, "the connection to {} is closing",
+                                format_socket_address(connections[index]->get_address()));
+        }
+        const bool is_refused = !prepared && is_refusal(prepared.error().code);
+        if (is_refused) connections[index]->get_score().record_refusal(get_cached_time());
+        if (prepared) {
           connections[index]->send_request(request.frame, attempts[index], request.get_class());
-        } else if ((prepared || is_refusal(prepared.error().code) ||
-                    prepared.error().code == ErrorCode::connection_failed) &&
+        } else if ((is_refused || prepared.error().code == ErrorCode::connection_failed) &&
                    next_route_index < request.route.size()) {
           start_attempt(index);
         } else {
-          Error error = prepared ? outcome->error() : prepared.error();
+          Error error = std::move(prepared.error());
           // The other attempt is abandoned, so its outcome stays unknown.
           may_be_applied |= !request.read_token && (attempts[1 - index].is_in_flight() ||
                                                     attempts[1 - index].has_outcome());
@@ -200,7 +212,8 @@ Task<Result<ResultSet>> Session::fetch_result(Request request) {
       co_return result;
     }
     const Duration delay = kRerouteDelay * (1 << reroute_count);
-    if (response.error().code != ErrorCode::not_ready || reroute_count == kMaxRerouteCount ||
+    const bool can_reroute = response.error().code == ErrorCode::not_ready || request.route.empty();
+    if (!can_reroute || reroute_count == kMaxRerouteCount ||
         get_cached_time() + delay >= request.deadline) {
       co_return std::unexpected(std::move(response.error()));
     }

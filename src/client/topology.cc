@@ -50,6 +50,14 @@ std::optional<ReplicationSettings> parse_replication(Value replication) {
 
 }  // namespace
 
+Task<Result<std::string>> fetch_cluster_name(Connection& connection, MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(
+      const ResultSet rows,
+      co_await query_table(connection, "SELECT cluster_name FROM system.local", 1, deadline));
+  if (rows.get_row_count() != 1) co_return protocol::make_malformed_message_error("Rows");
+  co_return std::string(rows.get_row(0)[0].get_bytes());
+}
+
 Task<Result<Topology>> fetch_topology(std::shared_ptr<Connection> connection, uint16_t port,
                                       MonotonicTime deadline) {
   Topology topology;

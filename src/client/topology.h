@@ -18,6 +18,8 @@ struct Topology {
   bool has_schema_agreement = true;
 };
 
+Task<Result<std::string>> fetch_cluster_name(Connection& connection, MonotonicTime deadline);
+
 // `port` is the CQL port, which all nodes share.
 Task<Result<Topology>> fetch_topology(std::shared_ptr<Connection> connection, uint16_t port,
                                       MonotonicTime deadline);

@@ -42,6 +42,16 @@ bool is_executable(const StatementPointer& statement, const Session& session) {
                                   statement->id_kind == StatementIdKind::exact);
 }
 
+// See StatementIdKind::unchecked.
+Result<> check_superseded_id(StatementRegistry& statements, const Session& session, Bytes id) {
+  const auto entry = session.superseding_ids.find(id);
+  if (entry == session.superseding_ids.end() || !statements.find_statement(entry->second))
+    return {};
+  return make_invalid_error(
+      "ID mismatch: a column of prepared statement {} has changed its type; prepare it again",
+      format_hex(id));
+}
+
 Result<> authorize_session(const ExecutionServices& services, const Session& session,
                            const StatementPlan& plan) {
   if (!session.login) return {};
@@ -241,7 +251,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   const std::string keyspace = session.keyspace;
   const StatementIdKind id_kind = session.statement_id_kind;
   CO_ASSIGN_OR_RETURN(const StatementPointer statement,
-                      co_await statements_->compile_text(request.text, keyspace, id_kind));
+                      co_await statements_->compile_for_session(session, request.text, keyspace));
   const Bytes id = statement->id;
   CO_RETURN_IF_ERROR(validate_prepared_id(session, id));
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
@@ -272,6 +282,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   for (size_t index = 0; index < request.entries.size(); ++index) {
     const protocol::BatchEntry& entry = request.entries[index];
     if (!entry.is_prepared) continue;
+    CO_RETURN_IF_ERROR(check_superseded_id(*statements_, session, entry.statement));
     CO_ASSIGN_OR_RETURN(statements[index], find_executable_statement(session, entry.statement,
                                                                      entry.values, response));
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements[index]->plan));

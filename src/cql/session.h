@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,6 +30,9 @@ enum class StatementIdKind : uint8_t {
   // Changes like `stable`, but its first half depends on the text alone. This is for drivers that
   // replace their metadata and keep the old id, so a PREPARE that would change the id is refused.
   pinned,
+  // Equals `stable`. This is for drivers that do not notice a changed id in a batch, and would
+  // repeat it until their timeout, so a batch with a superseded id is refused as Invalid.
+  unchecked,
 };
 
 // The bounds of the time at which a request reached this host. They differ for a request that
@@ -57,8 +61,10 @@ struct Session {
   // Absent if everything is permitted: without authentication, and for the built-in superuser.
   std::optional<RoleLogin> login;
   StatementIdKind statement_id_kind = StatementIdKind::stable;
-  // The last ids that were answered with Unprepared, if their kind is `pinned`.
+  // The last ids that were answered with Unprepared, oldest first, unless their kind is `exact`.
   std::vector<std::string> unprepared_ids;
+  // The id that a PREPARE has returned, by its alternative ids, if their kind is `unchecked`.
+  std::map<std::string, std::string, std::less<>> superseding_ids{};
   MarkerRefresh marker_refresh{};
   ClientClock client_clock;
 };

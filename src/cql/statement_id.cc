@@ -17,6 +17,7 @@ using ObjectKind = TypeHistory::ObjectKind;
 constexpr size_t kTextDigestSize = MD5_DIGEST_LENGTH / 2;
 // The Node.js driver has at most this many requests in flight on a connection.
 constexpr size_t kMaxUnpreparedIdCount = 2048;
+constexpr size_t kMaxAlternativeIdCount = 1024;
 
 std::string compute_digest(Bytes prefix, Bytes suffix) {
   MD5_CTX context;
@@ -50,30 +51,71 @@ void collect_user_types(const CqlType& type, std::set<TypeHistory::Key>& keys) {
   for (const CqlType& parameter : type.parameters) collect_user_types(parameter, keys);
 }
 
-// The result is empty if all versions are 0.
-ByteBuffer encode_type_versions(const StatementPlan& plan, std::string_view text,
-                                const TypeHistory& history) {
+// One version of each type that a statement uses.
+struct VersionCombination {
+  std::string encoding;  // Empty if all versions are 0.
+  bool has_current_types = true;
+};
+
+// Extends each of `combinations` by each version of `column`, the current one first, and keeps at
+// most `max_count` results.
+void combine_versions(std::vector<VersionCombination>& combinations, const TypeHistory::Key& key,
+                      const std::string& name, const ColumnHistory& column, size_t max_count) {
+  const std::vector<VersionCombination> prefixes = std::exchange(combinations, {});
+  const std::vector<TypeVersion>& versions = column.versions;
+  for (size_t offset = 0; offset < versions.size(); ++offset) {
+    const auto index = static_cast<uint32_t>((column.current_index + offset) % versions.size());
+    const ByteBuffer suffix = index == 0 ? ByteBuffer() : serialize(std::tie(key, name, index));
+    const bool is_current_type =
+        versions[index].latest_type == versions[column.current_index].latest_type;
+    for (const VersionCombination& prefix : prefixes) {
+      combinations.push_back({prefix.encoding + std::string(suffix.view()),
+                              prefix.has_current_types && is_current_type});
+      if (combinations.size() == max_count) return;
+    }
+  }
+}
+
+// The current versions come first.
+std::vector<VersionCombination> list_version_combinations(const StatementPlan& plan,
+                                                          std::string_view text,
+                                                          const TypeHistory& history,
+                                                          size_t max_count) {
   std::set<TypeHistory::Key> keys;
   for (const auto& table : plan.tables) {
     keys.emplace(ObjectKind::table, table->keyspace, table->name);
   }
   for (const BindMarker& marker : plan.markers) collect_user_types(marker.type, keys);
   for (const CqlType& type : plan.hinted_types) collect_user_types(type, keys);
-  ByteBuffer output;
+  std::vector<VersionCombination> combinations(1);
   std::optional<std::set<std::string>> names;
   for (const TypeHistory::Key& key : keys) {
     const ObjectHistory* object = history.find_object(key);
     if (object == nullptr) continue;
-    if (object->generation != 0) serialize_into(output, std::tie(key, object->generation));
+    if (object->generation != 0) {
+      const ByteBuffer suffix = serialize(std::tie(key, object->generation));
+      for (VersionCombination& combination : combinations) combination.encoding += suffix.view();
+    }
     if (!names) names = list_column_names(text);
     for (const auto& [name, column] : object->columns) {
-      if (column.current_index == 0) continue;
       if (std::get<ObjectKind>(key) == ObjectKind::user_type || names->contains(name)) {
-        serialize_into(output, std::tie(key, name, column.current_index));
+        combine_versions(combinations, key, name, column, max_count);
       }
     }
   }
-  return output;
+  return combinations;
+}
+
+// A qualified statement keeps its id if the client prepares it again after a USE.
+std::string compute_text_id(const StatementPlan& plan, std::string_view text,
+                            std::string_view session_keyspace) {
+  return compute_digest(plan.uses_session_keyspace ? session_keyspace : "", text);
+}
+
+std::string derive_id(StatementIdKind kind, const std::string& text_id, Bytes suffix) {
+  if (suffix.empty()) return text_id;
+  const size_t prefix_size = kind == StatementIdKind::pinned ? kTextDigestSize : 0;
+  return text_id.substr(0, prefix_size) + compute_digest(text_id, suffix).substr(prefix_size);
 }
 
 }  // namespace
@@ -81,22 +123,24 @@ ByteBuffer encode_type_versions(const StatementPlan& plan, std::string_view text
 StatementIdKind select_statement_id_kind(std::string_view driver_name) {
   const std::string name = absl::AsciiStrToLower(std::string(driver_name));
   if (name.contains("gocql")) return StatementIdKind::exact;
+  if (name.contains("python") && !name.contains("scylla")) return StatementIdKind::unchecked;
   return name.contains("node.js") ? StatementIdKind::pinned : StatementIdKind::stable;
 }
 
 void record_unprepared_id(Session& session, Bytes id) {
   std::vector<std::string>& ids = session.unprepared_ids;
-  if (session.statement_id_kind != StatementIdKind::pinned || id.size() != MD5_DIGEST_LENGTH ||
-      std::ranges::find(ids, id) != ids.end()) {
-    return;
-  }
+  if (session.statement_id_kind == StatementIdKind::exact || id.size() != MD5_DIGEST_LENGTH) return;
+  std::erase(ids, id);
   if (ids.size() == kMaxUnpreparedIdCount) ids.erase(ids.begin());
   ids.emplace_back(id);
 }
 
 Result<> validate_prepared_id(const Session& session, Bytes new_id) {
+  if (session.statement_id_kind != StatementIdKind::pinned) return {};
   for (const std::string& id : session.unprepared_ids) {
-    if (id != new_id && id.starts_with(new_id.substr(0, kTextDigestSize))) {
+    // An earlier version gave this driver the `stable` id, which has the same second half.
+    if (id != new_id && (id.starts_with(new_id.substr(0, kTextDigestSize)) ||
+                         id.ends_with(new_id.substr(kTextDigestSize)))) {
       return make_invalid_error(
           "a column of this statement has changed its type since the statement was prepared, and "
           "this driver cannot replace the statement's id; create a new client");
@@ -108,17 +152,54 @@ Result<> validate_prepared_id(const Session& session, Bytes new_id) {
 std::string compute_statement_id(StatementIdKind kind, const StatementPlan& plan,
                                  std::string_view text, std::string_view session_keyspace,
                                  const Schema& schema) {
-  // A qualified statement keeps its id if the client prepares it again after a USE.
-  std::string id = compute_digest(plan.uses_session_keyspace ? session_keyspace : "", text);
+  const std::string text_id = compute_text_id(plan, text, session_keyspace);
   ByteBuffer suffix;
   if (kind == StatementIdKind::exact) {
-    protocol::append_prepared_result(suffix, describe_plan(plan, id));
+    protocol::append_prepared_result(suffix, describe_plan(plan, text_id));
   } else if (schema.type_history != nullptr) {
-    suffix = encode_type_versions(plan, text, *schema.type_history);
+    suffix.append(list_version_combinations(plan, text, *schema.type_history, 1)[0].encoding);
   }
-  if (suffix.empty()) return id;
-  const size_t prefix_size = kind == StatementIdKind::pinned ? kTextDigestSize : 0;
-  return id.substr(0, prefix_size) + compute_digest(id, suffix).substr(prefix_size);
+  return derive_id(kind, text_id, suffix);
+}
+
+std::vector<AlternativeId> list_alternative_ids(const PreparedStatement& statement,
+                                                std::string_view text,
+                                                std::string_view session_keyspace,
+                                                const Schema& schema) {
+  if (statement.id_kind == StatementIdKind::exact || schema.type_history == nullptr) return {};
+  const std::string text_id = compute_text_id(*statement.plan, text, session_keyspace);
+  std::vector<AlternativeId> alternatives;
+  for (const auto& [encoding, has_current_types] : list_version_combinations(
+           *statement.plan, text, *schema.type_history, kMaxAlternativeIdCount)) {
+    alternatives.push_back({derive_id(statement.id_kind, text_id, encoding), has_current_types});
+  }
+  // The schema may have changed during the compilation.
+  if (alternatives[0].id != statement.id) return {};
+  alternatives.erase(alternatives.begin());
+  return alternatives;
+}
+
+std::string select_prepared_id(Session& session, Bytes current_id,
+                               std::span<const AlternativeId> alternatives) {
+  std::set<Bytes> valid_ids = {current_id};
+  std::set<Bytes> superseded_ids;
+  for (const auto& [id, is_equivalent] : alternatives) {
+    (is_equivalent ? valid_ids : superseded_ids).insert(id);
+  }
+  std::string selected_id(current_id);
+  for (const std::string& id : session.unprepared_ids) {
+    if (valid_ids.contains(id)) selected_id = id;
+  }
+  // This response ends the client's attempt with a superseded id, which must not affect a later
+  // one.
+  if (session.statement_id_kind != StatementIdKind::pinned) {
+    std::erase_if(session.unprepared_ids, [&](Bytes id) { return superseded_ids.contains(id); });
+  }
+  if (session.statement_id_kind != StatementIdKind::unchecked) return selected_id;
+  if (session.superseding_ids.size() > kMaxAlternativeIdCount) session.superseding_ids.clear();
+  for (const Bytes id : superseded_ids) session.superseding_ids[std::string(id)] = selected_id;
+  for (const Bytes id : valid_ids) session.superseding_ids.erase(std::string(id));
+  return selected_id;
 }
 
 uint64_t compute_marker_digest(const StatementPlan& plan, const Schema& schema) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
+#include "cluster/reachability.h"
 #include "cql/statement_id.h"
 #include "cql/statement_summary.h"
 
@@ -82,14 +83,38 @@ Task<Result<StatementPointer>> StatementRegistry::compile_text(
     std::string_view text, std::string keyspace, std::optional<StatementIdKind> id_kind) {
   while (true) {
     const auto metadata = services_.cluster.get_metadata();
-    CO_ASSIGN_OR_RETURN(PreparedStatement compiled,
-                        co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
-                          return compile_with_id(text, keyspace, id_kind, metadata->get_schema(),
-                                                 services_.system_schema);
-                        }));
+    Result<PreparedStatement> compiled =
+        co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
+          return compile_with_id(text, keyspace, id_kind, metadata->get_schema(),
+                                 services_.system_schema);
+        });
+    if (!compiled) {
+      Error& error = compiled.error();
+      // Drivers try another node after Unavailable, but not after Invalid.
+      if (error.code == ErrorCode::invalid_argument && cluster::is_in_minority(services_.cluster)) {
+        error.code = ErrorCode::unavailable;
+        error.message += " (this node reaches only a minority, so its schema may be outdated)";
+        error.replicas.required = 1;
+      }
+      co_return std::unexpected(std::move(error));
+    }
     // A table may have changed during the compilation.
-    if (auto statement = attach_placement(std::move(compiled))) co_return statement;
+    if (auto statement = attach_placement(std::move(*compiled))) co_return statement;
   }
+}
+
+Task<Result<StatementPointer>> StatementRegistry::compile_for_session(Session& session,
+                                                                      std::string_view text,
+                                                                      std::string keyspace) {
+  CO_ASSIGN_OR_RETURN(const StatementPointer compiled,
+                      co_await compile_text(text, keyspace, session.statement_id_kind));
+  const auto metadata = services_.cluster.get_metadata();
+  const std::vector<AlternativeId> alternatives = co_await services_.long_jobs.run_job(
+      text.size() > kMaxInlineTextSize,
+      [&] { return list_alternative_ids(*compiled, text, keyspace, metadata->get_schema()); });
+  auto statement = std::make_shared<PreparedStatement>(*compiled);
+  statement->id = select_prepared_id(session, compiled->id, alternatives);
+  co_return statement;
 }
 
 StatementPointer StatementRegistry::refresh_statement(const PreparedStatement& statement) const {

@@ -14,9 +14,13 @@ class StatementRegistry {
       : services_(services), cache_(services.options.statement_cache_bytes) {}
 
   // The statement has an id if `id_kind` is given. A large `text` is compiled on the auxiliary
-  // thread. Errors: those of compile_statement().
+  // thread. Errors: those of compile_statement(), with unavailable instead of invalid_argument
+  // if this node may have missed a schema change.
   Task<Result<StatementPointer>> compile_text(std::string_view text, std::string keyspace,
                                               std::optional<StatementIdKind> id_kind = {});
+  // Compiles the statement of a PREPARE request, with the id that select_prepared_id() returns.
+  Task<Result<StatementPointer>> compile_for_session(Session& session, std::string_view text,
+                                                     std::string keyspace);
 
   // Returns nullptr if `id` is unknown, or if a schema change has invalidated the statement.
   // Any statement that it returns for `id` gives bound values the meaning that the client intended.

@@ -17,6 +17,9 @@ constexpr const char* kIgnoredMsbCountKey = "SCYLLA_SHARDING_IGNORE_MSB";
 constexpr const char* kShardAwarePortKey = "SCYLLA_SHARD_AWARE_PORT";
 constexpr const char* kRateLimitErrorKey = "SCYLLA_RATE_LIMIT_ERROR";
 constexpr const char* kHotKeyHintKey = "WIDECORE_HOT_KEY_HINT";
+constexpr const char* kClusterIdKey = "WIDECORE_CLUSTER_ID";
+// Both the STARTUP option and the event type.
+constexpr const char* kDrainNoticeKey = "WIDECORE_DRAIN_NOTICE";
 constexpr std::string_view kErrorCodePrefix = "ERROR_CODE=";
 
 // Parses the number after `prefix` in the first value of `key`.
@@ -60,6 +63,7 @@ void append_supported_frame(ByteBuffer& output, int16_t stream, const SupportedO
     map[kRateLimitErrorKey] = {
         fmt::format("{}{}", kErrorCodePrefix, *options.rate_limit_error_code)};
   }
+  if (options.cluster_id) map[kClusterIdKey] = {std::to_string(*options.cluster_id)};
   const size_t offset = begin_response_frame(output, stream, Opcode::supported);
   append_string_multimap(output, map);
   finish_frame(output, offset);
@@ -71,6 +75,7 @@ Result<SupportedOptions> decode_supported(Bytes body) {
   if (reader.has_failed()) return make_malformed_message_error("SUPPORTED");
   SupportedOptions options;
   options.rate_limit_error_code = find_number<int32_t>(map, kRateLimitErrorKey, kErrorCodePrefix);
+  options.cluster_id = find_number<uint64_t>(map, kClusterIdKey);
   const auto shard = find_number<uint32_t>(map, kShardKey);
   const auto shard_count = find_number<uint32_t>(map, kShardCountKey);
   const auto ignored_msb_count = find_number<uint32_t>(map, kIgnoredMsbCountKey);
@@ -89,6 +94,7 @@ void append_startup_frame(ByteBuffer& output, int16_t stream, const StartupOptio
   if (options.uses_lz4) map[kCompressionKey] = "lz4";
   if (options.accepts_rate_limit_error) map[kRateLimitErrorKey] = "";
   if (options.accepts_hot_key_hint) map[kHotKeyHintKey] = "";
+  if (options.accepts_drain_notice) map[kDrainNoticeKey] = "";
   if (!options.driver_name.empty()) map[kDriverNameKey] = options.driver_name;
   const size_t offset = begin_request_frame(output, stream, Opcode::startup);
   append_string_map(output, map);
@@ -112,6 +118,7 @@ Result<StartupOptions> decode_startup(Bytes body) {
   return StartupOptions{.uses_lz4 = !compression.empty(),
                         .accepts_rate_limit_error = map.contains(kRateLimitErrorKey),
                         .accepts_hot_key_hint = map.contains(kHotKeyHintKey),
+                        .accepts_drain_notice = map.contains(kDrainNoticeKey),
                         .driver_name = map[kDriverNameKey]};
 }
 
@@ -172,6 +179,17 @@ Result<EventSubscriptions> decode_register(Bytes body) {
     }
   }
   return subscriptions;
+}
+
+void append_drain_notice_frame(ByteBuffer& output) {
+  const size_t offset = begin_response_frame(output, kEventStream, Opcode::event);
+  append_string(output, kDrainNoticeKey);
+  finish_frame(output, offset);
+}
+
+bool is_drain_notice(Bytes event_body) {
+  ByteReader reader(event_body);
+  return read_string(reader) == kDrainNoticeKey;
 }
 
 }  // namespace widecore::protocol

@@ -29,12 +29,15 @@ struct ShardingInfo {
 struct SupportedOptions {
   std::optional<ShardingInfo> sharding;  // Absent for a server that is not shard-aware.
   std::optional<int32_t> rate_limit_error_code;
+  // Equal on all nodes of one cluster. Absent for other servers and earlier versions.
+  std::optional<uint64_t> cluster_id{};
 };
 
 struct StartupOptions {
   bool uses_lz4 = false;
   bool accepts_rate_limit_error = false;
   bool accepts_hot_key_hint = false;  // See kHotKeyPayloadKey and kBehindPayloadKey.
+  bool accepts_drain_notice = false;  // See append_drain_notice_frame().
   std::string driver_name;
 };
 
@@ -66,5 +69,10 @@ struct EventSubscriptions {
 
 void append_register_frame(ByteBuffer& output, int16_t stream, EventSubscriptions subscriptions);
 Result<EventSubscriptions> decode_register(Bytes body);
+
+// An EVENT that tells the client to send no further request on the connection, and to close it
+// after the last response. Only the client knows that no request is in transit.
+void append_drain_notice_frame(ByteBuffer& output);
+bool is_drain_notice(Bytes event_body);
 
 }  // namespace widecore::protocol

@@ -1,5 +1,7 @@
 #include "protocol/result_message.h"
 
+#include <algorithm>
+
 namespace widecore::protocol {
 namespace {
 
@@ -85,16 +87,26 @@ bool read_type_extension(ByteReader& old_reader, ByteReader& new_reader) {
                   : old_type.argument_count != new_type.argument_count)) {
     return false;
   }
+  // These omit the fields whose name is unchanged.
+  std::vector<std::string_view> old_names;
+  std::vector<std::string_view> new_names;
   for (size_t index = 0; index < new_type.argument_count; ++index) {
-    if (has_fields) read_string(new_reader);
+    if (has_fields) {
+      const std::string_view new_name = read_string(new_reader);
+      if (index >= old_type.argument_count) {
+        new_names.push_back(new_name);
+      } else if (const std::string_view old_name = read_string(old_reader); old_name != new_name) {
+        old_names.push_back(old_name);
+        new_names.push_back(new_name);
+      }
+    }
     if (index >= old_type.argument_count) {
       skip_type(new_reader, 0);
       continue;
     }
-    if (has_fields) read_string(old_reader);
     if (!read_type_extension(old_reader, new_reader)) return false;
   }
-  return true;
+  return std::ranges::find_first_of(old_names, new_names) == old_names.end();
 }
 
 std::vector<ColumnSpec> read_columns(ByteReader& reader, int32_t flags, uint32_t column_count) {

@@ -27,7 +27,7 @@ struct ColumnSpec {
 };
 
 // Whether two valid [option]s differ only in the names of fields of user types, and in fields that
-// `new_type` appends to them.
+// `new_type` appends to them. No name may have moved to another field.
 bool is_type_extension(Bytes old_type, Bytes new_type);
 
 void append_void_result(ByteBuffer& output);

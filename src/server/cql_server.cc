@@ -61,14 +61,14 @@ Task<> CqlServer::drain_requests(MonotonicTime deadline) {
   services_.refusal_scope = std::max(services_.refusal_scope, RefusalScope::retrying_clients);
   const MonotonicTime start = get_monotonic_time();
   const MonotonicTime close_deadline = std::min(deadline, start + 2 * kMaxCloseDelay);
-  while (get_monotonic_time() < close_deadline &&
-         !std::ranges::all_of(connections_, &CqlConnection::does_client_retry_refusals)) {
+  while (get_monotonic_time() < close_deadline) {
     const double progress = to_seconds(get_monotonic_time() - start) / to_seconds(kMaxCloseDelay);
+    bool should_wait = false;
     for (CqlConnection* connection : connections_) {
-      if (connection->does_client_retry_refusals()) continue;
-      connection->close_if_idle(
+      should_wait |= connection->continue_draining(
           std::chrono::duration_cast<Duration>(kCloseIdleTime * (1 - progress)));
     }
+    if (!should_wait) break;
     co_await sleep_for(kOutputPollInterval);
   }
   services_.refusal_scope = RefusalScope::all_clients;

@@ -1,6 +1,9 @@
 #include "server/event_publisher.h"
 
+#include <set>
+
 #include "cluster/cluster_service.h"
+#include "cluster/reachability.h"
 #include "server/cql_server.h"
 
 namespace widecore::server {
@@ -38,6 +41,44 @@ void publish_ring_changes(CqlServer& server, const ClusterMetadata& old_metadata
   }
 }
 
+// Some drivers stop using a node after a DOWN event. A node in a minority may be the one that is
+// cut off, so it reports no peer as down, and retracts what it reported while it lost its peers.
+class StatusPublisher {
+ public:
+  StatusPublisher(const cluster::ClusterService& cluster, CqlServer& server)
+      : cluster_(cluster), server_(server) {}
+
+  void operator()(NodeId node, Liveness old_liveness, Liveness new_liveness) {
+    if (new_liveness == old_liveness) return;
+    if (new_liveness == Liveness::serving) {
+      reported_nodes_.erase(node);
+      publish_status(NodeChangeType::up, node);
+    } else if (node == cluster_.get_metadata()->get_local_node().id) {
+      if (old_liveness == Liveness::serving) publish_status(NodeChangeType::down, node);
+    } else if (cluster::is_in_minority(cluster_)) {
+      for (const NodeId peer : std::exchange(reported_nodes_, {})) {
+        if (cluster_.get_metadata()->get_node(peer).is_participant()) {
+          publish_status(NodeChangeType::up, peer);
+        }
+      }
+    } else if (old_liveness == Liveness::serving) {
+      reported_nodes_.insert(node);
+      publish_status(NodeChangeType::down, node);
+    }
+  }
+
+ private:
+  void publish_status(NodeChangeType type, NodeId node) {
+    const cluster::Topology& topology = cluster_.get_metadata()->get_topology();
+    if (!topology.owns_client_address(topology.nodes[node])) return;
+    server_.publish_event(make_node_change(type, topology.nodes[node]));
+  }
+
+  const cluster::ClusterService& cluster_;
+  CqlServer& server_;
+  std::set<NodeId> reported_nodes_;  // The peers whose last event was DOWN.
+};
+
 }  // namespace
 
 void publish_cluster_events(cluster::ClusterService& cluster, CqlServer& server) {
@@ -49,14 +90,7 @@ void publish_cluster_events(cluster::ClusterService& cluster, CqlServer& server)
           server.publish_event(event);
         }
       });
-  cluster.add_liveness_listener([&](NodeId node, Liveness old_liveness, Liveness new_liveness) {
-    const bool is_serving = new_liveness == Liveness::serving;
-    if (is_serving == (old_liveness == Liveness::serving)) return;
-    const cluster::Topology& topology = cluster.get_metadata()->get_topology();
-    if (!topology.owns_client_address(topology.nodes[node])) return;
-    server.publish_event(make_node_change(is_serving ? NodeChangeType::up : NodeChangeType::down,
-                                          topology.nodes[node]));
-  });
+  cluster.add_liveness_listener(StatusPublisher(cluster, server));
 }
 
 }  // namespace widecore::server

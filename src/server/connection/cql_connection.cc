@@ -1,5 +1,7 @@
 #include "server/connection/cql_connection.h"
 
+#include "base/checksum.h"
+#include "cluster/cluster_service.h"
 #include "cql/execution/pause_detector.h"
 
 namespace widecore::server {
@@ -114,8 +116,10 @@ Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
 
 Result<> CqlConnection::handle_control_message(const FrameHeader& header, Bytes message) {
   if (header.opcode == Opcode::options) {
+    const Uuid& cluster_id = services_.cluster.get_metadata()->get_topology().cluster_id;
     protocol::append_supported_frame(socket_.get_output(), header.stream,
-                                     {services_.options.sharding, protocol::kRateLimitErrorCode});
+                                     {services_.options.sharding, protocol::kRateLimitErrorCode,
+                                      compute_hash(format_uuid(cluster_id))});
     return {};
   }
   if (!handshake_.is_complete()) return handshake_.handle_message(header, message);
@@ -147,6 +151,18 @@ cql::ClientInfo CqlConnection::describe_client() const {
   cql::ClientInfo client = handshake_.describe_client();
   client.request_count = executor_.get_request_count();
   return client;
+}
+
+bool CqlConnection::continue_draining(Duration min_idle_time) {
+  if (handshake_.is_complete() && handshake_.get_startup_options().accepts_drain_notice) {
+    if (!std::exchange(has_sent_drain_notice_, true)) {
+      protocol::append_drain_notice_frame(socket_.get_output());
+    }
+    return true;
+  }
+  if (handshake_.is_complete() && executor_.does_client_retry_refusals()) return false;
+  close_if_idle(min_idle_time);
+  return true;
 }
 
 void CqlConnection::close_if_idle(Duration min_idle_time) {

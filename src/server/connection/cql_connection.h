@@ -19,7 +19,10 @@ class CqlConnection {
   // Closes the connection unless a request is unread, or a response is outstanding, unsent or more
   // recent than `min_idle_time`.
   void close_if_idle(Duration min_idle_time = {});
-  bool does_client_retry_refusals() const { return executor_.does_client_retry_refusals(); }
+  // Call repeatedly while the node drains. Asks the client to close the connection if it supports
+  // that, and otherwise closes it if it is idle, unless the client retries refusals. Returns
+  // whether the drain should wait for the end of the connection.
+  bool continue_draining(Duration min_idle_time);
   cql::ClientInfo describe_client() const;
   ArrivalTracker& get_arrival_tracker() { return arrivals_; }
 
@@ -40,6 +43,7 @@ class CqlConnection {
   RequestExecutor executor_;
   protocol::EventSubscriptions subscriptions_;
   bool is_inside_frame_ = false;
+  bool has_sent_drain_notice_ = false;
 };
 
 }  // namespace widecore::server

@@ -1,6 +1,7 @@
 #include "cql/statement_id.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/session.h"
 #include "cluster/metadata_state.h"
@@ -136,6 +137,51 @@ TEST_F(StatementIdTest, DriverThatKeepsItsIdGetsNoMetadataOfAnotherType) {
   execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"});
   session_.unprepared_ids.clear();  // A new connection.
   EXPECT_NE(prepare_statement(kWriteScore).statement_id, id);
+}
+
+TEST_F(StatementIdTest, DriverThatKeepsAStableIdOfAnEarlierVersionIsRefused) {
+  execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"});
+  const std::string id = prepare_statement(kWriteScore).statement_id;
+  restart_processors();
+  session_.statement_id_kind = StatementIdKind::pinned;
+  EXPECT_EQ(get_error_code(send_request(protocol::ExecuteRequest{id})), ErrorCode::unprepared);
+  EXPECT_EQ(get_error_code(send_request(protocol::PrepareRequest{kWriteScore})),
+            ErrorCode::invalid_argument);
+}
+
+TEST_F(StatementIdTest, BatchWithASupersededIdEndsAfterOnePrepare) {
+  session_.statement_id_kind = select_statement_id_kind("Apache Cassandra Python Driver");
+  const std::string id = prepare_statement(kWriteScore).statement_id;
+  protocol::BatchRequest batch;
+  batch.entries.push_back({true, id, {Value()}});
+  execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"});
+  EXPECT_EQ(get_error_code(send_request(batch)), ErrorCode::unprepared);
+  prepare_statement(kWriteScore);
+  EXPECT_EQ(get_error_code(send_request(batch)), ErrorCode::invalid_argument);
+
+  execute_statements({"ALTER TABLE t DROP score", "ALTER TABLE t ADD score bigint"});
+  EXPECT_EQ(get_error_code(send_request(batch)), ErrorCode::unprepared);
+  prepare_statement(kWriteScore);
+  EXPECT_OK(send_request(batch));
+}
+
+TEST_F(StatementIdTest, WorksAgainAfterAReplayOfTheSameMigrations) {
+  execute_statements({"ALTER TYPE point ADD z bigint"});
+  const std::string id = prepare_statement(kWritePoints).statement_id;
+  const protocol::ExecuteRequest write{id, {.values = {Value()}}};
+  for (const std::string type : {"bigint", "double", "bigint"}) {
+    execute_statements({"DROP KEYSPACE test", kCreateKeyspace, kCreateType, kCreateTable,
+                        "ALTER TYPE point ADD z " + type});
+    EXPECT_EQ(get_error_code(send_request(write)), ErrorCode::unprepared);
+    for (uint32_t core = 0; core < kCoreCount; ++core) {
+      EXPECT_EQ(prepare_statement(kWritePoints).statement_id == id, type == "bigint");
+    }
+    EXPECT_EQ(send_request(write).has_value(), type == "bigint");
+  }
+  // Known issue: a further field extends only the current version of the type.
+  execute_statements({"ALTER TYPE point ADD w int"});
+  const bool is_id_kept = prepare_statement(kWritePoints).statement_id == id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_id_kept), "is_id_kept");
 }
 
 TEST_F(StatementIdTest, UserTypeMarkerStaysPreparedAfterANewField) {
@@ -300,6 +346,21 @@ TEST_F(ClientSchemaChangeTest, RefusesValuesOfAnotherType) {
             ErrorCode::unprepared);
   EXPECT_EQ(get_error_code(execute_with_client(select)), ErrorCode::unprepared);
   EXPECT_EQ(select_rows("SELECT score FROM t"), "null");
+}
+
+TEST_F(ClientSchemaChangeTest, DroppedColumnIsUnprepared) {
+  const auto select = prepare_with_client("SELECT score FROM test.t");
+  execute_statements({"ALTER TABLE t DROP score"});
+  EXPECT_EQ(get_error_code(execute_with_client(select)), ErrorCode::unprepared);
+}
+
+TEST_F(ClientSchemaChangeTest, WildcardRefusesAFieldNameThatHasMoved) {
+  const auto select = prepare_with_client("SELECT * FROM test.t");
+  for (const std::string_view definition :
+       {"CREATE TYPE point (y int, x int)", "CREATE TYPE point (w int, y int, x int)"}) {
+    execute_statements({"DROP TABLE t", "DROP TYPE point", definition, kCreateTable});
+    EXPECT_EQ(get_error_code(execute_with_client(select)), ErrorCode::unprepared) << definition;
+  }
 }
 
 TEST_F(ClientSchemaChangeTest, WildcardKeepsItsColumns) {

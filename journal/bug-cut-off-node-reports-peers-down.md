@@ -1,0 +1,13 @@
+# A cut-off node made gocql drop the healthy nodes
+
+**Found by** an independent model that tested drivers.
+
+**Symptom.** The node with gocql's control connection lost its peers. All 100 `QUORUM` reads failed, although the other two nodes served.
+
+**Cause.** The node published the view of its failure detector as `DOWN` events, which gocql obeys.
+
+**Fix.** A node in a minority reports no peer as down. It loses its peers one at a time, so it also sends `UP` for those that it has already reported.
+
+**Cost.** If most nodes really are down, drivers try to connect to them and find that out themselves. In an even split, each half still reports the other as down.
+
+**Tests.** `ClientAvailabilityTest.IsolatedNodeLeavesNoPeerReportedAsDown`.

@@ -1,0 +1,258 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "cluster/cluster_service.h"
+#include "runtime/core/core.h"
+#include "simulation/cluster_fixture.h"
+#include "support/coroutine_test.h"
+
+// A fault or a planned change of one node must not fail requests that the others can serve.
+namespace widecore::simulation {
+namespace {
+
+constexpr std::string_view kCreateTable = "CREATE TABLE ks.t (k int PRIMARY KEY)";
+constexpr std::string_view kInsert = "INSERT INTO ks.t (k) VALUES (?)";
+constexpr int kKeyCount = 60;
+
+class ClientAvailabilityTest : public testing::Test, protected ClusterFixture {
+ protected:
+  explicit ClientAvailabilityTest(int node_count = 3) : ClusterFixture(node_count) {}
+
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(60s);
+    session = connect_session({"node0"}).value();
+    ASSERT_OK(create_keyspace(*session, 3));
+  }
+
+  // The session is abandoned with the client process.
+  Result<client::Session*> connect_session(const std::vector<std::string>& hosts) {
+    ASSIGN_OR_RETURN(auto connected, simulation.run_task(client, [&] {
+      return client::Session::connect({.hosts = hosts});
+    }));
+    return connected.release();
+  }
+  std::shared_ptr<client::Connection> open_connection(size_t node) {
+    return simulation.run_task(client, [&]() -> Task<std::shared_ptr<client::Connection>> {
+      const auto connector = (co_await client::Connector::create({})).value();
+      co_return (
+          co_await connector->open_connection({cluster.get_machine(node).get_address(), 9042}))
+          .value();
+    });
+  }
+  Result<client::ResultSet> execute_query(client::Session& target, std::string_view text) {
+    return simulation.run_task(client, [&] { return target.execute_query(text); });
+  }
+  Result<client::ResultSet> create_keyspace(client::Session& target, int replication_factor) {
+    return execute_query(target, fmt::format("CREATE KEYSPACE ks WITH replication = {{'class': "
+                                             "'SimpleStrategy', 'replication_factor': {}}}",
+                                             replication_factor));
+  }
+  void create_table() {
+    ASSERT_OK(execute_query(*session, kCreateTable));
+    insert = simulation
+                 .run_task(client, [&] { return session->prepare_statement(std::string(kInsert)); })
+                 .value();
+  }
+
+  // The write is not marked as idempotent, so a lost connection fails it.
+  Task<> write_key(int key) {
+    const client::IntegerValue value(key);
+    const client::Value values[] = {value};
+    EXPECT_OK(co_await session->execute_prepared(insert, values));
+  }
+  void write_all_keys() {
+    simulation.run_task(client, [&]() -> Task<> {
+      WaitGroup writes;
+      for (int key = 0; key < kKeyCount; ++key) writes.spawn(write_key(key));
+      co_await writes.wait();
+    });
+  }
+
+  client::Session* session = nullptr;
+  client::PreparedStatement insert;
+};
+
+TEST_F(ClientAvailabilityTest, IgnoresAnotherClusterAtTheAddressOfAMember) {
+  create_table();
+  SimulatedMachine& foreign_machine = cluster.add_spare_machine(0);
+  // Both clusters have the default name.
+  const auto start_foreign_node = [&] {
+    server::Configuration configuration;
+    configuration.data_directory = TestCluster::kDataDirectory;
+    configuration.listen_address = foreign_machine.get_address();
+    configuration.seeds = {foreign_machine.get_name()};
+    foreign_machine.start_process([configuration]() -> Task<> {
+      server::Node node(configuration);
+      co_await node.run_until_terminated();
+    });
+    simulation.run_for(60s);
+    return connect_session(configuration.seeds).value();
+  };
+  client::Session* foreign_session = start_foreign_node();
+  ASSERT_OK(create_keyspace(*foreign_session, 1));
+  ASSERT_OK(execute_query(*foreign_session, kCreateTable));
+  cluster.get_machine(0).kill_process();
+  foreign_machine.kill_process();
+  simulation.swap_addresses(cluster.get_machine(0), foreign_machine);
+  foreign_session = start_foreign_node();
+
+  write_all_keys();
+  EXPECT_EQ(execute_query(*foreign_session, "SELECT k FROM ks.t").value().get_row_count(), 0);
+  EXPECT_EQ(execute_query(*session, "SELECT k FROM ks.t").value().get_row_count(), kKeyCount);
+}
+
+TEST_F(ClientAvailabilityTest, DrainLosesNoWriteInTransit) {
+  create_table();
+  write_all_keys();
+  simulation.set_link_delay(client, cluster.get_machine(1), 700ms);
+  cluster.terminate_node(1);
+  write_all_keys();
+  EXPECT_TRUE(
+      simulation.run_until([&] { return cluster.get_machine(1).get_exit_status() == 0; }, 1s));
+}
+
+// Known issue: protocol v4 cannot ask a stock driver to stop using a connection.
+TEST_F(ClientAvailabilityTest, DrainLosesARequestInTransitOfAStockDriver) {
+  SimulatedMachine& machine = cluster.get_machine(1);
+  simulation.set_link_delay(client, machine, 100ms);
+  const bool has_response = simulation.run_task(client, [&]() -> Task<bool> {
+    Socket socket = (co_await connect_to({machine.get_address(), 9042})).value();
+    protocol::append_startup_frame(socket.get_output(), 0, {});
+    EXPECT_TRUE(co_await socket.wait_for_input(protocol::kFrameHeaderSize));
+    socket.consume_input(protocol::kFrameHeaderSize);
+    protocol::append_request_frame(socket.get_output(), 0,
+                                   protocol::QueryRequest{"SELECT key FROM system.local"});
+    cluster.terminate_node(1);
+    co_return static_cast<bool>(co_await socket.wait_for_input(protocol::kFrameHeaderSize));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_response), "has_response");
+}
+
+TEST_F(ClientAvailabilityTest, UsesATableThatAnIsolatedNodeLacks) {
+  cluster.isolate_node(2);
+  simulation.run_for(10s);
+  create_table();
+  write_all_keys();
+  for (int count = 0; count < 20; ++count) {
+    simulation.run_for(1s);
+    EXPECT_OK(execute_query(*session, "SELECT k FROM ks.t WHERE k = 1"));
+  }
+  EXPECT_EQ(get_error_code(execute_query(*session, "SELECT k FROM ks.absent")),
+            ErrorCode::invalid_argument);
+}
+
+TEST_F(ClientAvailabilityTest, IsolatedNodeLeavesNoPeerReportedAsDown) {
+  const auto connection = open_connection(0);
+  std::set<std::string> down_addresses;
+  connection->set_event_handler([&](const protocol::ServerEvent& event) {
+    const auto& change = std::get<protocol::NodeChange>(event);
+    down_addresses.erase(change.address);
+    if (change.type == protocol::NodeChangeType::down) down_addresses.insert(change.address);
+  });
+  ByteBuffer frame;
+  protocol::append_register_frame(frame, 0, {.status_changes = true});
+  ASSERT_OK(simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); }));
+  cluster.isolate_node(0);
+  simulation.run_for(20s);
+  EXPECT_THAT(down_addresses, testing::IsEmpty());
+
+  cluster.end_isolations();
+  simulation.run_for(20s);
+  cluster.isolate_node(1);
+  simulation.run_for(20s);
+  EXPECT_THAT(down_addresses, testing::ElementsAre(cluster.get_machine(1).get_address().view()));
+}
+
+TEST_F(ClientAvailabilityTest, ConnectsDespiteAnUnresolvedContactPoint) {
+  EXPECT_OK(connect_session({"deleted", "node1", "absent"}));
+  EXPECT_EQ(get_error_code(connect_session({"deleted"})), ErrorCode::not_found);
+  EXPECT_EQ(get_error_code(connect_session({"node1", "node2:port"})), ErrorCode::invalid_argument);
+}
+
+TEST_F(ClientAvailabilityTest, ConnectsDespiteAContactPointThatDrainsDuringDiscovery) {
+  const auto count_queries = [&] {
+    return cluster.read_metric(1, "widecore_cql_unprepared_statements_total");
+  };
+  simulation.set_link_delay(client, cluster.get_machine(1), 20ms);
+  const double initial_count = count_queries();
+  std::optional<bool> is_connected;
+  client.spawn_task([&]() -> Task<> {
+    const auto connected = co_await client::Session::connect({.hosts = {"node1", "node2"}});
+    if (connected) co_await (*connected)->close();
+    is_connected = connected.has_value();
+  });
+  while (count_queries() < initial_count + 2) simulation.run_for(1ms);
+  cluster.terminate_node(1);
+  simulation.run_for(10s);
+  EXPECT_EQ(is_connected, true);
+}
+
+TEST_F(ClientAvailabilityTest, TimeoutExcludesComputationBeforeTheCall) {
+  SimulatedMachine& machine = simulation.add_machine({.task_cost = 10us});
+  simulation.run_task(machine, [&]() -> Task<> {
+    const auto connected = (co_await client::Session::connect({.hosts = {"node0"}})).value();
+    // Each check consumes virtual CPU time.
+    const MonotonicTime end_time = get_monotonic_time() + 60ms;
+    while (get_monotonic_time() < end_time) {
+      get_current_core().get_backend().is_slice_expired(MonotonicTime(), false);
+    }
+    EXPECT_OK(
+        co_await connected->execute_query("SELECT key FROM system.local", {}, {.timeout = 50ms}));
+    co_await connected->close();
+  });
+}
+
+// Each key has a node that is not its replica.
+class FourNodeClientTest : public ClientAvailabilityTest {
+ protected:
+  FourNodeClientTest() : ClientAvailabilityTest(4) {}
+};
+
+TEST_F(FourNodeClientTest, DecommissionFailsNoWrite) {
+  create_table();
+  // Without hedging, the session does not avoid the node whose responses are delayed.
+  session = simulation
+                .run_task(client,
+                          [] {
+                            return client::Session::connect(
+                                {.hosts = {"node0"}, .min_hedge_delay = std::nullopt});
+                          })
+                .value()
+                .release();
+  SimulatedMachine& machine = cluster.get_machine(3);
+  simulation.set_link_delay(machine, client, 900ms);
+  write_all_keys();
+  cluster::ClusterService& service = *cluster.get_first_core(3).cluster;
+  ASSERT_OK(simulation.run_task(machine, [&] {
+    return service.change_topology(
+        cluster::DecommissionNode{service.get_metadata()->get_local_node().id});
+  }));
+  const Duration deadline = simulation.get_elapsed_time() + 5min;
+  while (session->get_topology().addresses.size() == 4) {
+    ASSERT_LT(simulation.get_elapsed_time(), deadline);
+    write_all_keys();
+  }
+}
+
+TEST_F(FourNodeClientTest, ForwardsPastAReplicaThatReachesNoOther) {
+  create_table();
+  for (const size_t peer : {0, 2}) {
+    simulation.partition_machines(cluster.get_machine(1), cluster.get_machine(peer));
+  }
+  simulation.run_for(40s);
+  const auto connection = open_connection(3);
+  for (int key = 0; key < 1000; ++key) {
+    for (const std::string& text : {fmt::format("INSERT INTO ks.t (k) VALUES ({})", key),
+                                    fmt::format("SELECT k FROM ks.t WHERE k = {}", key)}) {
+      ByteBuffer frame;
+      protocol::append_request_frame(
+          frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+      EXPECT_OK(simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); }))
+          << text;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace widecore::simulation
