@@ -23,6 +23,24 @@ constexpr size_t kMaxHotKeyCount = 16;
 // This many consecutive reads go to one core, so that they can share a send and an execution.
 constexpr uint32_t kSpreadRunLength = 32;
 
+// A core with a shorter ramp still has its cache.
+constexpr Duration kMinColdRampDuration = 1s;
+
+// When all nodes become slow, each is avoided until the tail latencies of the others have risen.
+// Returns whether the ramp of `score` is what remains of that, and would only cause cold reads.
+bool is_ramp_needless(const Route& route, CoreScore& score, Duration min_slow_latency,
+                      MonotonicTime now) {
+  if (score.get_ramp().get_ramp_duration() >= kMinColdRampDuration) return false;
+  const Duration tail = score.get_latency(RequestClass::partition_read).get_tail_latency(now);
+  const Duration min_spare_tail = std::max(min_slow_latency, tail / LatencyTracker::kColdFactor);
+  return std::ranges::all_of(route, [&](const std::shared_ptr<Connection>& spare) {
+    CoreScore& spare_score = spare->get_score();
+    return &spare_score == &score ||
+           spare_score.get_latency(RequestClass::partition_read).get_tail_latency(now) >=
+               min_spare_tail;
+  });
+}
+
 // Omits the names that do not resolve, unless none does. A malformed host is an error.
 Task<Result<std::vector<SocketAddress>>> resolve_contact_points(const SessionOptions& options) {
   std::vector<SocketAddress> addresses;
@@ -255,8 +273,9 @@ void Router::move_avoided_connections_back(Route& route, size_t missing_count, T
         (request_class == RequestClass::other && is_slow(route, connection, request_class))) {
       return State::slow;
     }
-    return score.is_behind(now) || score.get_ramp().excludes_key(token, now) ? State::returning
-                                                                             : State::healthy;
+    const bool is_excluded = score.get_ramp().excludes_key(token, now) &&
+                             !is_ramp_needless(route, score, *options_.min_hedge_delay, now);
+    return score.is_behind(now) || is_excluded ? State::returning : State::healthy;
   };
   absl::InlinedVector<State, kMaxRouteSize> states;
   for (const auto& connection : route) states.push_back(find_state(*connection));
