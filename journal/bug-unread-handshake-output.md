@@ -10,7 +10,7 @@ Only results counted as unsent output. Other frames were bounded for each connec
 
 ## Fix
 
-Until its handshake is complete, a connection may have 4 KiB unsent. Afterwards errors and SUPPORTED frames count like results.
+Until its handshake is complete, a connection may have 4 KiB unsent, and its socket does not read ahead. Afterwards errors and SUPPORTED frames count like results.
 
 ## Cost
 

@@ -17,6 +17,8 @@ constexpr size_t kMaxHandshakeBodySize = 64_KiB;
 constexpr size_t kMaxSmallBodySize = 16_KiB;
 // A client that is this far behind is disconnected instead of receiving another event.
 constexpr size_t kMaxUnsentBytesForEvent = 16_MiB;
+// The input of a client without credentials stays in the kernel until it is needed.
+constexpr bool kIsHandshakeReadAheadDisabled = true;
 
 }  // namespace
 
@@ -26,9 +28,7 @@ CqlConnection::CqlConnection(RequestServices& services, Socket socket)
       handshake_(socket_, services.cluster, services.options.authenticator),
       writer_(socket_, handshake_.get_startup_options(), services.metrics,
               services.options.batching_interval),
-      executor_(services, socket_, handshake_, writer_) {
-  socket_.set_read_ahead_switch(services.admission.get_congestion_flag());
-}
+      executor_(services, socket_, handshake_, writer_) {}
 
 Task<> CqlConnection::serve_frames() {
   co_await read_frames();
@@ -42,6 +42,8 @@ Task<> CqlConnection::read_frames() {
   while (true) {
     is_inside_frame_ = false;
     const bool is_ready = handshake_.is_complete();
+    socket_.set_read_ahead_switch(is_ready ? services_.admission.get_congestion_flag()
+                                           : kIsHandshakeReadAheadDisabled);
     if (!co_await socket_.wait_for_input(kFrameHeaderSize,
                                          is_ready ? kNoDeadline : handshake_deadline)) {
       co_return;
