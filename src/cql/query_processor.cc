@@ -52,6 +52,13 @@ Result<> check_superseded_id(StatementRegistry& statements, const Session& sessi
       format_hex(id));
 }
 
+// Precedes compilation, which costs time and tells of the schema.
+Result<> check_login(const ExecutionServices& services, const Session& session) {
+  if (!session.login) return {};
+  RETURN_IF_ERROR(find_login_role(services.cluster.get_metadata()->get_schema(), *session.login));
+  return {};
+}
+
 Result<> authorize_session(const ExecutionServices& services, const Session& session,
                            const StatementPlan& plan) {
   if (!session.login) return {};
@@ -149,9 +156,10 @@ Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& sess
                                                              const protocol::QueryRequest& request,
                                                              Response& response) {
   begin_response(response, request.parameters.consistency, request.text);
+  CO_RETURN_IF_ERROR(check_login(*services_, session));
   compiled_query_count_.increment();
-  return statements_->compile_text(request.text,
-                                   std::string(request.keyspace.value_or(session.keyspace)));
+  co_return co_await statements_->compile_text(
+      request.text, std::string(request.keyspace.value_or(session.keyspace)));
 }
 
 StatementKind QueryProcessor::find_statement_kind(Bytes id) {
@@ -248,6 +256,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::PrepareRequest& request,
                                                Response& response, ArrivalInterval /*arrival*/) {
   begin_response(response, ConsistencyLevel::one);
+  CO_RETURN_IF_ERROR(check_login(*services_, session));
   const std::string keyspace = session.keyspace;
   const StatementIdKind id_kind = session.statement_id_kind;
   CO_ASSIGN_OR_RETURN(const StatementPointer statement,
@@ -296,6 +305,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
 Task<Result<StatementPointer>> QueryProcessor::compile_batch_entry(const Session& session,
                                                                    std::string_view text,
                                                                    std::string keyspace) {
+  CO_RETURN_IF_ERROR(check_login(*services_, session));
   compiled_query_count_.increment();
   CO_ASSIGN_OR_RETURN(StatementPointer statement,
                       co_await statements_->compile_text(text, std::move(keyspace)));

@@ -21,13 +21,17 @@ from harness.cluster import (
     wait_until,
 )
 from harness.frames import (
+    Frame,
     Opcode,
     RawConnection,
+    encode_bytes,
+    encode_string,
     make_query_frame,
 )
 from harness.known_issues import assert_promise, expect_failure
 
 PASSWORD = secrets.token_hex(8)
+UNAUTHORIZED_ERROR = 0x2100
 NODE_CHALLENGE = "admin commands need the credentials of a superuser; use --password-file"
 CREATE_KEYSPACE = (
     "CREATE KEYSPACE ks WITH replication = {{'class': 'SimpleStrategy', 'replication_factor': {}}}"
@@ -59,6 +63,22 @@ def create_role(node: Node, name: str, options: str = "") -> None:
         execute_query(
             admin, f"CREATE ROLE {name} WITH PASSWORD = '{PASSWORD}' AND LOGIN = true {options}"
         )
+
+
+def test_dropped_role_compiles_nothing_and_receives_no_events(node: Node) -> None:
+    create_role(node, "former")
+    with log_in(node, "admin") as admin, log_in(node, "former") as former:
+        registration = Frame(Opcode.REGISTER, b"\x00\x01" + encode_string("SCHEMA_CHANGE"))
+        assert former.exchange_frame(registration).opcode == Opcode.READY
+        execute_query(admin, "DROP ROLE former")
+        for frame in (
+            Frame(Opcode.PREPARE, encode_bytes(b"SELECT * FROM system.local")),
+            make_query_frame("SELECT absent FROM system.local"),
+            Frame(Opcode.BATCH, b"\x01\x00\x01\x00" + encode_bytes(b"?") + b"\x00\x00\x00\x01\x00"),
+        ):
+            assert former.exchange_frame(frame).get_error_code() == UNAUTHORIZED_ERROR
+        execute_query(admin, CREATE_KEYSPACE.format(1))
+        assert former.is_closed_by_server()
 
 
 def test_login_overtakes_queued_password_changes(node: Node) -> None:

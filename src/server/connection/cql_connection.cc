@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "cluster/cluster_service.h"
+#include "cql/access/authorization.h"
 #include "cql/execution/pause_detector.h"
 
 namespace widecore::server {
@@ -145,6 +146,10 @@ void CqlConnection::send_event(const protocol::ServerEvent& event) {
                              : node_change->is_status_change() ? subscriptions_.status_changes
                                                                : subscriptions_.topology_changes;
   if (!is_subscribed) return;
+  const std::optional<cql::RoleLogin>& login = handshake_.get_session().login;
+  if (login && !cql::find_login_role(services_.cluster.get_metadata()->get_schema(), *login)) {
+    return socket_.close();
+  }
   if (socket_.get_unsent_bytes() > kMaxUnsentBytesForEvent) return socket_.close();
   protocol::append_event_frame(socket_.get_output(), event);
 }
