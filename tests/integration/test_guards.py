@@ -118,6 +118,25 @@ def test_admin_login_overtakes_wrong_passwords_of_another_address(node: Node) ->
         assert node.sum_metric(metric) - count_before < 32
 
 
+@expect_failure("connections without a login count towards max_connections until they time out")
+def test_idle_cql_connections_keep_no_client_from_logging_in(tmp_path: Path) -> None:
+    connection_count = 8
+    settings = {
+        "superuser_password_file": write_secret(tmp_path / "password", PASSWORD),
+        "max_connections": connection_count,
+    }
+    options = ClusterOptions(1, 1, settings=settings)
+    with run_cluster(tmp_path, options) as cluster, ExitStack() as stack:
+        [node] = cluster.nodes
+        wait_until(lambda: node.sum_metric("widecore_cql_connections") == 0, "no client remains")
+        for _ in range(connection_count):
+            stack.enter_context(RawConnection(node.address))
+        response = None
+        with suppress(ConnectionError), RawConnection(node.address) as client:
+            response = client.exchange_frame(Frame(Opcode.OPTIONS))
+        assert_promise(response is not None, "the connection was closed before its login")
+
+
 def is_password_sent_after_challenge(node: Node, challenge: str) -> bool:
     """Runs an admin command against a mock server that always answers 401 with `challenge`."""
 
