@@ -62,7 +62,7 @@ cursors cause a longer replay. It now runs in the background, and the fence wait
 
 | Further option | Outcome |
 |---|---|
-| Skip any witness that is up but times out | Rejected: behind one broken link it may hold the only copy of a rolled-back write. A witness with a stalled log says so itself instead. |
+| Skip any witness that is up but times out | Rejected: behind one broken link it may hold the only copy of a rolled-back write. A witness with a stalled log says so itself instead, and another replica [relays](bug-unreachable-witness-blocks-restart.md) across a broken link. |
 | Skip a witness on `io_error` | Rejected: the witness also relays the errors of the requester's own disk. |
 | A preallocated reserve for each state file (added) | A full node starts and votes, and a table can be dropped when all disks are full. Nothing relies on it for safety. |
 
@@ -73,7 +73,7 @@ the pull for which a healthy node waited.
 
 ## The holder returns
 
-A rollback cannot be noticed while every witness of the lost writes is unreachable. But when one returned, quorum reads
+A rollback cannot be noticed while every witness of the lost writes is unreachable, so the node [usually waits](bug-absent-witness-verifies-disk.md). If it served, then when one returned, quorum reads
 *with that node* still gave the old value until its next periodic observation, up to 1.3 s later: its cursor counted the
 write as delivered to a process that no longer existed.
 

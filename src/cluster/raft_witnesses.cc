@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kWitnessTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kBrokenLinkTimeout = 5s;
 constexpr size_t kMaxNonVoterWitnessCount = 4;
 // The witness with the newest log wins an election within this time, unless it has failed too.
 constexpr Duration kVoteRestrictionDuration = 10s;
@@ -23,6 +24,11 @@ RaftWitnesses::RaftWitnesses(Transport& transport, MetadataReplica& replica,
 
 Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
   std::set<NodeId> asked_nodes;
+  const MonotonicTime link_deadline = get_monotonic_time() + kBrokenLinkTimeout;
+  const auto is_behind_broken_link = [&](NodeId id) {
+    return has_enough_answers_ && unreachable_nodes_.contains(id) &&
+           get_monotonic_time() >= link_deadline;
+  };
   while (true) {
     std::set<NodeId> witnesses = list_other_voters();
     // A disk from when the node was the only voter is exposed by the nodes that joined first.
@@ -37,7 +43,8 @@ Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
     // Otherwise all are asked again, because one that has answered may be verified by now.
     if (awaited_nodes_.empty()) {
       std::erase_if(witnesses, [&](NodeId id) {
-        return heard_nodes_.contains(id) || (asked_nodes.contains(id) && !is_up(id));
+        return heard_nodes_.contains(id) || (asked_nodes.contains(id) && !is_up(id)) ||
+               is_behind_broken_link(id);
       });
     }
     std::erase_if(awaited_nodes_,
@@ -100,6 +107,11 @@ std::set<NodeId> RaftWitnesses::list_missing_voters(raft::ServerId server) const
 Task<> RaftWitnesses::ask_witness(NodeId node, raft::ServerId server) {
   const rpc::Endpoint witness = replica_.get_topology().nodes[node].get_endpoint();
   const auto response = co_await transport_.call(witness, WitnessRequest{server}, kWitnessTimeout);
+  unreachable_nodes_.erase(node);
+  if (!response && (response.error().code == ErrorCode::timeout ||
+                    response.error().code == ErrorCode::connection_failed)) {
+    unreachable_nodes_.insert(node);
+  }
   if (!response || !co_await replica_.fetch_epoch(witness, response->epoch)) co_return;
   witnessed_version_ = std::max(witnessed_version_, response->state_version);
   max_log_end_ = std::max(max_log_end_, response->log_end);

@@ -16,6 +16,7 @@ class RaftWitnesses {
   // local one. It waits, without a time limit, for every voter that is up. Voters that have all
   // restarted may have missed a commit. So it also waits until one has answered that is verified
   // itself, or until `server` can have formed no majority with those that have not answered.
+  // After the answer of a verified voter, one behind a broken link counts as down.
   Task<uint64_t> fetch_witnessed_version(raft::ServerId server);
   // The voters that are down and that fetch_witnessed_version() waits for.
   const std::set<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }
@@ -40,6 +41,7 @@ class RaftWitnesses {
   const FailureDetector& failure_detector_;
   std::set<NodeId> heard_nodes_;
   std::set<NodeId> lost_nodes_;
+  std::set<NodeId> unreachable_nodes_;  // Their last request got no response.
   std::set<NodeId> awaited_nodes_;
   bool has_enough_answers_ = false;
   uint64_t witnessed_version_ = 0;

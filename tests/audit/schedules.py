@@ -68,6 +68,8 @@ def restart_cluster_with_backlog(context: Context) -> None:
     sleep_between(3, 20)
     kill_nodes([holder, other_holder])
     context.start_nodes(receiver, holder)
+    for node in (receiver, holder):  # Neither can rule out that the other's disk is an old copy.
+        retry_admin_command(node, "accept-data-loss")
     sleep_between(4, 8)
     context.start_node(other_holder)
 

@@ -155,6 +155,7 @@ def test_full_disk_refuses_writes_and_serves_reads(scenario: Scenario) -> None:
             scenario.wait_for_progress([first, full])
         full.kill_process()
         scenario.cluster.start_node(full)
+        full.wait_until_recovered()
         first.kill_process()
         scenario.cluster.start_node(second)
         scenario.read_all_at_quorum(full)

@@ -64,6 +64,8 @@ def test_quorum_with_the_returning_holder_has_the_write(scenario: Scenario) -> N
             victim.kill_process()
             replace_data_directory(victim, copy)
             list(executor.map(scenario.cluster.start_node, [victim, lagging]))
+            for node in (victim, lagging):
+                assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] > 0
             wait_until(lambda: read_values(victim, USER_COUNT) == {"old"}, "old values are served")
             scenario.wait_until_marked_down(holder, [lagging, victim])
             lagging.kill_process()

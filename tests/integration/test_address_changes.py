@@ -175,6 +175,8 @@ def test_all_nodes_move_and_two_serve_before_the_third(cluster: MovableCluster) 
     cluster.launch_node(second)
     for node in (first, second):
         cluster.end_takeover_wait(node)
+    for node in (first, second):  # Neither can rule out that the other's disk is an old copy.
+        assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] > 0
     for node in (first, second):
         cluster.wait_until_ready(node)
     session = cluster.open_session()

@@ -1,13 +1,18 @@
 #include "convergence/recovery/disk_verifier.h"
 
 #include "base/logging.h"
+#include "cluster/suspension.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/repair/repair_service.h"
+#include "replication/write_limits.h"
 
 namespace widecore::convergence {
 namespace {
 
 constexpr Duration kFenceTimeout = 3s;
+constexpr Duration kRelayTimeout = 7s;
+constexpr Duration kAcceptanceTimeout = 15s;
+constexpr Duration kHandoverWaitTimeout = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 // For this long, a peer whose process is still starting counts as reachable although it is not up.
@@ -17,6 +22,10 @@ constexpr Duration kPeerStartTimeout = 5s;
 // Only older versions report disk_full.
 bool is_disk_failure(const Error& error) {
   return error.code == ErrorCode::replica_failure || error.code == ErrorCode::disk_full;
+}
+
+bool is_link_failure(const Error& error) {
+  return error.code == ErrorCode::connection_failed || error.code == ErrorCode::timeout;
 }
 
 }  // namespace
@@ -32,11 +41,22 @@ void DiskVerifier::start() {
 Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
   Result<FenceResponse> outcome = co_await context_.call_node(peer, FenceRequest{}, kFenceTimeout);
   context_.unreachable_peers.erase(peer);
-  if (!outcome && (outcome.error().code == ErrorCode::connection_failed ||
-                   outcome.error().code == ErrorCode::timeout)) {
-    context_.unreachable_peers.insert(peer);
-  }
+  if (!outcome && is_link_failure(outcome.error())) context_.unreachable_peers.insert(peer);
   CO_ASSIGN_OR_RETURN(const FenceResponse response, std::move(outcome));
+  const bool was_absent = context_.state.has_active_witness(peer, {});
+  // An earlier version does not tell whether it has restarted.
+  if (!response.position || (response.is_new_neighbor && !was_absent) ||
+      context_.state.has_active_witness(peer, response.position->get_observation_run())) {
+    continuous_peers_.insert({peer, {}});
+  }
+  for (const InheritedObservation& observation : response.inherited_observations) {
+    if (context_.state.has_active_witness(observation.observer, observation.run) &&
+        observation.position.boot_id == context_.state.verified_boot_id &&
+        context_.state.includes_position(observation.position)) {
+      continuous_peers_.emplace(peer, observation.witnesses);
+    }
+  }
+  if (response.position) context_.active_witnesses[peer] = response.position->get_observation_run();
   TableSpans& peer_losses = context_.peer_losses[peer] = {};
   for (const Loss& loss : response.losses) peer_losses.add_span(loss.table_id, loss.span);
   context_.witness_epoch = std::max(context_.witness_epoch, response.epoch);
@@ -51,33 +71,83 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
 Task<> DiskVerifier::run_verification() {
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     if (co_await query_witnesses()) {
-      if (TableSpans unverified = compute_unverified_spans(); unverified != context_.unverified) {
+      wait_reason_ = describe_missing_replicas();
+      TableSpans unverified = compute_unverified_spans(heard_peers_);
+      if (accepts_missing_witnesses_ && !std::exchange(unverified, {}).is_empty()) {
+        log_warning("serving without a complete verification: {}", wait_reason_);
+      }
+      if (unverified != context_.unverified) {
+        // Once this node serves, the operator may stop another.
+        co_await handover_
+            .request_handovers(list_replica_neighbors(*context_.get_metadata()), heard_peers_)
+            .wait_until(get_monotonic_time() + kHandoverWaitTimeout);
         context_.unverified = std::move(unverified);
-        co_await context_.publish_restrictions();
+        co_await publish_progress();
       }
       if (!first_round_completion_.is_set() && !context_.unverified.is_empty()) {
-        log_info("replicated ranges are not served until another replica has verified this disk");
+        log_info(
+            "replicated ranges are not served until another replica has verified this disk: {}",
+            wait_reason_);
       }
       first_round_completion_.set();
-      if (context_.unverified.is_empty()) co_return;
+      if (context_.unverified.is_empty()) break;
     }
     co_await sleep_for(delay);
   }
+  completion_.set();
+}
+
+// If the save fails, the next start only waits for more witnesses.
+Task<> DiskVerifier::publish_progress() {
+  context_.record_active_witnesses();
+  handover_.record_initial_neighbors(list_replica_neighbors(*context_.get_metadata()));
+  co_await context_.publish_restrictions();
+  static_cast<void>(co_await context_.save_state());
+}
+
+Task<Result<size_t>> DiskVerifier::accept_missing_witnesses() {
+  if (context_.is_disk_verified()) co_return 0;
+  accepts_missing_witnesses_ = true;
+  if (!co_await completion_.wait_for(kAcceptanceTimeout)) {
+    accepts_missing_witnesses_ = false;
+    co_return make_error(ErrorCode::not_ready, "{}", wait_reason_);
+  }
+  co_return std::ranges::count_if(
+      list_replicated_spans(*context_.get_metadata()),
+      [&](const ReplicatedSpan& part) { return !is_span_verified(part, heard_peers_); });
+}
+
+std::string DiskVerifier::get_wait_reason() const {
+  if (!context_.unverified.is_empty() || context_.pending_pull_sources.empty()) return wait_reason_;
+  return fmt::format("the writes that {} has dropped from its backlog are not copied yet",
+                     context_.format_node(*context_.pending_pull_sources.begin()));
 }
 
 // All fences precede the replays, so that no write with an acknowledgement of the previous process
 // completes after a witness has chosen what to replay.
 Task<bool> DiskVerifier::query_witnesses() {
   const std::set<NodeId> witnesses = list_pending_witnesses();
+  std::set<NodeId> disconnected_peers;
   bool is_complete = true;
+  const auto record_wait = [&](NodeId peer, const Error& error) {
+    wait_reason_ =
+        fmt::format("witness {} has not been heard: {}", context_.format_node(peer), error.message);
+    log_debug("{}", wait_reason_);
+    is_complete = false;
+  };
   const auto record_outcome = [&](NodeId peer, Task<Result<>> request,
                                   std::set<NodeId>& succeeded_peers) -> Task<> {
     const Result<> outcome = co_await request;
     if (outcome) {
       succeeded_peers.insert(peer);
     } else if (is_reachable(peer, outcome.error())) {
-      log_debug("waiting for witness {}: {}", peer, outcome.error().message);
-      is_complete = false;
+      // Without a fence, only that time ends the writes that the previous process acknowledged.
+      if (is_link_failure(outcome.error()) &&
+          get_monotonic_time() - start_time_ > replication::kMaxWriteRoundDuration) {
+        disconnected_peers.insert(peer);
+      } else {
+        record_wait(peer, outcome.error());
+      }
     }
   };
   WaitGroup requests;
@@ -86,14 +156,24 @@ Task<bool> DiskVerifier::query_witnesses() {
     requests.spawn(record_outcome(peer, request_fence(peer), fenced_peers_));
   }
   co_await requests.wait();
+  if (TableSpans spans = compute_unverified_spans(fenced_peers_); spans != context_.unwitnessed) {
+    context_.unwitnessed = std::move(spans);
+    co_await context_.publish_restrictions();
+  }
   if (!is_complete) co_return false;
   for (const NodeId peer : witnesses) {
     if (!fenced_peers_.contains(peer)) continue;
     requests.spawn(record_outcome(peer, request_replay(peer), heard_peers_));
   }
   co_await requests.wait();
-  // Newer metadata may have brought further witnesses.
   if (!is_complete) co_return false;
+  for (const NodeId peer : disconnected_peers) {
+    if (const Result<> relayed = co_await request_relays(peer); !relayed) {
+      record_wait(peer, relayed.error());
+    }
+  }
+  if (!is_complete) co_return false;
+  // Newer metadata may have brought further witnesses.
   co_return std::ranges::includes(witnesses, list_pending_witnesses());
 }
 
@@ -102,21 +182,62 @@ Task<Result<>> DiskVerifier::request_replay(NodeId peer) {
   if (context_.has_total_loss()) co_return Result<>();
   CO_ASSIGN_OR_RETURN(const ReplayWaitResponse response,
                       co_await context_.call_node(peer, ReplayWaitRequest{}, kFenceTimeout));
+  co_await handle_replay_response(peer, response);
+  co_return Result<>();
+}
+
+Task<> DiskVerifier::handle_replay_response(NodeId peer, ReplayWaitResponse response) {
   if (response.needs_pull && context_.pending_pull_sources.insert(peer).second) {
     co_await context_.publish_restrictions();
     spawn(pull_dropped_writes(peer));
   }
+}
+
+// A range without a heard replica stays unverified anyway.
+Task<Result<>> DiskVerifier::request_relays(NodeId source) {
+  if (context_.has_total_loss()) co_return Result<>();
+  std::map<NodeId, Result<ReplayWaitResponse>> responses;
+  for (const ReplicatedSpan& part : list_replicated_spans(*context_.get_metadata())) {
+    if (std::ranges::count(part.other_replicas, source) == 0 ||
+        !context_.unverified.overlaps_span(part.table_id, part.span)) {
+      continue;
+    }
+    Result<> relayed;
+    for (const NodeId relay : part.other_replicas) {
+      if (!heard_peers_.contains(relay) || std::ranges::count(part.gaining_replicas, relay) != 0)
+        continue;
+      if (!responses.contains(relay)) {
+        responses.emplace(relay, co_await context_.call_node(relay, RelayRequest{.source = source},
+                                                             kRelayTimeout));
+      }
+      const Result<ReplayWaitResponse>& response = responses.at(relay);
+      if (response) {
+        co_await handle_replay_response(relay, *response);
+        relayed = {};
+        break;
+      }
+      relayed = make_error(ErrorCode::not_ready,
+                           "it is up but unreachable, and {} cannot relay its writes: {}",
+                           context_.format_node(relay), response.error().message);
+    }
+    CO_RETURN_IF_ERROR(relayed);
+  }
   co_return Result<>();
 }
 
-// Like every witness, one that is down is not waited for. A witness that has just answered may not
-// be marked up yet, so the first attempts do not depend on that.
+// Like every witness, one that is down is waited for only if the others do not suffice. A witness
+// that has just answered may not be marked up yet, so the first attempts do not depend on that.
 Task<> DiskVerifier::pull_dropped_writes(NodeId peer) {
   log_info("reads wait for a copy of the writes that {} has dropped from its backlog",
            context_.format_node(peer));
   const auto pull = [peer](const RecoveryCore& core) { return core.repair->pull_from_peer(peer); };
   const MonotonicTime first_attempts_end = get_monotonic_time() + kPeerStartTimeout;
-  while (context_.get_cluster().is_node_up(peer) || get_monotonic_time() < first_attempts_end) {
+  const auto is_required = [&] {
+    return continuous_peers_.empty() && !accepts_missing_witnesses_ && !is_rollback_harmless() &&
+           context_.get_metadata()->get_node(peer).is_participant();
+  };
+  while (context_.get_cluster().is_node_up(peer) || get_monotonic_time() < first_attempts_end ||
+         is_required()) {
     if (co_await context_.purge.learn_from_peer(peer) &&
         std::ranges::all_of(co_await context_.run_on_cores(pull),
                             &Result<RepairSummary>::has_value)) {
@@ -147,24 +268,80 @@ std::set<NodeId> DiskVerifier::list_pending_witnesses() const {
 
 bool DiskVerifier::is_reachable(NodeId peer, const Error& error) const {
   if (is_disk_failure(error)) return false;
+  const bool may_be_starting = get_monotonic_time() - start_time_ < kPeerStartTimeout;
+  // A suspended witness checks the disk, but cannot replay until it has resumed.
+  if (!may_be_starting && fenced_peers_.contains(peer) &&
+      !context_.get_metadata()->get_topology().is_active(peer)) {
+    return false;
+  }
   return context_.get_cluster().is_node_up(peer) ||
-         (error.code == ErrorCode::not_ready &&
-          get_monotonic_time() - start_time_ < kPeerStartTimeout);
+         (error.code == ErrorCode::not_ready && may_be_starting);
 }
 
-TableSpans DiskVerifier::compute_unverified_spans() const {
+bool DiskVerifier::is_rollback_harmless() const {
+  return context_.has_total_loss() || context_.state.boots.back().boot_number == 1;
+}
+
+bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
+                                    const std::set<NodeId>& witnesses) const {
+  const auto is_heard = [&](NodeId peer) { return witnesses.contains(peer); };
+  if (part.other_replicas.empty()) return true;
+  if (std::ranges::none_of(part.other_replicas, is_heard)) return false;
+  // Before the handover, every write has a quorum of the current replicas.
+  const bool is_in_handover = part.is_moving && part.placement->are_reads_joint();
+  std::vector<NodeId> holders = part.other_replicas;
+  if (!is_in_handover) {
+    for (const NodeId peer : part.gaining_replicas) std::erase(holders, peer);
+  }
+  const auto is_holder = [&](NodeId peer) { return std::ranges::count(holders, peer) != 0; };
+  const auto is_continuous = [&](const auto& entry) {
+    const auto& [peer, predecessors] = entry;
+    return is_heard(peer) && is_holder(peer) && std::ranges::all_of(predecessors, is_holder);
+  };
+  if (is_rollback_harmless() || std::ranges::any_of(continuous_peers_, is_continuous) ||
+      std::ranges::all_of(holders, is_heard)) {
+    return true;
+  }
+  const auto metadata = context_.get_metadata();
+  return !is_in_handover &&
+         cluster::intersects_quorums_of(metadata->get_topology(), *part.placement, part.span.last,
+                                        metadata->get_local_node_id(), is_heard);
+}
+
+TableSpans DiskVerifier::compute_unverified_spans(const std::set<NodeId>& witnesses) const {
   const auto metadata = context_.get_metadata();
   TableSpans spans;
-  if (heard_peers_.empty() && metadata->get_topology().count_participants() > 1) {
+  for (const ReplicatedSpan& part : list_replicated_spans(*metadata)) {
+    if (!is_span_verified(part, witnesses)) spans.add_span(part.table_id, part.span);
+  }
+  // The local schema may lack tables that an earlier process has written to.
+  if (heard_peers_.empty() ? metadata->get_topology().count_participants() > 1
+                           : !spans.is_empty() && continuous_peers_.empty()) {
     spans.add_tables_from(metadata->get_schema().next_table_id);
   }
-  const auto is_heard = [&](NodeId peer) { return heard_peers_.contains(peer); };
-  for (const ReplicatedSpan& part : list_replicated_spans(*metadata)) {
-    if (!part.other_replicas.empty() && std::ranges::none_of(part.other_replicas, is_heard)) {
-      spans.add_span(part.table_id, part.span);
-    }
-  }
   return spans;
+}
+
+std::string DiskVerifier::describe_missing_replicas() const {
+  const auto metadata = context_.get_metadata();
+  std::set<NodeId> replicas;
+  for (const ReplicatedSpan& part : list_replicated_spans(*metadata)) {
+    if (is_span_verified(part, heard_peers_)) continue;
+    replicas.insert(part.other_replicas.begin(), part.other_replicas.end());
+  }
+  const auto describe_state = [&](NodeId peer) {
+    if (!context_.get_cluster().is_node_up(peer)) return "is down";
+    if (!metadata->get_topology().is_active(peer)) return "is suspended";
+    return context_.unreachable_peers.contains(peer) ? "is unreachable" : "cannot replay";
+  };
+  std::string description;
+  for (const NodeId peer : replicas) {
+    if (heard_peers_.contains(peer)) continue;
+    description += fmt::format("replica {} {}; ", context_.format_node(peer), describe_state(peer));
+  }
+  return description +
+         "no reachable replica has been observing this node since its last run, so the disk may be "
+         "an old copy; see the admin command accept-data-loss";
 }
 
 // Every replica raises its epoch before any raises the fence. A disk that lacks the epoch is from
@@ -217,6 +394,20 @@ Task<Result<>> DiskVerifier::commit_losses() {
   co_return committed;
 }
 
+// The witness may stop before it has saved the present boot, and return any number of boots later.
+void DiskVerifier::retain_witnessed_boots(const Uuid& host_id, uint64_t last_boot_id) {
+  RecoveryState& state = context_.state;
+  const auto metadata = context_.get_metadata();
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (node.state == cluster::MemberState::removed &&
+        state.boots_by_witness.contains(node.host_id) &&
+        metadata->get_topology().find_node_by_host_id(node.host_id) == nullptr) {
+      state.boots_by_witness.erase(node.host_id);
+    }
+  }
+  state.boots_by_witness[host_id] = {last_boot_id, state.boots.back().boot_id};
+}
+
 // The witness forgets its evidence once it has the response, so the loss is saved first.
 Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source,
                                                             ObservationRequest request) {
@@ -232,6 +423,7 @@ Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source
   }
   if (witnessed && context_.has_total_loss()) context_.state.cover_earlier_boots(*witnessed);
   if (!witnessed || witnessed->boot_id != context_.state.boots.back().boot_id) {
+    retain_witnessed_boots(source.host_id, witnessed ? witnessed->boot_id : 0);
     context_.state.is_last_boot_witnessed = true;
     CO_RETURN_IF_ERROR(co_await commit_losses());
   }

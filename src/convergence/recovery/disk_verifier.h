@@ -2,15 +2,17 @@
 
 #include <set>
 
-#include "convergence/recovery/recovery_context.h"
+#include "convergence/recovery/witness_handover.h"
 
 namespace widecore::convergence {
 
 // Compares the local disk with what the witnesses remember of it. A range is verified once every
-// reachable witness, and at least one other replica of the range, has been heard.
+// reachable witness has been heard, and the heard replicas of the range cannot all have missed a
+// later state of the disk.
 class DiskVerifier {
  public:
-  explicit DiskVerifier(RecoveryContext& context) : context_(context) {}
+  DiskVerifier(RecoveryContext& context, WitnessHandover& handover)
+      : context_(context), handover_(handover) {}
 
   void start();
 
@@ -20,24 +22,45 @@ class DiskVerifier {
   // Sends a FenceRequest, and records a loss if the local purge state is behind the peer's.
   Task<Result<>> request_fence(NodeId peer);
 
+  // Verifies the ranges that wait only for unreachable witnesses, and returns their number.
+  // Errors: not_ready: a reachable witness has not been heard.
+  Task<Result<size_t>> accept_missing_witnesses();
+  std::string get_wait_reason() const;
+
  private:
   Task<> run_verification();
   // Returns false if a reachable witness has not been heard yet.
   Task<bool> query_witnesses();
   Task<Result<>> request_replay(NodeId peer);
+  Task<> handle_replay_response(NodeId peer, ReplayWaitResponse response);
+  // Fetches the writes of `source`, which is up but unreachable, through the heard replicas.
+  Task<Result<>> request_relays(NodeId source);
   Task<> pull_dropped_writes(NodeId peer);
   std::set<NodeId> list_pending_witnesses() const;
   bool is_reachable(NodeId peer, const Error& error) const;
-  TableSpans compute_unverified_spans() const;
+  // Whether no earlier process can have acknowledged a write that no recorded loss covers.
+  bool is_rollback_harmless() const;
+  bool is_span_verified(const ReplicatedSpan& part, const std::set<NodeId>& witnesses) const;
+  TableSpans compute_unverified_spans(const std::set<NodeId>& witnesses) const;
+  std::string describe_missing_replicas() const;
+  Task<> publish_progress();
+  void retain_witnessed_boots(const Uuid& host_id, uint64_t last_boot_id);
   Task<Result<>> compare_purge_state(NodeId peer, const PurgeState& peer_state);
   Task<Result<>> commit_losses();
   Task<Result<DiskPosition>> handle_observation(rpc::Endpoint source, ObservationRequest request);
 
   RecoveryContext& context_;
+  WitnessHandover& handover_;
   MonotonicTime start_time_;
   std::set<NodeId> fenced_peers_;
   std::set<NodeId> heard_peers_;  // They have also completed their replay.
+  // The witnesses that continue an observation from the last state of the disk on, each with the
+  // nodes that have handed it over.
+  std::set<std::pair<NodeId, std::set<NodeId>>> continuous_peers_;
+  bool accepts_missing_witnesses_ = false;
+  std::string wait_reason_ = "the witnesses have not answered yet";
   Event first_round_completion_;
+  Event completion_;
 };
 
 }  // namespace widecore::convergence

@@ -5,6 +5,11 @@
 #include "runtime/reserved_file.h"
 
 namespace widecore::convergence {
+namespace {
+
+constexpr Duration kMinPauseDuration = 5s;
+
+}  // namespace
 
 RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
                                  std::vector<RecoveryCore> recovery_cores,
@@ -60,9 +65,10 @@ Task<Result<>> RecoveryContext::save_state() {
 
 Task<> RecoveryContext::publish_restrictions() {
   const Semaphore::Permit permit = co_await publication_mutex_.acquire();
-  std::vector<Restrictions> restrictions(
-      cores.size(),
-      {.unverified = unverified, .lost = released, .missed_purge_rounds = missed_purge_rounds});
+  std::vector<Restrictions> restrictions(cores.size(), {.unverified = unverified,
+                                                        .lost = released,
+                                                        .missed_purge_rounds = missed_purge_rounds,
+                                                        .unwitnessed = unwitnessed});
   for (Restrictions& core_restrictions : restrictions) {
     if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
   }
@@ -118,7 +124,15 @@ Task<DiskPosition> RecoveryContext::capture_position() {
   std::ranges::transform(positions, boot.log_positions, boot.log_positions.begin(),
                          std::ranges::max);
   boot.gain_count = saved_gain_count_;
+  const MonotonicTime now = get_monotonic_time();
+  if (now - std::exchange(last_capture_time_, now) >= kMinPauseDuration) ++boot.pause_count;
   co_return boot;
+}
+
+void RecoveryContext::record_active_witnesses() {
+  if (!is_disk_verified()) return;
+  state.active_witnesses = active_witnesses;
+  state.verified_boot_id = state.boots.back().boot_id;
 }
 
 std::string RecoveryContext::format_node(NodeId id) const {

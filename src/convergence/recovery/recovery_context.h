@@ -56,8 +56,12 @@ class RecoveryContext {
 
   bool is_purge_state_known() const { return cores[0].purge_gate->is_state_known(); }
 
-  // Updates and returns the position of the present boot.
+  // Updates and returns the position of the present boot. The Witness calls it in each period, so a
+  // long interval between two calls counts as a pause.
   Task<DiskPosition> capture_position();
+  bool is_disk_verified() const { return unverified.is_empty() && pending_pull_sources.empty(); }
+  // Copies `active_witnesses` into the state, if the disk is verified.
+  void record_active_witnesses();
 
   cluster::ClusterService& get_cluster() const { return *cores[0].cluster; }
   std::shared_ptr<const cluster::ClusterMetadata> get_metadata() const {
@@ -87,9 +91,14 @@ class RecoveryContext {
   PurgeService& purge;
   RecoveryState state;
   TableSpans unverified;
+  // The spans that stay unverified even when the witnesses that have answered complete their
+  // replay.
+  TableSpans unwitnessed;
   // Witnesses that cannot replay what this node may have acknowledged last. Until it has pulled
   // from them it serves no reads, but it does serve pulls, so that two such nodes do not deadlock.
   std::set<NodeId> pending_pull_sources;
+  // The peers that have answered this process. See RecoveryState::active_witnesses.
+  std::map<NodeId, ObservationRun> active_witnesses;
   // Given to other nodes. A read that was planned earlier must not find them empty.
   TableSpans released;
   // Spans with a purge round that a peer has reported, and that the local purge state may lack.
@@ -116,6 +125,7 @@ class RecoveryContext {
   Semaphore publication_mutex_{1};
   ByteBuffer saved_contents_;
   uint64_t saved_gain_count_ = 0;
+  MonotonicTime last_capture_time_ = get_monotonic_time();
   bool has_save_error_ = false;
   bool has_total_loss_ = false;
   Counter& total_losses_ = register_counter("widecore_recovery_disk_losses_total",

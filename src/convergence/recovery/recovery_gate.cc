@@ -38,6 +38,11 @@ bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) co
           !restrictions_.missed_purge_rounds.overlaps_span(table_id, {first, last}));
 }
 
+bool RecoveryGate::can_coordinate_quorum_writes(TableId table_id, Token token) const {
+  return is_unrestricted_ || !restrictions_.unverified.overlaps_span(table_id, {token, token}) ||
+         !restrictions_.unwitnessed.overlaps_span(table_id, {token, token});
+}
+
 void RecoveryGate::install_restrictions(const Restrictions& restrictions) {
   restrictions_ = restrictions;
   set_suspended(is_suspended_);

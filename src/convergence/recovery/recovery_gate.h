@@ -35,6 +35,7 @@ struct Restrictions {
   TableSpans lost;
   TableSpans damaged;  // A subset of `lost`: see Loss::is_damaged.
   TableSpans missed_purge_rounds;
+  TableSpans unwitnessed;  // See RecoveryContext::unwitnessed.
 
   bool operator==(const Restrictions&) const = default;
 };
@@ -46,6 +47,7 @@ class RecoveryGate final : public replication::RecoveryHooks {
 
   bool can_serve_reads(TableId table_id, Token first, Token last) const override;
   bool can_serve_pulls(TableId table_id, Token first, Token last) const override;
+  bool can_coordinate_quorum_writes(TableId table_id, Token token) const override;
 
   void install_restrictions(const Restrictions& restrictions);
   // A suspended node serves no reads: see cluster::Suspension.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "cluster/cluster_metadata.h"
 #include "convergence/purge/purge_state.h"
@@ -22,11 +23,39 @@ struct ObservationRequest {
   WIDECORE_FIELDS(cluster_id, epoch, last_position)
 };
 
+// The last observation of `peer` by `observer`, which other witnesses have continued without a gap.
+struct InheritedObservation {
+  NodeId peer = 0;
+  DiskPosition position;
+  NodeId observer = 0;
+  ObservationRun run;
+  // The nodes that have handed it over. It covers only the ranges that they all replicate.
+  std::set<NodeId> witnesses;
+  WIDECORE_FIELDS(peer, position, observer, run, witnesses)
+
+  bool operator==(const InheritedObservation&) const = default;
+};
+
+// To a witness of `peers`, which are down. It completes when the sender has all writes that the
+// receiver has logged for it.
+struct HandoverRequest {
+  static constexpr rpc::Verb kVerb{123, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::vector<InheritedObservation>;
+
+  Uuid cluster_id;
+  NodeId node = 0;
+  std::vector<NodeId> peers;
+  WIDECORE_FIELDS(cluster_id, node, peers)
+};
+
 struct FenceResponse {
   cluster::Epoch epoch = 0;
   PurgeState purge_state;
   std::vector<Loss> losses;
-  WIDECORE_FIELDS(epoch, purge_state, losses)
+  std::optional<DiskPosition> position;  // The witness's own. Earlier versions omit it.
+  std::vector<InheritedObservation> inherited_observations;  // Of the sender.
+  bool is_new_neighbor = false;  // See WitnessHandover::is_new_neighbor().
+  WIDECORE_FIELDS(epoch, purge_state, losses, position, inherited_observations, is_new_neighbor)
 };
 
 // To a witness. It observes the sender, durably records its boot, and voids the sender's
@@ -65,7 +94,21 @@ struct DeliveryWaitRequest {
 
   Uuid cluster_id;
   NodeId peer = 0;
-  WIDECORE_FIELDS(cluster_id, peer)
+  // If set, only the writes that the receiver has logged count, and its disk may be unverified.
+  bool is_log_only = false;
+  WIDECORE_FIELDS(cluster_id, peer, is_log_only)
+};
+
+// To a witness, after a FenceRequest, if the sender cannot reach `source`. The receiver waits for
+// the writes that `source` has logged for it, and then replays as for a ReplayWaitRequest.
+struct RelayRequest {
+  static constexpr rpc::Verb kVerb{122, rpc::Lane::control, SchedulingClass::system};
+  using Response = ReplayWaitResponse;
+
+  Uuid cluster_id;
+  NodeId node = 0;
+  NodeId source = 0;
+  WIDECORE_FIELDS(cluster_id, node, source)
 };
 
 }  // namespace widecore::convergence

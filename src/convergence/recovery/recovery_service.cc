@@ -10,6 +10,7 @@ constexpr Duration kVerificationTimeout = 3s;
 Task<Result<>> RecoveryService::load_state() {
   CO_RETURN_IF_ERROR(co_await context_.load_state());
   co_await peer_verifier_.enable_verification();
+  witness_.register_startup_handler();
   co_return Result<>();
 }
 
@@ -39,8 +40,18 @@ Task<Result<>> RecoveryService::start_service() {
 }
 
 RecoveryStatus RecoveryService::get_status() const {
-  return {context_.unverified.is_empty() && context_.pending_pull_sources.empty(),
-          context_.state.losses.size(), rebuilder_.get_wait_reason()};
+  const bool is_verified = context_.is_disk_verified();
+  return {is_verified, context_.state.losses.size(),
+          is_verified ? rebuilder_.get_wait_reason() : verifier_.get_wait_reason()};
+}
+
+Task<Result<size_t>> RecoveryService::accept_data_loss(bool includes_unverified_ranges) {
+  size_t unverified_count = 0;
+  if (includes_unverified_ranges) {
+    CO_ASSIGN_OR_RETURN(unverified_count, co_await verifier_.accept_missing_witnesses());
+  }
+  CO_ASSIGN_OR_RETURN(const size_t incomplete_count, co_await rebuilder_.accept_data_loss());
+  co_return std::max(unverified_count, incomplete_count);
 }
 
 }  // namespace widecore::convergence

@@ -12,7 +12,7 @@ namespace widecore::convergence {
 struct RecoveryStatus {
   bool is_verified = false;
   size_t lost_span_count = 0;
-  std::string wait_reason;  // Why lost spans are not being copied, if known.
+  std::string wait_reason;  // What the verification or the copy waits for, if known.
 
   bool is_recovering() const { return !is_verified || lost_span_count != 0; }
 };
@@ -38,15 +38,17 @@ class RecoveryService {
   RecoveryStatus get_status() const;
   RecoveryContext& get_context() { return context_; }
 
-  // Serves the lost ranges again after copying what the replicas that are up still have. Returns
-  // the number of spans for which a replica was missing. Errors: those of the copy.
-  Task<Result<size_t>> accept_data_loss() { return rebuilder_.accept_data_loss(); }
+  // Serves the lost and the unverified ranges again after copying what the replicas that are up
+  // still have. Returns the number of spans for which a replica was missing.
+  // Errors: those of DiskVerifier::accept_missing_witnesses() and of the copy.
+  Task<Result<size_t>> accept_data_loss(bool includes_unverified_ranges = true);
 
  private:
   RecoveryContext context_;
-  Witness witness_{context_};
+  WitnessHandover handover_{context_};
+  Witness witness_{context_, handover_};
   PeerVerifier peer_verifier_{context_, witness_};
-  DiskVerifier verifier_{context_};
+  DiskVerifier verifier_{context_, handover_};
   RangeRebuilder rebuilder_{context_, verifier_};
 };
 

@@ -1,6 +1,7 @@
 #include "convergence/recovery/recovery_state.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "runtime/file.h"
@@ -27,10 +28,29 @@ bool has_reached_positions(const LogPositions& positions, const LogPositions& re
 
 void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positions) {
   if (!boots.empty()) boots.back().log_positions = log_positions;
+  if (!active_witnesses && !boots.empty()) verified_boot_id = boots.back().boot_id;
   const uint64_t boot_number = boots.empty() ? 1 : boots.back().boot_number + 1;
   if (!std::exchange(is_last_boot_witnessed, false) && !boots.empty()) boots.pop_back();
   boots.push_back({boot_id, boot_number, log_positions});
-  if (boots.size() > kMaxBootCount) boots.pop_front();
+  if (boots.size() > kMaxBootCount) {
+    std::set<uint64_t> known_ids;
+    for (const auto& [host_id, ids] : boots_by_witness) known_ids.insert({ids.first, ids.second});
+    const auto is_unknown = [&](const DiskPosition& boot) {
+      return !known_ids.contains(boot.boot_id);
+    };
+    const auto evicted =
+        std::ranges::remove_if(boots.begin(), boots.end() - kMaxBootCount, is_unknown);
+    boots.erase(evicted.begin(), evicted.end());
+  }
+  if (active_witnesses) return;
+  active_witnesses.emplace();
+  for (const auto& [peer, position] : witnessed_positions) {
+    active_witnesses->emplace(peer, position.get_observation_run());
+  }
+}
+
+bool RecoveryState::has_active_witness(NodeId peer, ObservationRun run) const {
+  return active_witnesses && active_witnesses->contains(peer) && active_witnesses->at(peer) == run;
 }
 
 bool RecoveryState::includes_position(const DiskPosition& witnessed) const {

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <tuple>
 #include <vector>
 
+#include "base/uuid.h"
 #include "model/placement.h"
 #include "runtime/task.h"
 #include "storage/log_record.h"
@@ -19,14 +21,25 @@ using storage::TokenSpan;
 // The last synced commit log sequence of each core.
 using LogPositions = std::vector<storage::LogSequence>;
 
+// A period in which one process of a node observes its peers without interruption.
+struct ObservationRun {
+  uint64_t boot_id = 0;
+  uint64_t pause_count = 0;
+  WIDECORE_FIELDS(boot_id, pause_count)
+
+  bool operator==(const ObservationRun&) const = default;
+};
+
 // A point in the history of a node's disk.
 struct DiskPosition {
   uint64_t boot_id = 0;      // Random, and new for each process.
   uint64_t boot_number = 0;  // Counts the processes of this node, from 1, also over disk losses.
   LogPositions log_positions;
-  uint64_t gain_count = 0;  // See RecoveryState::gain_count.
-  WIDECORE_FIELDS(boot_id, boot_number, log_positions, gain_count)
+  uint64_t gain_count = 0;   // See RecoveryState::gain_count.
+  uint64_t pause_count = 0;  // Counts the times that the process stopped observing its peers.
+  WIDECORE_FIELDS(boot_id, boot_number, log_positions, gain_count, pause_count)
 
+  ObservationRun get_observation_run() const { return {boot_id, pause_count}; }
   bool operator==(const DiskPosition&) const = default;
 };
 
@@ -57,7 +70,8 @@ struct Loss {
 struct RecoveryState {
   static constexpr size_t kMaxBootCount = 32;
 
-  // The recent boots, oldest first, each with the last positions known for it.
+  // The last kMaxBootCount boots and those in `boots_by_witness`, oldest first, each with the last
+  // positions known for it.
   std::deque<DiskPosition> boots;
   // Boots for which a loss was recorded, so that further reports about them need no action.
   std::deque<uint64_t> recovered_boot_ids;
@@ -81,15 +95,25 @@ struct RecoveryState {
   // The last Topology::placement_epoch at which the node, while suspended, discarded its rows of
   // the ranges that it had gained.
   uint64_t resumption_placement_epoch = 0;
+  // The witnesses that were observing this node when it last ran with a verified disk. The run is
+  // empty for one that was down while another answered. Unset in a file of an earlier version,
+  // until start_boot().
+  std::optional<std::map<NodeId, ObservationRun>> active_witnesses;
+  // By host id: the boot id that the witness knew before it was told of another, and that other.
+  std::map<Uuid, std::pair<uint64_t, uint64_t>> boots_by_witness;
+  uint64_t verified_boot_id = 0;  // The boot that recorded `active_witnesses`.
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
                   copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number,
-                  resumption_placement_epoch)
+                  resumption_placement_epoch, active_witnesses, boots_by_witness, verified_boot_id)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);
   // Whether the disk has everything that it had at `witnessed`, or has been marked as lost since.
   // A boot that is no longer in the history counts as lost.
   bool includes_position(const DiskPosition& witnessed) const;
+  // Whether `run` of `peer` has been observing since this state of
+  // the disk. Any other witness may have missed a later state.
+  bool has_active_witness(NodeId peer, ObservationRun run) const;
   void mark_boot_recovered(uint64_t boot_id);
   // Call if the present boot has recorded a total loss. A witness whose own disk is rolled back may
   // later report any boot up to `witnessed`, which must not count as another loss.

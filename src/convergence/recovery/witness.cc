@@ -21,13 +21,22 @@ constexpr Duration kFinalObservationTimeout = 300ms;
 constexpr Duration kReplayWaitTimeout = 1s;
 // Longer than the delay after which the writes of a dead coordinator are replayed.
 constexpr Duration kDeliveryWaitTimeout = 5s;
+constexpr Duration kCoreCountReportTimeout = 5s;
 constexpr Duration kReplayPollPeriod = 5ms;
 
 }  // namespace
 
+void Witness::register_startup_handler() {
+  context_.rpc.register_call_handler<FenceRequest>([this](rpc::Endpoint, FenceRequest request) {
+    return has_started_ ? handle_fence(request) : handle_startup_fence(request);
+  });
+}
+
 void Witness::start() {
-  context_.rpc.register_call_handler<FenceRequest>(
-      [this](rpc::Endpoint, FenceRequest request) { return handle_fence(request); });
+  has_started_ = true;
+  handover_.start(std::bind_front(&Witness::wait_for_log_delivery, this));
+  context_.rpc.register_call_handler<RelayRequest>(
+      [this](rpc::Endpoint, RelayRequest request) { return handle_relay(request); });
   context_.rpc.register_call_handler<ReplayWaitRequest>(
       [this](rpc::Endpoint, ReplayWaitRequest request) { return handle_replay_wait(request); });
   context_.rpc.register_call_handler<DeliveryWaitRequest>(
@@ -36,16 +45,15 @@ void Witness::start() {
 }
 
 Task<> Witness::run_observation_loop() {
-  std::set<NodeId> neighbors;
   cluster::Epoch neighbors_epoch = 0;
   for (size_t period = 0;; ++period) {
     if (const auto metadata = context_.get_metadata(); metadata->get_epoch() != neighbors_epoch) {
-      neighbors = list_replica_neighbors(*metadata);
+      neighbors_ = list_replica_neighbors(*metadata);
       neighbors_epoch = metadata->get_epoch();
     }
     const DiskPosition local_position = co_await context_.capture_position();
     const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
-    std::set<NodeId> peers = neighbors;
+    std::set<NodeId> peers = neighbors_;
     for (const auto& core_cursors : cursors->by_core) {
       for (const auto& [peer, cursor] : core_cursors.cursors) peers.insert(peer);
     }
@@ -62,6 +70,11 @@ Task<> Witness::run_observation_loop() {
         spawn(observe_in_background(peer, cursors, std::move(progress)));
       }
     }
+    std::set<NodeId> live_neighbors = neighbors_;
+    std::erase_if(live_neighbors,
+                  [&](NodeId id) { return !context_.get_cluster().is_node_up(id); });
+    handover_.record_initial_neighbors(neighbors_);
+    handover_.request_handovers(neighbors_, live_neighbors);
     co_await sleep_for(kObservationPeriod);
     // Saves the local position also if no peer was observed.
     static_cast<void>(co_await context_.save_state());
@@ -155,10 +168,18 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
     state.idle_progress.clear();
     state.rewound_positions.clear();
     state.has_requested_replay = false;
+    state.relayed_sources.clear();
     co_await track_log_wait(rewind_cursors(peer));
     state.rewind_time = get_monotonic_time();
   }
   context_.state.witnessed_positions[peer] = position;
+  // Only with a peer can this node complete a quorum write that the others miss.
+  for (const NodeId neighbor : neighbors_) {
+    if (!context_.get_cluster().is_node_up(neighbor)) context_.active_witnesses[neighbor] = {};
+  }
+  context_.active_witnesses[peer] = position.get_observation_run();
+  context_.record_active_witnesses();
+  handover_.record_observation(peer, position);
   state.unconfirmed_cursors = std::move(cursors);
   if (!std::exchange(state.is_confirming, true)) state.confirmation.spawn(save_and_confirm(peer));
   co_return Result<>();
@@ -223,17 +244,39 @@ Task<> Witness::fence_peer(NodeId peer) {
       [&](const RecoveryCore& core) { return core.coordinator->fence_replica(peer); });
 }
 
+// No data is exchanged with this node until the metadata has its core count.
+Task<Result<FenceResponse>> Witness::handle_startup_fence(FenceRequest request) {
+  const auto metadata = context_.get_metadata();
+  if (!first_startup_fence_time_) first_startup_fence_time_ = get_monotonic_time();
+  if (metadata == nullptr || metadata->get_local_node().core_count == get_core_count() ||
+      get_monotonic_time() - *first_startup_fence_time_ < kCoreCountReportTimeout) {
+    co_return make_error(ErrorCode::not_ready, "the node is starting");
+  }
+  CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  co_return co_await decline_fence(
+      request.node, {ErrorCode::replica_failure, "the node cannot report its new core count"});
+}
+
+// `peer` will not wait for this witness, but must still learn of a rollback.
+Task<Result<FenceResponse>> Witness::decline_fence(NodeId peer, Error reason) {
+  CO_RETURN_IF_ERROR(co_await request_position(peer));
+  co_return std::unexpected(std::move(reason));
+}
+
 Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
   if (const Result<> progress = check_log_progress(); !progress) {
-    // The sender will not wait for this witness, but must still learn of a rollback.
-    CO_RETURN_IF_ERROR(co_await request_position(request.node));
-    co_return std::unexpected(progress.error());
+    co_return co_await decline_fence(request.node, progress.error());
   }
   CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
   co_await track_log_wait(fence_peer(request.node));
-  FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
-                         context_.state.losses};
+  DiskPosition position = co_await context_.capture_position();
+  FenceResponse response{context_.get_metadata()->get_epoch(),
+                         context_.purge.get_state(),
+                         context_.state.losses,
+                         std::move(position),
+                         handover_.list_inherited_observations(request.node),
+                         handover_.is_new_neighbor(request.node)};
   // A disk that is not verified yet may turn out to be old.
   if (!context_.unverified.is_empty()) response.losses.emplace_back();
   co_return response;
@@ -263,6 +306,30 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
   co_return ReplayWaitResponse{needs_pull};
 }
 
+Task<Result<ReplayWaitResponse>> Witness::handle_relay(RelayRequest request) {
+  CO_RETURN_IF_ERROR(
+      context_.check_sender(request.cluster_id, std::max(request.node, request.source)));
+  PeerState& state = peers_[request.node];
+  if (!state.relayed_sources.contains(request.source)) {
+    const MonotonicTime rewind_time = state.rewind_time;
+    const DeliveryWaitRequest delivery{.peer = context_.get_metadata()->get_local_node_id(),
+                                       .is_log_only = true};
+    CO_RETURN_IF_ERROR(co_await context_.call_node(request.source, delivery, kDeliveryWaitTimeout));
+    if (state.rewind_time != rewind_time) {
+      co_return make_error(ErrorCode::not_ready, "the sender has restarted");
+    }
+    state.relayed_sources.insert(request.source);
+    state.has_requested_replay = false;
+  }
+  co_return co_await handle_replay_wait({request.cluster_id, request.node});
+}
+
+Task<Result<>> Witness::wait_for_log_delivery(NodeId peer) {
+  const Uuid cluster_id = context_.get_metadata()->get_topology().cluster_id;
+  CO_RETURN_IF_ERROR(co_await handle_delivery_wait({cluster_id, peer, /*is_log_only=*/true}));
+  co_return Result<>();
+}
+
 Task<bool> Witness::is_disk_full() {
   const auto evaluate = [](const RecoveryCore& core) -> uint8_t {
     return core.store->get_statistics().is_disk_full;
@@ -273,7 +340,10 @@ Task<bool> Witness::is_disk_full() {
 // The observation moves the cursors back if the peer has restarted.
 Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.peer));
-  if (!context_.unverified.is_empty() || !context_.pending_pull_sources.empty()) {
+  if (request.is_log_only) {
+    // After a start, the cursors are valid only once the backlog has been read.
+    CO_RETURN_IF_ERROR(co_await observe_and_replay(request.peer));
+  } else if (!context_.is_disk_verified()) {
     co_return make_error(ErrorCode::not_ready, "the disk has not been verified");
   }
   std::vector<Loss> losses = context_.state.losses;
@@ -288,7 +358,8 @@ Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitReques
   };
   CO_RETURN_IF_ERROR(
       co_await wait_on_all_cores(is_delivered, get_monotonic_time() + kDeliveryWaitTimeout));
-  if (std::ranges::min(states) != DeliveryState::complete) {
+  if (std::ranges::min(states) <
+      (request.is_log_only ? DeliveryState::copied_range : DeliveryState::complete)) {
     co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
   }
   co_return losses;

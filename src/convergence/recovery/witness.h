@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "convergence/recovery/recovery_context.h"
+#include "convergence/recovery/witness_handover.h"
 #include "replication/catch_up/catch_up_service.h"
 
 namespace widecore::convergence {
@@ -14,8 +14,11 @@ namespace widecore::convergence {
 // since, it holds the catch-up cursors back, and sends them again if the peer restarts.
 class Witness {
  public:
-  explicit Witness(RecoveryContext& context) : context_(context) {}
+  Witness(RecoveryContext& context, WitnessHandover& handover)
+      : context_(context), handover_(handover) {}
 
+  // Answers fences until start(), which a changed core count delays until the metadata has it.
+  void register_startup_handler();
   void start();
   // Call before a planned stop. It exchanges observations with the peers that are up and saves the
   // cursors, so that the next start replays only later writes. It waits for a bounded time.
@@ -44,6 +47,7 @@ class Witness {
     // The local positions at the last rewind for the peer's present boot. Empty if there was none.
     LogPositions rewound_positions;
     bool has_requested_replay = false;
+    std::set<NodeId> relayed_sources;  // Their writes are in the replay for the present boot.
   };
 
   Task<> run_observation_loop();
@@ -67,21 +71,29 @@ class Witness {
   // Errors: replica_failure: a wait of track_log_wait() has lasted for too long.
   Result<> check_log_progress() const;
 
+  Task<Result<FenceResponse>> handle_startup_fence(FenceRequest request);
+  Task<Result<FenceResponse>> decline_fence(NodeId peer, Error reason);
+  Task<Result<ReplayWaitResponse>> handle_relay(RelayRequest request);
   Task<Result<FenceResponse>> handle_fence(FenceRequest request);
   Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
   Task<Result<std::vector<Loss>>> handle_delivery_wait(DeliveryWaitRequest request);
   // Errors: not_ready: `deadline` has expired.
   Task<Result<>> wait_on_all_cores(
       std::function<bool(const replication::CatchUpService&)> is_delivered, MonotonicTime deadline);
+  Task<Result<>> wait_for_log_delivery(NodeId peer);
   Task<bool> is_disk_full();
   Task<Result<>> wait_for_restart_replay(NodeId peer, MonotonicTime deadline);
   Task<bool> holds_on_any_core(bool (replication::CatchUpService::*predicate)(NodeId) const,
                                NodeId peer);
 
   RecoveryContext& context_;
+  WitnessHandover& handover_;
   std::map<NodeId, PeerState> peers_;
+  std::set<NodeId> neighbors_;  // As of the last period.
   std::multiset<MonotonicTime> log_wait_start_times_;
   WaitGroup final_observations_;
+  bool has_started_ = false;
+  std::optional<MonotonicTime> first_startup_fence_time_;
 };
 
 }  // namespace widecore::convergence

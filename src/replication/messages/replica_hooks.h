@@ -39,6 +39,11 @@ class RecoveryHooks {
   virtual bool can_serve_pulls(TableId /*table_id*/, Token /*first*/, Token /*last*/) const {
     return true;
   }
+  // False while this core and the reachable replicas of `token` may all lack a schema change that
+  // has succeeded, so that their agreement on the schema proves nothing.
+  virtual bool can_coordinate_quorum_writes(TableId /*table_id*/, Token /*token*/) const {
+    return true;
+  }
 };
 
 // The defaults describe a replica that never purges.

@@ -18,6 +18,10 @@ bool needs_local_replica(const ReplicaPlan& plan) {
   return !quorum.is_reached();
 }
 
+bool is_single_replica_level(ConsistencyLevel level) {
+  return level <= ConsistencyLevel::one || level == ConsistencyLevel::local_one;
+}
+
 }  // namespace
 
 // A write that bypasses the local log has to be replayed to it, so it waits for a queue that is
@@ -54,6 +58,13 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(
       planner_.plan_request(replica_map, mutation.key, options, Operation::write, plan));
+  if (!local_replica_.get_recovery_hooks().can_coordinate_quorum_writes(mutation.key.table_id,
+                                                                        mutation.key.token) &&
+      !is_single_replica_level(options.consistency)) [[unlikely]] {
+    co_return make_error(ErrorCode::not_ready,
+                         "the disk of this node may be an old copy, and the replicas that can "
+                         "verify it are unreachable");
+  }
   const cluster::Epoch planned_epoch = cluster_.get_metadata()->get_epoch();
   const SchemaLeases::Write lease_write{replica_map, mutation.key, plan, options};
   StaleWriteState stale_state = StaleWriteState::precedes_change;

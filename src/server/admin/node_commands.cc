@@ -114,8 +114,9 @@ std::string format_recovery(const Json& recovery) {
   const size_t span_count = recovery.at("lost_span_count");
   const std::string wait_reason = recovery.at("wait_reason");
   if (span_count == 0) {
-    return recovery.at("is_verified") ? "complete"
-                                      : "waiting for another replica to verify the disk";
+    if (recovery.at("is_verified")) return "complete";
+    return fmt::format("waiting for another replica to verify the disk{}{}",
+                       wait_reason.empty() ? "" : ": ", wait_reason);
   }
   return fmt::format("recovering, {} spans left{}{}", span_count, wait_reason.empty() ? "" : ": ",
                      wait_reason);
@@ -184,7 +185,9 @@ Task<Result<Json>> execute_drain(AdminCall& call) {
 }
 
 Task<Result<Json>> execute_accept_data_loss(AdminCall& call) {
-  if (call.node.get_state() == NodeState::starting) {
+  // The witnesses of a node that has only just started may be waiting for the same command.
+  const bool is_takeover = call.node.get_state() == NodeState::starting;
+  if (is_takeover) {
     const auto& cluster = call.node.get_services().cluster;
     if (cluster == nullptr || !cluster->get_start_progress().force_takeover()) {
       co_return make_error(ErrorCode::not_ready, "the node is still starting");
@@ -193,7 +196,7 @@ Task<Result<Json>> execute_accept_data_loss(AdminCall& call) {
     while (call.node.get_state() == NodeState::starting) co_await sleep_for(kStartPollInterval);
   }
   CO_ASSIGN_OR_RETURN(const size_t span_count,
-                      co_await call.node.get_services().recovery->accept_data_loss());
+                      co_await call.node.get_services().recovery->accept_data_loss(!is_takeover));
   co_return Json{{"incomplete_span_count", span_count}};
 }
 

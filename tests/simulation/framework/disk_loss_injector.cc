@@ -76,8 +76,8 @@ Result<> DiskLossInjector::inject_loss(FaultKind kind) {
     corrupt_disk();
     return {};
   }
-  return settings_.has_topology_changes() || random_.draw_bool(0.7) ? roll_back_recent_writes()
-                                                                    : roll_back_observed_writes();
+  if (settings_.has_topology_changes() || random_.draw_bool(0.6)) return roll_back_recent_writes();
+  return random_.draw_bool(0.6) ? roll_back_observed_writes() : roll_back_without_running_witness();
 }
 
 Result<> DiskLossInjector::wipe_disk() {
@@ -175,6 +175,26 @@ Result<> DiskLossInjector::roll_back_observed_writes() {
     faults_.keep_node_down(node);
   }
   cluster_.start_node(affected_node_);
+  return {};
+}
+
+// One peer misses the last writes, and restarts with the old disk while their holders are down.
+Result<> DiskLossInjector::roll_back_without_running_witness() {
+  const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  const size_t lagging_node = nodes[random_.draw_below(nodes.size())];
+  cluster_.get_machine(lagging_node).cut_power();
+  faults_.run_burst({.window = 4 * settings_.get_operation_latency(), .write_fraction = 1});
+  simulation_.run_for(4 * settings_.get_operation_latency());
+  last_loss_time_ = simulation_.get_elapsed_time();
+  for (const size_t node : nodes) cluster_.get_machine(node).cut_power();
+  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
+  for (const size_t node : nodes) {
+    if (node == affected_node_ || node == lagging_node) {
+      cluster_.start_node(node);
+    } else {
+      faults_.keep_node_down(node);
+    }
+  }
   return {};
 }
 

@@ -11,7 +11,8 @@ namespace widecore::simulation {
 class FaultInjector;
 
 // Injects the faults that lose data. It never destroys the last copy of an acknowledged write, and
-// never hides a loss from all witnesses, so the history check needs no exception for either case.
+// never hides a loss from a witness that keeps running, so the history check needs no exception for
+// either case.
 class DiskLossInjector {
  public:
   DiskLossInjector(FaultInjector& faults, TestCluster& cluster, Workload& workload,
@@ -41,6 +42,7 @@ class DiskLossInjector {
   void corrupt_disk();
   Result<> roll_back_recent_writes();
   Result<> roll_back_observed_writes();
+  Result<> roll_back_without_running_witness();
   Result<> clone_disk();
   Result<> damage_several_disks();
   void damage_stopped_node(size_t node, bool may_wipe_disk);

@@ -133,6 +133,9 @@ TEST_F(FailedDiskTest, WitnessThatCannotSaveStillReplaysAfterItsOwnRestart) {
   start_node(0);
   start_node(1);
   simulation_.run_for(10s);
+  ASSERT_EQ(read_metric(1, "widecore_recovery_disk_losses_total"), 0);
+  ASSERT_OK(
+      run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); }));
   wait_for_recovery(1);
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }

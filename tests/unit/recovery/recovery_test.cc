@@ -78,13 +78,17 @@ class RecoveryTest : public RepairFixture {
   }
 
   // Restarts node 1, and checks that it has `key` whenever it would answer a read of it.
-  void restart_and_watch_key(Bytes key) {
+  void restart_and_watch_key(Bytes key, bool accepts_missing_replica = false) {
     start_node(1);
     const Token token = compute_token(key);
     simulation_.run_until([&] { return nodes_[1] != nullptr; }, 1s);
     const auto wait_until_served = [&](CoreServices& node) -> Task<> {
       while (!node.recovery_gate || !node.recovery_gate->can_serve_reads(table_id_, token, token)) {
         co_await sleep_for(20us);
+        if (accepts_missing_replica && node.recovery &&
+            !node.recovery->get_context().peer_losses.empty()) {
+          std::ignore = co_await node.recovery->accept_data_loss();
+        }
       }
     };
     run_on_node(1, 0, wait_until_served);
@@ -97,12 +101,14 @@ class RecoveryTest : public RepairFixture {
                              .view()};
 };
 
-TEST_F(RecoveryTest, IntactNodeServesOnceOneOtherReplicaHasVerifiedIt) {
+TEST_F(RecoveryTest, IntactNodeOfARestartedClusterServesOnceBothOtherReplicasHaveVerifiedIt) {
   ASSERT_OK(write_at_quorum(0, "key"));
   for (SimulatedMachine* machine : machines_) machine->cut_power();
   restart_node(1);
   EXPECT_FALSE(can_serve_key("key"));
   restart_node(2);
+  EXPECT_FALSE(can_serve_key("key"));
+  restart_node(0);
   EXPECT_TRUE(can_serve_key("key"));
   EXPECT_EQ(count_disk_losses(), 0);
 }
@@ -162,7 +168,7 @@ TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
       simulation_.run_for(5ms);
       restore_disk(snapshot);
       if (does_witness_crash) restart_node(0);
-      restart_and_watch_key(key);
+      restart_and_watch_key(key, /*accepts_missing_replica=*/does_witness_crash);
       EXPECT_EQ(count_disk_losses(), 0);
     }
   }
@@ -193,7 +199,7 @@ TEST_F(RecoveryTest, RestartedClusterServesBeforeABacklogIsReplayed) {
   for (const size_t index : {0, 2}) machines_[index]->cut_power();
   simulation_.set_link_delay(*machines_[0], *machines_[1], 40ms);
   start_node(0);
-  restart_and_watch_key("recent");
+  restart_and_watch_key("recent", /*accepts_missing_replica=*/true);
   EXPECT_LT(read_metric(0, kReplayedWrites), kKeyCount / 2);
   simulation_.run_for(20s);
   for (int key = 0; key < kKeyCount; key += 7) {

@@ -70,6 +70,8 @@ TEST_F(RebuildDuringRemovalTest, StreamedRowsAreReadAfterACancellation) {
   cancel_replacement();
   stop_node(kIntactNode);
   start_node(kDeadNode);
+  simulation_.run_for(5s);
+  accept_data_loss(kDeadNode);  // Its only reachable witness has had an empty disk.
   wait_for_recovery(kDeadNode);
   simulation_.run_for(5s);
   for (int key = 0; key < kLargeKeyCount; ++key) {

@@ -2,7 +2,7 @@
 
 #include "replication/coordinator.h"
 #include "runtime/unix_time.h"
-#include "unit/topology/topology_fixture.h"
+#include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
 namespace {
@@ -15,9 +15,9 @@ constexpr size_t kLagging = 2;
 constexpr int kWrittenKeyCount = 24;
 
 // Two nodes acknowledge version 2 of each key. One is then rolled back while the other, the holder,
-// is unreachable, and serves version 1. The parameters are how the holder is absent, whether it has
-// observed the lost writes, and whether reads miss the caches.
-class ReturningHolderTest : public TopologyFixture,
+// is unreachable, and serves version 1 at the operator's command. The parameters are how the holder
+// is absent, whether it has observed the lost writes, and whether reads miss the caches.
+class ReturningHolderTest : public SafetyFixture,
                             public testing::WithParamInterface<std::tuple<Absence, bool, bool>> {
  protected:
   void SetUp() override {
@@ -39,6 +39,10 @@ class ReturningHolderTest : public TopologyFixture,
     start_node(kRolledBack);
     start_node(kLagging);
     simulation_.run_for(10s);
+    for (const size_t index : {kRolledBack, kLagging}) {
+      ASSERT_FALSE(has_recovered(index));
+      accept_data_loss(index);
+    }
     for (int key = 0; key < kWrittenKeyCount && !are_caches_cold; ++key) {
       ASSERT_EQ(read_partition(kRolledBack, key, ConsistencyLevel::quorum), make_partition(key, 1));
     }

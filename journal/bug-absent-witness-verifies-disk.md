@@ -1,0 +1,34 @@
+# A witness that had been down verified a rolled-back disk
+
+**Found by** a review of the documented exceptions, and reproduced by an independent model that tested recovery.
+
+**Symptom.** Node 3 was down during `QUORUM` writes. Node 1 stopped, and node 2 restarted from an earlier disk beside node 3. Both served, and their
+`QUORUM` reads missed the writes. If the lost change was a `DROP`, they used the dropped table.
+
+**Cause.** Any one other replica verified a range, although one that was down can know nothing of that time.
+
+**Fix.** While its disk is verified, a node saves which process of each witness is observing it. It forgets a witness that is down while another peer
+answers. A process counts its own pauses. After a start, only a witness with the saved boot id and pause count verifies a range alone; otherwise every
+quorum with the node needs a witness that has answered. An unverified process does not change the saved set, so further restarts gain nothing. Such nodes
+also coordinate no quorum writes, since their agreement on the schema proves nothing. `accept-data-loss` and the removal of the dead node end the wait.
+
+That alone failed `test_quorum_moves_to_a_node_that_missed_writes`, in which one node is always up, but none throughout. So a replica that starts
+while the node is down takes over the last observed position from a running witness, after all of that witness's logged writes. And a node that
+stopped before the first table had no witnesses at all, so one that has run since before they shared a range counts too.
+
+**Rejected.** "The witness has observed an earlier boot": a second restart of the old disk satisfies it. "The witness is verified itself": so is one that
+was paused or cut off for hours.
+
+**What no fix can cover.** Run A: nodes 1 and 2 crash at time t, and node 2 returns intact. Run B: node 3 is cut off at t, nodes 1 and 2 acknowledge a
+write, node 1 dies, and node 2 returns with its disk of time t. The disk of node 2 and all that node 3 has received are equal. Run A must serve, so run B
+does. The same holds for a write that node 3 missed after its last observation, about a second.
+
+A node that restarts alone cannot serve even at `ONE` for the same reason: its intact disk equals one from before a purge round, whose deleted rows
+would return. It now names what it waits for, and obeys `accept-data-loss`.
+
+**Cost.** After all three replicas were down at once, two no longer serve without the third or the operator. A restart with a backlog beside a dead peer takes up to 1 s longer.
+The state file and two messages have
+further fields, which earlier versions skip. A witness of an earlier version still counts as continuous.
+
+**Tests.** `WitnessTest.*`, of which `WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk` is run B and an expected failure. The simulation's
+`disk_rollback` now also restarts the old disk beside a peer that missed the last writes.

@@ -1,0 +1,295 @@
+#include <gtest/gtest-spi.h>
+
+#include "unit/topology/safety_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kHolder = 0;
+constexpr size_t kRestarted = 1;
+constexpr size_t kThird = 2;
+
+// All three nodes have version 1 of key 0.
+class WitnessTest : public SafetyFixture {
+ protected:
+  void SetUp() override {
+    start_cluster({1, 1, 1});
+    ASSERT_OK(write_partition(kHolder, 0, make_partition(0, 1), ConsistencyLevel::all));
+    simulation_.run_for(3s);
+  }
+
+  Result<> write_version(size_t index, int version) {
+    return write_partition(index, 0, make_partition(0, version));
+  }
+  // Returns 0 if the read fails.
+  int read_version(size_t index) {
+    const Result<std::string> partition = read_partition(index, 0, ConsistencyLevel::quorum);
+    if (!partition) return 0;
+    EXPECT_THAT(*partition, testing::AnyOf(make_partition(0, 1), make_partition(0, 2)));
+    return *partition == make_partition(0, 2) ? 2 : 1;
+  }
+  std::string get_wait_reason(size_t index) {
+    return first_cores_[index]->recovery->get_status().wait_reason;
+  }
+  double count_disk_losses() {
+    return read_metric(kRestarted, "widecore_recovery_disk_losses_total");
+  }
+
+  SimulatedDisk::Snapshot copy_disk() { return machines_[kRestarted]->get_disk().take_snapshot(); }
+  void restart_from_copy(const SimulatedDisk::Snapshot& snapshot) {
+    machines_[kRestarted]->cut_power();
+    machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
+    start_node(kRestarted);
+  }
+  // Call while the third node is absent. Only the stopped holder then has version 2.
+  void write_and_roll_back(const SimulatedDisk::Snapshot& snapshot) {
+    simulation_.run_for(5s);
+    ASSERT_OK(write_version(kHolder, 2));
+    simulation_.run_for(3s);
+    simulation_.reset_connections(*machines_[kHolder], *machines_[kThird]);
+    machines_[kHolder]->cut_power();
+    restart_from_copy(snapshot);
+  }
+  void expect_wait_for_holder() {
+    simulation_.run_for(20s);
+    for (const size_t index : {kRestarted, kThird}) EXPECT_EQ(read_version(index), 0);
+    EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.1:7000 is down"));
+    start_node(kHolder);
+    for (const size_t index : {kRestarted, kThird}) {
+      ASSERT_NO_FATAL_FAILURE(wait_for_recovery(index));
+      EXPECT_EQ(read_version(index), 2);
+    }
+  }
+  void restart_and_recover(size_t index) {
+    machines_[index]->cut_power();
+    start_node(index);
+    ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(index); }, 40s))
+        << get_wait_reason(index);
+  }
+  void break_link() { simulation_.partition_machines(*machines_[kHolder], *machines_[kRestarted]); }
+};
+
+TEST_F(WitnessTest, WitnessThatWasDownVerifiesNoDiskHoweverOftenTheyRestart) {
+  const auto snapshot = copy_disk();
+  machines_[kThird]->cut_power();
+  write_and_roll_back(snapshot);
+  for (const size_t index : {kThird, kRestarted, kThird, kRestarted}) restart_node(index);
+  expect_wait_for_holder();
+}
+
+TEST_F(WitnessTest, WitnessThatWasPausedVerifiesNoDisk) {
+  const auto snapshot = copy_disk();
+  simulation_.isolate_machine(*machines_[kThird]);
+  machines_[kThird]->pause_process();
+  write_and_roll_back(snapshot);
+  simulation_.heal_network();
+  machines_[kThird]->resume_process();
+  expect_wait_for_holder();
+}
+
+TEST_F(WitnessTest, WitnessThatWasCutOffBeforeTheCopyVerifiesNoDisk) {
+  simulation_.isolate_machine(*machines_[kThird]);
+  simulation_.run_for(10s);
+  write_and_roll_back(copy_disk());
+  simulation_.heal_network();
+  expect_wait_for_holder();
+}
+
+// A known issue. For both running nodes, this equals a crash of the other two at the time of the
+// copy.
+TEST_F(WitnessTest, WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk) {
+  simulation_.isolate_machine(*machines_[kThird]);
+  write_and_roll_back(copy_disk());
+  simulation_.heal_network();
+  simulation_.run_for(20s);
+  const int version = read_version(kThird);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(version, 1), "version");
+}
+
+TEST_F(WitnessTest, NodesThatMayBothLackASchemaChangeAcknowledgeNoQuorumWrite) {
+  const auto snapshot = copy_disk();
+  stop_node(kThird);
+  ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
+  machines_[kHolder]->cut_power();
+  restart_from_copy(snapshot);
+  restart_node(kThird);
+  for (const size_t index : {kRestarted, kThird}) {
+    EXPECT_EQ(read_version(index), 0);
+    EXPECT_EQ(get_error_code(write_version(index, 2)), ErrorCode::not_ready);
+  }
+}
+
+TEST_F(WitnessTest, TwoNodesRestartInTurnsBesideADeadOne) {
+  machines_[kHolder]->cut_power();
+  for (const size_t index : {kRestarted, kThird, kThird, kRestarted, kThird}) {
+    ASSERT_NO_FATAL_FAILURE(restart_and_recover(index));
+  }
+  simulation_.run_for(1s);
+  EXPECT_OK(write_version(kThird, 2));
+  EXPECT_EQ(read_version(kRestarted), 2);
+}
+
+TEST_F(WitnessTest, RestartedWitnessesContinueTheObservationOfADeadNode) {
+  stop_node(kRestarted);
+  for (const size_t index : {kThird, kHolder, kThird}) {
+    ASSERT_NO_FATAL_FAILURE(restart_and_recover(index));
+  }
+  machines_[kHolder]->cut_power();
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+  EXPECT_EQ(read_version(kRestarted), 1);
+}
+
+TEST_F(WitnessTest, InheritedObservationVerifiesNoEarlierDisk) {
+  stop_node(kThird);
+  const auto snapshot = copy_disk();
+  for (const size_t index : {kHolder, kRestarted}) write_to_store(index, "0", make_partition(0, 2));
+  simulation_.run_for(3s);
+  stop_node(kRestarted);
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kThird));
+  machines_[kHolder]->cut_power();
+  restart_from_copy(snapshot);
+  simulation_.run_for(20s);
+  EXPECT_EQ(read_version(kRestarted), 0);
+}
+
+TEST_F(WitnessTest, WriteAfterTheInheritedObservationSurvivesARollback) {
+  stop_node(kThird);
+  simulation_.run_for(30s);
+  const auto snapshot = copy_disk();
+  ASSERT_OK(write_version(kHolder, 2));
+  machines_[kRestarted]->cut_power();
+  simulation_.run_for(30s);
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kThird));
+  simulation_.run_for(40s);
+  machines_[kHolder]->cut_power();
+  restart_from_copy(snapshot);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
+  for (const size_t index : {kRestarted, kThird}) EXPECT_EQ(read_version(index), 2);
+}
+
+TEST_F(WitnessTest, OperatorEndsTheWaitForADeadReplicaPermanently) {
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  for (const size_t index : {kRestarted, kThird}) restart_node(index);
+  for (const size_t index : {kRestarted, kThird}) {
+    EXPECT_THAT(get_wait_reason(index), HasSubstr("accept-data-loss"));
+    accept_data_loss(index);
+  }
+  EXPECT_EQ(read_version(kThird), 1);
+  EXPECT_OK(write_version(kThird, 2));
+  restart_and_recover(kRestarted);
+}
+
+TEST_F(WitnessTest, BothEndsOfABrokenLinkRestartTogether) {
+  break_link();
+  simulation_.run_for(5s);
+  machines_[kHolder]->cut_power();
+  start_node(kHolder);
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kHolder));
+  for (const size_t index : {kHolder, kRestarted, kThird}) EXPECT_EQ(read_version(index), 1);
+  EXPECT_OK(run_on_node(kThird, 0, [&](server::CoreServices& node) {
+    return node.cluster->change_schema(CreateKeyspace{"other", replication_});
+  }));
+}
+
+TEST_F(WitnessTest, RolledBackWriteBehindABrokenLinkIsRelayedBeforeReads) {
+  DiskOptions& third_disk = machines_[kThird]->get_disk().get_options();
+  const auto capacity_bytes =
+      std::exchange(third_disk.capacity_bytes, machines_[kThird]->get_disk().get_used_bytes());
+  simulation_.run_for(2s);
+  const auto snapshot = copy_disk();
+  ASSERT_OK(write_version(kHolder, 2));
+  break_link();
+  restart_from_copy(snapshot);
+  simulation_.run_for(40s);
+  ASSERT_EQ(count_disk_losses(), 0);
+  EXPECT_FALSE(has_recovered(kRestarted));
+  EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.3:7000 cannot relay"));
+  third_disk.capacity_bytes = capacity_bytes;
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
+  EXPECT_TRUE(read_from_store(kRestarted, "0") == make_partition(0, 2));
+}
+
+TEST_F(WitnessTest, WitnessThatReturnsAfterManyRestartsReportsOnlyARealRollback) {
+  for (const bool is_rolled_back : {false, true}) {
+    const auto snapshot = copy_disk();
+    // Only the holder observes the write.
+    simulation_.partition_machines(*machines_[kThird], *machines_[kRestarted]);
+    write_to_store(kRestarted, "0", make_partition(0, 2));
+    simulation_.run_for(3s);
+    machines_[kHolder]->cut_power();
+    if (is_rolled_back) restart_from_copy(snapshot);
+    simulation_.heal_network();
+    for (size_t boot = 0; boot < convergence::RecoveryState::kMaxBootCount + 8; ++boot) {
+      ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+    }
+    EXPECT_LE(first_cores_[kRestarted]->recovery->get_context().state.boots.size(),
+              convergence::RecoveryState::kMaxBootCount + 2);
+    restart_node(kHolder);
+    EXPECT_EQ(count_disk_losses(), is_rolled_back ? 1 : 0);
+  }
+}
+
+TEST_F(WitnessTest, NodesThatShareRangesAgainAfterManyRestartsReportNoLoss) {
+  change_replication_factor(1);
+  for (size_t boot = 0; boot < convergence::RecoveryState::kMaxBootCount + 2; ++boot) {
+    for (const size_t index : {kHolder, kRestarted, kThird}) restart_node(index);
+  }
+  change_replication_factor(3);
+  simulation_.run_for(5s);
+  EXPECT_EQ(read_metric({}, "widecore_recovery_disk_losses_total"), 0);
+}
+
+using NewWitnessTest = SafetyFixture;
+
+TEST_F(NewWitnessTest, WitnessThatHasRunSinceItFirstSharedARangeVerifiesTheDisk) {
+  replication_.replication_factor = 1;
+  start_cluster({1, 1, 1});
+  stop_node(kRestarted);
+  restart_node(kThird);
+  ASSERT_OK(change_schema(CreateKeyspace{"other", {.replication_factor = 3}}));
+  create_table("other");
+  machines_[kHolder]->cut_power();
+  start_node(kRestarted);
+  wait_for_recovery(kRestarted);
+}
+
+// A witness is up, but exchanges no data until the metadata log has committed a change.
+class InactiveWitnessTest : public WitnessTest {
+ protected:
+  void SetUp() override { start_cluster({1, 1, 1, 1}); }
+};
+
+TEST_F(InactiveWitnessTest, SuspendedWitnessThatCannotResumeCountsAsDown) {
+  write_all_keys(1, kThird);
+  const NodeId suspended_id = get_node_id(kThird);
+  stop_node(kThird);
+  ASSERT_OK(execute_change(3, cluster::DecommissionNode{get_node_id(3)}));
+  machines_[3]->cut_power();
+  // A directory in place of the temporary file fails the save that precedes the resumption.
+  machines_[kThird]->get_disk().write_file("/data/core0/catch_up_cursors.tmp/file", "");
+  start_node(kThird);
+  simulation_.run_for(30s);
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+  EXPECT_FALSE(get_topology().is_active(suspended_id));
+  EXPECT_EQ(count_failed_reads(kHolder, ConsistencyLevel::quorum, 1), 0);
+}
+
+TEST_F(WitnessTest, WitnessThatCannotReportItsCoreCountCountsAsDown) {
+  // The metadata log commits nothing while the other two voters cannot save it.
+  machines_[kThird]->cut_power();
+  for (const size_t index : {kHolder, kRestarted}) {
+    machines_[index]->get_disk().write_file("/data/metadata/raft.tmp/file", "");
+  }
+  machines_[kThird]->set_core_count(2);
+  start_node(kThird);
+  simulation_.run_for(20s);
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+  EXPECT_FALSE(is_serving(kThird));
+  EXPECT_EQ(read_version(kHolder), 1);
+}
+
+}  // namespace
+}  // namespace widecore::replication
