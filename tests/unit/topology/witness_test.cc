@@ -242,6 +242,44 @@ TEST_F(WitnessTest, NodesThatShareRangesAgainAfterManyRestartsReportNoLoss) {
   EXPECT_EQ(read_metric({}, "widecore_recovery_disk_losses_total"), 0);
 }
 
+// A known issue. The intact disk equals one from before a purge round.
+TEST_F(WitnessTest, NodeThatRestartsAloneServesReadsAtOne) {
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  restart_node(kRestarted);
+  const auto can_read = [&] {
+    return read_partition(kRestarted, 0, ConsistencyLevel::one).has_value();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read()), "can_read");
+  EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.3:7000 is down"));
+  accept_data_loss(kRestarted);
+  EXPECT_TRUE(can_read());
+}
+
+TEST(RecoveryStateTest, FileOfAnEarlierVersionKeepsItsWitnesses) {
+  convergence::RecoveryState state{.boots = {{.boot_id = 7, .boot_number = 1}},
+                                   .witnessed_positions = {{2, {.boot_id = 9}}}};
+  state.start_boot(8, {0});
+  EXPECT_TRUE(state.has_active_witness(2, {.boot_id = 9}));
+  EXPECT_FALSE(state.has_active_witness(2, {.boot_id = 10}));
+  EXPECT_EQ(state.verified_boot_id, 7);
+}
+
+using FiveReplicaWitnessTest = SafetyFixture;
+
+// A known issue. The three intact replicas intersect every quorum, but a rebuild needs all four.
+TEST_F(FiveReplicaWitnessTest, DamagedDiskIsRebuiltBesideADeadReplica) {
+  replication_.replication_factor = 5;
+  start_cluster(std::vector<uint32_t>(5, 1));
+  stop_node(4);
+  stop_node(3);
+  machines_[3]->get_disk().corrupt_byte("/data/recovery_state", 14);
+  restart_node(3);
+  simulation_.run_for(1min);
+  EXPECT_THAT(first_cores_[3]->recovery->get_status().wait_reason,
+              HasSubstr("10.0.0.5:7000 is down"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered(3)), "has_recovered");
+}
+
 using NewWitnessTest = SafetyFixture;
 
 TEST_F(NewWitnessTest, WitnessThatHasRunSinceItFirstSharedARangeVerifiesTheDisk) {
