@@ -16,6 +16,9 @@ That alone failed `test_quorum_moves_to_a_node_that_missed_writes`, in which one
 while the node is down takes over the last observed position from a running witness, after all of that witness's logged writes. And a node that
 stopped before the first table had no witnesses at all, so one that has run since before they shared a range counts too.
 
+The simulation then showed that a restarted cluster waited for a full node that had dropped writes. Its check of the position now counts. What
+it has dropped or could not observe is not covered, as before.
+
 **Rejected.** "The witness has observed an earlier boot": a second restart of the old disk satisfies it. "The witness is verified itself": so is one that
 was paused or cut off for hours.
 

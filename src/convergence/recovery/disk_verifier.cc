@@ -140,6 +140,8 @@ Task<bool> DiskVerifier::query_witnesses() {
     const Result<> outcome = co_await request;
     if (outcome) {
       succeeded_peers.insert(peer);
+    } else if (is_disk_failure(outcome.error()) && fenced_peers_.contains(peer)) {
+      failed_disk_peers_.insert(peer);
     } else if (is_reachable(peer, outcome.error())) {
       // Without a fence, only that time ends the writes that the previous process acknowledged.
       if (is_link_failure(outcome.error()) &&
@@ -293,19 +295,22 @@ bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
   if (!is_in_handover) {
     for (const NodeId peer : part.gaining_replicas) std::erase(holders, peer);
   }
+  const auto has_checked_disk = [&](NodeId peer) {
+    return is_heard(peer) || failed_disk_peers_.contains(peer);
+  };
   const auto is_holder = [&](NodeId peer) { return std::ranges::count(holders, peer) != 0; };
   const auto is_continuous = [&](const auto& entry) {
     const auto& [peer, predecessors] = entry;
     return is_heard(peer) && is_holder(peer) && std::ranges::all_of(predecessors, is_holder);
   };
   if (is_rollback_harmless() || std::ranges::any_of(continuous_peers_, is_continuous) ||
-      std::ranges::all_of(holders, is_heard)) {
+      std::ranges::all_of(holders, has_checked_disk)) {
     return true;
   }
   const auto metadata = context_.get_metadata();
   return !is_in_handover &&
          cluster::intersects_quorums_of(metadata->get_topology(), *part.placement, part.span.last,
-                                        metadata->get_local_node_id(), is_heard);
+                                        metadata->get_local_node_id(), has_checked_disk);
 }
 
 TableSpans DiskVerifier::compute_unverified_spans(const std::set<NodeId>& witnesses) const {

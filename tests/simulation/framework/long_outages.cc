@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "convergence/recovery/recovery_service.h"
 #include "simulation/framework/fault_injector.h"
 
 namespace widecore::simulation {
@@ -12,15 +13,23 @@ namespace {
 
 // For a drain, a restart, the failure detector and the verification by witnesses.
 constexpr Duration kServiceTimeout = 30s;
+constexpr Duration kStartTimeout = 10s;
 constexpr Duration kRetryInterval = 200ms;
 // Each is in another partition, so that they cover most sets of replicas.
 constexpr int kProbeRowCount = 2;
 constexpr int kBatchCount = 6;
 
+Task<> accept_data_loss(server::CoreServices& services) {
+  if (get_core_id() == 0) std::ignore = co_await services.recovery->accept_data_loss();
+}
+
+// `required_node` was down together with two others. If it cannot start, they need the operator.
 Result<> wait_for_quorum_requests(FaultInjector& faults, TestCluster& cluster,
-                                  InsertWorkload& inserts, const std::vector<size_t>& nodes) {
+                                  InsertWorkload& inserts, const std::vector<size_t>& nodes,
+                                  std::optional<size_t> required_node) {
   Simulation& simulation = cluster.get_simulation();
   const Duration deadline = simulation.get_elapsed_time() + kServiceTimeout;
+  const Duration start_deadline = simulation.get_elapsed_time() + kStartTimeout;
   for (const size_t node : nodes) {
     for (int row_count = 0; row_count < kProbeRowCount;) {
       const Result<> result = simulation.run_task(cluster.get_client_machine(),
@@ -31,6 +40,11 @@ Result<> wait_for_quorum_requests(FaultInjector& faults, TestCluster& cluster,
         return make_error(ErrorCode::internal,
                           "beside one full disk, node{} serves no QUORUM request for {} s: {}",
                           node, kServiceTimeout / 1s, result.error().message);
+      }
+      if (required_node && simulation.get_elapsed_time() > start_deadline &&
+          !cluster.is_serving(*required_node)) {
+        for (const size_t each : nodes) cluster.spawn_on_cores(each, accept_data_loss);
+        required_node.reset();
       }
       simulation.run_for(kRetryInterval);
       RETURN_IF_ERROR(faults.restart_exited_nodes());
@@ -53,9 +67,12 @@ Result<> restart_nodes_beside_full_disk(FaultInjector& faults, TestCluster& clus
   faults.inject_fault(FaultKind::disk_exhaustion, full_node);
   faults.run_burst({4 * settings.get_operation_latency()});
   simulation.run_for(draw_duration(random, 10ms, 2s));
-  if (random.draw_bool(0.2)) cluster.get_machine(full_node).restart_process();
+  const bool restarts_full_node = random.draw_bool(0.2);
+  if (restarts_full_node) cluster.get_machine(full_node).restart_process();
 
   const bool is_simultaneous = random.draw_bool(0.25);
+  const auto required_node =
+      restarts_full_node && is_simultaneous ? std::optional(full_node) : std::nullopt;
   for (const size_t node : {nodes[0], nodes[1]}) {
     log_info("restarting node{}", node);
     SimulatedMachine& machine = cluster.get_machine(node);
@@ -66,7 +83,7 @@ Result<> restart_nodes_beside_full_disk(FaultInjector& faults, TestCluster& clus
     if (machine.is_running()) random.draw_bool(0.5) ? machine.kill_process() : machine.cut_power();
     cluster.start_node(node);
     if (is_simultaneous && node == nodes[0]) continue;
-    RETURN_IF_ERROR(wait_for_quorum_requests(faults, cluster, inserts, nodes));
+    RETURN_IF_ERROR(wait_for_quorum_requests(faults, cluster, inserts, nodes, required_node));
   }
   return {};
 }

@@ -105,6 +105,18 @@ TEST_F(FailedDiskTest, RestartedFullNodeThatDroppedItsBacklogDoesNotStopTheResta
   check_healthy_nodes_restart();
 }
 
+TEST_F(FailedDiskTest, FullNodeThatDroppedItsBacklogDoesNotStopARestartOfTheCluster) {
+  fill_disk();
+  ASSERT_OK(write_key(1, "missed"));
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  machines_[0]->get_disk().corrupt_byte(get_cursor_path("/data/core0"), 14);
+  restart_node(0);
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  for (const size_t index : {1, 2}) ASSERT_NO_FATAL_FAILURE(wait_for_recovery(index));
+  EXPECT_OK(write_key(1, "late"));
+}
+
 TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
   write_to_store(0, "only copy", row_);
   machines_[1]->cut_power();
