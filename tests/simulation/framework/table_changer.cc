@@ -126,7 +126,14 @@ Task<> TableChanger::set_default_ttl(Target& target) {
   const size_t expiry = inserts_.get_history().start_expiry(table, get_simulation_time());
   const DirectReply reply = co_await inserts_.execute_schema_statement(
       inserts_.draw_node(), format_default_ttl(inserts_.get_table(table), 1));
-  if (reply.message) target.expiry = expiry;
+  // No write is checked for loss during the period, so it must end, or the table be replaced.
+  if (reply.message) {
+    target.expiry = expiry;
+  } else if (is_rejection(reply.message.error().code)) {
+    inserts_.get_history().finish_erasure(expiry, Outcome::acknowledged, reply.end_time);
+  } else {
+    inserts_.get_table(table).is_defined = false;
+  }
 }
 
 TableChanger::Change TableChanger::draw_change(Target& target) const {
@@ -199,7 +206,7 @@ Task<> TableChanger::run_change(size_t table, Change change, size_t node,
         events_.count_event(ClientEvent::erasure);
       }
       erasure.reset();
-    } else if (index == 0 && is_rejection(reply.message.error().code)) {
+    } else if (index == 0 && !change.ended_expiry && is_rejection(reply.message.error().code)) {
       if (erasure) history.finish_erasure(*erasure, Outcome::rejected, reply.end_time);
       co_return;
     } else if (index > 0 || !erasure || change.statements.size() == 1) {

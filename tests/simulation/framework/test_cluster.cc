@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "base/logging.h"
 #include "cluster/start_progress.h"
@@ -170,10 +171,12 @@ void TestCluster::start_all_nodes() {
 }
 
 void TestCluster::force_takeovers_beside_stopped_nodes() {
-  const auto is_running = [](const Member& member) { return member.machine->is_running(); };
-  if (std::ranges::all_of(members_, is_running)) return;
+  const auto is_stopped_member = [this](size_t index) {
+    return !get_machine(index).is_running() && !is_non_member(index);
+  };
+  if (std::ranges::none_of(std::views::iota(size_t{0}, members_.size()), is_stopped_member)) return;
   for (const Member& member : members_) {
-    if (is_running(member) && member.node != nullptr && member.first_core->cluster) {
+    if (member.machine->is_running() && member.node != nullptr && member.first_core->cluster) {
       member.first_core->cluster->get_start_progress().force_takeover();
     }
   }

@@ -478,16 +478,13 @@ class SlowClockBatchTest : public BatchPurgeTest {
 };
 
 TEST_F(SlowClockBatchTest, FirstBatchesAreAppliedWholeOrNotAtAll) {
-  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
-    std::ignore = execute_query(format_batch(batch_id), batch_id == kBatchCount ? 2 : 0);
+  for (int batch_id = 1; batch_id < kBatchCount; ++batch_id) {
+    EXPECT_FALSE(execute_query(format_batch(batch_id)));
   }
+  EXPECT_OK(execute_query(format_batch(kBatchCount), 2));
   simulation_.run_for(30s);
-  std::set<int> counts;
-  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
-    counts.insert(count_rows(fmt::format("b = {}", batch_id)));
-  }
-  counts.erase(0);
-  EXPECT_EQ(counts, std::set{kPartitionCount});
+  EXPECT_EQ(count_rows(fmt::format("b < {}", kBatchCount)), 0);
+  expect_row_counts({kBatchCount}, kPartitionCount);
 }
 
 }  // namespace
