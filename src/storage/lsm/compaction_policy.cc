@@ -278,7 +278,7 @@ double get_garbage_urgency(const TableMap& tables) {
 bool should_purge_before_tier_merges(const TableMap& tables, const CompactionBacklog& backlog,
                                      const LsmOptions& options) {
   const std::optional<TableId> table_id = select_garbage_table(tables);
-  if (!table_id || backlog.max_run_count + kMinTierRunCount > options.max_run_count) return false;
+  if (!table_id || backlog.max_run_count >= options.max_run_count) return false;
   const TableVersion& version = *tables.at(*table_id);
   const double max_flushed_bytes =
       options.max_run_count * kFlushToBudgetRatio * options.resident_budget_bytes;

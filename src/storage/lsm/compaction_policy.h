@@ -73,7 +73,7 @@ std::optional<TableId> select_garbage_table(const TableMap& tables);
 // From 0 to below 1. It rises with the share of purgeable data in all tables.
 double get_garbage_urgency(const TableMap& tables);
 // On a slow disk a tier merge is always due, and none reaches the garbage of the base run. A pass
-// over the garbage table merges all runs too, so it goes first unless flushes might wait for it.
+// over the garbage table merges all runs too, so a short one goes first until flushes wait.
 bool should_purge_before_tier_merges(const TableMap& tables, const CompactionBacklog& backlog,
                                      const LsmOptions& options);
 // If much of the base run's files is no longer used, returns a used span of the worst file.
