@@ -478,7 +478,7 @@ Task<Result<>> SelectExecution::scan_token_range() {
     }
     CO_ASSIGN_OR_RETURN(result, co_await scan_partitions(scan_command));
     has_more_partitions_ = result.has_more;
-    for (const ScannedPartition& partition : result.partitions) {
+    for (ScannedPartition& partition : result.partitions) {
       if (page_->is_page_complete()) {
         has_more_partitions_ = true;
         break;
@@ -486,6 +486,13 @@ Task<Result<>> SelectExecution::scan_token_range() {
       // An empty key only marks the token at which the next scan starts.
       if (!partition.key.empty()) {
         scanned_key_.assign(partition.key);
+        const Slice slice = page_->get_slice(ranges_);
+        // Continuing a partition that the scan's totals have cut could show a part of a batch.
+        if (partition.result.has_more && partition.result.live_row_count < slice.row_limit) {
+          command = make_command(scanned_key_, slice);
+          command.bypass_cache = true;
+          CO_ASSIGN_OR_RETURN(partition.result, co_await read_partition(command, response_.trace));
+        }
         CO_RETURN_IF_ERROR(co_await consume_partition(scanned_key_, partition.result));
       }
       scan_command.first_token = partition.token;

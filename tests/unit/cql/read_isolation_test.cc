@@ -1,4 +1,5 @@
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -74,6 +75,51 @@ TEST_F(ReadIsolationTest, ListedRowsInADeletedRangeShowAWriteAsAWhole) {
        "UPDATE t SET v = 0 WHERE k = 1 AND f IN (1, 9998, 9999) AND n = 5 AND d = 1"});
   expect_no_torn_read("SELECT v FROM t WHERE k = 1 AND n = 5 AND f IN " + format_sequence(10'000),
                       9999);
+}
+
+class PaddedPartitionTest : public ReadIsolationTest {
+ protected:
+  // Each row has 1 KiB.
+  void write_rows(int row_count) {
+    execute_statements(
+        {fmt::format(
+             "UPDATE t SET v = 0, padding = '{}' WHERE k = 1 AND n = 5 AND d = 1 AND f IN {}",
+             std::string(1_KiB, 'x'), format_sequence(row_count + 1)),
+         "DELETE FROM t WHERE k = 1 AND f = 0"});
+  }
+};
+
+// One step of a scan returns less than this partition.
+TEST_F(PaddedPartitionTest, ScanShowsAWriteAsAWhole) {
+  write_rows(200);
+  for (const char* clause : {"", "GROUP BY k, f", "WHERE v >= 0 ALLOW FILTERING"}) {
+    expect_no_torn_read(fmt::format("SELECT v FROM t {}", clause), 200);
+  }
+}
+
+// Each core returns only its share of the limit.
+TEST_F(PaddedPartitionTest, ScanWithALimitShowsAWriteAsAWhole) {
+  write_rows(60);
+  expect_no_torn_read("SELECT v FROM t LIMIT 60", 60);
+}
+
+// A known issue: replicas keep no snapshot between the reads of a query.
+TEST_F(PaddedPartitionTest, ReadOfALargePartitionShowsAPartOfAWrite) {
+  write_rows(700);
+  const int torn_count = simulation_.run_task(
+      machine_, [&] { return count_torn_reads("SELECT v FROM t WHERE k = 1", 700); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(torn_count, 0), "torn_count");
+}
+
+// A known issue with the same cause.
+TEST_F(PaddedPartitionTest, SecondPageShowsAPartOfAWrite) {
+  constexpr std::string_view kQuery = "SELECT v FROM t WHERE k = 1";
+  write_rows(2);
+  const Page first = fetch_page(kQuery, {.page_size = 1});
+  execute_statements({"UPDATE t SET v = 1 WHERE k = 1 AND f IN (1, 2) AND n = 5 AND d = 1"});
+  const Page second = fetch_page(kQuery, {.page_size = 1, .paging_state = first.paging_state});
+  ASSERT_EQ(second.rows.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first.rows, second.rows), "second.rows");
 }
 
 // Each statement leaves rows that are live to a replica, but have no value: the cell of a dropped

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "convergence/repair/repair_service.h"
 #include "model/partition_format.h"
@@ -101,6 +102,32 @@ TEST_F(RepairIsolationTest, PullShowsNoPartOfABatch) {
   expect_no_partial_batch();
 }
 
+storage::Change make_row(int row, Timestamp timestamp, std::string value) {
+  return {.position = storage::make_row_position(0, row),
+          .liveness = {timestamp},
+          .value = std::move(value)};
+}
+
+using LargePartitionRepairTest = RepairFixture;
+
+// A known issue: a repair copies a partition above 256 KiB in several mutations.
+TEST_F(LargePartitionRepairTest, RepairSplitsABatch) {
+  start_cluster({1, 1, 1});
+  std::vector<storage::Change> batch(40);
+  for (int row = 0; row < std::ssize(batch); ++row)
+    batch[row] = make_row(row, 1, std::string(10_KiB, 'x'));
+  write_to_store(0, "key", storage::encode_changes(batch));
+  ASSERT_OK(synchronize_ring(0));
+  ASSERT_EQ(read_from_store(1, "key"), read_from_store(0, "key"));
+  int mutation_count = 0;
+  run_on_node(1, 0, [&](CoreServices& node) {
+    return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
+      mutation_count += record.mutation.key.bytes == "key";
+    });
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mutation_count, 1), "mutation_count");
+}
+
 // The parameter is the index of the node that leads the repair.
 class ShrunkPartitionRepairTest : public RepairFixture,
                                   public testing::WithParamInterface<size_t> {};
@@ -110,11 +137,6 @@ class ShrunkPartitionRepairTest : public RepairFixture,
 TEST_P(ShrunkPartitionRepairTest, EachMutationHasBothRowsOfTheBatchOrNeither) {
   using storage::Change;
   start_cluster({1, 1, 1});
-  const auto make_row = [](int row, Timestamp timestamp, std::string value) {
-    return Change{.position = storage::make_row_position(0, row),
-                  .liveness = {timestamp},
-                  .value = std::move(value)};
-  };
   for (int row = 1; row <= 40; ++row) {
     const std::vector changes{make_row(row, 1, std::string(10_KiB, 'x'))};
     write_to_store(0, "key", storage::encode_changes(changes));

@@ -1,0 +1,21 @@
+# A scan showed a part of a batch on a small partition
+
+**Found by** an independent model that read the code behind the promises, after which the promise was narrowed.
+
+**Symptom.** Beside writes that give two rows of a partition equal values, a scan returned different ones, in one page and without a fault.
+
+**Cause.** A step of a scan ends at a total of rows or bytes, of which each core has a share, and so usually inside a partition. The query read the rest of that partition later.
+
+**Fix.** The query discards a partition that a step has cut short, and reads it from its start as a query by key does.
+
+**Cost.** At most one partition's first part is read twice in each step. A scan of partitions of about 128 KiB reads up to twice the bytes.
+
+**What remains.** These are not impossible, but each needs a mechanism that the store lacks.
+
+| Case | It needs |
+|---|---|
+| A partition that spans two pages | A snapshot that any node can resume at any later time. The rest of the partition in the paging state would be one, at up to 256 KiB in each request |
+| A read of over 256 KiB | A snapshot on each replica between the rounds. Memtables and the cache merge in place |
+| A larger partition under repair | [Staged repair writes](repair-isolation.md) |
+
+**Tests.** `PaddedPartitionTest.Scan*`. The other two of that suite and `LargePartitionRepairTest.RepairSplitsABatch` are expected failures.
