@@ -18,7 +18,7 @@ sent twice by speculative execution, had one timestamp and two sets of paths, an
 The hash fills the low half of the time and the discriminator. Real times are above 2^32 microseconds and
 prepends are negative, so the 16-byte format is unchanged, and nodes of both versions read each other's lists.
 
-Two different lists with one timestamp are concatenated. Letting the reader pick one was rejected: after all
+Two different lists with one timestamp were concatenated, until [the merge picked one](bug-concatenated-lists.md). Letting the reader pick one was rejected: after all
 elements of the winner are removed and their tombstones purged, the loser would appear.
 
 Cassandra sorts an assigned list after elements that survive it. The differential generator therefore assigns

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <vector>
 
+#include "model/list_assignment.h"
+
 namespace widecore {
 namespace {
 
@@ -32,6 +34,12 @@ void sort_cells(std::span<Cell> cells) {
   std::ranges::copy(merged, cells.begin());
 }
 
+bool is_losing_assignment(const Cell& cell, const Cell& marker) {
+  return cell.column_id == marker.column_id &&
+         cell.liveness.timestamp <= marker.liveness.timestamp &&
+         get_assignment_id(cell.path) > marker.path;
+}
+
 }  // namespace
 
 bool is_newer(const Liveness& left, const Liveness& right) {
@@ -42,6 +50,7 @@ std::span<Cell> reconcile_cells(std::span<Cell> cells, Tombstone covering_tombst
   sort_cells(cells);
   size_t kept_count = 0;
   Cell previous;
+  const Cell* assignment_marker = nullptr;
   Timestamp covered_timestamp = kMissingTimestamp;
   for (size_t index = 0; index < cells.size(); ++index) {
     const Cell cell = cells[index];
@@ -53,6 +62,8 @@ std::span<Cell> reconcile_cells(std::span<Cell> cells, Tombstone covering_tombst
     previous = cell;
     if (cell.liveness.timestamp <= covered_timestamp) continue;
     if (cell.is_deleted && cell.path.empty()) covered_timestamp = cell.liveness.timestamp;
+    if (assignment_marker != nullptr && is_losing_assignment(cell, *assignment_marker)) continue;
+    if (is_assignment_marker(cell)) assignment_marker = &cells[kept_count];
     cells[kept_count++] = cell;
   }
   return cells.first(kept_count);

@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "model/list_assignment.h"
 #include "model/partition_transform.h"
 #include "model/partition_writer.h"
 
@@ -23,8 +24,10 @@ std::string make_dead_placeholder_path(Timestamp live_timestamp) {
   return std::string(path.view());
 }
 
-// It deletes a whole column, and is never omitted.
-bool is_column_tombstone(const Cell& cell) { return cell.is_deleted && cell.path.empty(); }
+// It deletes a whole column or whole assigned lists, and is never omitted.
+bool is_column_tombstone(const Cell& cell) {
+  return (cell.is_deleted && cell.path.empty()) || is_assignment_marker(cell);
+}
 
 // The consecutive cells of one column in one row.
 struct StoredColumn {

@@ -94,7 +94,7 @@ class StatementRunner {
   }
 
   Result<> run_modification(const ModificationPlan& plan, EvaluationContext& context) {
-    BoundModification modification(plan, context, clock_);
+    BoundModification modification(plan, context, clock_, /*marks_list_assignments=*/true);
     RETURN_IF_ERROR(modification.bind_values(clock_.issue_timestamp(kNowMicroseconds)));
     ASSIGN_OR_RETURN(const Bytes mutation, modification.encode_partition(1_MiB, partition_));
     WIDECORE_ASSERT(validate_partition(mutation));

@@ -78,7 +78,7 @@ def test_lists_with_one_timestamp_do_not_mix(client: WireClient) -> None:
         for elements in lists:
             client.execute_text(f"UPDATE t USING TIMESTAMP 7 SET xs = {elements} WHERE p = {key}")
     merged = select_value(client, "xs", "t WHERE p = 3")
-    assert merged in (first + second, second + first)
+    assert merged in (first, second)
     assert select_value(client, "xs", "t WHERE p = 4") == merged
 
 

@@ -12,13 +12,20 @@ namespace widecore::cql {
 class BoundModification {
  public:
   // All arguments must outlive this object.
-  BoundModification(const ModificationPlan& plan, EvaluationContext& context, WriteClock& clock)
-      : plan_(plan), context_(context), clock_(clock) {}
+  BoundModification(const ModificationPlan& plan, EvaluationContext& context, WriteClock& clock,
+                    bool marks_list_assignments)
+      : plan_(plan),
+        context_(context),
+        clock_(clock),
+        marks_list_assignments_(marks_list_assignments) {}
 
   // Must be called first.
   Result<> bind_values(Timestamp timestamp);
 
   bool has_ttl() const { return times_.liveness.ttl_seconds != 0; }
+  const Liveness& get_liveness() const { return times_.liveness; }
+  // Requires has_ttl().
+  void set_expiry(WallSeconds expiry) { times_.liveness.expiry = expiry; }
   // Empty if the statement selects no row.
   std::span<const Bytes> get_partition_keys() const { return keys_; }
   // Returns the ranges of the stored rows that encode_partition() needs, as in Slice.
@@ -37,6 +44,7 @@ class BoundModification {
   const ModificationPlan& plan_;
   EvaluationContext& context_;
   WriteClock& clock_;
+  const bool marks_list_assignments_;
   std::vector<Value> json_inputs_;
   WriteTimes times_;
   BytesList keys_;

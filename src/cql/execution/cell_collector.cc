@@ -102,6 +102,9 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
   ListSegment segment;
   if (column.type.kind == TypeKind::list && operation.kind == Kind::assign) {
     segment = make_assigned_segment(value.get_bytes(), times_.liveness.timestamp);
+    if (marks_list_assignments_ && ByteReader(value.get_bytes()).read_big_endian<int32_t>() != 0) {
+      add_cell(column, arena_.store_buffer(make_segment_path(segment)), Value());
+    }
   } else if (column.type.kind == TypeKind::list) {
     const int64_t order = clock.issue_timestamp(context.now_microseconds);
     segment = {operation.kind == Kind::prepend_elements ? -order : order,

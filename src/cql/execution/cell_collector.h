@@ -18,7 +18,8 @@ struct WriteTimes {
 // Turns column operations into the cells of one row. Views point into the operands or `arena`.
 class CellCollector {
  public:
-  CellCollector(const WriteTimes& times, ValueArena& arena) : times_(times), arena_(arena) {}
+  CellCollector(const WriteTimes& times, ValueArena& arena, bool marks_list_assignments = false)
+      : times_(times), arena_(arena), marks_list_assignments_(marks_list_assignments) {}
 
   // `current_cells` are those of the stored row, if an operation needs them.
   // Errors: invalid_argument.
@@ -57,6 +58,7 @@ class CellCollector {
 
   const WriteTimes& times_;
   ValueArena& arena_;
+  const bool marks_list_assignments_;
   absl::InlinedVector<Cell, 8> cells_;
 };
 

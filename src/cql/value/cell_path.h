@@ -32,10 +32,16 @@ inline ListSegment make_assigned_segment(Bytes list, int64_t timestamp) {
   return {static_cast<int64_t>(hash >> 32), static_cast<uint32_t>(hash)};
 }
 
-inline ByteBuffer make_list_path(const ListSegment& segment, uint32_t element_index) {
+// For an assignment, this is the path of its marker. See model/list_assignment.h.
+inline ByteBuffer make_segment_path(const ListSegment& segment) {
   ByteBuffer path;
   append_big_endian(path, static_cast<uint64_t>(segment.order) ^ (uint64_t{1} << 63));
   append_big_endian(path, segment.discriminator);
+  return path;
+}
+
+inline ByteBuffer make_list_path(const ListSegment& segment, uint32_t element_index) {
+  ByteBuffer path = make_segment_path(segment);
   append_big_endian(path, element_index);
   return path;
 }

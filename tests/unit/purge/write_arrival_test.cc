@@ -1,4 +1,6 @@
 // Writes that wait inside a node before they are executed, sent over a CQL connection.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/error.h"
 #include "protocol/frame.h"
 #include "protocol/handshake.h"
@@ -172,6 +174,17 @@ TEST_F(WriteArrivalTest, SynchronizedClientDatesAWriteThatAFullWindowDelayed) {
   simulation.run_for(20s);
   ASSERT_OK(receive_write_result());
   EXPECT_NEAR(select_ttl("a"), 80, 1);
+}
+
+// A known issue: no node can tell this from a write that was sent when the window opened.
+TEST_F(WriteArrivalTest, WriteWithoutATimestampBehindAFullWindowBeatsALaterWrite) {
+  block_connection(WaitLocation::client);
+  send_insert("a", 0, std::nullopt);
+  simulation.run_for(5s);
+  write_to_all("UPDATE t SET v = 'later' WHERE k = 'a' AND c = 0");
+  ASSERT_OK(receive_write_result());
+  const std::vector<std::string> values = select_values("a");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(values, ElementsAre("later")), "\"x\"");
 }
 
 TEST_F(WriteArrivalTest, WriteThatWaitedInAPauseCountsItsTtlFromItsArrival) {
