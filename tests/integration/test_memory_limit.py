@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from cassandra import InvalidRequest
+from cassandra.cluster import Session
 from cassandra.query import BatchStatement, BatchType
 
 from faults.injection import pause_node
@@ -57,6 +58,13 @@ def measure_peak_excess(node: Node) -> float | None:
 
 def check_peak_memory(node: Node) -> None:
     assert (measure_peak_excess(node) or 0) <= 0
+
+
+def assert_memory_promise(node: Node) -> None:
+    excess_bytes = measure_peak_excess(node)
+    if excess_bytes is None:
+        pytest.skip("a sanitizer build has no memory budget")
+    assert_promise(excess_bytes <= 0, f"the peak exceeds the limit by {excess_bytes} bytes")
 
 
 def raise_descriptor_limit() -> None:
@@ -249,10 +257,36 @@ def test_statement_near_the_term_limit(start_cluster: StartCluster) -> None:
     session.execute("CREATE TABLE t (k int PRIMARY KEY, v frozen<wide>)")
     with pytest.raises(InvalidRequest, match="terms"):
         session.execute(f"SELECT {', '.join(['v'] * 1000)} FROM t", timeout=120)
-    excess_bytes = measure_peak_excess(cluster.nodes[0])
-    if excess_bytes is None:
-        pytest.skip("a sanitizer build has no memory budget")
-    assert_promise(excess_bytes <= 0, f"the peak exceeds the limit by {excess_bytes} bytes")
+    assert_memory_promise(cluster.nodes[0])
+
+
+def grow_row(cluster: LocalCluster, size_mib: int) -> Session:
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE t (k int PRIMARY KEY, v list<blob>)")
+    append = session.prepare("UPDATE t SET v = v + ? WHERE k = 0")
+    for _ in range(size_mib):
+        session.execute(append, ([os.urandom(2**20)],), timeout=120)
+    return session
+
+
+@expect_failure("compaction loads a whole row, and appends do not check its size")
+def test_compaction_of_a_row_grown_by_appends(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(replace(OPTIONS, memory_per_core="128M"))
+    grow_row(cluster, 90)
+    cluster.nodes[0].run_admin_command("compact")
+    assert_memory_promise(cluster.nodes[0])
+
+
+@expect_failure("a result has whole rows of limited size, and appends do not check that size")
+def test_row_grown_by_appends_is_readable(start_cluster: StartCluster) -> None:
+    session = grow_row(start_cluster(OPTIONS), 65)
+    try:
+        [(elements,)] = session.execute("SELECT v FROM t WHERE k = 0", timeout=120)
+    except InvalidRequest as error:
+        assert_promise("exceeds the limit" not in str(error), str(error))
+        raise
+    assert len(elements) == 65
 
 
 def test_many_selectors_of_a_large_value(start_cluster: StartCluster) -> None:

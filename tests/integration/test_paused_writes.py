@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from faults.injection import pause_node
 from harness.certificates import create_certificate, create_node_certificate
 from harness.cluster import (
     ClusterOptions,
@@ -21,6 +22,7 @@ from harness.cluster import (
     wait_until,
 )
 from harness.frames import CQL_PORT, Frame, Opcode, RawConnection, make_query_frame
+from harness.known_issues import assert_promise, expect_failure
 
 # Their responses exceed the socket buffers.
 READ_COUNT = 400
@@ -66,6 +68,32 @@ def test_copy_that_waited_at_a_paused_node_does_not_restart_its_ttl(
     copy.result()
     [(remaining_seconds,)] = select_rows(session, "SELECT ttl(v) FROM t WHERE k = 1")
     assert remaining_seconds <= 995
+
+
+@expect_failure("the kernel reports the age of unread input in ticks, so a node adds 0.1 s")
+def test_write_that_waited_at_a_paused_node_has_the_timestamp_of_its_arrival(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1, settings={"write_timeout_ms": 50_000}))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE t (k int PRIMARY KEY, v int)")
+    errors_s = []
+    # A delay of this process hides the error of one write.
+    for key in range(4):
+        with RawConnection(node.address) as connection:
+            connection.send_startup()
+            write = make_query_frame(f"INSERT INTO ks.t (k, v) VALUES ({key}, 1)").encode()
+            with pause_node(node):
+                wait_until(lambda: is_stopped(node), "all threads have stopped")
+                connection.socket.sendall(write)
+                arrival_time = time.time()
+                time.sleep(1)
+            assert connection.read_frame().opcode == Opcode.RESULT
+        [(timestamp,)] = select_rows(session, f"SELECT writetime(v) FROM t WHERE k = {key}")
+        errors_s.append(timestamp / 1e6 - arrival_time)
+    assert_promise(max(errors_s) < 0.02, f"the timestamps are late by {errors_s} s")
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])

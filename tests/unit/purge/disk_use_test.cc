@@ -1,4 +1,6 @@
 // Disk use under expiring writes, on whole nodes.
+#include <gtest/gtest-spi.h>
+
 #include "cql/query_processor.h"
 #include "purge_fixture.h"
 
@@ -10,6 +12,7 @@ class DiskUseTest : public PurgeFixture {
   static constexpr size_t kCoordinator = 1;
   static constexpr size_t kValueBytes = 4_KiB;
   static constexpr size_t kRowsPerSecond = 250;
+  static constexpr size_t kMaxBytes = 25 * kRowsPerSecond * kValueBytes;
 
   DiskUseTest() {
     settings.has_fast_purging = true;
@@ -40,21 +43,30 @@ class DiskUseTest : public PurgeFixture {
     }
     return max_bytes;
   }
+  double measure_peak_bytes(Duration max_disk_latency) {
+    write_to_all(
+        "CREATE TABLE events (key int PRIMARY KEY, value text) "
+        "WITH default_time_to_live = 2 AND gc_grace_seconds = 0 AND compression = {'enabled': "
+        "false}");
+    write_rows(20);
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      cluster.get_machine(node).get_disk().get_options().max_latency = max_disk_latency;
+    }
+    return write_rows(60);
+  }
 
   int next_key_ = 0;
 };
 
 // At this latency, tier merges alone would take all of compaction's time.
 TEST_F(DiskUseTest, TierMergesDoNotStarvePurgingOnASlowDisk) {
-  write_to_all(
-      "CREATE TABLE events (key int PRIMARY KEY, value text) "
-      "WITH default_time_to_live = 2 AND gc_grace_seconds = 0 AND compression = {'enabled': "
-      "false}");
-  write_rows(20);
-  for (size_t node = 0; node < kNodeCount; ++node) {
-    cluster.get_machine(node).get_disk().get_options().max_latency = 13ms;
-  }
-  EXPECT_LT(write_rows(60), 25 * kRowsPerSecond * kValueBytes);
+  EXPECT_LT(measure_peak_bytes(13ms), kMaxBytes);
+}
+
+// A known issue: compaction does not keep up at this latency, and nothing slows the writes.
+TEST_F(DiskUseTest, DiskUseGrowsOnASlowerDisk) {
+  const double peak_bytes = measure_peak_bytes(20ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_bytes, kMaxBytes), "peak_bytes");
 }
 
 }  // namespace

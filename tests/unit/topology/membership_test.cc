@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/messages.h"
 #include "model/partition_format.h"
@@ -298,6 +299,41 @@ INSTANTIATE_TEST_SUITE_P(Links, BrokenLinkTest,
                                                           MovingOperation::higher_factor,
                                                           MovingOperation::lower_factor),
                                           testing::ValuesIn(kLinksOfFourNodes)));
+
+// Known issues: one fault stalls a join, although every range has a working quorum.
+class StalledJoinTest : public MembershipTest {
+ protected:
+  void expect_stalled_join() {
+    const size_t joining = add_node();
+    ASSERT_TRUE(simulation_.run_until([&] { return get_topology().transition.has_value(); }, 1min));
+    const bool has_joined = simulation_.run_until(
+        [&] { return is_serving(joining) && !get_topology().transition; }, 2min);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_joined), "has_joined");
+  }
+};
+
+TEST_F(StalledJoinTest, LinkBetweenTwoReplicasIsBroken) {
+  start_with_data(3);
+  simulation_.partition_machines(*machines_[1], *machines_[2]);
+  write_all_keys(2, 1);
+  expect_stalled_join();
+}
+
+TEST_F(StalledJoinTest, NodeThatGivesUpARangeIsDown) {
+  start_with_data(4);
+  stop_node(3);
+  expect_stalled_join();
+}
+
+TEST_F(StalledJoinTest, DiskOfAReplicaIsFull) {
+  start_with_data(3);
+  SimulatedDisk& disk = machines_[2]->get_disk();
+  disk.get_options().capacity_bytes = 0;
+  disk.get_options().is_copy_on_write = true;
+  write_all_keys(2);
+  ASSERT_TRUE(machines_[2]->is_running());
+  expect_stalled_join();
+}
 
 // The broken link between nodes 1 and 2 keeps the join of node 3 in its handover.
 class HandoverTest : public MembershipTest {

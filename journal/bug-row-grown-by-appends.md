@@ -1,0 +1,19 @@
+# Appends grow a row until it cannot be read (open)
+
+**Found by** the work on [size limits](size-limits.md).
+
+**Symptom.** All appends are acknowledged, but a query of the column fails once the row exceeds the limit of a result. Compaction takes several times the row's size in memory, whatever `memory_per_core` is.
+
+**Cause.** A write does not read its row, and the row is the unit of every merge, block and result.
+
+**Why a check of writes cannot fix it.** Two nodes that cannot reach each other each accept appends at `ONE` of two thirds of the limit. Neither can tell this run from one in which the
+other got nothing, where it must accept them. After healing, the row exceeds the limit. At `QUORUM`, each of the three pairs of replicas can likewise accept half of the limit.
+
+| Considered | Verdict |
+|---|---|
+| The coordinator reads the row before each append | Concurrent appends pass, and filling a row takes quadratic time |
+| A replica refuses an append to a large row | It knows the size only after reading all runs, and must store the write anyway once another replica has |
+| Compaction drops what exceeds the limit | It loses acknowledged writes |
+| Store a row in parts | It would bound the memory, and is the real fix for that half. It changes the merge, the cache, the file format and every reader, and was not built. The protocol still cannot page within a value |
+
+**Tests.** `test_row_grown_by_appends_is_readable` and `test_compaction_of_a_row_grown_by_appends` are expected failures.
