@@ -20,6 +20,7 @@ otherwise confirm a fast clock for all of them.
 
 A fence can still be in the future if it is from an earlier release, or if most clocks were fast for over a day. `status` reports that, and `reset-purge-fence`
 lowers horizons first and fences second. Old log records could then pass the lowered fence, so the reset refuses every write of an earlier epoch.
+That at first included the writes of a node that joined later without copying a range, so a new node asks for the reset.
 
 Lowering it automatically was rejected: "the clocks were fast and are now right" and "they were right and are now slow" are the same run for every node.
 For the same reason, values that expire by a fast time which a majority has kept for over a day cannot be protected.

@@ -139,6 +139,7 @@ Task<> ClusterClock::run_measurement_loop() {
 // A peer that does not answer keeps its last reading, so an isolated node still detects a step.
 Task<bool> ClusterClock::measure_peers() {
   const std::vector<NodeId> peers = select_peers(cluster_);
+  if (peers.empty()) agreed_offset_ = measure_wall_offset();
   std::vector<Task<Result<PeerOffsets>>> calls;
   calls.reserve(peers.size());
   for (const NodeId peer : peers) {
@@ -165,16 +166,34 @@ Task<bool> ClusterClock::measure_peers() {
   co_return peer_offsets_.size() == peers.size();
 }
 
+ClockEstimate::Majority ClusterClock::compute_majority() {
+  std::vector<Duration> offsets{local_offset_};
+  for (const auto& [peer, offset] : peer_offsets_) offsets.push_back(offset);
+  std::ranges::sort(offsets);
+  Duration lower = offsets[(offsets.size() - 1) / 2];
+  Duration upper = offsets[offsets.size() / 2];
+  const auto is_unchanged = [&](Duration offset) {
+    return agreed_offset_ && std::chrono::abs(offset - *agreed_offset_) <= margin_;
+  };
+  // In a tie, the clocks that have left the last agreed time lose.
+  if (upper - lower <= margin_) {
+    agreed_offset_ = lower;
+  } else if (is_unchanged(lower)) {
+    upper = lower;
+  } else if (is_unchanged(upper)) {
+    lower = upper;
+  }
+  return {lower + kCallTimeout, upper};
+}
+
 Task<> ClusterClock::publish_estimate() {
   local_offset_ = measure_wall_offset();
-  Duration confirmed_offset = confirmed_clock_.get_offset();
+  // A slow local clock must not lower the stamps of the writes that other nodes coordinate.
+  Duration confirmed_offset =
+      confirmed_clock_.get_state().confirmed_time - get_monotonic_time().time_since_epoch();
   estimate_ = {.margin = margin_};
   if (!peer_offsets_.empty()) {
-    std::vector<Duration> offsets{local_offset_};
-    for (const auto& [peer, offset] : peer_offsets_) offsets.push_back(offset);
-    std::ranges::sort(offsets);
-    estimate_.majority = {offsets[(offsets.size() - 1) / 2] + kCallTimeout,
-                          offsets[offsets.size() / 2]};
+    estimate_.majority = compute_majority();
     confirmed_offset = std::min(confirmed_offset, estimate_.majority->min_offset);
   }
   estimate_.confirmed_offset = confirmed_offset;

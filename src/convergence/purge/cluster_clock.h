@@ -37,6 +37,7 @@ class ClusterClock {
   Task<> run_measurement_loop();
   // Returns false if one of the peers has never answered.
   Task<bool> measure_peers();
+  ClockEstimate::Majority compute_majority();
   Task<> publish_estimate();
   Task<> save_state();
 
@@ -52,6 +53,7 @@ class ClusterClock {
   // The last reading of each wall clock, minus the local monotonic clock.
   Duration local_offset_{};
   std::map<NodeId, Duration> peer_offsets_;
+  std::optional<Duration> agreed_offset_;  // Of the last majority without a tie.
   ClockEstimate estimate_;
 };
 

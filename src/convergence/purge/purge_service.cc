@@ -120,7 +120,22 @@ Task<> PurgeService::start_service() {
                            "The age of the oldest purge horizon among this node's ranges; the Unix "
                            "time if a range has none yet.",
                            [this] { return measure_horizon_age(); });
-  if (!cores_[0].gate->is_state_known()) spawn(recover_state());
+  if (!cores_[0].gate->is_state_known()) {
+    spawn(recover_state());
+  } else if (get_state() == PurgeState()) {
+    spawn(learn_reset());
+  }
+}
+
+// A node that copies no range would stamp its writes with an epoch from before the reset. If the
+// oldest peer cannot tell it, the next round does.
+Task<> PurgeService::learn_reset() {
+  const auto metadata = get_metadata();
+  for (NodeId node = 0; node < metadata->get_local_node_id(); ++node) {
+    if (!metadata->get_node(node).is_participant()) continue;
+    const Result<PurgeState> state = co_await fetch_state(node);
+    if (state && co_await merge_state(PurgeState(state->get_reset()))) break;
+  }
 }
 
 Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last_token) {

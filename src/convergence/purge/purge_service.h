@@ -134,6 +134,7 @@ class PurgeService {
   Task<Result<PurgeState>> fetch_state(NodeId node);
   Task<Result<>> merge_state(PurgeState addition);
   Task<> recover_state();
+  Task<> learn_reset();
   double measure_horizon_age() const;
 
   rpc::RpcService& rpc_;

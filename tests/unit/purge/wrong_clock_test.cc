@@ -80,6 +80,21 @@ TEST_F(WrongClockTest, WriteRightAfterAStepIsStoredNowhere) {
   }
 }
 
+TEST_F(WrongClockTest, ClockThatStepsLosesATie) {
+  for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).kill_process();
+  for (const size_t node : {0, 1}) cluster.start_node(node);
+  simulation.run_for(30s);
+  for (const Duration clock_error : {-1h, 1h}) {
+    set_clock_error(1, clock_error);
+    simulation.run_for(1min);
+    for (const size_t node : {0, 1}) {
+      const Result<> outcome = run_on_node(
+          node, [](CoreServices& services) { return services.purge_gate->check_local_clock(); });
+      EXPECT_EQ(outcome.has_value(), node == 0);
+    }
+  }
+}
+
 TEST_F(WrongClockTest, ReplicaChecksTheTimeOfANewWriteAndNotOfAReplay) {
   run_on_node(0, [](CoreServices& services) {
     for (const int error_seconds : {-310, -290, 290, 310}) {
@@ -180,6 +195,19 @@ TEST_F(WrongClockTest, ResetOfAFutureFenceAdmitsOnlyNewWrites) {
   restart_nodes({0, 1, 2}, 0s);
   EXPECT_THAT(select_values("a"), ElementsAre("live"));
   EXPECT_THAT(list_problems(0), IsEmpty());
+}
+
+TEST_F(WrongClockTest, NodeThatCopiesNoRangeLearnsTheReset) {
+  advance_clocks(40 * 24h);
+  ASSERT_OK(run_round("a"));
+  advance_clocks(-clock_offset);
+  EXPECT_TRUE(reset_fences().value());
+  write_to_all("DROP TABLE t");
+  cluster.get_machine(2).kill_process();
+  cluster.get_machine(2).get_disk().wipe_contents();
+  start_nodes();
+  write_to_all("CREATE TABLE other (k int PRIMARY KEY)");
+  EXPECT_OK(execute_query(2, "INSERT INTO other (k) VALUES (1)"));
 }
 
 TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
