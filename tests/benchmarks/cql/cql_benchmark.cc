@@ -65,7 +65,7 @@ void measure_page_building(benchmark::State& state) {
   ReadResult result;
   merge_partitions(rows, result.partition);
   const StatementPlan select = compile_plan(kSelectText);
-  const RowFilter filter;
+  RowFilter filter;
   ByteBuffer output;
   while (state.KeepRunning()) {
     EvaluationContext context{arena, kNowMicroseconds};
