@@ -3,6 +3,9 @@
 namespace widecore::simulation {
 namespace {
 
+// In samples of 500 ms and 1 s, the disk reads per read differ by 4% by chance; the limit is 5%.
+constexpr Duration kSampleDuration = 5s;
+
 class ReplicaChoiceTest : public LookupFixture {
  protected:
   static double get_faulty_node_share(const Period& period) {
@@ -16,6 +19,16 @@ class ReplicaChoiceTest : public LookupFixture {
     }
   }
 
+  void expect_no_moved_reads() {
+    const Period first = run_period(1s);
+    const Period later = run_period(kSampleDuration - 1s);
+    for (const Period& slow : {first, later}) {
+      EXPECT_LT(slow.remote_read_count + slow.server_hedge_count + slow.client_hedge_count,
+                0.005 * slow.read_count);
+    }
+    EXPECT_LT(first.disk_read_count + later.disk_read_count,
+              1.05 * healthy.get_disk_reads_per_read() * (first.read_count + later.read_count));
+  }
   // All nodes share a device that sustains the load, but has a third of its rate for one second.
   void overload_shared_device(double operations_per_second) {
     const auto device = share_device(operations_per_second);
@@ -73,21 +86,17 @@ TEST_F(StockRoutingTest, NodeWithSlowDiskIsAvoided) {
 }
 
 TEST_F(ReplicaChoiceTest, UniformlySlowDisksMoveNoReads) {
+  healthy = run_period(kSampleDuration);
   for (size_t node = 0; node < kNodeCount; ++node) get_disk(node).max_latency = 10ms;
   run_period(200ms);
-  const Period slow = run_period(1s);
-  EXPECT_LT(slow.remote_read_count + slow.server_hedge_count + slow.client_hedge_count,
-            0.005 * slow.read_count);
-  EXPECT_LT(slow.get_disk_reads_per_read(), 1.05 * healthy.get_disk_reads_per_read());
+  expect_no_moved_reads();
 }
 
 TEST_F(ReplicaChoiceTest, UniformlySlowLinksMoveNoReads) {
+  healthy = run_period(kSampleDuration);
   simulation.set_network_options({.min_latency = 1ms, .max_latency = 3ms});
   run_period(300ms);
-  const Period slow = run_period(1s);
-  EXPECT_LT(slow.remote_read_count + slow.server_hedge_count + slow.client_hedge_count,
-            0.005 * slow.read_count);
-  EXPECT_LT(slow.get_disk_reads_per_read(), 1.05 * healthy.get_disk_reads_per_read());
+  expect_no_moved_reads();
 }
 
 TEST_F(ReplicaChoiceTest, FrozenNodeIsAvoidedAndThenUsedAgain) {
