@@ -6,6 +6,9 @@
 
 **Cause.** The batch read the connection's keyspace again after each yield. A request that was planned or queued again did so too.
 
-**Fix.** A request keeps the keyspace of its first execution, at the cost of a copy of the name.
+**Fix.** A request keeps the keyspace that the connection had when the request reached the front of its queue, at the cost of a copy of the name.
 
-**Test.** `test_pipelined_use_does_not_move_a_running_batch`.
+**Failed attempt.** The keyspace was first taken at the first execution. An independent model that tested the fixes showed that a `USE` then overtook queries of over 16 KiB, which wait in
+another request class: 13 of 20 inserts went to the later keyspace. No release had this. Taking it at arrival would ignore an earlier `USE` that is still queued.
+
+**Tests.** `test_pipelined_use_does_not_move_a_running_batch` and `test_pipelined_use_applies_only_to_later_large_queries`.

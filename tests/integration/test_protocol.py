@@ -164,6 +164,31 @@ def test_pipelined_requests_are_all_answered_without_shedding(
     assert sorted(response.stream for response in responses) == list(streams)
 
 
+def create_and_use_keyspaces(connection: RawConnection, *keyspaces: str) -> None:
+    for keyspace in keyspaces:
+        for text in (
+            f"CREATE KEYSPACE {keyspace} WITH replication = {{'class': 'SimpleStrategy'}}",
+            f"USE {keyspace}",
+            "CREATE TABLE t (k int, c int, PRIMARY KEY (k, c))",
+        ):
+            assert connection.exchange_frame(make_query_frame(text)).opcode == Opcode.RESULT
+
+
+def test_pipelined_use_applies_only_to_later_large_queries(address: str) -> None:
+    row_count = 20
+    inserts = [f"INSERT INTO t (k, c) {' ' * 17_000} VALUES (1, {row})" for row in range(row_count)]
+    texts = [*inserts, "USE after_use", *inserts]
+    with RawConnection(address) as connection:
+        connection.send_startup()
+        create_and_use_keyspaces(connection, "after_use", "before_use")
+        frames = [make_query_frame(text, stream=stream) for stream, text in enumerate(texts)]
+        connection.socket.sendall(b"".join(frame.encode() for frame in frames))
+        assert {connection.read_frame().opcode for _ in frames} == {Opcode.RESULT}
+        for keyspace in ("before_use", "after_use"):
+            query = make_query_frame(f"SELECT count(*) FROM {keyspace}.t", level="ALL")
+            assert int.from_bytes(connection.exchange_frame(query).body[-8:]) == row_count
+
+
 def test_pipelined_use_does_not_move_a_running_batch(address: str) -> None:
     row_count = 5000
     entries = b"".join(
@@ -173,13 +198,7 @@ def test_pipelined_use_does_not_move_a_running_batch(address: str) -> None:
     batch = Frame(Opcode.BATCH, b"\1" + row_count.to_bytes(2) + entries + b"\0\1\0", stream=1)
     with RawConnection(address) as connection:
         connection.send_startup()
-        for keyspace in ("later_keyspace", "batch_keyspace"):
-            for text in (
-                f"CREATE KEYSPACE {keyspace} WITH replication = {{'class': 'SimpleStrategy'}}",
-                f"USE {keyspace}",
-                "CREATE TABLE t (k int, c int, PRIMARY KEY (k, c))",
-            ):
-                assert connection.exchange_frame(make_query_frame(text)).opcode == Opcode.RESULT
+        create_and_use_keyspaces(connection, "later_keyspace", "batch_keyspace")
         connection.socket.sendall(batch.encode() + make_query_frame("USE later_keyspace").encode())
         assert [connection.read_frame().opcode for _ in range(2)] == [Opcode.RESULT] * 2
         query = make_query_frame("SELECT count(*) FROM batch_keyspace.t", level="ALL")

@@ -56,7 +56,7 @@ class AdmissionQueue {
     Semaphore::Permit frame_permit;  // Of a large body.
     cql::ArrivalInterval socket_arrival;
     size_t known_response_size = 0;  // Of an earlier execution, whose response was discarded.
-    // The connection's keyspace at the first execution, which a later USE must not change.
+    // The connection's keyspace at the first classification, which a later USE must not change.
     std::optional<std::string> keyspace;
     std::optional<cql::StatementKind> statement_kind;  // Absent while it is unknown.
     // Set by enqueue_request().

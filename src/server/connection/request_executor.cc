@@ -129,6 +129,10 @@ void RequestExecutor::record_response_size(const RequestState& state, bool is_su
 }
 
 RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
+  // Until here, QUERY and BATCH requests keep their order relative to a USE.
+  if (request.header.opcode != Opcode::execute && !request.keyspace) {
+    request.keyspace = handshake_.get_session().keyspace;
+  }
   if (request.header.opcode != Opcode::query) request.statement_kind = find_statement_kind(request);
   if (request.statement_kind == StatementKind::scan) return RequestClass::scan;
   if (request.statement_kind == StatementKind::metadata_change)
@@ -229,11 +233,7 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
   cql::Response& response = state->response;
   Request request;
   Result<> result = protocol::decode_request(message, request);
-  if constexpr (requires { request.keyspace; }) {
-    std::optional<std::string>& keyspace = state->request->keyspace;
-    if (!keyspace) keyspace = handshake_.get_session().keyspace;
-    request.keyspace = keyspace;
-  }
+  if constexpr (requires { request.keyspace; }) request.keyspace = state->request->keyspace;
   const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
   if (result) {
     const cql::ArrivalInterval arrival = state->request->socket_arrival;
