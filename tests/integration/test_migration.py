@@ -16,6 +16,7 @@ from harness.cluster import (
     wait_until,
 )
 from harness.formats import replace_checksummed_bytes
+from harness.known_issues import assert_promise, expect_failure
 from harness.migration import check_live_migration
 
 
@@ -152,6 +153,30 @@ def test_copy_keeps_the_row_marker_of_a_dual_write(session: Session, tmp_path: P
     assert run_migrate(session, "copy", tmp_path, "--key-only-ttl=0").returncode == 0
     wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 0)], "v has expired")
     assert select_rows(session, "SELECT * FROM new") == [(1, None)]
+
+
+def copy_expiring_row(session: Session, tmp_path: Path) -> None:
+    """Copies an INSERT that has reached only the source, and waits until its value expires."""
+    session.execute("INSERT INTO old (p, v) VALUES (1, 2) USING TIMESTAMP 20 AND TTL 8")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 2)], "v has expired")
+
+
+def test_second_copy_replaces_the_assumed_row_marker(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    session.execute("INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10 AND TTL 86400")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    copy_expiring_row(session, tmp_path)
+    assert select_rows(session, "SELECT * FROM new") == []
+
+
+@expect_failure("CQL cannot tell an INSERT from an UPDATE, which keeps the row marker")
+def test_copy_replaces_the_marker_of_an_older_dual_write(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    for table in ("old", "new"):
+        session.execute(f"INSERT INTO {table} (p, v) VALUES (1, 1) USING TIMESTAMP 10")
+    copy_expiring_row(session, tmp_path)
+    assert_promise(select_rows(session, "SELECT * FROM new") == [], "the row has not expired")
 
 
 def test_second_copy_duplicates_no_list_element(session: Session, tmp_path: Path) -> None:

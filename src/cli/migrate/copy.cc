@@ -16,8 +16,13 @@ constexpr size_t kMaxBatchBytes = 64_KiB;
 constexpr Duration kMaxPageAge = 60s;
 // Any deletion covers it.
 constexpr int64_t kKeyOnlyTimestamp = 0;
-// An assumed row marker loses to that of a dual write, and to that of a key-only row.
-constexpr int64_t kAssumedMarkerTimestamp = kKeyOnlyTimestamp - 1;
+
+// The result is negative, so an assumed row marker loses to that of a dual write or a key-only row.
+// It keeps the order of timestamps, so a later copy replaces the marker of an earlier one.
+int64_t compute_marker_timestamp(int64_t value_timestamp) {
+  constexpr int64_t kOffset = int64_t{1} << 62;
+  return std::clamp(value_timestamp, 1 - kOffset, kOffset - 1) - kOffset;
+}
 
 struct Write {
   const PreparedStatement* statement = nullptr;
@@ -115,7 +120,7 @@ class TableCopier {
         return std::pair(has_replaced_timestamp, value.timestamp);
       });
       writes.push_back({&marker_insert_, &row, nullptr,
-                        std::min(oldest.timestamp, kAssumedMarkerTimestamp), oldest.ttl});
+                        compute_marker_timestamp(oldest.timestamp), oldest.ttl});
     }
   }
 
