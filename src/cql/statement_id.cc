@@ -51,6 +51,26 @@ void collect_user_types(const CqlType& type, std::set<TypeHistory::Key>& keys) {
   for (const CqlType& parameter : type.parameters) collect_user_types(parameter, keys);
 }
 
+void erase_user_types(const CqlType& type, std::set<TypeHistory::Key>& keys) {
+  if (type.kind == TypeKind::user_type) keys.erase({ObjectKind::user_type, type.keyspace, type.name});
+  for (const CqlType& parameter : type.parameters) erase_user_types(parameter, keys);
+}
+
+// The version of a column covers its user types. Earlier releases ignore hints, so a hint for such
+// a type must not change the id.
+std::set<TypeHistory::Key> list_hint_only_types(const StatementPlan& plan, std::string_view text) {
+  std::set<TypeHistory::Key> keys;
+  for (const CqlType& type : plan.hinted_types) collect_user_types(type, keys);
+  if (keys.empty()) return keys;
+  const std::set<std::string> names = list_column_names(text);
+  for (const auto& table : std::set(plan.tables.begin(), plan.tables.end())) {
+    for (const ColumnSchema& column : table->columns) {
+      if (names.contains(column.name)) erase_user_types(column.type, keys);
+    }
+  }
+  return keys;
+}
+
 // One version of each type that a statement uses.
 struct VersionCombination {
   std::string encoding;  // Empty if all versions are 0.
@@ -81,12 +101,11 @@ std::vector<VersionCombination> list_version_combinations(const StatementPlan& p
                                                           std::string_view text,
                                                           const TypeHistory& history,
                                                           size_t max_count) {
-  std::set<TypeHistory::Key> keys;
+  std::set<TypeHistory::Key> keys = list_hint_only_types(plan, text);
   for (const auto& table : plan.tables) {
     keys.emplace(ObjectKind::table, table->keyspace, table->name);
   }
   for (const BindMarker& marker : plan.markers) collect_user_types(marker.type, keys);
-  for (const CqlType& type : plan.hinted_types) collect_user_types(type, keys);
   std::vector<VersionCombination> combinations(1);
   std::optional<std::set<std::string>> names;
   for (const TypeHistory::Key& key : keys) {

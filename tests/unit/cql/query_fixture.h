@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
 #include "protocol/result_message.h"
 #include "server/node.h"
@@ -68,6 +69,7 @@ class QueryTest : public testing::Test {
   // Copies the cells of a partition without CQL's checks. The tables must have equal column ids.
   void copy_partition(std::string_view source_table, Bytes source_key,
                       std::string_view target_table, Bytes target_key);
+  std::shared_ptr<const cluster::ClusterMetadata> get_metadata();
   // The sum over all cores.
   double read_metric(std::string_view name);
   QueryProcessor& get_processor(CoreId core) { return *processors_[core]; }

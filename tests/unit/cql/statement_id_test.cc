@@ -42,6 +42,16 @@ class StatementIdTest : public QueryTest {
     EXPECT_EQ(prepare_statement(text).statement_id, new_id);
     return old_id == new_id;
   }
+
+  // Earlier releases ignore hints, and running clients keep their ids across an upgrade.
+  bool has_id_of_earlier_release(std::string_view text) {
+    const auto metadata = get_metadata();
+    const Schema& schema = metadata->get_schema();
+    StatementPlan plan = compile_statement(text, "test", schema, {}).value();
+    plan.hinted_types.clear();
+    return prepare_statement(text).statement_id ==
+           compute_statement_id(StatementIdKind::stable, plan, text, "test", schema);
+  }
 };
 
 TEST_F(StatementIdTest, ChangesWithTheTypeOfAColumn) {
@@ -264,6 +274,27 @@ TEST_F(StatementIdTest, ChangesWithAUserTypeThatOnlyAHintNames) {
   execute_statements({"CREATE TYPE unused (x int)"});
   EXPECT_FALSE(keeps_id("SELECT to_json((frozen<unused>){x: ?}) FROM t",
                         {"DROP TYPE unused", "CREATE TYPE unused (x float)"}));
+}
+
+TEST_F(StatementIdTest, IgnoresAHintForTheTypeOfANamedColumn) {
+  execute_statements({"DROP TABLE t", "DROP TYPE point", "CREATE TYPE point (x float)",
+                      "CREATE TYPE shape (center frozen<point>)", kCreateTable,
+                      "ALTER TABLE t ADD area frozen<shape>"});
+  for (const char* text : {"UPDATE t SET points = [(frozen<point>){x: ?}] WHERE k = 1",
+                           "UPDATE t SET area = {center: (frozen<point>){x: ?}} WHERE k = 1"}) {
+    EXPECT_TRUE(has_id_of_earlier_release(text)) << text;
+  }
+  EXPECT_FALSE(keeps_id("UPDATE t SET points = [(frozen<point>){x: ?}] WHERE k = 1",
+                        {"DROP TABLE t", "DROP TYPE shape", "DROP TYPE point",
+                         "CREATE TYPE point (x text)", kCreateTable}));
+}
+
+TEST_F(StatementIdTest, KnownIssueUpgradeChangesTheIdForARecreatedTypeThatOnlyAHintNames) {
+  execute_statements(
+      {"CREATE TYPE unused (x float)", "DROP TYPE unused", "CREATE TYPE unused (x int)"});
+  const std::string_view text = "SELECT (frozen<unused>){x: k} FROM t";
+  const bool is_id_kept = has_id_of_earlier_release(text);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_id_kept), "is_id_kept");
 }
 
 TEST(TypeHistoryTest, EvictedNameGetsANewGeneration) {
