@@ -27,6 +27,17 @@ bool has_replica(const cluster::ClusterMetadata& metadata, Token token,
   });
 }
 
+bool is_replica_of_scope(const cluster::ClusterMetadata& metadata, const RepairScope& scope) {
+  for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    if (scope.select_tables(*keyspace).empty()) continue;
+    for (const TokenSpan span : split_at_ring_ranges(scope.span, metadata.get_ring())) {
+      const auto replicas = metadata.find_replica_map(name)->get_replicas(span.last);
+      if (std::ranges::count(replicas, metadata.get_local_node_id()) == 0) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 std::vector<TokenSpan> list_owned_spans(const cluster::ClusterMetadata& metadata) {
@@ -195,17 +206,21 @@ Task<Result<RepairSummary>> RepairScheduler::synchronize_span(RepairMode mode, R
     RepairScope keyspace_scope = scope;
     keyspace_scope.table_ids = scope.select_tables(*keyspace);
     keyspace_scope.min_epoch = metadata->get_epoch();
-    const std::span<const NodeId> replicas =
-        metadata->find_replica_map(keyspace_name)->get_replicas(scope.span.last);
-    if (keyspace_scope.table_ids.empty() || replicas.size() < 2) continue;
-    const bool is_replica = std::ranges::count(replicas, local_node) != 0;
-    CO_ASSIGN_OR_RETURN(
-        const RepairSummary part,
-        co_await (is_replica ? synchronize_on_all_cores(mode, keyspace_scope)
-                             : rpc_.call(metadata->get_node(replicas[0]).get_endpoint(),
-                                         DelegateRequest{mode, keyspace_scope},
-                                         get_monotonic_time() + kDelegationTimeout)));
-    summary.merge_from(part);
+    if (keyspace_scope.table_ids.empty()) continue;
+    const std::shared_ptr<const ReplicaMap> replica_map = metadata->find_replica_map(keyspace_name);
+    for (const TokenSpan span : split_at_ring_ranges(scope.span, metadata->get_ring())) {
+      const std::span<const NodeId> replicas = replica_map->get_replicas(span.last);
+      if (replicas.size() < 2) continue;
+      keyspace_scope.span = span;
+      const bool is_replica = std::ranges::count(replicas, local_node) != 0;
+      CO_ASSIGN_OR_RETURN(
+          const RepairSummary part,
+          co_await (is_replica ? synchronize_on_all_cores(mode, keyspace_scope)
+                               : rpc_.call(metadata->get_node(replicas[0]).get_endpoint(),
+                                           DelegateRequest{mode, keyspace_scope},
+                                           get_monotonic_time() + kDelegationTimeout)));
+      summary.merge_from(part);
+    }
   }
   co_return summary;
 }
@@ -217,6 +232,11 @@ Task<Result<RepairSummary>> RepairScheduler::synchronize_on_all_cores(RepairMode
            [&] { return services_[get_core_id()]->synchronize_replicas(mode, scope); })) {
     if (!part) co_return std::move(part);
     summary.merge_from(*part);
+  }
+  // The cores skip the tokens that this node does not replicate.
+  if (!is_replica_of_scope(*cluster_.get_metadata(), scope)) {
+    co_return make_error(ErrorCode::not_ready, "the replicas of tokens {} to {} have changed",
+                         scope.span.first, scope.span.last);
   }
   co_return summary;
 }

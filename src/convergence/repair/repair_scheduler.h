@@ -54,6 +54,8 @@ class RepairScheduler {
 
   // It continues after a range that fails. Errors: that of the first such range.
   Task<Result<RepairSummary>> synchronize_ring(RingRepairRequest request);
+  // One step of it. `scope.span` may cover several ring ranges, since a join can split it.
+  Task<Result<RepairSummary>> synchronize_span(RepairMode mode, RepairScope scope);
 
  private:
   // The wall time of the last repair in microseconds, by the last token of the span.
@@ -63,8 +65,7 @@ class RepairScheduler {
   Task<> load_repair_times();
   Task<> store_repair_times();
   Task<Result<RepairSummary>> repair_whole_span(RepairScope scope);
-  // `scope.span` lies in one ring range.
-  Task<Result<RepairSummary>> synchronize_span(RepairMode mode, RepairScope scope);
+  // Errors: not_ready: this node is not a replica of all of `scope`.
   Task<Result<RepairSummary>> synchronize_on_all_cores(RepairMode mode, RepairScope scope);
 
   rpc::RpcService& rpc_;
