@@ -172,6 +172,30 @@ TEST_F(DeletedRangeTest, KnownIssueRestartForgetsTheSizeOfDeletedRows) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_statistics().sstable_bytes, 2_MiB), "sstable_bytes");
 }
 
+TEST_F(DeletedRangeTest, KnownIssueRowDeletionsStartNoCompaction) {
+  store_rows(4_KiB);
+  run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 100; }); });
+  for (uint16_t index = 300; index < kRowCount; ++index) {
+    ASSERT_OK(write_partition(key_, encode_changes({{.kind = Change::Kind::row_deletion,
+                                                     .position = make_row_position(0, index),
+                                                     .liveness = {kRowCount + 1, 1}}})));
+  }
+  ASSERT_OK(flush_memtables());
+  simulation_.run_for(20s);
+  EXPECT_EQ(count_rows(key_), 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_statistics().sstable_bytes, 2_MiB), "sstable_bytes");
+}
+
+TEST_F(DeletedRangeTest, KnownIssueRangeDeletionBesideANewerRowStartsNoCompaction) {
+  store_rows(4_KiB);
+  run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 100; }); });
+  ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 300, kRowCount - 1)));
+  ASSERT_OK(flush_memtables());
+  simulation_.run_for(20s);
+  EXPECT_EQ(count_rows(key_), 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_statistics().sstable_bytes, 2_MiB), "sstable_bytes");
+}
+
 TEST_F(DeletedRangeTest, KnownIssueFewExpiredValuesStayOnDisk) {
   const ByteBuffer expired_row = encode_changes(
       {{.position = make_row_position(1, 0), .liveness = {1, 1, 1}, .value = "expired-value"}});
