@@ -12,4 +12,7 @@ free space.
 **Cost.** A flush passes over its entries once more. The count is not stored, so a restart forgets deletions that have not yet started a
 compaction.
 
-**Tests.** `DeletedRangeTest.CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers`.
+**Open.** Row deletions are not counted, nor is a range deletion in an SSTable that has newer data of the partition. The index has neither the size of a row nor the timestamps of a block,
+and an estimate that is too high would rewrite tables without freeing space.
+
+**Tests.** `DeletedRangeTest.CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers`. `DeletedRangeTest.KnownIssue*NoCompaction` are expected failures.

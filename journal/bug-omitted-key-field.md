@@ -11,8 +11,15 @@ and an overwrite gave two rows with one primary key.
 is the key as it was bound. A read merges both partitions. A write goes to those of them that have rows, and to the normalized key if neither has. Until all nodes
 are upgraded it always goes to the legacy key, because their coordinators read only that.
 
+**Failed attempt.** Deletions were first routed like other writes, and `token(?)` always used the normalized key. An independent model that tested the fixes showed that a delayed write then
+revived deleted rows in scans, and that paging by `token(k) > token(?)` skipped rows and never ended. No release had this. Now a deletion of rows or columns goes to both keys without a read,
+and a token bound of a scan uses the legacy key if that has rows.
+
 **Rejected.** Writing to both keys would show every row twice in a scan. Moving the rows on first use would turn reads into writes, and needs all replicas.
 
 **Cost.** A request that binds such a key makes one more read, or two for a write to stored legacy rows. Those rows stay reachable only as before: by a scan, and by a key that omits the field.
 
-**Tests.** `LegacyKeyTest.*` and `test_omitted_key_field_of_nodejs_is_null`.
+**Open.** A legacy partition without live rows is treated as absent. Its key's token bound then moves, and if its last value ended by a null, an expiry or a deletion before the upgrade,
+a write with an older timestamp appears in scans. The `KnownIssue` tests show both.
+
+**Tests.** `LegacyKeyTest.*`, `LegacyTokenTest.*` and `test_omitted_key_field_of_nodejs_is_null`.

@@ -1,6 +1,6 @@
 # A repair of selected tables skipped a part of a span after a join
 
-**Found by** reading the code.
+**Found by** an independent model that tested the operator's tools, as a lead from reading the code.
 
 **Symptom.** The repair of a span that a join had split succeeded, although replicas of its first part still differed. It showed in a simulation, and was not reproduced on processes.
 

@@ -52,7 +52,8 @@ void collect_user_types(const CqlType& type, std::set<TypeHistory::Key>& keys) {
 }
 
 void erase_user_types(const CqlType& type, std::set<TypeHistory::Key>& keys) {
-  if (type.kind == TypeKind::user_type) keys.erase({ObjectKind::user_type, type.keyspace, type.name});
+  if (type.kind == TypeKind::user_type)
+    keys.erase({ObjectKind::user_type, type.keyspace, type.name});
   for (const CqlType& parameter : type.parameters) erase_user_types(parameter, keys);
 }
 

@@ -119,8 +119,8 @@ class TableCopier {
             layout_.data_columns[value.column_index].kind != Kind::atomic;
         return std::pair(has_replaced_timestamp, value.timestamp);
       });
-      writes.push_back({&marker_insert_, &row, nullptr,
-                        compute_marker_timestamp(oldest.timestamp), oldest.ttl});
+      writes.push_back(
+          {&marker_insert_, &row, nullptr, compute_marker_timestamp(oldest.timestamp), oldest.ttl});
     }
   }
 

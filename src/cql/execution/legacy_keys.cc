@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "cql/execution/execution_services.h"
 #include "cql/term/functions.h"
+#include "cql/value/number.h"
+#include "model/partition_format.h"
 
 namespace widecore::cql {
 
@@ -24,6 +27,44 @@ Result<LegacyKeys> evaluate_legacy_keys(const Restrictions& restrictions,
     if (forms[index] != keys[index]) legacy_keys.emplace(keys[index], forms[index]);
   }
   return legacy_keys;
+}
+
+bool is_deletion(const ModificationPlan& plan) {
+  const auto deletes_column = [](const ColumnOperation& operation) {
+    return operation.kind == ColumnOperation::Kind::delete_column;
+  };
+  return !plan.writes_row_marker && std::ranges::all_of(plan.static_operations, deletes_column) &&
+         std::ranges::all_of(plan.regular_operations, deletes_column);
+}
+
+bool may_have_rows(const ReadResult& result, WallSeconds now) {
+  const CellCursor static_cells(parse_partition(result.partition).header.static_cells);
+  return result.live_row_count != 0 || result.has_more || static_cells.has_live_cell(now);
+}
+
+Task<Result<TokenRange>> resolve_token_range(TableId table_id, const Restrictions& restrictions,
+                                             const BoundValues& values, EvaluationContext context,
+                                             ScanFunction scan_partitions) {
+  EvaluationContext legacy_context = context;
+  legacy_context.bound_values = values.get_legacy_values();
+  ScanCommand command{.table_id = table_id, .row_limit = 1, .now = get_statement_time(context)};
+  TokenRange range;
+  for (const Condition& bound : restrictions.token_bounds) {
+    CO_ASSIGN_OR_RETURN(const Bytes legacy_token,
+                        evaluate_required_term(bound.values[0], legacy_context, "token"));
+    if (legacy_token.empty()) co_return make_invalid_error("invalid empty value for token");
+    command.first_token = command.last_token = decode_integer(legacy_token);
+    CO_ASSIGN_OR_RETURN(const ScanResult scan, co_await scan_partitions(command));
+    const bool has_rows =
+        std::ranges::any_of(scan.partitions, [&](const ScannedPartition& partition) {
+          return may_have_rows(partition.result, command.now);
+        });
+    const Restrictions one_bound{.token_bounds = {bound}};
+    CO_ASSIGN_OR_RETURN(const TokenRange part,
+                        evaluate_token_range(one_bound, has_rows ? legacy_context : context));
+    range = {std::max(range.first, part.first), std::min(range.last, part.last)};
+  }
+  co_return range;
 }
 
 }  // namespace widecore::cql

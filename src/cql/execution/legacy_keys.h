@@ -1,13 +1,18 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "cql/execution/bound_values.h"
 #include "cql/execution/key_selection.h"
+#include "cql/plan/modification_plan.h"
+#include "model/read_command.h"
+#include "runtime/task.h"
 
 // Below feature level 2, a partition key was stored as it was bound. The Node.js driver binds an
 // omitted field with the size -2, where a null has -1, so its rows may be under a *legacy key*. A
-// request that binds this form reads both partitions, and writes to those that have rows.
+// request that binds this form reads and deletes in both partitions, and writes to those that have
+// rows.
 namespace widecore::cql {
 
 inline constexpr uint16_t kNormalizedKeyFeatureLevel = 2;
@@ -19,5 +24,16 @@ using LegacyKeys = std::map<Bytes, Bytes>;
 Result<LegacyKeys> evaluate_legacy_keys(const Restrictions& restrictions,
                                         std::span<const Bytes> keys, const BoundValues& values,
                                         EvaluationContext context);
+
+bool is_deletion(const ModificationPlan& plan);
+// `result` starts at the beginning of its partition. A live static cell counts as a row.
+bool may_have_rows(const ReadResult& result, WallSeconds now);
+
+using ScanFunction = std::function<Task<Result<ScanResult>>(const ScanCommand&)>;
+// As evaluate_token_range(), but a bound has the token of a legacy key if that has rows.
+// `values` must have legacy values. Errors: also those of `scan_partitions`.
+Task<Result<TokenRange>> resolve_token_range(TableId table_id, const Restrictions& restrictions,
+                                             const BoundValues& values, EvaluationContext context,
+                                             ScanFunction scan_partitions);
 
 }  // namespace widecore::cql

@@ -118,7 +118,7 @@ Result<> SelectExecution::bind_page_options(const protocol::QueryParameters& par
   if (!parameters.paging_state.empty()) {
     ASSIGN_OR_RETURN(paging_state_, decode_paging_state(parameters.paging_state, *plan_.table));
     const Bytes key = paging_state_->partition_key;
-    if (is_scan() ? !token_range_.contains(compute_token(key))
+    if (is_scan() ? !may_have_legacy_bounds() && !token_range_.contains(compute_token(key))
                   : std::ranges::count(keys_, key) == 0) {
       return make_paging_state_error();
     }
@@ -188,6 +188,21 @@ Task<Result<ReadResult>> SelectExecution::read_with_legacy_key(
                                            std::array{&legacy, &current});
 }
 
+bool SelectExecution::may_have_legacy_bounds() const {
+  return is_scan() && !bound_values_.get_legacy_values().empty();
+}
+
+Task<Result<>> SelectExecution::resolve_legacy_bounds() {
+  CO_ASSIGN_OR_RETURN(token_range_,
+                      co_await resolve_token_range(
+                          plan_.table->table_id, plan_.restrictions, bound_values_, context_,
+                          std::bind_front(&SelectExecution::scan_partitions, this)));
+  if (paging_state_ && !token_range_.contains(compute_token(paging_state_->partition_key))) {
+    co_return make_paging_state_error();
+  }
+  co_return Result<>();
+}
+
 Task<Result<ScanResult>> SelectExecution::scan_partitions(const ScanCommand& scan_command) {
   if (system_table_) return make_ready_task(system_table_->scan_partitions(scan_command));
   response_.trace.table_id = scan_command.table_id;
@@ -212,6 +227,7 @@ Task<Result<>> SelectExecution::read_page() {
     prepare_single_read();
     co_return co_await await_single_partition(read_partition(command, response_.trace));
   }
+  if (may_have_legacy_bounds()) CO_RETURN_IF_ERROR(co_await resolve_legacy_bounds());
   begin_page();
   CO_RETURN_IF_ERROR(co_await read_all_partitions());
   co_return finish_page();

@@ -48,6 +48,9 @@ class SelectExecution final : private replication::BatchedRead {
                                           replication::RequestTrace& trace);
   Task<Result<ReadResult>> read_with_legacy_key(const ReadCommand& read_command,
                                                 replication::RequestOptions read_options);
+  // If so, `token_range_` is valid only after resolve_legacy_bounds().
+  bool may_have_legacy_bounds() const;
+  Task<Result<>> resolve_legacy_bounds();
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& scan_command);
 
   // The steps of a single partition.

@@ -250,9 +250,7 @@ Task<Result<bool>> WriteSet::check_has_rows(const ReplicaMap& replica_map, Parti
       .key = key, .slice = {.row_limit = 1}, .now = get_statement_time(context_)};
   CO_ASSIGN_OR_RETURN(const ReadResult result, co_await services_.coordinator.read(
                                                    replica_map, command, get_read_options()));
-  const CellCursor static_cells(parse_partition(result.partition).header.static_cells);
-  co_return result.live_row_count != 0 || result.has_more ||
-      static_cells.has_live_cell(command.now);
+  co_return may_have_rows(result, command.now);
 }
 
 Task<Result<BytesList>> WriteSet::select_target_keys(const ModificationPlan& plan,
@@ -261,6 +259,8 @@ Task<Result<BytesList>> WriteSet::select_target_keys(const ModificationPlan& pla
   const auto entry = legacy_keys.find(key);
   if (entry == legacy_keys.end()) co_return BytesList{key};
   const Bytes legacy_key = entry->second;
+  // A read can miss rows, and a delayed write can go to either key.
+  if (is_deletion(plan)) co_return BytesList{key, legacy_key};
   // A coordinator of an earlier version reads only the legacy key.
   if (get_feature_level() >= kNormalizedKeyFeatureLevel) {
     CO_ASSIGN_OR_RETURN(const bool has_legacy_rows,

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/cql/query_fixture.h"
 
 namespace widecore::cql {
@@ -74,6 +76,65 @@ TEST_F(LegacyKeyTest, BoundKeyReadsAndDeletesBothPartitions) {
   EXPECT_EQ(select_with_key("SELECT c FROM t WHERE k = ? ORDER BY c DESC LIMIT 2"), "3; 2");
   execute_with_key("DELETE FROM t WHERE k = ?");
   EXPECT_EQ(select_rows("SELECT v FROM t"), "");
+}
+
+TEST_F(LegacyKeyTest, DeletionCoversADelayedWrite) {
+  for (const char* deletion :
+       {"DELETE FROM t WHERE k = ?", "DELETE FROM t WHERE k = ? AND c < 5",
+        "DELETE FROM t WHERE k = ? AND c = 1", "DELETE v FROM t WHERE k = ? AND c = 1"}) {
+    execute_statements({"TRUNCATE t", "UPDATE source SET v = 1 WHERE k = (null, 1) AND c = 1"});
+    copy_partition("source", normalized_key_, "t", bound_key_);
+    ASSERT_EQ(select_rows("SELECT v FROM t"), "1");
+    const std::string timestamp = select_rows("SELECT writetime(v) FROM t");
+    execute_with_key(deletion);
+    execute_with_key("UPDATE t USING TIMESTAMP " + timestamp + " SET v = 1 WHERE k = ? AND c = 1");
+    EXPECT_EQ(select_rows("SELECT v FROM t"), "") << deletion;
+  }
+}
+
+TEST_F(LegacyKeyTest, KnownIssueNullInTheLastLegacyRowDoesNotCoverADelayedWrite) {
+  execute_statements({"UPDATE source USING TIMESTAMP 1 SET v = 1 WHERE k = (null, 1) AND c = 1"});
+  copy_partition("source", normalized_key_, "t", bound_key_);
+  execute_with_key("UPDATE t SET v = null WHERE k = ? AND c = 1");
+  execute_with_key("UPDATE t USING TIMESTAMP 1 SET v = 1 WHERE k = ? AND c = 1");
+  const std::string scanned_rows = select_rows("SELECT v FROM t");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scanned_rows, ""), "scanned_rows");
+}
+
+// Other partitions lie between the two tokens of the key.
+class LegacyTokenTest : public LegacyKeyTest {
+ protected:
+  static constexpr std::string_view kSelectLaterRows = "SELECT v FROM t WHERE token(k) > token(?)";
+
+  void SetUp() override {
+    LegacyKeyTest::SetUp();
+    for (int index = 100; index < 150; ++index) {
+      execute_statements({fmt::format("INSERT INTO t (k, c, v) VALUES ((0, {0}), 0, {0})", index)});
+    }
+  }
+  void expect_bounds_at_stored_token() {
+    const std::string token = select_rows("SELECT token(k) FROM t WHERE c = 1 ALLOW FILTERING");
+    for (const std::string comparison : {">", ">=", "=", "<", "<="}) {
+      const std::string prefix = "SELECT v FROM t WHERE token(k) " + comparison + " ";
+      EXPECT_EQ(select_with_key(prefix + "token(?)"), select_rows(prefix + token)) << comparison;
+    }
+  }
+};
+
+TEST_F(LegacyTokenTest, BoundIsTheTokenOfTheStoredRows) {
+  store_legacy_rows();
+  expect_bounds_at_stored_token();
+  execute_with_key("DELETE FROM t WHERE k = ?");
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 10)");
+  expect_bounds_at_stored_token();
+}
+
+TEST_F(LegacyTokenTest, KnownIssueBoundMovesWhenTheLegacyRowsAreDeleted) {
+  store_legacy_rows();
+  const std::string expected_rows = select_with_key(kSelectLaterRows);
+  execute_with_key("DELETE FROM t WHERE k = ?");
+  const std::string actual_rows = select_with_key(kSelectLaterRows);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(actual_rows, expected_rows), "actual_rows");
 }
 
 }  // namespace

@@ -192,7 +192,8 @@ void QueryTest::copy_partition(std::string_view source_table, Bytes source_key,
 }
 
 std::shared_ptr<const cluster::ClusterMetadata> QueryTest::get_metadata() {
-  return simulation_.run_task(machine_, [&] { return node_->get_services().cluster->get_metadata(); });
+  return simulation_.run_task(machine_,
+                              [&] { return node_->get_services().cluster->get_metadata(); });
 }
 
 double QueryTest::read_metric(std::string_view name) {
