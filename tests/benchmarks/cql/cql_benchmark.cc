@@ -39,7 +39,8 @@ Bytes encode_insert(const StatementPlan& plan, Bytes feature, ValueArena& arena)
   EvaluationContext context{arena, kNowMicroseconds};
   BoundValues bound_values;
   WriteClock clock;
-  BoundModification modification(std::get<ModificationPlan>(plan.body), context, clock);
+  BoundModification modification(std::get<ModificationPlan>(plan.body), context, clock,
+                                 /*marks_list_assignments=*/true);
   WIDECORE_ASSERT(bound_values.bind_values(plan.markers, values, {}, context));
   WIDECORE_ASSERT(modification.bind_values(kNowMicroseconds));
   return modification.encode_partition(1_MiB).value();

@@ -1,4 +1,6 @@
 // Clocks that are wrong by more than the purge margin, also across restarts.
+#include <gtest/gtest-spi.h>
+
 #include "purge_fixture.h"
 #include "runtime/unix_time.h"
 #include "server/admin/health.h"
@@ -208,6 +210,32 @@ TEST_F(WrongClockTest, NodeThatCopiesNoRangeLearnsTheReset) {
   start_nodes();
   write_to_all("CREATE TABLE other (k int PRIMARY KEY)");
   EXPECT_OK(execute_query(2, "INSERT INTO other (k) VALUES (1)"));
+}
+
+TEST_F(WrongClockTest, KnownIssueClocksThatStayFastForDaysExpireValues) {
+  write_to_all(fmt::format("{} USING TTL 2592000", kInsert));
+  advance_clocks(40 * 24h);
+  ASSERT_OK(run_round("a"));
+  compact_all_nodes();
+  compact_all_nodes();
+  advance_clocks(-clock_offset);
+  restart_nodes({0, 1, 2}, 0s);
+  const auto values = execute_query(0, "SELECT v FROM t WHERE k = 'a'");
+  ASSERT_OK(values);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*values, ElementsAre("live")), "live");
+}
+
+TEST_F(WrongClockTest, KnownIssueNodeThatStartsIsolatedDatesWritesByASlowClock) {
+  simulation.isolate_machine(cluster.get_machine(1));
+  restart_nodes({1}, -1h);
+  simulation.run_for(30s);
+  ASSERT_OK(execute_query(1, fmt::format("{} USING TTL 1800", kInsert), ConsistencyLevel::one));
+  simulation.heal_network();
+  set_clock_error(1, 0s);
+  simulation.run_for(1min);
+  const auto values = execute_query(0, "SELECT v FROM t WHERE k = 'a'", ConsistencyLevel::all);
+  ASSERT_OK(values);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*values, ElementsAre("live")), "live");
 }
 
 TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
