@@ -74,7 +74,9 @@ TEST_F(CatchUpTest, SurvivorsShareReplayWithoutDuplicates) {
   isolate_third_node();
   cluster.simulation.run_for(10s);
   write_keys(6000);
-  cluster.simulation.run_for(1min);
+  // The survivors close their idle connections after 1 min. A watermark that crosses the close is
+  // lost, and its receiver then replays the writes too.
+  cluster.simulation.run_for(70s);
   EXPECT_EQ(sum_metric(kPendingRecords), 2 * 6000);
   heal_and_wait();
   EXPECT_EQ(count_missing_keys(2), 0);
