@@ -14,9 +14,11 @@ Task<Result<>> print_features(client::Session& session, int64_t user_id) {
           "SELECT feature, value FROM example.user_features WHERE user_id = ? GROUP BY feature"));
   const client::IntegerValue user(user_id);
   const client::Value values[] = {user};
+  // With a page size, the result would be only the first page.
   CO_ASSIGN_OR_RETURN(
       const client::ResultSet rows,
-      co_await session.execute_prepared(lookup, values, {.consistency = ConsistencyLevel::quorum}));
+      co_await session.execute_prepared(lookup, values,
+                                        {.consistency = ConsistencyLevel::quorum, .page_size = 0}));
   for (size_t index = 0; index < rows.get_row_count(); ++index) {
     const auto row = rows.get_row(index);
     fmt::print("{}: {}\n", row[0].get_bytes(), row[1].get_bytes());
