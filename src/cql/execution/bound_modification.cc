@@ -108,7 +108,10 @@ Result<> BoundModification::append_rows(ByteBuffer& output, size_t max_bytes,
   }
   EntryCursor current(current_entries);
   absl::InlinedVector<char, 128> position_bytes;
+  const WriteClock initial_clock = clock_;
   for (const Bytes prefix : prefixes_) {
+    // All rows append at the same list positions, or the clock would advance faster than real time.
+    clock_ = initial_clock;
     position_bytes.assign(prefix.data(), prefix.data() + prefix.size());
     position_bytes.push_back(kRowSuffix);
     const Bytes position(position_bytes.data(), position_bytes.size());

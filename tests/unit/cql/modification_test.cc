@@ -274,5 +274,18 @@ TEST_F(CollectionTest, InsertsAndSelectsJson) {
                   fmt::format("INSERT INTO t JSON '{}'", std::string(100'000, '['))});
 }
 
+TEST_F(ModificationTest, AppendToManyRowsKeepsTheOrderOfLaterWrites) {
+  std::string positions = "0";
+  for (int index = 1; index < 10'000; ++index) positions += fmt::format(", {}", index);
+  execute_statements({"CREATE TABLE lists (k int, c int, v int, l list<int>, PRIMARY KEY (k, c))",
+                      "UPDATE lists SET l = l + [] WHERE k = 1 AND c IN (" + positions + ")"});
+  // Consecutive writes use different cores, and the last one not that of the append.
+  for (int value = 1; value <= 3; ++value) {
+    session_.client_clock = {};
+    execute_statements({fmt::format("UPDATE lists SET v = {} WHERE k = 2 AND c = 0", value)});
+  }
+  EXPECT_EQ(select_rows("SELECT v FROM lists WHERE k = 2"), "3");
+}
+
 }  // namespace
 }  // namespace widecore::cql
