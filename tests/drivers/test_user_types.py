@@ -34,13 +34,13 @@ def schema_session(cluster: LocalCluster) -> Session:
         pytest.param("nodejs", "batch", ADD_FIELD, 1, id="nodejs_batch_add"),
         pytest.param("nodejs", "batch", RENAME_FIELD, 1, id="nodejs_batch_rename"),
         pytest.param("scylla-driver", "point", ADD_FIELD, 2, id="python_later_write_add"),
-        pytest.param(
-            "scylla-driver",
-            "point",
-            ADD_FIELD,
-            1,
-            id="python_first_write_add",
-            marks=repeats_earlier_encoding,
+        *(
+            pytest.param(name, "point", change, number, id=case_id, marks=repeats_earlier_encoding)
+            for name, change, number, case_id in [
+                ("scylla-driver", ADD_FIELD, 1, "python_first_write_add"),
+                ("scylla-driver", RENAME_FIELD, 1, "python_rename"),
+                ("cassandra-driver", ADD_FIELD, 2, "cassandra_driver_later_write_add"),
+            ]
         ),
     ],
 )
@@ -77,6 +77,18 @@ def test_nodejs_write_with_the_earlier_field_name_is_refused(
         for _ in cluster.nodes:
             assert "renamed field z" in client.run_command(f"point 2 {WRITE_POINT}")
     assert select_rows(schema_session, "SELECT position.z FROM t") == [(1,)]
+
+
+@repeats_earlier_encoding
+def test_new_nodejs_connection_refuses_the_earlier_field_name(
+    cluster: LocalCluster, schema_session: Session
+) -> None:
+    schema_session.execute(CREATE_TABLE)
+    schema_session.execute("ALTER TYPE point RENAME x TO z")
+    with run_client("nodejs", cluster.nodes[0]) as client:
+        answer = client.run_command(f"point 1 {WRITE_POINT}")
+    rows = select_rows(schema_session, "SELECT position.z FROM t")
+    assert_promise(rows != [(None,)], f"answer={answer}, rows={rows}")
 
 
 def test_omitted_key_field_of_nodejs_is_null(

@@ -96,3 +96,18 @@ def test_erasure_covers_the_snapshot_of_a_later_truncate(
     node.run_admin_command("erase-deleted-data")
     paths = find_files_with_secret(cluster)
     assert_promise(not paths, f"the deleted value is in {paths}")
+
+
+@expect_failure("a tombstone contains its key until it is purged")
+def test_erasure_removes_the_key_of_a_deleted_partition(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1))
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE users (id blob PRIMARY KEY) WITH compression = {}")
+    session.execute(f"INSERT INTO users (id) VALUES (0x{SECRET.hex()})")
+    session.execute(f"DELETE FROM users WHERE id = 0x{SECRET.hex()}")
+    cluster.nodes[0].run_admin_command("erase-deleted-data")
+    paths = find_files_with_secret(cluster)
+    assert_promise(not paths, f"the deleted key is in {paths}")

@@ -81,6 +81,15 @@ def test_dropped_role_compiles_nothing_and_receives_no_events(node: Node) -> Non
         assert former.is_closed_by_server()
 
 
+@expect_failure("a password is checked only at the login")
+def test_new_password_ends_the_sessions_of_the_earlier_one(node: Node) -> None:
+    create_role(node, "rotated")
+    with log_in(node, "admin") as admin, log_in(node, "rotated") as rotated:
+        execute_query(admin, "ALTER ROLE rotated WITH PASSWORD = 'other'")
+        response = rotated.exchange_frame(make_query_frame("SELECT key FROM system.local"))
+        assert_promise(response.opcode != Opcode.RESULT, "the session still executes queries")
+
+
 def test_login_overtakes_queued_password_changes(node: Node) -> None:
     change_count = 60
     for name in ("guest", "application"):
@@ -189,22 +198,26 @@ def test_tls_key_that_every_user_may_read_is_refused(tmp_path: Path) -> None:
         assert "node.key is accessible to every user" in node.read_log()
 
 
+def can_write_to_all(coordinator: Node) -> bool:
+    with RawConnection(coordinator.address) as client:
+        client.send_startup()
+        insert = make_query_frame("INSERT INTO ks.t (k) VALUES (1)", level="ALL")
+        return client.exchange_frame(insert).opcode == Opcode.RESULT
+
+
+def create_replicated_table(cluster: LocalCluster) -> None:
+    with RawConnection(cluster.nodes[0].address) as connection:
+        connection.send_startup()
+        execute_query(connection, CREATE_KEYSPACE.format(2))
+        execute_query(connection, "CREATE TABLE ks.t (k int PRIMARY KEY)")
+
+
 def test_cluster_secret_and_internode_tls_change_one_node_at_a_time(tmp_path: Path) -> None:
     old, new = (write_secret(tmp_path / name, secrets.token_hex(16)) for name in ("old", "new"))
     options = ClusterOptions(2, 1, settings={"cluster_secret_file": old})
-
-    def can_write_to_all(coordinator: Node) -> bool:
-        with RawConnection(coordinator.address) as client:
-            client.send_startup()
-            insert = make_query_frame("INSERT INTO ks.t (k) VALUES (1)", level="ALL")
-            return client.exchange_frame(insert).opcode == Opcode.RESULT
-
     with run_cluster(tmp_path, options) as cluster:
         tls_flags = create_tls_files(cluster)
-        with RawConnection(cluster.nodes[0].address) as connection:
-            connection.send_startup()
-            execute_query(connection, CREATE_KEYSPACE.format(2))
-            execute_query(connection, "CREATE TABLE ks.t (k int PRIMARY KEY)")
+        create_replicated_table(cluster)
         final_flags = [f"--set=cluster_secret_file={new}", "--set=internode_tls=true"]
         optional_tls = "--set=internode_tls_optional=true"
         for flags in (
@@ -220,3 +233,22 @@ def test_cluster_secret_and_internode_tls_change_one_node_at_a_time(tmp_path: Pa
                 node.kill_process()
                 cluster.start_node(node, *tls_flags, *flags)
                 wait_until(lambda: all(map(can_write_to_all, cluster.nodes)), "both nodes write")
+
+
+@expect_failure("a node with cluster_secret_file refuses every peer without a secret")
+def test_first_cluster_secret_is_added_one_node_at_a_time(tmp_path: Path) -> None:
+    secret_file = write_secret(tmp_path / "secret", secrets.token_hex(16))
+    with run_cluster(tmp_path, ClusterOptions(2, 1)) as cluster:
+        create_replicated_table(cluster)
+        coordinator, restarted = cluster.nodes
+        wait_until(lambda: can_write_to_all(coordinator), "both nodes write")
+        restarted.kill_process()
+        cluster.start_node(restarted, f"--set=cluster_secret_file={secret_file}")
+
+        def is_handshake_refused() -> bool:
+            return any("nodes differ in their use" in node.read_log() for node in cluster.nodes)
+
+        wait_until(
+            lambda: is_handshake_refused() or can_write_to_all(coordinator), "a handshake has ended"
+        )
+        assert_promise(can_write_to_all(coordinator), "the nodes refuse each other")

@@ -39,6 +39,12 @@ def create_tables(session: Session, columns: str, target_columns: str | None = N
     session.execute(f"CREATE TABLE new (p int PRIMARY KEY, {target_columns or columns})")
 
 
+def check_both_tables(session: Session, expected_rows: list[tuple[object, ...]]) -> None:
+    assert select_rows(session, "SELECT * FROM old") == expected_rows
+    target_rows = select_rows(session, "SELECT * FROM new")
+    assert_promise(target_rows == expected_rows, f"target_rows={target_rows}")
+
+
 def test_copy_resumes_under_dual_writes(
     shared_cluster: LocalCluster, session: Session, tmp_path: Path
 ) -> None:
@@ -177,6 +183,35 @@ def test_copy_replaces_the_marker_of_an_older_dual_write(session: Session, tmp_p
         session.execute(f"INSERT INTO {table} (p, v) VALUES (1, 1) USING TIMESTAMP 10")
     copy_expiring_row(session, tmp_path)
     assert_promise(select_rows(session, "SELECT * FROM new") == [], "the row has not expired")
+
+
+@expect_failure("CQL cannot read a row marker, so the copy assumes one")
+def test_copy_adds_no_marker_to_an_updated_row(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    session.execute("UPDATE old SET v = 1 WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    for table in ("old", "new"):
+        session.execute(f"DELETE v FROM {table} WHERE p = 1")
+    check_both_tables(session, expected_rows=[])
+
+
+@expect_failure("CQL cannot read a tombstone")
+def test_copy_keeps_a_deletion_that_covers_a_later_write(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    session.execute("DELETE FROM old USING TIMESTAMP 20 WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    for table in ("old", "new"):
+        session.execute(f"INSERT INTO {table} (p, v) VALUES (1, 1) USING TIMESTAMP 10")
+    check_both_tables(session, expected_rows=[])
+
+
+@expect_failure("CQL cannot read the position of a list element")
+def test_copy_duplicates_no_element_of_a_dual_append(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "l list<int>")
+    session.execute("UPDATE old USING TIMESTAMP 10 SET l += [1] WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path, "--allow-lists").returncode == 0
+    session.execute("UPDATE new USING TIMESTAMP 10 SET l += [1] WHERE p = 1")
+    check_both_tables(session, expected_rows=[(1, [1])])
 
 
 def test_second_copy_duplicates_no_list_element(session: Session, tmp_path: Path) -> None:

@@ -40,6 +40,19 @@ class ClientAvailabilityTest : public testing::Test, protected ClusterFixture {
           .value();
     });
   }
+  // Updates `down_addresses` from the events of `node` while the result exists.
+  std::shared_ptr<client::Connection> track_down_addresses(size_t node) {
+    auto connection = open_connection(node);
+    connection->set_event_handler([this](const protocol::ServerEvent& event) {
+      const auto& change = std::get<protocol::NodeChange>(event);
+      down_addresses.erase(change.address);
+      if (change.type == protocol::NodeChangeType::down) down_addresses.insert(change.address);
+    });
+    ByteBuffer frame;
+    protocol::append_register_frame(frame, 0, {.status_changes = true});
+    EXPECT_OK(simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); }));
+    return connection;
+  }
   Result<client::ResultSet> execute_query(client::Session& target, std::string_view text) {
     return simulation.run_task(client, [&] { return target.execute_query(text); });
   }
@@ -71,6 +84,7 @@ class ClientAvailabilityTest : public testing::Test, protected ClusterFixture {
 
   client::Session* session = nullptr;
   client::PreparedStatement insert;
+  std::set<std::string> down_addresses;
 };
 
 TEST_F(ClientAvailabilityTest, IgnoresAnotherClusterAtTheAddressOfAMember) {
@@ -142,17 +156,22 @@ TEST_F(ClientAvailabilityTest, UsesATableThatAnIsolatedNodeLacks) {
             ErrorCode::invalid_argument);
 }
 
+// Known issue: a node trusts its schema until it has marked a majority as down.
+TEST_F(ClientAvailabilityTest, NewlyIsolatedNodeReportsNoMissedTableAsInvalid) {
+  const auto send_query = [&](size_t node, std::string_view text) {
+    const auto connection = open_connection(node);
+    ByteBuffer frame;
+    protocol::append_request_frame(frame, 0, protocol::QueryRequest{text});
+    return simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); });
+  };
+  cluster.isolate_node(2);
+  ASSERT_OK(send_query(0, kCreateTable));
+  const auto error_code = get_error_code(send_query(2, "SELECT k FROM ks.t WHERE k = 1"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ErrorCode::invalid_argument), "error_code");
+}
+
 TEST_F(ClientAvailabilityTest, IsolatedNodeLeavesNoPeerReportedAsDown) {
-  const auto connection = open_connection(0);
-  std::set<std::string> down_addresses;
-  connection->set_event_handler([&](const protocol::ServerEvent& event) {
-    const auto& change = std::get<protocol::NodeChange>(event);
-    down_addresses.erase(change.address);
-    if (change.type == protocol::NodeChangeType::down) down_addresses.insert(change.address);
-  });
-  ByteBuffer frame;
-  protocol::append_register_frame(frame, 0, {.status_changes = true});
-  ASSERT_OK(simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); }));
+  const auto connection = track_down_addresses(0);
   cluster.isolate_node(0);
   simulation.run_for(20s);
   EXPECT_THAT(down_addresses, testing::IsEmpty());
@@ -207,6 +226,15 @@ TEST_F(ClientAvailabilityTest, TimeoutExcludesComputationBeforeTheCall) {
 class FourNodeClientTest : public ClientAvailabilityTest {
  protected:
   FourNodeClientTest() : ClientAvailabilityTest(4) {}
+
+  // Separates nodes 0 and 1 from nodes 2 and 3.
+  void split_cluster() {
+    for (const size_t first : {0, 1}) {
+      for (const size_t second : {2, 3}) {
+        simulation.partition_machines(cluster.get_machine(first), cluster.get_machine(second));
+      }
+    }
+  }
 };
 
 TEST_F(FourNodeClientTest, DecommissionFailsNoWrite) {
@@ -233,6 +261,14 @@ TEST_F(FourNodeClientTest, DecommissionFailsNoWrite) {
     ASSERT_LT(simulation.get_elapsed_time(), deadline);
     write_all_keys();
   }
+}
+
+// Known issue: only a node in a strict minority withholds DOWN events.
+TEST_F(FourNodeClientTest, EvenSplitLeavesNoPeerReportedAsDown) {
+  const auto connection = track_down_addresses(3);
+  split_cluster();
+  simulation.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(down_addresses, testing::IsEmpty()), "down_addresses");
 }
 
 TEST_F(FourNodeClientTest, ForwardsPastAReplicaThatReachesNoOther) {

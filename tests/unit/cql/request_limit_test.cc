@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cql/execution/concurrent_read_limiter.h"
 #include "unit/cql/query_fixture.h"
@@ -47,6 +48,16 @@ TEST_F(RequestLimitTest, SearchesOfACollectionAreCharged) {
   };
   EXPECT_EQ(fetch_all_pages(make_query(10), 0), "1");
   EXPECT_THAT(get_error_message(make_query(990)), HasSubstr("processed bytes"));
+}
+
+// A known issue: each assignment by index is charged for the whole list.
+TEST_F(RequestLimitTest, ManyElementsOfALongListAreAssignedByIndex) {
+  execute_statements(
+      {"CREATE TABLE t (k int PRIMARY KEY, l list<int>)",
+       fmt::format("INSERT INTO t (k, l) VALUES (1, [{}])", join_items("{}", 10'000))});
+  const std::string message =
+      get_error_message(fmt::format("UPDATE t SET {} WHERE k = 1", join_items("l[{}] = 0", 500)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(message, ""), "processed bytes");
 }
 
 TEST_F(RequestLimitTest, EachRowMaySelectFromALargeStaticMap) {

@@ -108,24 +108,33 @@ storage::Change make_row(int row, Timestamp timestamp, std::string value) {
           .value = std::move(value)};
 }
 
-using LargePartitionRepairTest = RepairFixture;
+class LargePartitionRepairTest : public RepairFixture {
+ protected:
+  // Repairs one batch of `row_count` rows of 10 KiB.
+  void expect_split_batch(int row_count) {
+    start_cluster({1, 1, 1});
+    std::vector<storage::Change> batch(row_count);
+    for (int row = 0; row < std::ssize(batch); ++row)
+      batch[row] = make_row(row, 1, std::string(10_KiB, 'x'));
+    write_to_store(0, "key", storage::encode_changes(batch));
+    ASSERT_OK(synchronize_ring(0));
+    ASSERT_EQ(read_from_store(1, "key"), read_from_store(0, "key"));
+    int mutation_count = 0;
+    run_on_node(1, 0, [&](CoreServices& node) {
+      return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
+        mutation_count += record.mutation.key.bytes == "key";
+      });
+    });
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(mutation_count, 1), "mutation_count");
+  }
+};
 
 // A known issue: a repair copies a partition above 256 KiB in several mutations.
-TEST_F(LargePartitionRepairTest, RepairSplitsABatch) {
-  start_cluster({1, 1, 1});
-  std::vector<storage::Change> batch(40);
-  for (int row = 0; row < std::ssize(batch); ++row)
-    batch[row] = make_row(row, 1, std::string(10_KiB, 'x'));
-  write_to_store(0, "key", storage::encode_changes(batch));
-  ASSERT_OK(synchronize_ring(0));
-  ASSERT_EQ(read_from_store(1, "key"), read_from_store(0, "key"));
-  int mutation_count = 0;
-  run_on_node(1, 0, [&](CoreServices& node) {
-    return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
-      mutation_count += record.mutation.key.bytes == "key";
-    });
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mutation_count, 1), "mutation_count");
+TEST_F(LargePartitionRepairTest, RepairSplitsABatch) { expect_split_batch(40); }
+
+// A known issue: half a commit log segment is a further limit, which is lower on these nodes.
+TEST_F(LargePartitionRepairTest, RepairWithLittleMemorySplitsASmallerBatch) {
+  expect_split_batch(15);
 }
 
 // The parameter is the index of the node that leads the repair.

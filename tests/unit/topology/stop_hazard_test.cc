@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "server/admin/health.h"
 #include "unit/topology/topology_fixture.h"
@@ -47,6 +48,17 @@ TEST_F(StopHazardTest, EachDatacenterKeepsItsQuorum) {
   stop_node(1);
   EXPECT_THAT(list_stop_hazards(0), testing::ElementsAre("LOCAL_QUORUM requests in keyspace ks"));
   EXPECT_THAT(list_stop_hazards(3), testing::IsEmpty());
+}
+
+// A known issue: a datacenter with one or two replicas is not checked.
+TEST_F(StopHazardTest, DatacenterWithTwoReplicasKeepsItsQuorum) {
+  locations_ = {{"a", "r"}, {"a", "r"}, {"b", "r"}};
+  replication_ = {.strategy = ReplicationStrategy::network_topology,
+                  .datacenter_factors = {{"a", 2}, {"b", 1}}};
+  start_cluster({1, 1, 1});
+  simulation_.run_for(10s);
+  const std::vector<std::string> hazards = list_stop_hazards(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hazards.empty()), "hazards");
 }
 
 }  // namespace
