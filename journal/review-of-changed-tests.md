@@ -1,0 +1,70 @@
+# Review of the tests that changed after `eded327`
+
+An independent model, which wrote none of the fixes, read each change to an existing test, checker, injector or harness file up to `dcae8d1`.
+It asked whether the check is as strict as before, and whether the change follows from a safety fix.
+
+## Corrected
+
+| Change | Problem | Correction |
+|---|---|---|
+| The simulation sets default TTLs | After a failed `ALTER`, no later write to that table was checked for loss | The period ends, or the table is replaced |
+| The simulation forces takeovers beside stopped nodes | A removed node counts as stopped for ever, so all later takeovers were forced | Only members count |
+| `SlowClockBatchTest` | It ignored the results of the slow coordinator, which now refuses every batch | It requires the refusals, and that they store nothing |
+| The planted bug `purge_ignores_unfinished_batches` | After a fix, its substitution stopped all purging, and 1,200 seeds passed | It purges too early again; seed 36 fails |
+
+## Accepted
+
+| Tests | Change | Reason |
+|---|---|---|
+| Missed removals, the removal barrier, batch logs, `stale_metadata.py`, a full disk without reserves | They expect a refusal, or create the name later | A dropped name needs all replicas. The data checks remain |
+| Compatible schema changes, a stalled disk, statements across an upgrade | `ADD` is fenced, `TRUNCATE` times out, and `DROP` is refused beside 0.1.0 | Each new outcome is asserted |
+| Two `RegressionTest` cases | A write at `ONE`, and a TTL change for a new table | The old set-ups are refused. The rollback case still fails without its fix |
+| Address changes, formation, wiped nodes, `VoterHandoverTest` | They drain, start a further node, or run `accept-data-loss` | A second process must form no quorum. Two handover cases still fail with parts of their fix removed |
+| Restarts of a cluster, returning holders, restarts beside a full disk | They wait for a third replica, or run `accept-data-loss` | A witness that was down verifies nothing. The data checks remain |
+| Clock steps, fast clocks, transitions | Errors are within the margin or on all nodes, and writes have a creation time | A wrong clock is refused |
+| A mutation above the segment size, lists with one timestamp | They expect the opposite | They asserted the bug |
+| All others | Moved helpers, more inputs, more checks | Limits are unchanged |
+
+The rows on dropped names, addresses and restarts expect less availability than before. That is the cost of those fixes.
+`SlowClockBatchTest` no longer reaches the replay of a batch that is dated before the fence.
+
+All 66 planted bugs are caught, 63 of them within 220 seeds or by their directed test. The others need seeds 238, 305 and 594 (`last_copies_are_discarded`).
+The unchanged program was not run on each of the failing seeds.
+
+## Reproductions that accept a refusal
+
+Seven scripts on real processes needed a step that is now refused or needs the operator. Each copy passes, as does its control, and each shows its bug on `eded327`.
+
+| Bug | The copy |
+|---|---|
+| Deleted rows return after a clock step | Accepts refused inserts |
+| A snapshot revives a dropped column | Adds the column in the new cluster. The review added a count of the restored rows |
+| No metadata quorum after all disks are restored | Runs `recover-metadata-quorum`, so it shows no automatic recovery |
+| A write at `ONE` is lost after a missed `DROP` | Repeats the creation and the writes. The review made it require the `DROP`, and repaired its control |
+| A topology change hides a lost range | Sets `host_id`. The author's copy deleted only the SSTables; this one still wipes the disk |
+| Missed ranges apply to a new keyspace | Runs both with the refusal and with `ALTER KEYSPACE` |
+| A rolled-back node uses a dropped table | Creates the table later, and also reads during the fault |
+
+## Tests that depended on their seed
+
+| Test | Cause | Result |
+|---|---|---|
+| `RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere` | The healing delivered records that blocked links had held back, so whole batches were rightly applied | The fixture's reset of connections is correct: 19 of 24 seeds fail without it, and 0 of 121 with it |
+| `TierMergesDoNotStarvePurgingOnASlowDisk` | [A bug in compaction](bug-tier-merges-starve-purging.md) | Fixed; the test is unchanged |
+| `SurvivorsShareReplayWithoutDuplicates` | The partition healed just as the survivors' connections reached their idle timeout of 60 s. Presumably a watermark was lost there, which causes a takeover | It lasts 10 s longer. At `dae7b98`, 7 of 200 seeds failed before, and none after |
+| `UniformlySlowDisksMoveNoReads`, and the same for links | The limit of 5% on disk reads was about one standard deviation of the samples | The same limits on samples of 5 s. 4 of 20 seeds failed before, and 0 of 24 after |
+
+Two such tests remain. `StockRoutingTest.TransientOverloadOfASharedDeviceAddsFewDiskReadsAndEnds` fails with 3 of 12 seeds, once with 47% more disk reads after the overload;
+the cause is unknown. `DiskThatReturnsBetweenTwoSettlingsLeavesNoPartialBatch` misses its expected failure with 1 of 12.
+
+## Checks that were loosened earlier
+
+| Check | State |
+|---|---|
+| Failed writes to one partition are atomic | Restored with its fix |
+| Copies of a node in a partition, and rollbacks without a running witness | Partly restored with their fixes |
+| Upgrade tests and the Node.js driver in CI | Restored |
+| `FailureAtAnyStepNeverPurgesUnrepairedTombstone` avoids scheduled rounds | Kept. It writes past replication, and 2 of 4 seeds fail without its restarts |
+| `BatchPurgeTest` has no replica groups | Kept. With groups, three cases often miss their preconditions |
+| Reads at `ONE` beside a superseded copy, losses after log corruption, late requests with fast purging, the date of unread input, upgrades from 0.1.0 | Kept; their causes remain |
+| The audit's scrub and retries, the oversized row, the eased cost limits, the differential test, the simulation's blind spots | Not examined |
