@@ -36,6 +36,15 @@ TEST_F(StorageCommandTest, NoStopIsSafeBesideAReplicaWhoseFlushFails) {
   EXPECT_THAT(get_command_error(1, "check-safe-to-stop"), testing::HasSubstr("keyspace ks"));
 }
 
+// A known issue: the process exits instead of refusing writes and serving reads.
+TEST_F(StorageCommandTest, NodeKeepsRunningAfterAFailedLogWrite) {
+  create_table(1);
+  disk_.get_options().write_error_probability = 1;
+  ASSERT_FALSE(send_query("DELETE FROM ks.t WHERE k = 0"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster_.get_machine(0).get_exit_status(), EXIT_FAILURE),
+                          "get_exit_status");
+}
+
 TEST_F(StorageCommandTest, ErasureNamesTheSnapshotOfALaterTruncate) {
   create_table(1);
   execute_queries({"DELETE FROM ks.t WHERE k = 0", "TRUNCATE ks.t"});

@@ -108,6 +108,44 @@ TEST_F(WitnessTest, WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(version, 1), "version");
 }
 
+// A known issue. Indirect probes keep the third node up, so the copy names it as an observer.
+TEST_F(WitnessTest, WitnessBehindALinkThatBrokeBeforeTheCopyVerifiesNoDisk) {
+  simulation_.partition_machines(*machines_[kRestarted], *machines_[kThird]);
+  simulation_.run_for(30s);
+  const auto snapshot = copy_disk();
+  ASSERT_OK(write_version(kRestarted, 2));
+  machines_[kHolder]->cut_power();
+  restart_from_copy(snapshot);
+  simulation_.heal_network();
+  simulation_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_version(kThird), 1), "read_version");
+}
+
+// A known issue. A node saves no witnesses while any of its ranges is unverified.
+TEST_F(WitnessTest, KeyspaceWithTwoReplicasDoesNotStopRestartsBesideADeadNode) {
+  ASSERT_OK(change_schema(CreateKeyspace{"other", {.replication_factor = 2}}));
+  create_table("other");
+  machines_[kHolder]->cut_power();
+  for (const size_t index : {kRestarted, kThird, kRestarted}) {
+    simulation_.run_for(20s);
+    ASSERT_EQ(read_version(kThird), 1);
+    restart_node(index);
+  }
+  simulation_.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_version(kThird), 1), "read_version");
+}
+
+// A known issue. The verification ends only when the node has stored the replayed write.
+TEST_F(WitnessTest, FullNodeThatMissedAWriteServesAfterARestart) {
+  SimulatedDisk& disk = machines_[kRestarted]->get_disk();
+  disk.get_options().capacity_bytes = disk.get_used_bytes();
+  simulation_.run_for(2s);
+  ASSERT_OK(write_version(kHolder, 2));
+  restart_node(kRestarted);
+  simulation_.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered(kRestarted)), "has_recovered");
+}
+
 TEST_F(WitnessTest, NodesThatMayBothLackASchemaChangeAcknowledgeNoQuorumWrite) {
   const auto snapshot = copy_disk();
   stop_node(kThird);
@@ -194,6 +232,16 @@ TEST_F(WitnessTest, BothEndsOfABrokenLinkRestartTogether) {
   }));
 }
 
+// A known issue. No witness is continuous, and the ends of the link cannot check each other.
+TEST_F(WitnessTest, ClusterRestartsBesideABrokenLink) {
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  break_link();
+  for (const size_t index : {kHolder, kRestarted, kThird}) start_node(index);
+  simulation_.run_for(1min);
+  ASSERT_TRUE(has_recovered(kThird));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_version(kThird), 1), "read_version");
+}
+
 TEST_F(WitnessTest, RolledBackWriteBehindABrokenLinkIsRelayedBeforeReads) {
   DiskOptions& third_disk = machines_[kThird]->get_disk().get_options();
   const auto capacity_bytes =
@@ -262,6 +310,14 @@ TEST(RecoveryStateTest, FileOfAnEarlierVersionKeepsItsWitnesses) {
   EXPECT_TRUE(state.has_active_witness(2, {.boot_id = 9}));
   EXPECT_FALSE(state.has_active_witness(2, {.boot_id = 10}));
   EXPECT_EQ(state.verified_boot_id, 7);
+}
+
+// A known issue. Earlier versions save no pause_count, which is then taken for 0.
+TEST(RecoveryStateTest, FileOfAnEarlierVersionKeepsAWitnessThatHadPaused) {
+  convergence::RecoveryState state{.witnessed_positions = {{2, {.boot_id = 9}}}};
+  state.start_boot(8, {0});
+  const bool is_active = state.has_active_witness(2, {.boot_id = 9, .pause_count = 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
 }
 
 using FiveReplicaWitnessTest = SafetyFixture;
