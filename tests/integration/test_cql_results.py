@@ -9,6 +9,7 @@ import pytest
 from differential.client import Request, WireClient
 from differential.comparison import open_keyspace
 from harness.cluster import LocalCluster
+from harness.known_issues import assert_promise, expect_failure
 
 WRITE_TIMEOUT = 0x1100
 FUNCTION_FAILURE = 0x1400
@@ -235,3 +236,10 @@ def test_large_types_do_not_multiply_a_statement(client: WireClient) -> None:
 def test_long_column_name_is_valid_text(client: WireClient) -> None:
     answer = client.execute_request(Request(f"SELECT (text)'a{'é' * 40_000}' FROM system.local"))
     assert answer.columns[0].endswith("éé d")
+
+
+@expect_failure("nested literals take the type of the assigned column")
+def test_nested_integer_literals_are_divided_as_integers(client: WireClient) -> None:
+    client.execute_text("UPDATE t SET d = 5 / 1000 * 0.1 WHERE p = -1000")
+    value = select_value(client, "d", "t WHERE p = -1000")
+    assert_promise(value == 0, f"d={value}, but Cassandra stores 0")
