@@ -313,6 +313,7 @@ std::vector<NodeId> RangeRebuilder::list_intact_sources(const Job& job) const {
 // copy, so it is kept.
 Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
                                                     bool accepts_data_loss) {
+  CO_RETURN_IF_ERROR(co_await discard_gained_spans(jobs));
   // A source that is slow to catch up must not cost a timeout for each of its spans.
   std::set<std::vector<NodeId>> failed_source_sets;
   // The cores and sources whose backlog has been delivered since the last discard.
@@ -322,7 +323,7 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
       if (!job.loss.is_damaged) continue;
       const bool requires_discard = needs_discard(job.loss);
       Result<bool> is_ready = !failed_source_sets.contains(job.sources);
-      if (*is_ready && requires_discard) {
+      if (*is_ready && requires_discard && !job.is_discarded) {
         delivered_backlogs.clear();
         is_ready = co_await discard_if_safe(job);
       }
@@ -350,6 +351,23 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
   if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });
   co_await context_.publish_restrictions();
   co_return co_await context_.save_state();
+}
+
+// Each discard flushes the memtables, which live writes fill again. Concurrent ones share a flush.
+Task<Result<>> RangeRebuilder::discard_gained_spans(std::vector<Job>& jobs) {
+  std::vector<std::vector<Loss>> losses_by_core(context_.cores.size());
+  for (Job& job : jobs) {
+    job.is_discarded = job.has_all_sources && job.range.is_gained && needs_discard(job.loss);
+    if (job.is_discarded) losses_by_core[job.loss.core].push_back(job.loss);
+  }
+  if (std::ranges::none_of(jobs, &Job::is_discarded)) co_return Result<>();
+  co_return find_first_error(co_await context_.run_on_cores([&](const RecoveryCore& core) {
+    std::vector<Task<Result<>>> discards;
+    for (const Loss& loss : losses_by_core[get_core_id()]) {
+      discards.push_back(core.store->discard_span(loss.span, loss.table_id));
+    }
+    return when_all_succeed(std::move(discards));
+  }));
 }
 
 Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {

@@ -35,6 +35,7 @@ class RangeRebuilder {
     bool has_all_sources = false;
     // The sources that must have lost nothing, because the copy relies on them alone.
     std::vector<NodeId> complete_sources;
+    bool is_discarded = false;  // By discard_gained_spans().
   };
 
   Task<> run_rebuild_loop();
@@ -51,6 +52,7 @@ class RangeRebuilder {
   bool needs_discard(const Loss& loss) const;
   std::vector<NodeId> list_intact_sources(const Job& job) const;
   Task<Result<>> discard_damaged_data(std::vector<Job>& jobs, bool accepts_data_loss);
+  Task<Result<>> discard_gained_spans(std::vector<Job>& jobs);
   // Returns false if the span may hold the last copy of an acknowledged write.
   Task<Result<bool>> discard_if_safe(const Job& job);
   Task<Result<>> discard_span(const Loss& loss);

@@ -139,5 +139,25 @@ TEST_F(UntrackedDataTest, ManyLossesAreKeptInOrderAndAreAllServedAfterTheirCopy)
   EXPECT_EQ(count_failed_reads(1, ConsistencyLevel::all, 1), 0);
 }
 
+TEST_F(UntrackedDataTest, GainedSpansShareOneFlushAfterAPurgeRound) {
+  constexpr int kTableCount = 20;
+  for (int number = 0; number < kTableCount; ++number) {
+    ASSERT_OK(change_schema(CreateTable{
+        {"ks", fmt::format("table{}", number)}, {{"key", CqlType(TypeKind::blob)}}, {"key"}}));
+  }
+  ASSERT_OK(synchronize_ring(0));
+  const size_t joining = add_node();
+  for (int write_count = 0; !has_recovered(joining); ++write_count) {
+    ASSERT_LT(write_count, 100'000);
+    const int key = write_count % kKeyCount;
+    ASSERT_OK(write_partition(0, key, make_partition(key, 1)));
+    simulation_.run_for(2ms);
+  }
+  EXPECT_THAT(read_metric(joining, "widecore_memtable_flushes_total"),
+              testing::AllOf(testing::Gt(0), testing::Lt(2 * kTableCount)));
+  wait_for_transition();
+  expect_stored_keys(joining, 1);
+}
+
 }  // namespace
 }  // namespace widecore::replication
