@@ -23,4 +23,8 @@ a comparison in gossip, which a catch-up replay overtakes.
 costs one integer comparison on each side, and each connection one frame for each epoch. The writes that only the diverged node has are lost with its
 directory. Clusters below feature level 2 have no detection.
 
+A leader's entries can arrive before its history differs. A follower that has committed another entry at such an index logs an error and takes the leader's log, as it would
+after a restart, instead of failing an assertion. Its applied state stays, so the comparison still finds a real difference.
+
 **Tests.** `MetadataForkTest.*`, `FiveVoterForkTest.*`, `DivergedNodeTest.*`, `LogHistoryTest.*`.
+For that follower: `RaftForkTest.*`.

@@ -1,6 +1,7 @@
 #include "raft/raft_server.h"
 
 #include "base/assert.h"
+#include "base/logging.h"
 
 namespace widecore::raft {
 
@@ -184,15 +185,24 @@ void RaftServer::handle_request(const Message& message, AppendRequest& request) 
   const auto respond = [&](bool is_accepted, LogIndex index) {
     send_message(message.source, term_, AppendResponse{is_accepted, index, request.read_round});
   };
+  // Only a voter with rolled-back state elects a leader that lacks a committed entry. This server
+  // then continues as after a restart, and the application must detect that its state has diverged.
+  const auto handle_conflict = [&](LogIndex index) {
+    if (index > commit_index_ || index <= log_.get_snapshot().index) return;
+    log_error("the Raft leader of term {} lacks the committed entry {}", term_, index);
+    commit_index_ = log_.get_snapshot().index;
+    reported_index_ = std::min(reported_index_, commit_index_);
+  };
   if (request.previous_index < log_.get_snapshot().index) return respond(true, commit_index_);
   if (log_.find_term(request.previous_index) != request.previous_term) {
+    handle_conflict(request.previous_index);
     const bool is_log_shorter = request.previous_index > log_.get_last_index();
     return respond(false, is_log_shorter ? log_.get_last_index() : commit_index_);
   }
   const LogIndex match_index = request.previous_index + request.entries.size();
   for (LogEntry& entry : request.entries) {
     if (log_.find_term(entry.index) == entry.term) continue;
-    WIDECORE_ASSERT(entry.index > commit_index_, "conflict at committed index {}", entry.index);
+    handle_conflict(entry.index);
     log_.store_entry(std::move(entry));
     is_state_changed_ = true;
   }

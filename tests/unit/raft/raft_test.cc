@@ -142,6 +142,21 @@ void inject_random_event(RaftGroup& group) {
   if (random.draw_bool(0.9)) group.process_output(id);
 }
 
+// The leader of term 3 was elected by a voter whose disk had been rolled back.
+TEST(RaftForkTest, FollowerReplacesACommittedEntryThatItsLeaderLacks) {
+  for (const bool has_heartbeat : {true, false}) {
+    RaftServer server(1, {}, RaftOptions(), 1);
+    const auto send_request = [&](Term term, AppendRequest request) {
+      server.receive_message({term, 1, term, std::move(request)});
+      return std::get<AppendResponse>(server.take_output().messages.at(0).body);
+    };
+    ASSERT_TRUE(send_request(2, {0, 0, {{1, 2, "lost"}}, 1}).is_accepted);
+    if (has_heartbeat) ASSERT_EQ(send_request(3, {1, 3, {}, 1}).index, 0);
+    EXPECT_TRUE(send_request(3, {0, 0, {{1, 3}}, 1}).is_accepted);
+    EXPECT_EQ(server.get_log().get_last_term(), 3);
+  }
+}
+
 TEST(RaftRandomizedTest, IsSafeUnderFaultsAndLiveAfterThem) {
   size_t term_count = 0;
   size_t read_count = 0;
