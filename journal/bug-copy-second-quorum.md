@@ -18,5 +18,9 @@ a node that drained, and then restarted behind the partition. An isolated origin
 
 **Cost.** A node that moves after a crash, or after a stop of all nodes, does not start while a neighbor is down, until that node is removed or `accept-data-loss` is run.
 
+**A regression of the fix,** found by an independent model that tested membership: `remove-node` was refused because the moved node was down, and that node waited for the
+removal. Before it refuses, the command now names the dead nodes to the members that count as down, and waits up to 15 s for those that answer.
+
 **Tests.** `AddressChangeTest.CopyWaitsForAPeerThatFormsAQuorumWithTheOriginal`, and the simulation's `disk_clone`, which now also starts a copy in a partition.
 `IndistinguishableStartTest.*` and `SupersededNodeTest.*` show what remains.
+For the regression: `ReusedAddressTest.RemovalReleasesAMovedNodeThatWaitsForTheDeadOne`.

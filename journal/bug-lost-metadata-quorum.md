@@ -15,4 +15,16 @@ is [detected](bug-metadata-fork.md).
 
 **Cost.** None without the command. It relies on the operator's word that the named nodes do not run.
 
+**Bugs of the command,** found by an independent model that tested membership:
+
+- A node that had lost only its `metadata` file rejoined with the rows of a lost table, and the next table got that id. A recovery now skips at least a million table ids.
+  Refusing such a node would lose its writes also when no change was lost.
+- An intact node that had only seen one more election exited as diverged, with the last copy of `QUORUM` writes. The history now treats the empty entries of all leaders
+  as equal, and a recovery starts with 1,000 of them. A leader can now take two of the history's 128 segments.
+- A sole survivor at a new address waited for another member and accepted no command. `accept-data-loss` now ends that wait too.
+
+**What remains.** Column ids index arrays, so none are skipped: after a lost `ALTER TABLE ADD`, the next column can return the lost one's values from a node that rejoined
+without its `metadata` file.
+
 **Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `test_survivor_of_two_lost_disks_recovers_the_quorum`.
+`QuorumRecoveryTest.NextColumnGetsTheIdOfALostOne` shows what remains.

@@ -15,4 +15,9 @@ flag for founding could separate the two, and every existing installation proced
 
 **Cost.** The first start of a cluster with one seed takes 3 s longer, or 0.6 s on a loopback address.
 
+**A regression of the fix,** found by an independent model that tested membership: the lowest seed of a new cluster joined any cluster that connected to it, such as one whose
+removed seed or stopped member had had its address. A `DROP KEYSPACE` in the new cluster then dropped the old one's. A member now invites the node only if it knows its host id, or
+if all of the node's seeds are among its own and none is removed. A member of an earlier release cannot tell, and is believed only by a sole seed.
+
 **Tests.** `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.
+For the regression: `TakeoverTest.NewClusterFormsAtTheAddressOfAStoppedMember`, `ReusedAddressTest.RemovedSoleSeedFoundsANewCluster`.

@@ -17,4 +17,8 @@ claim. Claiming first would stop both originals at the healing, with the writes 
 **What remains.** A coordinator that was cut off with the original and is no replica of the range can count the original beside another replica, from the
 healing until the next gossip. Excluding that needs the confirmation of every node of the cluster.
 
+Two successors at new addresses wait for each other until `accept-data-loss` is run on one, which an independent model that tested membership found undocumented. They have
+the same input as beside two originals that are cut off together, so the wait stays; `status` names the remedy.
+
 **Tests.** `SuccessorTest.*`.
+`TakeoverTest.CoordinatorWithoutReplicasStillAcceptsASupersededOriginal` shows the state of that coordinator.

@@ -16,3 +16,4 @@ takeover is the loss of one disk, which the guarantees cover.
 **Cost.** Without `host_id`, a node with an unreplicated table rebuilds its other tables only after that command.
 
 **Tests.** `TakeoverTest.NewNodeAtTheAddressOfASoleReplicaLeavesItsIdentityAlone`, `test_empty_node_replaces_a_sole_replica_only_on_command`.
+`IndistinguishableStartTest.NewNodeWithoutAHostIdBecomesTheMemberAtItsAddress` shows the takeover of a member whose ranges all have other replicas.

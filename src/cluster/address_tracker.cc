@@ -34,10 +34,12 @@ Task<Result<>> AddressTracker::claim_identity() {
   while (!owns_identity()) {
     CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
     // A copy that was started in isolation must not displace the original when it is connected.
-    if (probe.peers.empty() && replica_.get_topology().count_participants() > 1) {
-      progress_.report_wait(
-          fmt::format("the address of this node was {}; waiting for another member or seed",
-                      format_socket_address(get_local_node().address)));
+    if (probe.peers.empty() && replica_.get_topology().count_participants() > 1 &&
+        !progress_.is_takeover_forced()) {
+      progress_.report_takeover_wait(fmt::format(
+          "the address of this node was {}; waiting for another member or seed; if no other member "
+          "has its data and the earlier process has stopped, run accept-data-loss on this node",
+          format_socket_address(get_local_node().address)));
       co_await sleep_for(kRetryDelay);
     } else {
       co_await publish_claim(std::move(probe.peers));
@@ -62,10 +64,11 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
     if (!missing_nodes.empty()) {
       progress_.report_takeover_wait(fmt::format(
           "waiting for {}, with which an earlier process of host id {} could form a quorum; if "
-          "that process has stopped and they will not return, remove them, or run "
+          "that process has stopped and they will not return, {} run "
           "accept-data-loss on this node",
           format_node_addresses(replica_.get_topology(), missing_nodes),
-          format_uuid(get_local_node().host_id)));
+          format_uuid(get_local_node().host_id),
+          has_data ? "remove them, or" : "or are empty nodes in the same wait,"));
       co_await sleep_for(kRetryDelay);
     } else if (!owns_identity()) {
       co_await publish_claim(std::move(probe.peers));

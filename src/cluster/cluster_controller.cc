@@ -42,8 +42,10 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
 
 Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by_core) {
   CO_ASSIGN_OR_RETURN(StoredNodeState stored, co_await storage_.load_state());
-  formation_.emplace(options_, stored.identity, rpc_, transport_, storage_, start_progress_,
-                     [this] { return list_voter_addresses(); });
+  formation_.emplace(
+      options_, stored.identity, rpc_, transport_, storage_, start_progress_,
+      [this] { return list_voter_addresses(); },
+      [this] { return member_ ? &member_->replica.get_topology() : nullptr; });
   const NodeInfo local_node{.host_id = options_.host_id.value_or(generate_uuid(get_random())),
                             .incarnation = stored.raft.incarnation,
                             .address = transport_.get_local_address(),

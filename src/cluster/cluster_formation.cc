@@ -41,13 +41,15 @@ Result<> check_cluster_settings(const ClusterOptions& options) {
 ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity identity,
                                    rpc::RpcService& rpc, Transport& transport, NodeStorage& storage,
                                    StartProgress& progress,
-                                   std::function<std::vector<SocketAddress>()> list_voter_addresses)
+                                   std::function<std::vector<SocketAddress>()> list_voter_addresses,
+                                   std::function<const Topology*()> find_topology)
     : options_(options),
       identity_(identity),
       rpc_(rpc),
       transport_(transport),
       storage_(storage),
-      progress_(progress) {
+      progress_(progress),
+      find_topology_(std::move(find_topology)) {
   rpc_.set_contact_listener([this](const SocketAddress& address) { contacts_.insert(address); });
   if (identity_.cluster_id) transport_.set_cluster_id(*identity_.cluster_id);
   rpc_.register_call_handler<DiscoveryRequest>(
@@ -56,9 +58,27 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
         if (request.new_cluster_id) {
           CO_RETURN_IF_ERROR(co_await record_cluster_id(*request.new_cluster_id, false));
         }
+        const bool is_known = co_await is_requester_known(request);
         const Semaphore::Permit permit = co_await identity_mutex_.acquire();
-        co_return DiscoveryResponse{identity_.cluster_id, list_voter_addresses()};
+        co_return DiscoveryResponse{identity_.cluster_id, list_voter_addresses(), is_known};
       });
+}
+
+// Another cluster may reuse the address of a stopped member, or that of a removed seed.
+Task<bool> ClusterFormation::is_requester_known(const DiscoveryRequest& request) const {
+  if (request.seeds.empty() || find_topology_() == nullptr) co_return false;
+  const std::vector<SocketAddress> seeds =
+      co_await resolve_seeds(options_, transport_.get_local_address().port);
+  const Topology& topology = *find_topology_();
+  if (request.host_id && topology.find_node_by_host_id(*request.host_id) != nullptr) co_return true;
+  co_return std::ranges::all_of(request.seeds, [&](const SocketAddress& seed) {
+    const bool is_removed = topology.find_node_by_address(seed) == nullptr &&
+                            std::ranges::count(topology.nodes, seed, &NodeInfo::address) != 0;
+    // `options_.seeds` has the addresses from the start, in case a name does not resolve now.
+    return !is_removed &&
+           std::ranges::count(seeds.size() < options_.seeds.size() ? options_.seeds : seeds,
+                              seed) != 0;
+  });
 }
 
 Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node) {
@@ -78,11 +98,16 @@ Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node)
 
 Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
     const NodeInfo& local_node) {
-  CO_ASSIGN_OR_RETURN(Discovery discovery, co_await discover_cluster(seeds_));
+  CO_ASSIGN_OR_RETURN(Discovery discovery,
+                      co_await discover_cluster(
+                          seeds_, {identity_.is_founding ? identity_.cluster_id : std::nullopt}));
   if (discovery.voter_addresses.empty() && !discovery.unreachable_seed_error && is_lowest_seed() &&
       !identity_.is_founding) {
+    DiscoveryRequest request{.seeds = seeds_, .host_id = options_.host_id};
+    if (seeds_.empty()) request.seeds = {local_node.address};
     CO_ASSIGN_OR_RETURN(Discovery contacted,
-                        co_await discover_cluster(std::vector(contacts_.begin(), contacts_.end())));
+                        co_await discover_cluster(std::vector(contacts_.begin(), contacts_.end()),
+                                                  std::move(request)));
     if (!discovery.cluster_id) discovery.cluster_id = contacted.cluster_id;
     discovery.voter_addresses = std::move(contacted.voter_addresses);
   }
@@ -112,9 +137,8 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
 }
 
 Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
-    std::vector<SocketAddress> seeds) {
+    std::vector<SocketAddress> seeds, DiscoveryRequest request) {
   std::erase(seeds, transport_.get_local_address());
-  const DiscoveryRequest request{identity_.is_founding ? identity_.cluster_id : std::nullopt};
   std::vector<Task<Result<DiscoveryResponse>>> calls;
   calls.reserve(seeds.size());
   for (const SocketAddress& seed : seeds) {
@@ -130,6 +154,12 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
       if (is_refusal(error.error())) co_return error;
       discovery.unreachable_seed_error = error.error();
     } else if (response->cluster_id) {
+      // A node with data founds no cluster, so the admission decides whether it is a member.
+      if (!request.seeds.empty() && response->cluster_id != identity_.cluster_id &&
+          !options_.has_stored_data &&
+          !response->is_requester_known.value_or(request.seeds.size() == 1)) {
+        continue;
+      }
       if (!discovery.cluster_id) discovery.cluster_id = response->cluster_id;
       if (discovery.cluster_id != response->cluster_id) {
         co_return make_error(ErrorCode::invalid_configuration,

@@ -34,6 +34,7 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state,
   const auto published = services_by_core_[0]->get_metadata();
   const bool is_schema_new = !published ||
                              published->get_schema().change_count != state.schema->change_count ||
+                             published->get_schema().next_table_id != state.schema->next_table_id ||
                              published->get_schema().type_history != state.schema->type_history ||
                              published->get_schema().feature_level != state.schema->feature_level;
   const std::shared_ptr<const Topology> topology = state.topology;

@@ -18,7 +18,10 @@ constexpr rpc::Verb make_control_verb(uint8_t id) {
 struct DiscoveryResponse {
   std::optional<Uuid> cluster_id;
   std::vector<SocketAddress> voter_addresses;  // Empty unless the responder is a member.
-  WIDECORE_FIELDS(cluster_id, voter_addresses)
+  // Whether DiscoveryRequest::seeds are seeds of the responder's cluster, or its `host_id` is a
+  // member's. Older versions omit it.
+  std::optional<bool> is_requester_known{};
+  WIDECORE_FIELDS(cluster_id, voter_addresses, is_requester_known)
 };
 
 // Asks a seed for its cluster. A seed that has none first records `new_cluster_id`, if given.
@@ -27,7 +30,10 @@ struct DiscoveryRequest {
   using Response = DiscoveryResponse;
 
   std::optional<Uuid> new_cluster_id;
-  WIDECORE_FIELDS(new_cluster_id)
+  // The settings of the sender, if the receiver is not among its seeds.
+  std::vector<SocketAddress> seeds{};
+  std::optional<Uuid> host_id{};
+  WIDECORE_FIELDS(new_cluster_id, seeds, host_id)
 };
 
 struct RaftMessage {
@@ -57,7 +63,7 @@ struct WitnessRequest {
   WIDECORE_FIELDS(server)
 };
 
-// To the voters: an operator has declared that these nodes will not return.
+// To voters and starting nodes: an operator has declared that these nodes will not return.
 struct LostNodesRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(23);
   using Response = std::monostate;

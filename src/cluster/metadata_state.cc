@@ -73,11 +73,13 @@ Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {
     ASSIGN_OR_RETURN(command, deserialize<Command>(entry.command));
   }
   epoch = entry.index;
+  // An empty entry has the same effect whichever leader wrote it.
+  const uint64_t nonce = command || entry.configuration ? entry.leader_nonce : 0;
   if (!history.segments.empty()) {
     history.epoch = epoch;
-    if (entry.leader_nonce != leader_nonce) history.start_segment(epoch, entry.leader_nonce);
+    if (nonce != leader_nonce) history.start_segment(epoch, nonce);
   }
-  leader_nonce = entry.leader_nonce;
+  leader_nonce = nonce;
   if (entry.configuration) voters = entry.configuration->voters;
   if (command) std::visit([&](const auto& body) { apply_command(*this, body); }, *command);
   return {};

@@ -80,7 +80,7 @@ struct MetadataState {
   std::optional<NodeId> file_owner{};
   // Empty below feature level 2, because older versions do not record it.
   rpc::LogHistory history{};
-  uint64_t leader_nonce = 0;  // Of the last entry.
+  uint64_t leader_nonce = 0;  // Of the last entry, or 0 if that is empty.
   WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch, file_owner, history,
                   leader_nonce)
 

@@ -5,6 +5,10 @@
 namespace widecore::cluster {
 namespace {
 
+// A lost node that returns after at most this many elections, and no change, has not diverged.
+constexpr int kEmptyEntryCount = 1000;
+constexpr TableId kMinSkippedTableIdCount = 1'000'000;
+
 struct SurvivingState {
   raft::PersistentState newest_log;
   raft::Term max_term = 0;
@@ -47,6 +51,15 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
   const raft::Configuration configuration{.voters = {record.incarnation}};
   const raft::Term term = survivors.max_term + 1;
   const uint64_t leader_nonce = get_random()();
+  for (int count = 0; count < kEmptyEntryCount; ++count) {
+    RETURN_IF_ERROR(state.apply_entry({state.epoch + 1, term}));
+  }
+  // A node without metadata may rejoin with the rows of tables that only the lost log had. The
+  // random part separates two recoveries from one state.
+  auto schema = std::make_shared<Schema>(*state.schema);
+  schema->next_table_id +=
+      kMinSkippedTableIdCount + get_random().draw_below(kMinSkippedTableIdCount);
+  state.schema = std::move(schema);
   const std::shared_ptr<const Topology> topology = state.topology;
   for (const NodeInfo& node : topology->nodes) {
     const bool is_local = node.id == local_node_id;

@@ -12,7 +12,7 @@ namespace widecore::rpc {
 struct LogHistory {
   static constexpr size_t kMaxSegmentCount = 128;
 
-  // Consecutive entries of one leader, which never writes two entries with one index.
+  // Consecutive empty entries, or others of one leader, which never writes two with one index.
   struct Segment {
     uint64_t first_epoch = 0;
     uint64_t hash = 0;  // Of `first_epoch`, the leader and all earlier segments.

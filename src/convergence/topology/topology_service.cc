@@ -1,7 +1,9 @@
 #include "convergence/topology/topology_service.h"
 
 #include "base/logging.h"
+#include "cluster/messages.h"
 #include "cluster/suspension.h"
+#include "cluster/transport.h"
 
 namespace widecore::convergence {
 namespace {
@@ -13,6 +15,8 @@ constexpr Duration kProgressPeriod = 2s;
 constexpr Duration kCleanupWaitTimeout = 10s;
 // A starting node that cannot end its suspension in this time opens its ports anyway.
 constexpr Duration kResumptionWaitTimeout = 10s;
+constexpr Duration kLostNodesRequestTimeout = 1s;
+constexpr Duration kNodeStartTimeout = 15s;
 
 bool is_cleaning_up(const cluster::ClusterMetadata& metadata) {
   return metadata.get_topology().transition && !metadata.get_topology().is_moving_data();
@@ -131,11 +135,39 @@ Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange
   return cluster::check_copies_reach_quorum(topology, *version->schema);
 }
 
+// A node that has moved counts as down while it waits for `lost_nodes`, whose removal may need it.
+Task<> TopologyService::release_starting_nodes(std::vector<NodeId> lost_nodes) {
+  const auto metadata = context_.get_metadata();
+  const auto is_up = [this](NodeId id) { return context_.get_cluster().is_node_up(id); };
+  cluster::Transport transport(context_.rpc);
+  transport.set_cluster_id(metadata->get_topology().cluster_id);
+  const auto release_node = [&](const cluster::NodeInfo& node) -> Task<> {
+    const MonotonicTime deadline = get_monotonic_time() + kNodeStartTimeout;
+    if (!co_await transport.call(node.get_endpoint(), cluster::LostNodesRequest{lost_nodes},
+                                 kLostNodesRequestTimeout)) {
+      co_return;
+    }
+    while (!is_up(node.id) && get_monotonic_time() < deadline) {
+      co_await sleep_for(kRetryDelay);
+    }
+  };
+  WaitGroup releases;
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (node.is_participant() && !is_up(node.id) && std::ranges::count(lost_nodes, node.id) == 0) {
+      releases.spawn(release_node(node));
+    }
+  }
+  co_await releases.wait();
+}
+
 Task<Result<>> TopologyService::execute_change(cluster::TopologyChange change,
                                                ProgressCallback report_progress) {
   const std::vector<NodeId> departing_nodes = list_departing_nodes(change);
   if (!departing_nodes.empty()) {
     co_await wait_for_cleanup();
+    if (std::holds_alternative<cluster::RemoveNodes>(change) && !check_live_nodes_suffice(change)) {
+      co_await release_starting_nodes(departing_nodes);
+    }
     CO_RETURN_IF_ERROR(check_live_nodes_suffice(change));
   }
   CO_RETURN_IF_ERROR(co_await context_.get_cluster().change_topology(change));

@@ -45,6 +45,7 @@ class TopologyService {
   Task<> run_resumption_loop();
   Task<Result<>> resume_local_node();
   Task<> wait_for_cleanup();
+  Task<> release_starting_nodes(std::vector<NodeId> lost_nodes);
   Result<> check_live_nodes_suffice(const cluster::TopologyChange& change) const;
 
   RecoveryContext& context_;

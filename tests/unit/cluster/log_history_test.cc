@@ -5,13 +5,16 @@ namespace widecore::cluster {
 namespace {
 
 // Applies one entry for each of `leader_nonces`. The second raises the feature level to 2.
-rpc::LogHistory make_history(const std::vector<uint64_t>& leader_nonces) {
+// The entries after `last_command_epoch` are empty.
+rpc::LogHistory make_history(const std::vector<uint64_t>& leader_nonces,
+                             Epoch last_command_epoch = 1000) {
   MetadataState state{.topology = std::make_shared<const Topology>(Topology{.epoch = 7}),
                       .schema = std::make_shared<const Schema>()};
   const AdmissionCommand upgrade{.confirmed_feature_level = std::pair<Epoch, uint16_t>(7, 2)};
   for (const uint64_t nonce : leader_nonces) {
+    const std::string command = encode_command(state.epoch == 1 ? upgrade : AdmissionCommand());
     EXPECT_OK(state.apply_entry({.index = state.epoch + 1,
-                                 .command = state.epoch == 1 ? encode_command(upgrade) : "",
+                                 .command = state.epoch < last_command_epoch ? command : "",
                                  .leader_nonce = nonce}));
   }
   return state.history;
@@ -38,6 +41,12 @@ TEST(LogHistoryTest, EvictedSegmentIsNoDifference) {
   std::ranges::generate(nonces, [nonce = uint64_t{0}]() mutable { return ++nonce; });
   EXPECT_EQ(make_history(nonces).segments.size(), rpc::LogHistory::kMaxSegmentCount);
   EXPECT_FALSE(make_history(nonces).conflicts_with(make_history({1, 2, 3})));
+}
+
+TEST(LogHistoryTest, EmptyEntryConflictsOnlyWithACommand) {
+  const rpc::LogHistory history = make_history({1, 1, 2, 3}, 2);
+  EXPECT_FALSE(history.conflicts_with(make_history({1, 1, 4, 4, 5}, 2)));
+  EXPECT_TRUE(history.conflicts_with(make_history({1, 1, 1})));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "cluster/start_progress.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -157,7 +158,74 @@ TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness
   expect_one_log_with_keyspace("acknowledged");
 }
 
-using QuorumRecoveryTest = MetadataForkTest;
+class QuorumRecoveryTest : public MetadataForkTest {
+ protected:
+  // Node 0 misses `change` and recovers the quorum. Node 2 rejoins with its data, but without its
+  // metadata. Returns the lost schema.
+  Schema lose_schema_change(const SchemaChange& change) {
+    EXPECT_OK(create_keyspace(0, "first"));
+    EXPECT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
+    cluster.simulation.run_for(1s);
+    nodes[0].machine->cut_power();
+    EXPECT_OK(cluster.change_schema(nodes[2], change));
+    const ByteBuffer lost_schema = serialize(nodes[2].get_metadata().get_schema());
+    const std::set<NodeId> lost_nodes = {nodes[1].get_id(), nodes[2].get_id()};
+    for (const size_t index : {1, 2}) nodes[index].machine->cut_power();
+    nodes[1].machine->get_disk().wipe_contents();
+    nodes[2].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+    nodes[2].options.has_stored_data = true;
+    restart_nodes({0});
+    EXPECT_OK(recover_quorum(0, lost_nodes));
+    EXPECT_TRUE(cluster.start_all_nodes());
+    return *deserialize<Schema>(lost_schema.view());
+  }
+};
+
+TEST_F(QuorumRecoveryTest, NewTableDoesNotGetTheIdOfALostOne) {
+  const Schema lost_schema = lose_schema_change(make_table("first", "lost"));
+  ASSERT_OK(cluster.change_schema(nodes[2], make_table("first", "new")));
+  EXPECT_GT(nodes[2].get_metadata().get_schema().find_table("first", "new")->table_id,
+            lost_schema.find_table("first", "lost")->table_id);
+}
+
+// A known issue: column ids index arrays, so a recovery skips none.
+TEST_F(QuorumRecoveryTest, NextColumnGetsTheIdOfALostOne) {
+  const Schema lost_schema =
+      lose_schema_change(AlterTable{{"first", "users"}, {{"lost", CqlType{TypeKind::bigint}}}});
+  const bool is_id_reused =
+      nodes[2].get_metadata().get_schema().find_table("first", "users")->next_column_id <
+      lost_schema.find_table("first", "users")->next_column_id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_id_reused), "is_id_reused");
+}
+
+TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
+  ASSERT_OK(create_keyspace(0, "first"));
+  cluster.simulation.run_for(1s);
+  ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
+  const Epoch epoch = nodes[0].get_metadata().get_epoch();
+  const std::set<NodeId> lost_nodes = {nodes[1].get_id(), nodes[2].get_id()};
+  nodes[0].machine->cut_power();
+  cluster.simulation.run_for(10s);
+  ASSERT_GT(nodes[2].get_metadata().get_epoch(), epoch);
+  for (const size_t index : {1, 2}) nodes[index].machine->cut_power();
+  nodes[1].machine->get_disk().wipe_contents();
+  restart_nodes({0});
+  ASSERT_OK(recover_quorum(0, lost_nodes));
+  ASSERT_OK(create_keyspace(0, "recovered"));
+  expect_one_log_with_keyspace("recovered");
+}
+
+TEST_F(QuorumRecoveryTest, OnlySurvivorRecoversAtANewAddress) {
+  const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id()};
+  for (TestNode& node : nodes) node.machine->cut_power();
+  cluster.simulation.swap_addresses(*nodes[2].machine, cluster.simulation.add_machine());
+  TestCluster::start_node(nodes[2]);
+  ASSERT_EQ(get_error_code(cluster.wait_for_start(nodes[2])), ErrorCode::timeout);
+  ASSERT_TRUE(nodes[2].services[0]->get_start_progress().force_takeover());
+  ASSERT_OK(cluster.wait_for_start(nodes[2]));
+  ASSERT_OK(recover_quorum(2, lost_nodes));
+  EXPECT_OK(create_keyspace(2, "recovered"));
+}
 
 TEST_F(QuorumRecoveryTest, SurvivorReadmitsTwoEmptyNodes) {
   ASSERT_OK(create_keyspace(0, "first"));

@@ -75,6 +75,15 @@ TEST_F(SuccessorTest, OperatorEndsTheWaitForADeadReplica) {
   EXPECT_OK(cluster.wait_for_start(nodes[5]));
 }
 
+TEST_F(SuccessorTest, OperatorEndsTheWaitOfTwoSuccessorsOnOneOfThem) {
+  for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
+  for (const size_t index : {5, 6}) {
+    expect_start_to_wait(cluster, nodes[index], "or are empty nodes in the same wait");
+  }
+  EXPECT_TRUE(nodes[5].services[0]->get_start_progress().force_takeover());
+  for (const size_t index : {5, 6}) EXPECT_OK(cluster.wait_for_start(nodes[index]));
+}
+
 TEST(TakeoverTest, NewNodeAtTheAddressOfASoleReplicaLeavesItsIdentityAlone) {
   TestCluster cluster(1, 4);
   start_with_table(cluster, 1);
@@ -104,6 +113,39 @@ TEST(TakeoverTest, SoleSeedWithAnEmptyDiskRejoins) {
     ASSERT_TRUE(cluster.start_all_nodes());
     EXPECT_NE(seed_node.get_metadata().get_schema().find_table("features", "users"), nullptr);
   }
+}
+
+TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
+  // Node 2 is a seed of the old cluster, and node 3 is not.
+  for (const auto& [index, seed_count] : {std::pair(2, 2), std::pair(3, 2), std::pair(3, 1)}) {
+    SCOPED_TRACE(fmt::format("index={} seed_count={}", index, seed_count));
+    TestCluster cluster(1, 4, 1);
+    start_with_table(cluster, 3);
+    TestNode& founder = cluster.nodes[index];
+    TestNode& second_node = cluster.add_node();
+    founder.machine->cut_power();
+    founder.machine->get_disk().wipe_contents();
+    founder.options.seeds = {founder.get_address(), second_node.get_address()};
+    founder.options.seeds.resize(seed_count);
+    second_node.options.seeds = founder.options.seeds;
+    TestCluster::start_node(founder);
+    cluster.simulation.run_for(5s);
+    TestCluster::start_node(second_node);
+    ASSERT_OK(cluster.wait_for_start(second_node));
+    EXPECT_EQ(second_node.get_metadata().get_nodes().size(), 2);
+    EXPECT_EQ(cluster.nodes[0].get_metadata().get_nodes().size(), 4);
+  }
+}
+
+TEST(TakeoverTest, EmptyNodeWithoutSeedsRejoinsByItsHostId) {
+  TestCluster cluster(1, 4, 1);
+  start_with_table(cluster, 3);
+  TestNode& node = cluster.nodes[3];
+  node.options.host_id = node.get_metadata().get_local_node().host_id;
+  node.options.seeds.clear();
+  node.machine->cut_power();
+  node.machine->get_disk().wipe_contents();
+  EXPECT_TRUE(cluster.start_all_nodes());
 }
 
 TEST(TakeoverTest, NodeWithDataButNoMetadataFoundsNoCluster) {
@@ -157,6 +199,45 @@ TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
   ASSERT_OK(cluster.change_schema(nodes[1], make_keyspace("first")));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.change_schema(nodes[0], make_keyspace("second"))),
                           "change_schema");
+}
+
+TEST(IndistinguishableStartTest, NewNodeWithoutAHostIdBecomesTheMemberAtItsAddress) {
+  TestCluster cluster(1, 4, 1);
+  start_with_table(cluster, 3);
+  const NodeId member_id = cluster.nodes[3].get_id();
+  TestNode& new_node = cluster.add_node(1);
+  cluster.nodes[3].machine->cut_power();
+  cluster.simulation.swap_addresses(*cluster.nodes[3].machine, *new_node.machine);
+  new_node.options.client_address = cluster.nodes[3].options.client_address;
+  TestCluster::start_node(new_node);
+  const bool is_takeover = cluster.wait_for_start(new_node) && new_node.get_id() == member_id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_takeover), "is_takeover");
+}
+
+// A known issue: a successor waits only for the nodes that share a range with it.
+TEST(TakeoverTest, CoordinatorWithoutReplicasStillAcceptsASupersededOriginal) {
+  TestCluster cluster(1, 5, 1);
+  std::deque<TestNode>& nodes = cluster.nodes;
+  TestNode& original = nodes[3];
+  TestNode& coordinator = nodes[4];
+  coordinator.options.datacenter = "without_replicas";
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.simulation.run_for(5s);
+  const ReplicationSettings replication{
+      ReplicationStrategy::network_topology, 0, {{original.options.datacenter, 3}}};
+  ASSERT_OK(cluster.change_schema(nodes[0], CreateKeyspace{"features", replication}));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("features", "users")));
+  TestNode& successor = cluster.add_node(1);
+  successor.options.host_id = original.get_metadata().get_local_node().host_id;
+  for (const size_t index : {0, 1, 2, 5}) {
+    cluster.simulation.partition_machines(*original.machine, *nodes[index].machine);
+    cluster.simulation.partition_machines(*coordinator.machine, *nodes[index].machine);
+  }
+  TestCluster::start_node(successor);
+  const bool are_both_accepted =
+      cluster.wait_for_start(successor) && coordinator.services[0]->is_node_up(original.get_id()) &&
+      coordinator.get_metadata().get_node(original.get_id()).address == original.get_address();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(are_both_accepted), "are_both_accepted");
 }
 
 }  // namespace

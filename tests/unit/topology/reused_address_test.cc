@@ -1,0 +1,41 @@
+// Topology changes beside nodes that change or reuse an address.
+
+#include "unit/topology/safety_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+using ReusedAddressTest = SafetyFixture;
+
+TEST_F(ReusedAddressTest, RemovedSoleSeedFoundsANewCluster) {
+  start_cluster({1, 1, 1, 1});
+  const NodeId seed_id = get_node_id(3);
+  stop_node(3);
+  ASSERT_OK(execute_change(0, cluster::RemoveNodes{{seed_id}}));
+  configuration_.seeds = {machines_[3]->get_name()};
+  stop_node(1);
+  start_node(1);
+  simulation_.run_for(5s);
+  machines_[3]->get_disk().wipe_contents();
+  start_node(3);
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(3); }, 1min));
+  EXPECT_NE(get_metadata(3)->get_topology().cluster_id, get_topology().cluster_id);
+}
+
+TEST_F(ReusedAddressTest, RemovalReleasesAMovedNodeThatWaitsForTheDeadOne) {
+  start_cluster({1, 1, 1, 1, 1});
+  write_all_keys(1);
+  simulation_.run_for(10s);
+  const NodeId dead_id = get_node_id(4);
+  for (const size_t index : {3, 4}) stop_node(index);
+  simulation_.swap_addresses(*machines_[3], simulation_.add_machine());
+  start_node(3);
+  simulation_.run_for(20s);
+  ASSERT_FALSE(is_serving(3));
+  ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
+  wait_for_recovery(3);
+  EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
+}
+
+}  // namespace
+}  // namespace widecore::replication
