@@ -24,7 +24,8 @@ is [detected](bug-metadata-fork.md).
 - A sole survivor at a new address waited for another member and accepted no command. `accept-data-loss` now ends that wait too.
 
 **What remains.** Column ids index arrays, so none are skipped: after a lost `ALTER TABLE ADD`, the next column can return the lost one's values from a node that rejoined
-without its `metadata` file.
+without its `metadata` file. A majority that was declared lost and returns with later changes keeps serving apart from the recovered nodes, and `status` reports it
+(`FiveVoterForkTest.DivergedMajorityKeepsServingAfterARecovery`).
 
 **Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `test_survivor_of_two_lost_disks_recovers_the_quorum`.
 `QuorumRecoveryTest.NextColumnGetsTheIdOfALostOne` shows what remains.

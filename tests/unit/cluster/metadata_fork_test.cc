@@ -289,5 +289,24 @@ TEST_F(FiveVoterForkTest, AtMostOneOfTwoConcurrentRecoveriesSucceeds) {
   expect_one_log_with_keyspace("first");
 }
 
+// A known issue: each side has a majority of its own voters, so neither exits.
+TEST_F(FiveVoterForkTest, DivergedMajorityKeepsServingAfterARecovery) {
+  std::set<NodeId> lost_nodes;
+  for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
+  ASSERT_OK(create_keyspace(0, "lost"));
+  cluster.simulation.run_for(1s);
+  for (const size_t index : {0, 1, 2}) {
+    lost_nodes.insert(nodes[index].get_id());
+    nodes[index].machine->cut_power();
+  }
+  restart_nodes({3, 4});
+  ASSERT_OK(recover_quorum(3, lost_nodes));
+  restart_nodes({0, 1, 2});
+  cluster.simulation.run_for(30s);
+  ASSERT_TRUE(nodes[3].is_serving());
+  EXPECT_THAT(list_problems(3), Contains(HasSubstr("metadata logs have diverged")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes[0].is_serving()), "is_serving");
+}
+
 }  // namespace
 }  // namespace widecore::cluster
