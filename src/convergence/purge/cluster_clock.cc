@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "convergence/purge/purge_messages.h"
 #include "runtime/record_file.h"
 #include "runtime/timer.h"
 
@@ -54,10 +55,21 @@ struct PeerOffsets {
   std::optional<Duration> confirmed;
 };
 
+// A node of an earlier release reports only its confirmed time, in whole seconds.
+Task<Result<ClockReading>> read_peer_clock(rpc::RpcService& rpc, rpc::Endpoint endpoint,
+                                           MonotonicTime deadline) {
+  const Result<ClockReading> reading = co_await rpc.call(endpoint, ClockRequest(), deadline);
+  if (reading || rpc.get_peer(endpoint, rpc::Lane::control).get_protocol_version() >= 4)
+    co_return reading;
+  CO_ASSIGN_OR_RETURN(const PurgeProbeResponse probe,
+                      co_await rpc.call(endpoint, PurgeProbeRequest(), deadline));
+  co_return ClockReading{probe.wall_time * 1s, probe.wall_time * 1s};
+}
+
 Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
   const MonotonicTime deadline = get_monotonic_time() + kCallTimeout;
   CO_ASSIGN_OR_RETURN(const ClockReading reading,
-                      co_await rpc.call(endpoint, ClockRequest(), deadline));
+                      co_await read_peer_clock(rpc, endpoint, deadline));
   const MonotonicTime now = get_monotonic_time();
   // The response may have waited through a pause of this process.
   if (now > deadline) co_return make_error(ErrorCode::timeout, "the clock reading is outdated");

@@ -131,8 +131,9 @@ Task<> PurgeService::start_service() {
 // oldest peer cannot tell it, the next round does.
 Task<> PurgeService::learn_reset() {
   const auto metadata = get_metadata();
-  for (NodeId node = 0; node < metadata->get_local_node_id(); ++node) {
-    if (!metadata->get_node(node).is_participant()) continue;
+  for (NodeId node = 0; node < static_cast<NodeId>(metadata->get_nodes().size()); ++node) {
+    if (node == metadata->get_local_node_id() || !metadata->get_node(node).is_participant())
+      continue;
     const Result<PurgeState> state = co_await fetch_state(node);
     if (state && co_await merge_state(PurgeState(state->get_reset()))) break;
   }

@@ -205,11 +205,14 @@ TEST_F(WrongClockTest, NodeThatCopiesNoRangeLearnsTheReset) {
   advance_clocks(-clock_offset);
   EXPECT_TRUE(reset_fences().value());
   write_to_all("DROP TABLE t");
-  cluster.get_machine(2).kill_process();
-  cluster.get_machine(2).get_disk().wipe_contents();
-  start_nodes();
+  for (const size_t node : {2, 0}) {
+    cluster.get_machine(node).kill_process();
+    cluster.get_machine(node).get_disk().wipe_contents();
+    start_nodes();
+  }
   write_to_all("CREATE TABLE other (k int PRIMARY KEY)");
-  EXPECT_OK(execute_query(2, "INSERT INTO other (k) VALUES (1)"));
+  for (const size_t node : {2, 0})
+    EXPECT_OK(execute_query(node, "INSERT INTO other (k) VALUES (1)"));
 }
 
 TEST_F(WrongClockTest, KnownIssueClocksThatStayFastForDaysExpireValues) {
