@@ -37,8 +37,8 @@ At first, a client whose clock was slow by less than the pause lost that much of
 could be expired when it was acknowledged. Now the timestamp must also follow the start of the connection, and the
 connection's last write must have had a current one. Only a slow client's first write on an old connection remains ambiguous.
 
-A copy that the network delayed cannot be told from the write of a client with a slow clock, except by
-[its stored first copy](bug-repeated-write-restarts-ttl.md).
+A copy that the network delayed cannot be told from the write of a client with a slow clock.
+[Looking for its stored first copy](bug-repeated-write-restarts-ttl.md) failed.
 
 ## Dating every write by its arrival
 

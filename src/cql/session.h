@@ -53,8 +53,6 @@ struct ClientClock {
   State state = State::unknown;
   int64_t lag_microseconds = 0;         // Of that timestamp, if the state is `synchronized`.
   int64_t last_assigned_timestamp = 0;  // Of the last write without a client timestamp.
-  int64_t first_write_time = 0;         // Of the first write with a client timestamp.
-  bool was_synchronized = false;
 };
 
 // The state of one client connection.

@@ -23,9 +23,6 @@ class BoundModification {
   Result<> bind_values(Timestamp timestamp);
 
   bool has_ttl() const { return times_.liveness.ttl_seconds != 0; }
-  const Liveness& get_liveness() const { return times_.liveness; }
-  // Requires has_ttl().
-  void set_expiry(WallSeconds expiry) { times_.liveness.expiry = expiry; }
   // Empty if the statement selects no row.
   std::span<const Bytes> get_partition_keys() const { return keys_; }
   // Returns the ranges of the stored rows that encode_partition() needs, as in Slice.

@@ -8,7 +8,6 @@
 #include "cql/execution/bound_values.h"
 #include "cql/execution/legacy_keys.h"
 #include "cql/execution/mutation_set.h"
-#include "cql/execution/repeated_write.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
 
@@ -30,7 +29,6 @@ class WriteSet {
         consistency_(consistency),
         start_time_(get_cached_time()),
         mutations_(services, arena_, response.trace, response.error_context.operation),
-        request_timestamp_(default_timestamp),
         default_timestamp_(default_timestamp) {}
 
   // Sets the values for the statements that are added next.
@@ -58,8 +56,7 @@ class WriteSet {
   void extend_deadline(Duration duration) { start_time_ += duration; }
   // Whether `plan` needs no read with the current values.
   bool is_blind(const ModificationPlan& plan) const {
-    return !plan.needs_current_lists && bound_values_.get_legacy_values().empty() &&
-           !time_.may_be_repeated;
+    return !plan.needs_current_lists && bound_values_.get_legacy_values().empty();
   }
   // Requires is_blind(plan).
   Result<> add_blind_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
@@ -92,10 +89,6 @@ class WriteSet {
   // Merges the result into `partition`.
   Task<Result<>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
                                   ByteBuffer& partition);
-  // Returns the expiry time of the stored copy of `write`, or else its own. A failed read must not
-  // fail the write, which may be a backfill.
-  Task<WallSeconds> read_original_expiry(const ReplicaMap& replica_map, ReadCommand command,
-                                         Liveness write);
   Task<Result<bool>> check_has_rows(const ReplicaMap& replica_map, PartitionKey key);
   // Returns the partitions that a write to `key` changes.
   Task<Result<BytesList>> select_target_keys(const ModificationPlan& plan,
@@ -107,11 +100,6 @@ class WriteSet {
             .deadline = start_time_ + timeout_.value_or(services_.options.write_timeout),
             .creation_time = static_cast<WallSeconds>(time_.earliest / 1'000'000),
             .schema_epoch = schema_epoch_};
-  }
-  replication::RequestOptions get_read_options() const {
-    replication::RequestOptions options = get_request_options();
-    if (options.consistency == ConsistencyLevel::any) options.consistency = ConsistencyLevel::one;
-    return options;
   }
 
   ExecutionServices& services_;
@@ -125,8 +113,6 @@ class WriteSet {
   MonotonicTime start_time_;
   std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
   MutationSet mutations_;
-  Duration expiry_read_duration_{};  // In all calls of read_original_expiry().
-  const std::optional<Timestamp> request_timestamp_;
   std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
   uint64_t schema_epoch_ = UINT64_MAX;
 };
@@ -204,16 +190,9 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   const std::span<const Bytes> keys = modification.get_partition_keys();
   CO_ASSIGN_OR_RETURN(const LegacyKeys legacy_keys,
                       evaluate_legacy_keys(plan.restrictions, keys, bound_values_, context_));
-  const Liveness write = modification.get_liveness();
-  const bool needs_original_expiry =
-      time_.may_be_repeated && modification.has_ttl() && write.timestamp == request_timestamp_;
   for (const Bytes key : keys) {
     CO_ASSIGN_OR_RETURN(const BytesList targets,
                         co_await select_target_keys(plan, replica_map, key, legacy_keys));
-    if (needs_original_expiry) {
-      command.key = make_partition_key(plan, targets[0]);
-      modification.set_expiry(co_await read_original_expiry(replica_map, command, write));
-    }
     ByteBuffer current;
     for (size_t index = 0; plan.needs_current_lists && index < targets.size(); ++index) {
       command.key = make_partition_key(plan, targets[index]);
@@ -228,28 +207,13 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   co_return Result<>();
 }
 
-Task<WallSeconds> WriteSet::read_original_expiry(const ReplicaMap& replica_map, ReadCommand command,
-                                                 Liveness write) {
-  replication::RequestOptions options = get_read_options();
-  const Duration timeout = (options.deadline - start_time_) / 2 - expiry_read_duration_;
-  if (timeout <= Duration::zero()) co_return write.expiry;
-  const MonotonicTime start_time = get_monotonic_time();
-  options.deadline = start_time + timeout;
-  options.has_blocking_read_repair = false;
-  const Result<ReadResult> result =
-      co_await services_.coordinator.read(replica_map, command, options);
-  const Duration duration = get_monotonic_time() - start_time;
-  expiry_read_duration_ += duration;
-  extend_deadline(duration);
-  if (!result) co_return write.expiry;
-  co_return find_original_expiry(result->partition, write).value_or(write.expiry);
-}
-
 Task<Result<bool>> WriteSet::check_has_rows(const ReplicaMap& replica_map, PartitionKey key) {
   const ReadCommand command{
       .key = key, .slice = {.row_limit = 1}, .now = get_statement_time(context_)};
-  CO_ASSIGN_OR_RETURN(const ReadResult result, co_await services_.coordinator.read(
-                                                   replica_map, command, get_read_options()));
+  replication::RequestOptions options = get_request_options();
+  if (options.consistency == ConsistencyLevel::any) options.consistency = ConsistencyLevel::one;
+  CO_ASSIGN_OR_RETURN(const ReadResult result,
+                      co_await services_.coordinator.read(replica_map, command, options));
   co_return may_have_rows(result, command.now);
 }
 

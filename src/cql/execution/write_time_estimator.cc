@@ -8,14 +8,6 @@ namespace {
 constexpr int64_t kToleranceMicroseconds = to_microseconds(WriteTimeEstimator::kTolerance);
 // A write whose time is less certain does not measure the clock of its client.
 constexpr int64_t kMaxMeasurementErrorMicroseconds = kToleranceMicroseconds / 2;
-// It exceeds the time for which TCP retransmits. Older timestamps are those of backfills.
-constexpr int64_t kMaxRepetitionAgeMicroseconds = to_microseconds(1h);
-
-bool may_be_repeated(const WriteTime& time, Timestamp timestamp, const ClientClock& client) {
-  return timestamp < time.latest - kToleranceMicroseconds &&
-         timestamp > time.latest - kMaxRepetitionAgeMicroseconds &&
-         (client.was_synchronized || timestamp < client.first_write_time);
-}
 
 // Corrects `time` for a write that may have been sent at any time from `min_send_time` on. A client
 // timestamp need not come from an accurate clock, so only that of a synchronized client is trusted.
@@ -52,21 +44,16 @@ WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
     time.assigned_timestamp = assign_timestamp(now, time.latest, client);
     return time;
   }
-  if (client.first_write_time == 0) client.first_write_time = time.latest;
   MonotonicTime stall_start_time = arrival.stall_start_time;
   if (pauses_.is_affected_by_pause(std::min(arrival.latest, monotonic_now))) [[unlikely]]
     stall_start_time = std::min(stall_start_time, pauses_.get_pause_start_time());
   const int64_t min_send_time = std::min(time.earliest, convert_time(stall_start_time));
-  if (time.latest - min_send_time > kMaxMeasurementErrorMicroseconds) [[unlikely]] {
-    time = apply_client_timestamp(time, min_send_time, *client_timestamp, client);
-  } else {
-    const bool is_synchronized = *client_timestamp >= time.latest - kToleranceMicroseconds &&
-                                 *client_timestamp <= time.latest + kToleranceMicroseconds;
-    if (is_synchronized) client.lag_microseconds = time.latest - *client_timestamp;
-    client.state = is_synchronized ? ClientClock::State::synchronized : ClientClock::State::skewed;
-    client.was_synchronized |= is_synchronized;
-  }
-  time.may_be_repeated = may_be_repeated(time, *client_timestamp, client);
+  if (time.latest - min_send_time > kMaxMeasurementErrorMicroseconds) [[unlikely]]
+    return apply_client_timestamp(time, min_send_time, *client_timestamp, client);
+  const bool is_synchronized = *client_timestamp >= time.latest - kToleranceMicroseconds &&
+                               *client_timestamp <= time.latest + kToleranceMicroseconds;
+  if (is_synchronized) client.lag_microseconds = time.latest - *client_timestamp;
+  client.state = is_synchronized ? ClientClock::State::synchronized : ClientClock::State::skewed;
   return time;
 }
 

@@ -14,8 +14,6 @@ struct WriteTime {
   int64_t latest = 0;    // A TTL counts from this.
   // Only set for a request without a client timestamp.
   Timestamp assigned_timestamp = kMissingTimestamp;
-  // The client timestamp is old, and the connection has not shown that its clock is simply slow.
-  bool may_be_repeated = false;
 };
 
 // Dates writes by their arrival. With the time of its execution, a write that has waited, such as
