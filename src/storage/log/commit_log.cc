@@ -141,6 +141,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
       obsolete_segments_.push_back(std::move(segment));
     }
   }
+  recovered_end_sequence_ = next_sequence_;
   durable_sequence_ = next_sequence_ - 1;
   set_flushed_sequence(std::max(flushed_sequence_, flushed_sequence));
   if (segments_.empty() && spare_segments_.empty()) co_await add_spare_segment();
@@ -270,7 +271,7 @@ void CommitLog::refuse_records(Error error) {
   queue_progress_.notify_all();
 }
 
-// A backlog may have any number of segments, so only the newest stay open and can be recycled.
+// A backlog may have any number of segments, so only the newest stay open.
 void CommitLog::append_segment(std::deque<LogSegment>& segments, LogSegment segment) const {
   segments.push_back(std::move(segment));
   const size_t max_open_count = options_.max_recycled_segment_count + 1;
@@ -468,17 +469,30 @@ Task<> CommitLog::add_spare_segment() {
   }
 }
 
+// Returns false if the newest obsolete segment cannot be recycled.
+Task<bool> CommitLog::recycle_obsolete_segment() {
+  if (obsolete_segments_.empty()) co_return false;
+  auto entry = std::prev(obsolete_segments_.end());
+  if (entry->is_marked_for_erasure || entry->size_bytes != options_.segment_bytes) co_return false;
+  if (!entry->file.is_open()) {
+    // Recovery does not reformat the damaged sectors of the segments that it closes.
+    if (entry->first_sequence < recovered_end_sequence_) co_return false;
+    const std::string path = entry->path;
+    Result<File> file = co_await open_file(path, OpenMode::read_write);
+    entry = std::ranges::find(obsolete_segments_, path, &LogSegment::path);
+    if (!file || entry == obsolete_segments_.end() || entry->is_marked_for_erasure) co_return false;
+    entry->file = std::move(*file);
+  }
+  LogSegment segment = std::move(*entry);
+  obsolete_segments_.erase(entry);
+  retire_segment(std::move(segment));
+  co_return true;
+}
+
 Task<> CommitLog::maintain_spare_segments() {
   while (true) {
     while (!spare_segments_.empty()) co_await spares_changed_.wait();
-    if (!obsolete_segments_.empty() && !obsolete_segments_.back().is_marked_for_erasure &&
-        obsolete_segments_.back().file.is_open() &&
-        obsolete_segments_.back().size_bytes == options_.segment_bytes) {
-      LogSegment segment = std::move(obsolete_segments_.back());
-      obsolete_segments_.pop_back();
-      retire_segment(std::move(segment));
-      continue;
-    }
+    if (co_await recycle_obsolete_segment()) continue;
     {
       // Writes stop if the active segment fills first.
       const BacklogReporter backlog_reporter(SchedulingClass::flush, 1);

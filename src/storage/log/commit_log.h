@@ -147,6 +147,7 @@ class CommitLog {
   Task<> switch_segment(LogSequence first_sequence, size_t min_size_bytes);
   Task<LogSegment> create_large_segment(size_t size_bytes);
   Task<> add_spare_segment();
+  Task<bool> recycle_obsolete_segment();
   Task<> maintain_spare_segments();
   Task<> remove_obsolete_segments();
   Task<> repack_retained_segments();
@@ -155,6 +156,7 @@ class CommitLog {
   const CommitLogOptions options_;
   const size_t batch_capacity_;
   LogSequence next_sequence_ = 1;
+  LogSequence recovered_end_sequence_ = 1;
   LogSequence durable_sequence_ = 0;
   LogSequence flushed_sequence_ = 0;
   LogSequence first_retained_sequence_ = options_.first_retained_sequence;

@@ -506,6 +506,27 @@ TEST_F(CommitLogTest, LongBacklogKeepsFewFilesOpen) {
   EXPECT_THAT(find_missing_records(130 * 128), testing::IsEmpty());
 }
 
+TEST_F(CommitLogTest, RecyclesTheClosedSegmentsOfAReleasedBacklog) {
+  options_.retains_log_at_open = true;
+  ASSERT_OK(reopen_store());
+  const auto fill_segments = [&](int segment_count) {
+    for (int count = 0; count < segment_count; ++count) {
+      ASSERT_OK(write_partition(make_key("key"), encode_row(0, 0, 60_KiB)));
+    }
+  };
+  fill_segments(200);
+  ASSERT_OK(flush_memtables());
+  simulation_.run_for(1s);  // Until the spare segment is complete.
+  const std::vector<std::string> paths = disk_.list_files("/data/log");
+  run_task([&] { store_->set_log_retention(150); });
+  fill_segments(4);
+  write_records(0, 10);
+  EXPECT_THAT(disk_.list_files("/data/log"), testing::IsSubsetOf(paths));
+  ASSERT_OK(reopen_store());
+  EXPECT_FALSE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(10), testing::IsEmpty());
+}
+
 TEST_F(CommitLogTest, ReportsADamagedStretchOnlyOnce) {
   write_records(0, 10);
   machine_.cut_power();
