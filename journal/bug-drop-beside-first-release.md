@@ -11,3 +11,5 @@ drivers would repeat an `Unavailable` statement on another node. A node of 0.1.0
 **Cost.** Those statements are unavailable from the first upgraded node until all nodes have been up with a later version.
 
 **Test.** `RemovalBarrierTest.DropIsRefusedWhileANodeMayRunTheFirstRelease`.
+
+**Open.** `test_first_release_refuses_a_drop_in_a_mixed_cluster` is an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** A statement's time limit started with its execution, not with its arrival. A node that relays a proposal to the leader had no limit at all.
 
-**Fix.** A schema or role statement is refused if it may have waited for 2 s before its execution, or for 10 s before its proposal. A relay passes a proposal on
+**Fix.** A schema or role statement is refused if it may have waited for 2 s at a paused node, or for 10 s before its proposal. A relay passes a proposal on
 only if the log has no entry that the sender lacked; otherwise it returns those entries, and a sender that still waits proposes again.
 
 `ALTER KEYSPACE` without a factor had a related fault: it copied the current factors before it waited, and could undo a concurrent change. It now changes none.
@@ -14,3 +14,9 @@ only if the log has no entry that the sender lacked; otherwise it returns those 
 **Cost.** A relayed proposal takes one more round trip. A client whose timeout is shorter than the server's limit, or a network that delays the statement, can still see it applied later.
 
 **Tests.** `MissedRemovalTest.DropThatWaitedAtAPausedNodeIsRefused`, `AlterKeyspaceWithoutAFactorUndoesNoConcurrentChange` and `LateProposalTest.PausedRelayDropsNoNewTable`.
+
+**Regression.** At first the limit of 2 s also applied without a pause. An independent model that tested the fence pipelined 300 `CREATE TABLE`
+statements, and 68 were refused for having waited behind the others. That wait now counts only toward the 10 s, as the wait for the node's earlier proposals did.
+Test: `MissedRemovalTest.SchemaStatementsThatWaitForEachOtherAreNotLate`.
+
+**Open.** `MissedRemovalTest.TruncateThatTheNetworkDelayedStillDiscardsLaterWrites` is an expected failure.

@@ -26,3 +26,9 @@ and an unprepared scan, large read or schema statement is compiled twice. Throug
 ## Tests
 
 `WaitingStatementTest.DelaysNoLookupOfAnyConnection`, `NodeTest.ConnectionThatHoldsAllRequestMemoryStopsNoOther`.
+
+## Regression: repeated Unprepared
+
+An independent model that tested the schema fence saw 924 prepared scans get `Unprepared` three times in a row. PREPARE requests are ordinary, so
+they overtook a queued scan and evicted its statement. A request that moves to another class now reserves its statement, and the cache evicts reserved statements
+last. Keeping the plan in the request was rejected on paper, because that memory would have no bound. Test: `MissedRemovalTest.QueuedScanKeepsItsPreparedStatement`.

@@ -23,3 +23,6 @@ replica makes every coordinator with an older epoch fetch it. A write at `ONE` o
 
 **Tests.** `MissedRemovalLevelTest.WriteDoesNotGetARemovedDefaultTtl`, `WriteGetsANewDefaultTtl` and `WriteFollowsAFieldNameToAnotherField`,
 `MissedRemovalTest.ReadKnowsAnAddedField` and its neighbours, and the default TTLs of the simulation's `table_change`.
+
+**Open.** Without any fault, an unlogged batch over two tables can fail while one of them is redefined, as in the table's last row.
+`MissedRemovalTest.AlterWithoutAFaultStillFailsUnloggedBatchesOfTwoTables` is an expected failure.

@@ -17,3 +17,6 @@ core sends at most 80 renewals per second for each lease.
 
 **Tests.** `MissedRemovalLevelTest.WriteOfADroppedColumnFailsAndStoresNothing`, now at every level, and `MissedRemovalTest.LeaseOfABusyTableAddsNoRoundTrip`.
 The simulation requires every write to one partition to be complete if any part of it is read.
+
+**Timeouts.** With request timeouts of 8 and 150 ms on saturated CPUs, an independent model that tested the fence counted 1.4 to 2 times as many write timeouts as on 0.2.0.
+In short runs of its load without faults, the timeouts were 10% and 14% of the successful writes with leases, and 9% in a build that skipped them. The runs vary too much to tell the round trip's share.

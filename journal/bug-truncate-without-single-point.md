@@ -23,3 +23,12 @@ a quorum is down. If a quorum fails in the seconds before its detection, the who
 
 **Tests.** `TruncationOrderTest.*`, `RemovalBarrierTest.TableIsHeldAcrossARestartUntilEveryQuorumHasItsRedefinition`, and the order of
 surviving rows in the simulation's final scan.
+
+**Regressions.** An independent model that tested the fence found two.
+
+- Requests kept their admission memory while they waited for a held table, so 38 of 265 reads of another table failed as `Overloaded`. From 750 ms after
+  a core's first wait for a hold, only one request at a time waits and the others are `Unavailable`. Refusing all of them would fail a client's first request after
+  a slow but successful `TRUNCATE`. Other tables can still be delayed during those 750 ms. Test: `TruncationOrderTest.LongHoldDelaysNoOtherTable`.
+- A node of 0.2.0 commits a change of the default TTL without checking for quorums, and does not count as fenced. With one replica down, upgraded nodes
+  held the table until it returned. No table is held below feature level 2: earlier versions hold nothing, so a mixed cluster has no single point of effect either way.
+  Test: `test_alter_through_an_earlier_release_holds_no_table`.

@@ -12,3 +12,6 @@ itself and writes at `ONE` stay available. The check follows the log's barrier, 
 **Cost.** A name cannot be reused while a replica that missed its `DROP` is down.
 
 **Tests.** `MissedRemovalLevelTest.WriteReachesARecreatedTable` and `WriteReachesAColumnThatWasAddedAgain`.
+
+**Open.** Version 0.2.0 does not record the name of a dropped column. If a replica still lacks that `DROP` at the upgrade, adding the column again waits only
+for quorums. `test_column_dropped_before_the_upgrade_needs_all_replicas_to_be_added` is an expected failure.

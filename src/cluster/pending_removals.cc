@@ -213,6 +213,8 @@ void PendingRemovals::release_tables(const Removal& redefinition) {
 }
 
 std::set<TableId> PendingRemovals::list_held_tables(const Schema& schema) const {
+  // Nodes of earlier versions hold nothing, and commit a redefinition without an available quorum.
+  if (schema.feature_level < kFenceFeatureLevel) return {};
   std::set<TableId> table_ids;
   for (const auto& [keyspace, removals] : by_keyspace) {
     for (const auto& [name, removal] : removals) {

@@ -15,8 +15,6 @@ constexpr Duration kLeaseExpiryDelay = kSchemaLeaseDuration * 6 / 5;
 constexpr Duration kQueryTimeout = 500ms;
 constexpr Duration kReleaseAttemptTimeout = 5s;
 constexpr size_t kQueriedPeerCount = 3;
-// Below it, replicas refuse only the requests that precede a DROP or a TRUNCATE.
-constexpr uint16_t kFenceFeatureLevel = 2;
 
 struct RemovalsResponse {
   uint64_t change_count = 0;  // Of the responder's schema.

@@ -162,6 +162,10 @@ Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& sess
       request.text, std::string(request.keyspace.value_or(session.keyspace)));
 }
 
+std::shared_ptr<void> QueryProcessor::reserve_statement(Bytes id) {
+  return statements_->get_cache().reserve_statement(id);
+}
+
 StatementKind QueryProcessor::find_statement_kind(Bytes id) {
   const StatementPointer* const statement = statements_->get_cache().find_statement(id);
   return statement == nullptr ? StatementKind::without_rows : get_statement_kind(**statement);

@@ -76,6 +76,8 @@ class QueryProcessor {
                                    Response& response, ArrivalInterval arrival);
   // Returns `without_rows` if `id` is unknown.
   StatementKind find_statement_kind(Bytes id);
+  // See StatementCache::reserve_statement().
+  std::shared_ptr<void> reserve_statement(Bytes id);
 
   // Like execute_request(), but a SELECT keeps its state in the empty `select`, and may end later
   // through `listener`. Nothing is returned in that case, and a cached read needs no coroutine.

@@ -36,15 +36,39 @@ Result<> StatementCache::insert_statement(Bytes id, StatementPointer statement) 
     return make_invalid_error("the prepared statement needs {} bytes; the limit is {}", size,
                               limit);
   }
+  std::weak_ptr<void> reservation;
+  if (find_statement(id) != nullptr) reservation = entries_.front().reservation;
   erase_statement(id);
-  while (used_bytes_ + size > capacity_bytes_) erase_key(entries_.back().key);
+  evict_statements(size);
   used_bytes_ += size;
-  entries_.emplace_front(make_key(id), std::move(statement));
+  entries_.emplace_front(make_key(id), std::move(statement), std::move(reservation));
   index_.emplace(make_key(id), entries_.begin());
   return {};
 }
 
 void StatementCache::erase_statement(Bytes id) { erase_key(make_key(id)); }
+
+std::shared_ptr<void> StatementCache::reserve_statement(Bytes id) {
+  if (find_statement(id) == nullptr) return nullptr;
+  std::shared_ptr<void> reservation = entries_.front().reservation.lock();
+  if (reservation == nullptr) {
+    reservation = std::make_shared<std::monostate>();
+    entries_.front().reservation = reservation;
+  }
+  return reservation;
+}
+
+void StatementCache::evict_statements(size_t needed_bytes) {
+  size_t skipped_count = 0;
+  while (used_bytes_ + needed_bytes > capacity_bytes_) {
+    if (entries_.back().reservation.expired() || skipped_count >= entries_.size()) {
+      erase_key(entries_.back().key);
+    } else {
+      entries_.splice(entries_.begin(), entries_, std::prev(entries_.end()));
+      ++skipped_count;
+    }
+  }
+}
 
 void StatementCache::erase_key(Key key) {
   const auto node = index_.extract(key);

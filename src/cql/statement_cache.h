@@ -20,6 +20,9 @@ class StatementCache {
   // Errors: invalid_argument: the statement exceeds an eighth of the capacity.
   Result<> insert_statement(Bytes id, StatementPointer statement);
   void erase_statement(Bytes id);
+  // While the result exists, statements without such a reservation are evicted first. Returns
+  // nullptr if `id` is unknown.
+  std::shared_ptr<void> reserve_statement(Bytes id);
 
   size_t get_statement_count() const { return entries_.size(); }
 
@@ -28,8 +31,10 @@ class StatementCache {
   struct Entry {
     Key key;
     StatementPointer statement;
+    std::weak_ptr<void> reservation;
   };
 
+  void evict_statements(size_t needed_bytes);
   void erase_key(Key key);
 
   const size_t capacity_bytes_;

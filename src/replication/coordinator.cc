@@ -6,6 +6,7 @@
 #include "replication/read/range_scan.h"
 #include "replication/read/read_relay.h"
 #include "replication/replica/read_handler.h"
+#include "replication/request/held_requests.h"
 
 namespace widecore::replication {
 
@@ -41,7 +42,7 @@ struct Coordinator::Components {
   template <typename Function>
   std::invoke_result_t<Function> run_after_release(TableId table_id, MonotonicTime deadline,
                                                    Function start_request) {
-    if (!co_await cluster.wait_for_table_release(table_id, deadline)) {
+    if (!co_await held_requests.wait_for_release(table_id, deadline)) {
       co_return metrics.report_failure(
           {ErrorCode::unavailable,
            "the table waits until a quorum of each of its ranges has saved its last schema change; "
@@ -69,6 +70,7 @@ struct Coordinator::Components {
   ReadHandler read_handler{rpc, local_replica, gate, tracked_read_rule, metrics};
   HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
 
+  HeldRequests held_requests{cluster};
   RequestPlanner planner{directory, gate, metrics};
   ReadRoundFactory read_rounds{rpc, selector, deliveries, gate, metrics};
   Forwarder forwarder{planner, read_rounds};

@@ -1,12 +1,34 @@
 """Rolling upgrades from the earlier releases, under load and with stored data."""
 
+import signal
 from pathlib import Path
 
 import pytest
+from cassandra import InvalidRequest, Unavailable
+from cassandra.cluster import Session
 
 from faults.scenario import Scenario
-from harness.cluster import ClusterOptions
+from harness.cluster import ClusterOptions, LocalCluster, Node, wait_until
+from harness.known_issues import assert_promise, expect_failure
+from harness.load import create_records_table, write_records
 from harness.releases import run_release_cluster
+
+SMALL_CLUSTER = ClusterOptions(3, 1, "128M")
+
+
+def upgrade_node(cluster: LocalCluster, node: Node) -> None:
+    """Does not wait until the other nodes can serve without `node`."""
+    node.send_signal(signal.SIGTERM)
+    wait_until(lambda: not node.is_running(), "the node stops")
+    cluster.start_node(node)
+
+
+def is_refused(session: Session, statement: str) -> bool:
+    try:
+        session.execute(statement)
+    except (InvalidRequest, Unavailable):
+        return True
+    return False
 
 
 @pytest.mark.usefixtures("private_namespaces")
@@ -26,3 +48,49 @@ def test_rolling_upgrade_keeps_every_write(version: str, tmp_path: Path) -> None
                 cluster.start_node(node)
                 scenario.wait_for_progress()
         scenario.check_final_state()
+
+
+def test_alter_through_an_earlier_release_holds_no_table(tmp_path: Path) -> None:
+    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
+        upgraded_node, old_node, stopped_node = cluster.nodes
+        old_session = create_records_table(cluster.open_session(old_node))
+        cluster.stop_node_safely(upgraded_node)
+        cluster.start_node(upgraded_node)
+        cluster.stop_node_safely(stopped_node)
+        old_session.cluster.max_schema_agreement_wait = 0
+        old_session.execute("ALTER TABLE records WITH default_time_to_live = 86400")
+        wait_until(
+            lambda: "applied schema change 3" in upgraded_node.read_log(), "the ALTER arrives"
+        )
+        session = cluster.open_session(upgraded_node)
+        session.set_keyspace("ks")
+        write_records(session, range(10))
+        assert len(list(session.execute("SELECT * FROM records"))) == 10
+
+
+@expect_failure("0.1.0 does not refuse the statements that are unsafe in a mixed cluster")
+def test_first_release_refuses_a_drop_in_a_mixed_cluster(tmp_path: Path) -> None:
+    with run_release_cluster("0.1.0", tmp_path, SMALL_CLUSTER) as cluster:
+        upgraded_node, old_node, _ = cluster.nodes
+        old_session = create_records_table(cluster.open_session(old_node))
+        cluster.stop_node_safely(upgraded_node)
+        cluster.start_node(upgraded_node)
+        with pytest.raises(InvalidRequest, match="refused until all nodes have been upgraded"):
+            cluster.open_session(upgraded_node).execute("DROP TABLE ks.records")
+        assert_promise(is_refused(old_session, "DROP TABLE records"), "the DROP was executed")
+
+
+@expect_failure("0.2.0 does not record the name of a dropped column")
+def test_column_dropped_before_the_upgrade_needs_all_replicas_to_be_added(tmp_path: Path) -> None:
+    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
+        session = create_records_table(cluster.open_session(cluster.nodes[0]))
+        cluster.stop_node_safely(cluster.nodes[2])
+        session.cluster.max_schema_agreement_wait = 0
+        session.execute("ALTER TABLE records DROP value")
+        for node in cluster.nodes[:2]:
+            upgrade_node(cluster, node)
+        session = cluster.open_session(cluster.nodes[0])
+        assert_promise(
+            is_refused(session, "ALTER TABLE ks.records ADD value blob"),
+            "the column was added while a replica lacks its DROP",
+        )

@@ -4,6 +4,7 @@
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
+#include "protocol/handshake.h"
 #include "server/admin/health.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
@@ -24,6 +25,31 @@ constexpr std::string_view kSetDefaultTtl =
 constexpr std::string_view kResetDefaultTtl =
     "ALTER TABLE simulation.t WITH default_time_to_live = 0";
 
+template <typename Request>
+ByteBuffer make_frame(const Request& request) {
+  ByteBuffer frame;
+  protocol::append_request_frame(frame, 0, request);
+  return frame;
+}
+
+ByteBuffer make_query_frame(std::string_view text,
+                            ConsistencyLevel consistency = ConsistencyLevel::quorum) {
+  return make_frame(protocol::QueryRequest{text, {.consistency = consistency}});
+}
+
+// `pattern` has a placeholder for the index of the frame.
+std::vector<ByteBuffer> make_query_frames(std::string_view pattern, size_t frame_count) {
+  std::vector<ByteBuffer> frames(frame_count);
+  for (size_t index = 0; index < frame_count; ++index) {
+    frames[index] = make_query_frame(fmt::format(fmt::runtime(pattern), index));
+  }
+  return frames;
+}
+
+size_t count_failures(std::span<const DirectReply> replies) {
+  return std::ranges::count_if(replies, [](const DirectReply& reply) { return !reply.message; });
+}
+
 class MissedRemovalTest : public testing::Test, protected ClusterFixture {
  protected:
   explicit MissedRemovalTest(int node_count = 3) : ClusterFixture(node_count) {}
@@ -37,10 +63,15 @@ class MissedRemovalTest : public testing::Test, protected ClusterFixture {
   }
 
   Task<DirectReply> send_query(size_t node, std::string_view text, ConsistencyLevel consistency) {
-    ByteBuffer frame;
-    protocol::append_request_frame(frame, 0,
-                                   protocol::QueryRequest{text, {.consistency = consistency}});
-    return send_direct_request(cluster.get_machine(node).get_address(), std::move(frame), 20s);
+    return send_direct_request(cluster.get_machine(node).get_address(),
+                               make_query_frame(text, consistency), 20s);
+  }
+  // Pipelines `frames` on one connection to node 0.
+  Task<std::vector<DirectReply>> send_frames(std::vector<ByteBuffer> frames) {
+    return send_direct_requests(cluster.get_machine(0).get_address(), std::move(frames), 20s);
+  }
+  std::vector<DirectReply> execute_frames(std::vector<ByteBuffer> frames) {
+    return simulation.run_task(client, [&] { return send_frames(std::move(frames)); });
   }
   Result<ByteBuffer> execute_query(size_t node, std::string_view text,
                                    ConsistencyLevel consistency = ConsistencyLevel::quorum) {
@@ -259,6 +290,84 @@ TEST_F(MissedRemovalTest, DropThatWaitedAtAPausedNodeIsRefused) {
   EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U);
 }
 
+// An expected failure: a node cannot tell how long the network has delayed a statement.
+TEST_F(MissedRemovalTest, TruncateThatTheNetworkDelayedStillDiscardsLaterWrites) {
+  client.spawn_task([&]() -> Task<> {
+    Result<Socket> socket = co_await connect_to({cluster.get_machine(0).get_address(), 9042}, {});
+    simulation.set_link_delay(client, cluster.get_machine(0), 4s);
+    protocol::append_startup_frame(socket->get_output(), 1, {});
+    socket->get_output().append(make_query_frame("TRUNCATE simulation.t"));
+    std::ignore = co_await socket->wait_for_input(1, kNoDeadline);
+  });
+  simulation.run_for(3s);
+  ASSERT_OK(execute_query(1, "TRUNCATE simulation.t"));
+  ASSERT_OK(execute_query(1, kInsertRow));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U), "kSelectRow");
+}
+
+// An expected failure: see journal/bug-stale-table-definition.md.
+TEST_F(MissedRemovalTest, AlterWithoutAFaultStillFailsUnloggedBatchesOfTwoTables) {
+  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
+  const std::string batch = fmt::format(
+      "BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) APPLY BATCH",
+      kInsertRow);
+  for (const size_t peer : {0, 1}) {
+    simulation.set_link_delay(cluster.get_machine(peer), cluster.get_machine(2), 30ms);
+  }
+  std::vector<DirectReply> replies;
+  for (int index = 0; index < 500; ++index) {
+    client.spawn_task([&, index]() -> Task<> {
+      co_await sleep_for(index * 3ms);
+      replies.push_back(co_await send_query(index % 3, batch, ConsistencyLevel::quorum));
+    });
+  }
+  for (int index = 0; replies.size() < 500; ++index) {
+    ASSERT_OK(execute_query(0, index % 2 == 0 ? kSetDefaultTtl : kResetDefaultTtl));
+  }
+  std::set<std::string> errors;
+  for (const DirectReply& reply : replies) {
+    if (!reply.message) errors.insert(reply.message.error().message);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, testing::IsEmpty()),
+                          "was altered during the request");
+}
+
+TEST_F(MissedRemovalTest, SchemaStatementsThatWaitForEachOtherAreNotLate) {
+  for (const size_t node : {0, 1, 2}) {
+    simulation.set_link_delay(cluster.get_machine(node), cluster.get_machine((node + 1) % 3), 25ms);
+  }
+  // Only two statements of this size have admission memory at a time.
+  const std::string pattern =
+      "CREATE TABLE simulation.t{} (id int PRIMARY KEY)" + std::string(15_KiB, ' ');
+  const Duration start_time = simulation.get_elapsed_time();
+  EXPECT_EQ(count_failures(execute_frames(make_query_frames(pattern, 80))), 0U);
+  EXPECT_GT(simulation.get_elapsed_time() - start_time, 3s);
+}
+
+TEST_F(MissedRemovalTest, QueuedScanKeepsItsPreparedStatement) {
+  std::vector<ByteBuffer> frames;
+  for (const std::string_view text :
+       {std::string_view("SELECT id FROM simulation.t"), kSelectRow}) {
+    frames.push_back(make_frame(protocol::PrepareRequest{text}));
+  }
+  const std::vector<DirectReply> prepared = execute_frames(std::exchange(frames, {}));
+  const auto add_execution = [&](const DirectReply& reply) {
+    ByteReader reader(reply.message.value());
+    protocol::read_int(reader);
+    frames.push_back(make_frame(protocol::ExecuteRequest{protocol::read_string(reader),
+                                                         {.consistency = ConsistencyLevel::all}}));
+  };
+  simulation.set_link_delay(cluster.get_machine(0), cluster.get_machine(1), 100ms);
+  for (int index = 0; index < 6; ++index) add_execution(prepared[0]);
+  for (int index = 0; index < 2000; ++index) {
+    frames.push_back(make_frame(
+        protocol::PrepareRequest{fmt::format("SELECT * FROM simulation.t WHERE id = {}", index)}));
+  }
+  EXPECT_EQ(count_failures(execute_frames(std::exchange(frames, {}))), 0U);
+  add_execution(prepared[1]);
+  EXPECT_EQ(get_error_code(execute_frames(std::move(frames))[0].message), ErrorCode::unprepared);
+}
+
 // Five nodes, of which two are a quorum of some ranges of the table `partial.t`.
 class TruncationOrderTest : public MissedRemovalTest {
  protected:
@@ -272,6 +381,15 @@ class TruncationOrderTest : public MissedRemovalTest {
     ASSERT_OK(execute_query(0, "CREATE TABLE partial.t (k int, id int, PRIMARY KEY (k, id))"));
   }
 
+  // Creates `single.t`, whose TRUNCATE node 4 cannot save.
+  void create_held_table() {
+    ASSERT_OK(execute_query(0,
+                            "CREATE KEYSPACE single WITH replication = "
+                            "{'class': 'SimpleStrategy', 'replication_factor': 1}"));
+    ASSERT_OK(execute_query(0, "CREATE TABLE single.t (k int PRIMARY KEY)"));
+    cluster.get_machine(4).get_disk().get_options().write_error_probability = 1;
+    ASSERT_FALSE(execute_query(0, "TRUNCATE single.t"));
+  }
   void start_truncation(size_t node) {
     truncation_.reset();
     acknowledged_ids_.clear();
@@ -327,12 +445,7 @@ TEST_F(TruncationOrderTest, SlowDisksLoseNoWriteAfterASurvivingOne) {
 }
 
 TEST_F(TruncationOrderTest, HeldTableIsUnavailableAndReported) {
-  ASSERT_OK(execute_query(0,
-                          "CREATE KEYSPACE single WITH replication = "
-                          "{'class': 'SimpleStrategy', 'replication_factor': 1}"));
-  ASSERT_OK(execute_query(0, "CREATE TABLE single.t (k int PRIMARY KEY)"));
-  cluster.get_machine(4).get_disk().get_options().write_error_probability = 1;
-  ASSERT_FALSE(execute_query(0, "TRUNCATE single.t"));
+  ASSERT_NO_FATAL_FAILURE(create_held_table());
   for (const std::string_view text :
        {"INSERT INTO single.t (k) VALUES (1)", "SELECT * FROM single.t WHERE k = 1",
         "SELECT * FROM single.t"}) {
@@ -343,6 +456,19 @@ TEST_F(TruncationOrderTest, HeldTableIsUnavailableAndReported) {
   const server::HealthReport report = simulation.run_task(
       cluster.get_machine(0), [&] { return server::assess_health(cluster.get_node(0)); });
   EXPECT_THAT(report.problems, testing::Contains(testing::HasSubstr("requests for single.t")));
+}
+
+TEST_F(TruncationOrderTest, LongHoldDelaysNoOtherTable) {
+  ASSERT_NO_FATAL_FAILURE(create_held_table());
+  for (int step = 0; step < 30; ++step) {
+    client.spawn_task([this]() -> Task<> {
+      co_await send_frames(make_query_frames("SELECT * FROM single.t WHERE k = {}", 200));
+    });
+    simulation.run_for(50ms);
+  }
+  const Duration start_time = simulation.get_elapsed_time();
+  EXPECT_OK(execute_query(0, kSelectRow));
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 50ms);
 }
 
 TEST_F(TruncationOrderTest, PartitionLosesNoWriteAfterASurvivingOne) {

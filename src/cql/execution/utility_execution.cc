@@ -10,7 +10,7 @@
 namespace widecore::cql {
 namespace {
 
-constexpr Duration kMaxAgeAtStart = 2s;
+constexpr Duration kMaxAgeAfterPause = 2s;
 constexpr Duration kMaxAgeAtProposal = 10s;
 
 Result<> use_keyspace(const ExecutionServices& services, const UseStatement& statement,
@@ -102,7 +102,12 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   }
   const MonotonicTime arrival_time =
       std::min({arrival.earliest, arrival.stall_start_time, get_monotonic_time()});
-  CO_RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtStart));
+  PauseDetector& pauses = services.pause_detector;
+  pauses.record_activity();
+  // The pause may also have begun while the statement was queued.
+  if (pauses.is_affected_by_pause(std::max(arrival_time, pauses.get_pause_start_time()))) {
+    CO_RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAfterPause));
+  }
   const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
     RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
     // The statement was authorized with this node's schema, which may lack a revocation.

@@ -59,6 +59,7 @@ class AdmissionQueue {
     // The connection's keyspace at the first classification, which a later USE must not change.
     std::optional<std::string> keyspace;
     std::optional<cql::StatementKind> statement_kind;  // Absent while it is unknown.
+    std::shared_ptr<void> statement_reservation;       // See StatementCache::reserve_statement().
     // Set by enqueue_request().
     Client* client = nullptr;
     MonotonicTime arrival_time;

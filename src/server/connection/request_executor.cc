@@ -43,6 +43,12 @@ size_t find_size_entry(const QueuedRequest& request) {
                                            request.statement_kind == StatementKind::scan);
 }
 
+// `request` is an uncompressed EXECUTE.
+Bytes read_statement_id(const QueuedRequest& request) {
+  ByteReader reader(get_message(request).value_or(Bytes()));
+  return protocol::read_string(reader);
+}
+
 bool may_return_rows(const QueuedRequest& request) {
   return request.statement_kind != StatementKind::without_rows &&
          request.statement_kind != StatementKind::metadata_change;
@@ -108,8 +114,7 @@ const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
 std::optional<StatementKind> RequestExecutor::find_statement_kind(const QueuedRequest& request) {
   if (request.header.opcode != Opcode::execute) return StatementKind::without_rows;
   if (is_compressed(request)) return std::nullopt;
-  ByteReader reader(get_message(request).value_or(Bytes()));
-  return services_.processor.find_statement_kind(protocol::read_string(reader));
+  return services_.processor.find_statement_kind(read_statement_id(request));
 }
 
 std::optional<size_t> RequestExecutor::estimate_response_size(const QueuedRequest& request) const {
@@ -134,6 +139,17 @@ RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
     request.keyspace = handshake_.get_session().keyspace;
   }
   if (request.header.opcode != Opcode::query) request.statement_kind = find_statement_kind(request);
+  const RequestClass request_class = select_request_class(request);
+  // PREPARE requests are ordinary, so any number of them can overtake this request.
+  if (request_class != RequestClass::ordinary && request.header.opcode == Opcode::execute &&
+      !is_compressed(request)) {
+    request.statement_reservation =
+        services_.processor.reserve_statement(read_statement_id(request));
+  }
+  return request_class;
+}
+
+RequestClass RequestExecutor::select_request_class(const QueuedRequest& request) const {
   if (request.statement_kind == StatementKind::scan) return RequestClass::scan;
   if (request.statement_kind == StatementKind::metadata_change)
     return RequestClass::metadata_change;

@@ -48,6 +48,7 @@ class RequestExecutor final : private AdmissionQueue::Client {
 
   // `request` is not a QUERY. Returns nothing if it is a compressed EXECUTE.
   std::optional<cql::StatementKind> find_statement_kind(const QueuedRequest& request);
+  RequestClass select_request_class(const QueuedRequest& request) const;
   // Of the response, or of the largest partition read if that is more. Nothing: it is unknown.
   std::optional<size_t> estimate_response_size(const QueuedRequest& request) const;
   void store_estimate(RequestState& state) const;
