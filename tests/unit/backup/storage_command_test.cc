@@ -39,6 +39,8 @@ TEST_F(StorageCommandTest, NoStopIsSafeBesideAReplicaWhoseFlushFails) {
 // A known issue: the process exits instead of refusing writes and serving reads.
 TEST_F(StorageCommandTest, NodeKeepsRunningAfterAFailedLogWrite) {
   create_table(1);
+  // A fault while a spare segment is being prepared only makes the log refuse writes.
+  simulation_.run_for(5s);
   disk_.get_options().write_error_probability = 1;
   ASSERT_FALSE(send_query("DELETE FROM ks.t WHERE k = 0"));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster_.get_machine(0).get_exit_status(), EXIT_FAILURE),
