@@ -54,8 +54,7 @@ def test_alter_through_an_earlier_release_holds_no_table(tmp_path: Path) -> None
     with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
         upgraded_node, old_node, stopped_node = cluster.nodes
         old_session = create_records_table(cluster.open_session(old_node))
-        cluster.stop_node_safely(upgraded_node)
-        cluster.start_node(upgraded_node)
+        upgrade_node(cluster, upgraded_node)
         cluster.stop_node_safely(stopped_node)
         old_session.cluster.max_schema_agreement_wait = 0
         old_session.execute("ALTER TABLE records WITH default_time_to_live = 86400")
@@ -73,8 +72,7 @@ def test_first_release_refuses_a_drop_in_a_mixed_cluster(tmp_path: Path) -> None
     with run_release_cluster("0.1.0", tmp_path, SMALL_CLUSTER) as cluster:
         upgraded_node, old_node, _ = cluster.nodes
         old_session = create_records_table(cluster.open_session(old_node))
-        cluster.stop_node_safely(upgraded_node)
-        cluster.start_node(upgraded_node)
+        upgrade_node(cluster, upgraded_node)
         with pytest.raises(InvalidRequest, match="refused until all nodes have been upgraded"):
             cluster.open_session(upgraded_node).execute("DROP TABLE ks.records")
         assert_promise(is_refused(old_session, "DROP TABLE records"), "the DROP was executed")
