@@ -97,15 +97,16 @@ Result<> check_moving_spans_are_complete(const RecoveryContext& context,
                     describe_broken_links(context));
 }
 
-// check_copies_reach_quorum() ensures that the active replicas suffice.
-Task<Result<>> pull_span(const RecoveryCore& core, const cluster::Topology& topology,
-                         const ReplicatedSpan& part) {
-  for (const NodeId source : part.other_replicas) {
-    if (!topology.is_active(source)) continue;
+// Copies the calling core's rows of those `parts` that `source` replicates.
+Task<Result<>> pull_spans(const RecoveryCore& core, std::span<const ReplicatedSpan> parts,
+                          NodeId source) {
+  const auto pull_span = [&core, source](const ReplicatedSpan& part) -> Task<Result<>> {
+    if (std::ranges::count(part.other_replicas, source) == 0) co_return Result<>();
     CO_RETURN_IF_ERROR(
         co_await core.repair->pull_from_complete_peer(source, {part.span, {part.table_id}}));
-  }
-  co_return Result<>();
+    co_return Result<>();
+  };
+  return run_concurrently(parts, pull_span, ErrorPolicy::stop);
 }
 
 // Whether only a repair gives the new replica `peer` what it needs of `part` from a core whose log
@@ -265,15 +266,13 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
         parts, std::back_inserter(shrinking_parts), [&](const ReplicatedSpan& part) {
           return part.is_shrinking && std::ranges::count(table_ids, part.table_id) != 0;
         });
-    for (const Result<>& result : co_await context_.run_on_cores([&](const RecoveryCore& core) {
-           return run_concurrently(
-               std::span(std::as_const(shrinking_parts)),
-               [&core, &topology = metadata->get_topology()](const ReplicatedSpan& part) {
-                 return pull_span(core, topology, part);
-               },
-               ErrorPolicy::stop);
-         })) {
-      CO_RETURN_IF_ERROR(result);
+    for (const NodeId source : list_all_replicas(shrinking_parts)) {
+      // check_copies_reach_quorum() ensures that the active replicas suffice.
+      if (!metadata->get_topology().is_active(source)) continue;
+      CO_RETURN_IF_ERROR(co_await run_activity(
+          fmt::format("it compares the ranges that lose replicas with {}",
+                      context_.format_node(source)),
+          [&](const RecoveryCore& core) { return pull_spans(core, shrinking_parts, source); }));
     }
   }
   // Tracked reads between a new pair of replicas need a repair first.
@@ -300,16 +299,22 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
   const LogPositions positions = (co_await context_.capture_position()).log_positions;
   for (const NodeId peer : peers) {
     CO_RETURN_IF_ERROR(co_await wait_for_replay(peer, positions, transition.stage_epoch));
-    const std::string activity =
-        fmt::format("it repairs moving ranges with {}", context_.format_node(peer));
-    work_->last_error = activity;
-    for (const Result<>& repaired : co_await context_.run_on_cores([&](const RecoveryCore& core) {
-           return repair_moving_spans(core, metadata->get_topology(), parts, peer,
-                                      positions[get_core_id()]);
-         })) {
-      if (repaired) continue;
-      co_return make_error(repaired.error().code, "{}: {}", activity, repaired.error().message);
-    }
+    CO_RETURN_IF_ERROR(co_await run_activity(
+        fmt::format("it repairs moving ranges with {}", context_.format_node(peer)),
+        [&](const RecoveryCore& core) {
+          return repair_moving_spans(core, metadata->get_topology(), parts, peer,
+                                     positions[get_core_id()]);
+        }));
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> TransitionParticipant::run_activity(
+    std::string description, std::function<Task<Result<>>(const RecoveryCore&)> activity) {
+  work_->last_error = description;
+  for (const Result<>& result : co_await context_.run_on_cores(std::cref(activity))) {
+    if (result) continue;
+    co_return make_error(result.error().code, "{}: {}", description, result.error().message);
   }
   co_return Result<>();
 }

@@ -45,6 +45,9 @@ class TransitionParticipant {
   Task<> run_work(std::shared_ptr<Work> work);
   Task<Result<>> copy_ranges(Metadata metadata);
   Task<Result<>> hand_over_ranges(Metadata metadata);
+  // Runs `activity` on every core. Meanwhile `description` is the wait reason in the status.
+  Task<Result<>> run_activity(std::string description,
+                              std::function<Task<Result<>>(const RecoveryCore&)> activity);
   // Completes when no record up to `positions` is pending for `peer` on any core.
   // Errors: conflict: the stage has ended.
   Task<Result<>> wait_for_replay(NodeId peer, const LogPositions& positions,

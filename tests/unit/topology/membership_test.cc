@@ -412,6 +412,23 @@ TEST_F(MembershipTest, JoinNamesTheSourceThatItCannotReach) {
   expect_stored_keys(joining, 1);
 }
 
+TEST_F(MembershipTest, LowerReplicationFactorNamesTheSlowSource) {
+  start_with_data(3);
+  simulation_.set_link_delay(*machines_[2], *machines_[1], 200ms);
+  ASSERT_OK(alter_replication({.replication_factor = 2}));
+  const Duration deadline = simulation_.get_elapsed_time() + 30s;
+  std::set<std::string> descriptions;
+  while (simulation_.get_elapsed_time() < deadline) {
+    descriptions.insert(describe_transition());
+    simulation_.run_for(50ms);
+  }
+  EXPECT_THAT(descriptions,
+              testing::Contains(testing::ContainsRegex(
+                  "10.0.0.[23]:7000: it compares the ranges that lose replicas with 10.0.0.[23]")));
+  ASSERT_TRUE(simulation_.run_until([this] { return !get_topology().transition; }, 1min));
+  expect_stored_keys(1, 1);
+}
+
 TEST_F(MembershipTest, DecommissionProceedsWhileAnotherRackIsDown) {
   for (size_t index = 0; index < 7; ++index)
     locations_.emplace_back("east", std::to_string(index % 3));
