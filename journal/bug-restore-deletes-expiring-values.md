@@ -25,11 +25,15 @@ The other options fell to counterexamples on paper:
 
 The last one is used while a replica runs a release without holds.
 
+At first the confirmed time dated a hold. An independent model that tested the change noted that this time lags after an outage of all
+nodes, and later jumps. A unit test showed that the hold then ended early. The median of the compared clocks now dates it.
+
 ## Cost
 
 A restored table keeps its tombstones and the keys of expired cells for at least one day. `purge_state` has format version 2.
+If half of the clocks or more are ahead during a restore, its hold is longer by their error.
 
 ## Tests
 
 `RestoreTest.ExpiredVersionDoesNotDeleteOneWithALaterExpiry`, `FastClockDeletesNothing`, `ExpiredRowIsDeadForAQueryFromBeforeTheRestore`
-and `DeadDataHidesOlderValuesAfterARestartAJoinAndAPurge`; `PurgeHoldTest.*`.
+and `DeadDataHidesOlderValuesAfterARestartAJoinAndAPurge`; `PurgeHoldTest.*` and `RestoreHoldTest.*`.

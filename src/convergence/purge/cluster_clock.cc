@@ -124,6 +124,11 @@ WallSeconds ClusterClock::get_seconds() {
                            ClockEstimate::compute_unix_time(*estimate_.confirmed_offset));
 }
 
+WallSeconds ClusterClock::get_median_seconds() {
+  const Duration offset = estimate_.majority ? estimate_.majority->max_offset : local_offset_;
+  return std::max<int64_t>(get_seconds(), ClockEstimate::compute_unix_time(offset));
+}
+
 Task<> ClusterClock::reset_offsets() {
   confirmed_clock_.reset_offsets();
   peer_offsets_.clear();

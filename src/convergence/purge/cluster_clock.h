@@ -30,6 +30,9 @@ class ClusterClock {
 
   // The Unix time for irreversible decisions: see ConfirmedClock.
   WallSeconds get_seconds();
+  // The median of the compared clocks, or get_seconds() if that is later. It does not lag after an
+  // outage of all nodes.
+  WallSeconds get_median_seconds();
   // Discards all readings, and trusts the present one of the local wall clock.
   Task<> reset_offsets();
 

@@ -363,7 +363,7 @@ Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateR
   if (!request.held_table_ids.empty()) {
     PurgeState addition;
     for (const TableId id : request.held_table_ids)
-      addition.raise_hold_time(id, clock_.get_seconds());
+      addition.raise_hold_time(id, clock_.get_median_seconds());
     CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));
   }
   co_return std::optional(get_state());

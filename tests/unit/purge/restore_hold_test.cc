@@ -1,0 +1,47 @@
+// The duration of a restore's hold of the purge, when the confirmed time lags or a clock is wrong.
+#include "purge_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+class RestoreHoldTest : public PurgeFixture {
+ protected:
+  void hold_table() {
+    const TableId table_id = make_key("a").table_id;
+    ASSERT_OK(run_on_node(0, [&](server::CoreServices& services) {
+      return services.purge->hold_tables({table_id});
+    }));
+  }
+  size_t count_purged_replicas_after(Duration duration) {
+    advance_clocks(duration);
+    advance_horizon("a");
+    compact_all_nodes();
+    size_t replica_count = 0;
+    for (size_t node = 0; node < kNodeCount; ++node) replica_count += is_purged(node, "a");
+    return replica_count;
+  }
+  void expect_hold_of_one_day() {
+    EXPECT_EQ(count_purged_replicas_after(23h), 0U);
+    EXPECT_EQ(count_purged_replicas_after(2h), kNodeCount);
+  }
+};
+
+TEST_F(RestoreHoldTest, HoldAfterAnOutageOfAllNodesLastsOneDay) {
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).kill_process();
+  advance_clocks(72h);
+  start_nodes();
+  hold_table();
+  expect_hold_of_one_day();
+}
+
+TEST_F(RestoreHoldTest, FastClockOfOneReplicaDoesNotExtendAHold) {
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  set_clock_error(1, 72h);
+  simulation.run_for(3s);
+  hold_table();
+  expect_hold_of_one_day();
+}
+
+}  // namespace
+}  // namespace widecore::replication
