@@ -8,7 +8,13 @@ from cassandra import InvalidRequest, Unavailable
 from cassandra.cluster import Session
 
 from faults.scenario import Scenario
-from harness.cluster import ClusterOptions, LocalCluster, Node, wait_until
+from harness.cluster import (
+    ClusterOptions,
+    LocalCluster,
+    Node,
+    create_keyspace,
+    wait_until,
+)
 from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table, write_records
 from harness.releases import run_release_cluster
@@ -48,6 +54,29 @@ def test_rolling_upgrade_keeps_every_write(version: str, tmp_path: Path) -> None
                 cluster.start_node(node)
                 scenario.wait_for_progress()
         scenario.check_final_state()
+
+
+@pytest.mark.usefixtures("private_namespaces")
+def test_upgraded_nodes_take_the_time_from_old_peers(tmp_path: Path) -> None:
+    options = ClusterOptions(cores_per_node=1, settings={"purge_margin_s": 2})
+    with run_release_cluster("0.1.0", tmp_path, options) as cluster:
+        session = cluster.open_session()
+        create_keyspace(session, "ks")
+        session.execute("CREATE TABLE t (k int PRIMARY KEY)")
+        cluster.close_sessions()
+        for node in cluster.nodes:
+            node.wait_until_recovered()
+
+        def get_horizon_age() -> float:
+            return cluster.nodes[0].sum_metric("widecore_purge_horizon_age_seconds")
+
+        # In 0.1.0 only a repair advances the purge fence, the last time that a node has saved.
+        cluster.nodes[0].run_admin_command("repair")
+        wait_until(lambda: get_horizon_age() > 25, "the fence is old")
+        for node in cluster.nodes:
+            cluster.stop_node_safely(node)
+            cluster.start_node(node)
+        wait_until(lambda: get_horizon_age() < 20, "the horizon is current")
 
 
 def test_alter_through_an_earlier_release_holds_no_table(tmp_path: Path) -> None:
