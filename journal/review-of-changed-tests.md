@@ -57,6 +57,25 @@ Seven scripts on real processes needed a step that is now refused or needs the o
 Two such tests remain. `StockRoutingTest.TransientOverloadOfASharedDeviceAddsFewDiskReadsAndEnds` fails with 3 of 12 seeds, once with 47% more disk reads after the overload;
 the cause is unknown. `DiskThatReturnsBetweenTwoSettlingsLeavesNoPartialBatch` misses its expected failure with 1 of 12.
 
+## Second review
+
+Another independent model checked the changes that the first reviewer had written. It ran the three tests with their own seeds only, and the scripts on `e577acc` and `eded327`.
+
+| Change | Verdict |
+|---|---|
+| `SurvivorsShareReplayWithoutDuplicates` (`f118ca1`) | Accepted. All assertions remain exact. The old duration equalled `idle_timeout`, and a takeover after a missing watermark is documented. The loss of that watermark is still inferred, not observed |
+| `UniformlySlowDisksMoveNoReads`, and for links (`0d66eed`) | Accepted. The old samples had about 640 and 1,300 disk reads, so their ratio had a standard deviation of 4.4%; it is now 1.6%. An excess in the first second alone must now reach 25% to fail, but remote and hedged reads keep their limit for that second |
+| A rolled-back node uses a dropped table | Accepted, and stricter. It passes, and `eded327` returns 100 dropped rows |
+| A topology change hides a lost range | Accepted; the checks are unchanged. Both variants pass. On `eded327`, the one with `ALTER` fails, and the one with a join in 1 of 3 runs, so a pass of that one proves little |
+| Missed ranges apply to a new keyspace | Accepted, and stricter. It passes, and fails on `eded327`. Only the run with `ALTER KEYSPACE` still reaches the trigger |
+
+It also adapted two more scripts, which nobody else has reviewed. Each passes on `e577acc` without a failed read, and shows its bug on `eded327`. The controls pass on both.
+
+| Bug | Why the set-up failed | The copy |
+|---|---|---|
+| A resent write crosses a dropped backlog | No write is logged without a schema lease, which needs the paused replica. Also, only 7 of the 100 large unprepared writes were admitted at once | Prepares the writes, and resumes the replica for 2 ms at a time until they are logged. It requires 16 MB of unacknowledged writes after the drop |
+| A cancelled replacement, with all nodes up | No running witness had observed the intact node, so its disk stayed unverified | Runs `accept-data-loss` on that node, never on the erased one, and also requires that all reads succeed |
+
 ## Checks that were loosened earlier
 
 | Check | State |
