@@ -9,7 +9,7 @@
 
 **Fix.** While its disk is verified, a node saves which process of each witness is observing it. It forgets a witness that is down while another peer
 answers. A process counts its own pauses. After a start, only a witness with the saved boot id and pause count verifies a range alone; otherwise every
-quorum with the node needs a witness that has answered. An unverified process does not change the saved set, so further restarts gain nothing. Such nodes
+quorum with the node needs a witness that has answered. An unverified process adds nothing to the saved set, so further restarts gain nothing. Such nodes
 also coordinate no quorum writes, since their agreement on the schema proves nothing. `accept-data-loss` and the removal of the dead node end the wait.
 
 That alone failed `test_quorum_moves_to_a_node_that_missed_writes`, in which one node is always up, but none throughout. So a replica that starts
@@ -18,6 +18,17 @@ stopped before the first table had no witnesses at all, so one that has run sinc
 
 The simulation then showed that a restarted cluster waited for a full node that had dropped writes. Its check of the position now counts. What
 it has dropped or could not observe is not covered, as before.
+
+**Defects of that fix**, found before its release by an independent model that tested restarts, and by a review:
+
+- Indirect probes keep a witness behind a broken link up, so the disk still named it, and it verified an old copy. A witness is now also saved as absent
+  2 s after a failed observation. The cost: if the third replica then dies, a restart waits for it.
+- An unverified node acknowledges writes, but saved no absences, with the same effect. It now saves them.
+- A witness whose log stalled between the fence and the replay counted like a full one, although it had replayed nothing. The two now report different errors.
+- One unverified range, such as one of two replicas beside a dead node, kept the node from saving any witness, so the second rolling restart stopped all
+  keyspaces. The witnesses are now saved with the unverified spans, to which they do not apply.
+- A file of version 1 has no pause counts, so a witness that had ever paused did not verify an upgraded node. Comparing only boot ids would accept a later
+  pause too. Instead, the witness reports its last observation of the previous boot if it has not paused since.
 
 **Rejected.** "The witness has observed an earlier boot": a second restart of the old disk satisfies it. "The witness is verified itself": so is one that
 was paused or cut off for hours.

@@ -19,7 +19,7 @@ constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kPeerStartTimeout = 5s;
 
 // A witness that reports a failure of its own disk has checked the local one, and counts as down.
-// Only older versions report disk_full.
+// A ReplayWaitRequest fails with disk_full only after the replay of the witness's log.
 bool is_disk_failure(const Error& error) {
   return error.code == ErrorCode::replica_failure || error.code == ErrorCode::disk_full;
 }
@@ -28,10 +28,24 @@ bool is_link_failure(const Error& error) {
   return error.code == ErrorCode::connection_failed || error.code == ErrorCode::timeout;
 }
 
+// A witness's own observation proves that it has not paused since, so the saved pause_count, which
+// a file of version 1 lacks, is not compared.
+bool is_observer_active(const RecoveryState& state, NodeId witness,
+                        const InheritedObservation& observation) {
+  if (!observation.witnesses.empty()) {
+    return state.has_active_witness(observation.observer, observation.run);
+  }
+  return state.active_witnesses && state.active_witnesses->contains(witness) &&
+         state.active_witnesses->at(witness).boot_id == observation.run.boot_id;
+}
+
 }  // namespace
 
 void DiskVerifier::start() {
   start_time_ = get_monotonic_time();
+  for (const auto& [table_id, spans] : context_.initial_state.unverified_spans) {
+    for (const TokenSpan span : spans) previously_unverified_.add_span(table_id, span);
+  }
   context_.is_schema_confirmed = context_.get_metadata()->get_topology().count_participants() == 1;
   context_.rpc.register_call_handler<ObservationRequest>(
       std::bind_front(&DiskVerifier::handle_observation, this));
@@ -43,15 +57,16 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
   context_.unreachable_peers.erase(peer);
   if (!outcome && is_link_failure(outcome.error())) context_.unreachable_peers.insert(peer);
   CO_ASSIGN_OR_RETURN(const FenceResponse response, std::move(outcome));
-  const bool was_absent = context_.state.has_active_witness(peer, {});
+  const RecoveryState& initial_state = context_.initial_state;
+  const bool was_absent = initial_state.has_active_witness(peer, {});
   // An earlier version does not tell whether it has restarted.
   if (!response.position || (response.is_new_neighbor && !was_absent) ||
-      context_.state.has_active_witness(peer, response.position->get_observation_run())) {
+      initial_state.has_active_witness(peer, response.position->get_observation_run())) {
     continuous_peers_.insert({peer, {}});
   }
   for (const InheritedObservation& observation : response.inherited_observations) {
-    if (context_.state.has_active_witness(observation.observer, observation.run) &&
-        observation.position.boot_id == context_.state.verified_boot_id &&
+    if (is_observer_active(initial_state, peer, observation) &&
+        observation.position.boot_id == initial_state.verified_boot_id &&
         context_.state.includes_position(observation.position)) {
       continuous_peers_.emplace(peer, observation.witnesses);
     }
@@ -140,7 +155,7 @@ Task<bool> DiskVerifier::query_witnesses() {
     const Result<> outcome = co_await request;
     if (outcome) {
       succeeded_peers.insert(peer);
-    } else if (is_disk_failure(outcome.error()) && fenced_peers_.contains(peer)) {
+    } else if (outcome.error().code == ErrorCode::disk_full && fenced_peers_.contains(peer)) {
       failed_disk_peers_.insert(peer);
     } else if (is_reachable(peer, outcome.error())) {
       // Without a fence, only that time ends the writes that the previous process acknowledged.
@@ -303,7 +318,9 @@ bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
     const auto& [peer, predecessors] = entry;
     return is_heard(peer) && is_holder(peer) && std::ranges::all_of(predecessors, is_holder);
   };
-  if (is_rollback_harmless() || std::ranges::any_of(continuous_peers_, is_continuous) ||
+  const bool was_verified = !previously_unverified_.overlaps_span(part.table_id, part.span);
+  if (is_rollback_harmless() ||
+      (was_verified && std::ranges::any_of(continuous_peers_, is_continuous)) ||
       std::ranges::all_of(holders, has_checked_disk)) {
     return true;
   }

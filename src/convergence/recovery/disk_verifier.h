@@ -57,7 +57,8 @@ class DiskVerifier {
   // The witnesses that continue an observation from the last state of the disk on, each with the
   // nodes that have handed it over.
   std::set<std::pair<NodeId, std::set<NodeId>>> continuous_peers_;
-  // They have checked the disk, but their own disk keeps them from completing the replay.
+  TableSpans previously_unverified_;  // `continuous_peers_` does not apply to these spans.
+  // They have checked the disk and replayed their log, but are too full to serve a pull.
   std::set<NodeId> failed_disk_peers_;
   bool accepts_missing_witnesses_ = false;
   std::string wait_reason_ = "the witnesses have not answered yet";

@@ -46,6 +46,7 @@ Task<Result<>> RecoveryContext::load_state() {
   // Without its purge state, the disk could be from before a purge round and not show it.
   if (!is_purge_state_known()) add_total_loss(true, "its purge state is damaged");
   state.start_boot(get_random()(), positions);
+  initial_state = state;
   co_return co_await save_state();
 }
 
@@ -130,8 +131,18 @@ Task<DiskPosition> RecoveryContext::capture_position() {
 }
 
 void RecoveryContext::record_active_witnesses() {
-  if (!is_disk_verified()) return;
+  if (unverified.has_whole_tables() || !pending_pull_sources.empty()) {
+    auto witnesses = initial_state.active_witnesses.value_or(std::map<NodeId, ObservationRun>());
+    for (const auto& [peer, run] : active_witnesses) {
+      if (run == ObservationRun()) witnesses[peer] = run;
+    }
+    state.active_witnesses = std::move(witnesses);
+    state.unverified_spans = initial_state.unverified_spans;
+    state.verified_boot_id = initial_state.verified_boot_id;
+    return;
+  }
   state.active_witnesses = active_witnesses;
+  state.unverified_spans = unverified.get_spans();
   state.verified_boot_id = state.boots.back().boot_id;
 }
 

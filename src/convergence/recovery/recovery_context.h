@@ -60,7 +60,8 @@ class RecoveryContext {
   // long interval between two calls counts as a pause.
   Task<DiskPosition> capture_position();
   bool is_disk_verified() const { return unverified.is_empty() && pending_pull_sources.empty(); }
-  // Copies `active_witnesses` into the state, if the disk is verified.
+  // Copies `active_witnesses` and `unverified` into the state. While the schema is unverified or a
+  // pull is pending, it records only which witnesses are absent.
   void record_active_witnesses();
 
   cluster::ClusterService& get_cluster() const { return *cores[0].cluster; }
@@ -90,6 +91,8 @@ class RecoveryContext {
   const std::vector<RecoveryCore> cores;
   PurgeService& purge;
   RecoveryState state;
+  // `state` as of load_state(). Its witnesses are those of the earlier boots.
+  RecoveryState initial_state;
   TableSpans unverified;
   // The spans that stay unverified even when the witnesses that have answered complete their
   // replay.

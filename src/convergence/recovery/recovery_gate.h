@@ -13,12 +13,17 @@ namespace widecore::convergence {
 // A set of tokens of tables.
 class TableSpans {
  public:
+  using SpansByTable = std::map<TableId, std::vector<TokenSpan>>;
+
   // Loss::kAllTables adds every token of every table.
   void add_span(TableId table_id, TokenSpan span);
   // Adds every token of the tables from `first_table_id` on.
   void add_tables_from(TableId first_table_id);
 
-  bool is_empty() const { return first_whole_table_id_ == kNoTable && spans_.empty(); }
+  bool is_empty() const { return !has_whole_tables() && spans_.empty(); }
+  // Whether add_tables_from() was called. get_spans() omits those tables.
+  bool has_whole_tables() const { return first_whole_table_id_ != kNoTable; }
+  const SpansByTable& get_spans() const { return spans_; }
   bool overlaps_span(TableId table_id, TokenSpan span) const;
   bool operator==(const TableSpans&) const = default;
 
@@ -26,7 +31,7 @@ class TableSpans {
   static constexpr TableId kNoTable = std::numeric_limits<TableId>::max();
 
   TableId first_whole_table_id_ = kNoTable;
-  std::map<TableId, std::vector<TokenSpan>> spans_;
+  SpansByTable spans_;
 };
 
 // The data of one core that is not known to be complete.

@@ -95,16 +95,19 @@ struct RecoveryState {
   // The last Topology::placement_epoch at which the node, while suspended, discarded its rows of
   // the ranges that it had gained.
   uint64_t resumption_placement_epoch = 0;
-  // The witnesses that were observing this node when it last ran with a verified disk. The run is
-  // empty for one that was down while another answered. Unset in a file of an earlier version,
-  // until start_boot().
+  // The witnesses that were observing this node when it last ran with verified ranges. The run is
+  // empty for one that was unreachable while another answered. Unset in a file of an earlier
+  // version, until start_boot().
   std::optional<std::map<NodeId, ObservationRun>> active_witnesses;
   // By host id: the boot id that the witness knew before it was told of another, and that other.
   std::map<Uuid, std::pair<uint64_t, uint64_t>> boots_by_witness;
   uint64_t verified_boot_id = 0;  // The boot that recorded `active_witnesses`.
+  // The spans that this boot had not verified. `active_witnesses` does not apply to them.
+  std::map<TableId, std::vector<TokenSpan>> unverified_spans;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
                   copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number,
-                  resumption_placement_epoch, active_witnesses, boots_by_witness, verified_boot_id)
+                  resumption_placement_epoch, active_witnesses, boots_by_witness, verified_boot_id,
+                  unverified_spans)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);

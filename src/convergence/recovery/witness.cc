@@ -10,6 +10,8 @@ constexpr Duration kObservationPeriod = 1s;
 // Peers take turns to be observed while neither they nor this node write.
 constexpr size_t kIdleObservationsPerPeriod = 4;
 constexpr Duration kObservationTimeout = 2s;
+// A peer counts as absent if no observation succeeds for this long after a failed one.
+constexpr Duration kAbsenceTimeout = 2s;
 // Responses that arrive within this time of each other share one write of the state.
 constexpr Duration kSaveDelay = 5ms;
 // A peer does not wait longer for the save of its observation.
@@ -153,7 +155,11 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
   PeerState& state = peers_[peer];
   const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
   const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
-  CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await request_position(peer));
+  const ObservationRun local_run = context_.state.boots.back().get_observation_run();
+  Result<DiskPosition> response = co_await request_position(peer);
+  if (!response && !state.first_failure_time) state.first_failure_time = get_monotonic_time();
+  CO_ASSIGN_OR_RETURN(const DiskPosition position, std::move(response));
+  state.first_failure_time.reset();
   const bool has_restarted =
       last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
   if (!last_position || has_restarted) {
@@ -165,6 +171,7 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
     });
   }
   if (has_restarted) {
+    state.previous_boot_observation = state.last_observation;
     state.idle_progress.clear();
     state.rewound_positions.clear();
     state.has_requested_replay = false;
@@ -173,9 +180,11 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
     state.rewind_time = get_monotonic_time();
   }
   context_.state.witnessed_positions[peer] = position;
+  state.last_observation = {peer, position, context_.get_metadata()->get_local_node_id(),
+                            local_run};
   // Only with a peer can this node complete a quorum write that the others miss.
   for (const NodeId neighbor : neighbors_) {
-    if (!context_.get_cluster().is_node_up(neighbor)) context_.active_witnesses[neighbor] = {};
+    if (is_peer_absent(neighbor)) context_.active_witnesses[neighbor] = {};
   }
   context_.active_witnesses[peer] = position.get_observation_run();
   context_.record_active_witnesses();
@@ -183,6 +192,12 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
   state.unconfirmed_cursors = std::move(cursors);
   if (!std::exchange(state.is_confirming, true)) state.confirmation.spawn(save_and_confirm(peer));
   co_return Result<>();
+}
+
+bool Witness::is_peer_absent(NodeId peer) {
+  const std::optional<MonotonicTime>& failure_time = peers_[peer].first_failure_time;
+  return !context_.get_cluster().is_node_up(peer) ||
+         (failure_time && get_monotonic_time() - *failure_time >= kAbsenceTimeout);
 }
 
 // While the state cannot be saved, the cursors stay unconfirmed. After a restart, this node then
@@ -271,12 +286,17 @@ Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
   CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
   co_await track_log_wait(fence_peer(request.node));
   DiskPosition position = co_await context_.capture_position();
+  const ObservationRun local_run = position.get_observation_run();
   FenceResponse response{context_.get_metadata()->get_epoch(),
                          context_.purge.get_state(),
                          context_.state.losses,
                          std::move(position),
                          handover_.list_inherited_observations(request.node),
                          handover_.is_new_neighbor(request.node)};
+  if (const auto& observation = peers_[request.node].previous_boot_observation;
+      observation && observation->run == local_run) {
+    response.inherited_observations.push_back(*observation);
+  }
   // A disk that is not verified yet may turn out to be old.
   if (!context_.unverified.is_empty()) response.losses.emplace_back();
   co_return response;
@@ -300,7 +320,7 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
   // Pulls need a verified disk, and the verification needs space for a replay.
   if (needs_pull && !context_.unverified.is_empty() &&
       (context_.has_save_error() || co_await is_disk_full())) {
-    co_return make_error(ErrorCode::replica_failure,
+    co_return make_error(ErrorCode::disk_full,
                          "the disk refuses writes, and has not been verified");
   }
   co_return ReplayWaitResponse{needs_pull};

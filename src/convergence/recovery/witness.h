@@ -38,6 +38,11 @@ class Witness {
     // The local positions and the peer's cursors at the last observation, if that found no change.
     LogPositions idle_progress;
     Semaphore observation_mutex{1};
+    // The end of the first failed observation since the last successful one.
+    std::optional<MonotonicTime> first_failure_time;
+    // The last observations of the peer's present boot and of the boot before it, by this process.
+    std::optional<InheritedObservation> last_observation;
+    std::optional<InheritedObservation> previous_boot_observation;
     // From before the last observation, until that is saved.
     std::shared_ptr<const Cursors> unconfirmed_cursors;
     bool is_confirming = false;
@@ -60,6 +65,8 @@ class Witness {
   Task<Result<>> observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors);
   // Like observe_peer(), without waiting for the save.
   Task<Result<>> record_observation(NodeId peer, std::shared_ptr<const Cursors> cursors);
+  // Whether `peer` is down, or is up by indirect probes while its observations fail.
+  bool is_peer_absent(NodeId peer);
   Task<> save_and_confirm(NodeId peer);
   Task<std::shared_ptr<const Cursors>> capture_cursors();
   // Covers the records after PeerState::rewound_positions. The caller holds `observation_mutex`.

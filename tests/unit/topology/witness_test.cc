@@ -68,6 +68,21 @@ class WitnessTest : public SafetyFixture {
     ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(index); }, 40s))
         << get_wait_reason(index);
   }
+  void pause_node(size_t index) {
+    machines_[index]->pause_process();
+    simulation_.run_for(6s);
+    machines_[index]->resume_process();
+  }
+  // Version 1 of recovery_state has neither active_witnesses nor pause_count.
+  void stop_with_earlier_state_version() {
+    ASSERT_OK(run_on_node(kRestarted, 0, [](server::CoreServices& node) {
+      auto& context = node.recovery->get_context();
+      context.state.active_witnesses.reset();
+      for (auto& [peer, position] : context.state.witnessed_positions) position.pause_count = 0;
+      return context.save_state();
+    }));
+    machines_[kRestarted]->cut_power();
+  }
   void break_link() { simulation_.partition_machines(*machines_[kHolder], *machines_[kRestarted]); }
 };
 
@@ -108,7 +123,7 @@ TEST_F(WitnessTest, WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(version, 1), "version");
 }
 
-// A known issue. Indirect probes keep the third node up, so the copy names it as an observer.
+// Indirect probes keep the third node up.
 TEST_F(WitnessTest, WitnessBehindALinkThatBrokeBeforeTheCopyVerifiesNoDisk) {
   simulation_.partition_machines(*machines_[kRestarted], *machines_[kThird]);
   simulation_.run_for(30s);
@@ -117,11 +132,38 @@ TEST_F(WitnessTest, WitnessBehindALinkThatBrokeBeforeTheCopyVerifiesNoDisk) {
   machines_[kHolder]->cut_power();
   restart_from_copy(snapshot);
   simulation_.heal_network();
-  simulation_.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_version(kThird), 1), "read_version");
+  expect_wait_for_holder();
 }
 
-// A known issue. A node saves no witnesses while any of its ranges is unverified.
+TEST_F(WitnessTest, WitnessThatWasCutOffFromAnUnverifiedNodeVerifiesNoDisk) {
+  machines_[kRestarted]->cut_power();
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kHolder));
+  simulation_.isolate_machine(*machines_[kThird]);
+  pause_node(kHolder);
+  start_node(kRestarted);
+  simulation_.run_for(20s);
+  ASSERT_FALSE(has_recovered(kRestarted));
+  write_and_roll_back(copy_disk());
+  simulation_.heal_network();
+  expect_wait_for_holder();
+}
+
+TEST_F(WitnessTest, WitnessWhoseLogStallsBeforeItsReplayCountsInNoQuorum) {
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  for (const size_t index : {kHolder, kThird}) restart_node(index);
+  // The replays start only after the fence of the third node.
+  simulation_.partition_machines(*machines_[kRestarted], *machines_[kThird]);
+  start_node(kRestarted);
+  simulation_.run_for(2s);
+  DiskOptions& disk = machines_[kHolder]->get_disk().get_options();
+  disk.min_latency = disk.max_latency = 1h;
+  ASSERT_OK(write_partition(kHolder, 0, make_partition(0, 2), ConsistencyLevel::one));
+  simulation_.heal_network();
+  simulation_.run_for(30s);
+  EXPECT_FALSE(has_recovered(kRestarted));
+  EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.1:7000 cannot replay"));
+}
+
 TEST_F(WitnessTest, KeyspaceWithTwoReplicasDoesNotStopRestartsBesideADeadNode) {
   ASSERT_OK(change_schema(CreateKeyspace{"other", {.replication_factor = 2}}));
   create_table("other");
@@ -132,7 +174,27 @@ TEST_F(WitnessTest, KeyspaceWithTwoReplicasDoesNotStopRestartsBesideADeadNode) {
     restart_node(index);
   }
   simulation_.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_version(kThird), 1), "read_version");
+  EXPECT_EQ(read_version(kThird), 1);
+}
+
+TEST_F(WitnessTest, FileOfAnEarlierVersionKeepsAWitnessThatHadPaused) {
+  machines_[kHolder]->cut_power();
+  pause_node(kThird);
+  simulation_.run_for(10s);
+  stop_with_earlier_state_version();
+  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+  EXPECT_EQ(read_version(kRestarted), 1);
+}
+
+TEST_F(WitnessTest, FileOfAnEarlierVersionKeepsNoWitnessThatPausesLater) {
+  machines_[kHolder]->cut_power();
+  stop_with_earlier_state_version();
+  pause_node(kThird);
+  for (int restart = 0; restart < 2; ++restart) {
+    restart_node(kRestarted);
+    simulation_.run_for(20s);
+    EXPECT_EQ(read_version(kRestarted), 0);
+  }
 }
 
 // A known issue. The verification ends only when the node has stored the replayed write.
@@ -312,12 +374,24 @@ TEST(RecoveryStateTest, FileOfAnEarlierVersionKeepsItsWitnesses) {
   EXPECT_EQ(state.verified_boot_id, 7);
 }
 
-// A known issue. Earlier versions save no pause_count, which is then taken for 0.
-TEST(RecoveryStateTest, FileOfAnEarlierVersionKeepsAWitnessThatHadPaused) {
-  convergence::RecoveryState state{.witnessed_positions = {{2, {.boot_id = 9}}}};
-  state.start_boot(8, {0});
-  const bool is_active = state.has_active_witness(2, {.boot_id = 9, .pause_count = 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+using PartialVerificationTest = SafetyFixture;
+
+// Node 0 is dead, node 2 has paused, and only node 3 is a continuous witness of node 1.
+TEST_F(PartialVerificationTest, SecondRestartVerifiesNoFurtherRange) {
+  start_cluster({1, 1, 1, 1});
+  simulation_.run_for(3s);
+  for (const size_t index : {0, 1}) machines_[index]->cut_power();
+  machines_[2]->pause_process();
+  simulation_.run_for(6s);
+  machines_[2]->resume_process();
+  const auto restart_and_get_unverified = [&] {
+    restart_node(1);
+    simulation_.run_for(20s);
+    return first_cores_[1]->recovery->get_context().unverified;
+  };
+  const convergence::TableSpans unverified = restart_and_get_unverified();
+  ASSERT_FALSE(unverified.is_empty());
+  EXPECT_TRUE(restart_and_get_unverified() == unverified);
 }
 
 using FiveReplicaWitnessTest = SafetyFixture;
