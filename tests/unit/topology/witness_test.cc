@@ -394,6 +394,63 @@ TEST_F(PartialVerificationTest, SecondRestartVerifiesNoFurtherRange) {
   EXPECT_TRUE(restart_and_get_unverified() == unverified);
 }
 
+// Nodes 0 to 2 are the datacenter "east".
+class DatacenterWitnessTest : public WitnessTest {
+ protected:
+  void SetUp() override {}
+
+  void start_with_west_replicas(uint32_t west_count) {
+    start_datacenters(3, west_count, make_settings(3, west_count));
+    ASSERT_OK(write_partition(kHolder, 0, make_partition(0, 1), ConsistencyLevel::all));
+    simulation_.run_for(3s);
+  }
+  bool can_read_locally() {
+    return read_partition(kRestarted, 0, ConsistencyLevel::local_quorum).has_value();
+  }
+};
+
+TEST_F(DatacenterWitnessTest, HalfOfTheReplicasServeLocallyOnceAllOfThemHaveRestarted) {
+  start_with_west_replicas(3);
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  for (const size_t index : {kRestarted, kThird}) restart_node(index);
+  simulation_.run_for(20s);
+  EXPECT_FALSE(can_read_locally());
+  restart_node(kHolder);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(can_read_locally());
+  EXPECT_OK(write_partition(kRestarted, 0, make_partition(0, 2), ConsistencyLevel::local_quorum));
+}
+
+TEST_F(DatacenterWitnessTest, QuorumReadsFindARolledBackWriteThatOnlyTheOtherHalfHas) {
+  start_with_west_replicas(3);
+  const auto snapshot = copy_disk();
+  for (const size_t index : {kHolder, kThird}) stop_node(index);
+  ASSERT_OK(write_version(kRestarted, 2));
+  simulation_.run_for(3s);
+  for (const size_t index : {3, 4, 5}) machines_[index]->cut_power();
+  restart_from_copy(snapshot);
+  for (const size_t index : {kHolder, kThird}) restart_node(index);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
+  for (const size_t west_index : {3, 4, 5}) {
+    start_node(west_index);
+    for (int round = 0; round < 200; ++round) {
+      for (const size_t index : {kHolder, kRestarted, kThird}) ASSERT_NE(read_version(index), 1);
+      simulation_.run_for(50ms);
+    }
+  }
+  EXPECT_EQ(count_disk_losses(), 1);
+  EXPECT_EQ(read_version(kRestarted), 2);
+}
+
+// A known issue. A total quorum may consist of one local replica and only some of the remote ones.
+TEST_F(DatacenterWitnessTest, MinorityOfTheReplicasServesLocallyAfterARestart) {
+  start_with_west_replicas(4);
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  for (const size_t index : {kHolder, kRestarted, kThird}) restart_node(index);
+  simulation_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read_locally()), "can_read_locally");
+}
+
 using FiveReplicaWitnessTest = SafetyFixture;
 
 // A known issue. The three intact replicas intersect every quorum, but a rebuild needs all four.
