@@ -11,3 +11,8 @@
 **Cost.** If most nodes really are down, drivers try to connect to them and find that out themselves. In an even split, each half still reports the other as down.
 
 **Tests.** `ClientAvailabilityTest.IsolatedNodeLeavesNoPeerReportedAsDown`.
+
+**Regression.** An independent model that tested this fix stopped one of three nodes and restarted another: the last event for the stopped node was `UP`.
+A stop that a peer has announced is now always reported and never retracted. Unreachable peers are reported when the majority returns, so after a
+partition a peer that reconnects later than the others gets a `DOWN` before its `UP`. Tests: `ClientAvailabilityTest.StoppedNodeStaysReportedAsDownInAMinority`,
+`ClientAvailabilityTest.UnreachablePeerIsReportedAsDownWhenTheMajorityReturns`.

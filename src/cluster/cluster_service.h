@@ -54,6 +54,7 @@ class ClusterService {
   // The current snapshot. Copy the pointer to use it after a suspension.
   const std::shared_ptr<const ClusterMetadata>& get_metadata() const { return metadata_; }
 
+  bool has_announced_stop(NodeId id) const { return statuses_[id].has_announced_stop; }
   // The local node is always up, and any other that is not a participant is down.
   bool is_node_up(NodeId id) const { return get_liveness(id) != Liveness::down; }
   Liveness get_liveness(NodeId id) const {

@@ -271,7 +271,7 @@ void FailureDetector::store_entry(const GossipEntry& entry) {
   Liveness liveness = entry.liveness;
   if (entry.is_suspected && !is_node_up(entry.node)) liveness = Liveness::down;
   if (entry.node == local_node_id_) liveness = std::max(liveness, Liveness::up);
-  set_status(entry.node, {liveness, entry.schema_version});
+  set_status(entry.node, {liveness, entry.schema_version, has_announced_stop(entry.node)});
   unsent_nodes_.insert(entry.node);
   has_news_.set();
 }

@@ -16,6 +16,7 @@ enum class Liveness : uint8_t {
 struct NodeStatus {
   Liveness liveness = Liveness::down;
   Uuid schema_version;  // The last that the node reported.
+  bool has_announced_stop = false;
 
   bool operator==(const NodeStatus&) const = default;
 };

@@ -1,6 +1,6 @@
 #include "server/event_publisher.h"
 
-#include <set>
+#include <map>
 
 #include "cluster/cluster_service.h"
 #include "cluster/reachability.h"
@@ -42,7 +42,7 @@ void publish_ring_changes(CqlServer& server, const ClusterMetadata& old_metadata
 }
 
 // Some drivers stop using a node after a DOWN event. A node in a minority may be the one that is
-// cut off, so it reports no peer as down, and retracts what it reported while it lost its peers.
+// cut off, so it reports unreachable peers as down only while it is not in a minority.
 class StatusPublisher {
  public:
   StatusPublisher(const cluster::ClusterService& cluster, CqlServer& server)
@@ -51,23 +51,34 @@ class StatusPublisher {
   void operator()(NodeId node, Liveness old_liveness, Liveness new_liveness) {
     if (new_liveness == old_liveness) return;
     if (new_liveness == Liveness::serving) {
-      reported_nodes_.erase(node);
+      is_reported_by_lost_peer_.erase(node);
       publish_status(NodeChangeType::up, node);
-    } else if (node == cluster_.get_metadata()->get_local_node().id) {
-      if (old_liveness == Liveness::serving) publish_status(NodeChangeType::down, node);
-    } else if (cluster::is_in_minority(cluster_)) {
-      for (const NodeId peer : std::exchange(reported_nodes_, {})) {
-        if (cluster_.get_metadata()->get_node(peer).is_participant()) {
-          publish_status(NodeChangeType::up, peer);
-        }
-      }
     } else if (old_liveness == Liveness::serving) {
-      reported_nodes_.insert(node);
-      publish_status(NodeChangeType::down, node);
+      // What a node has announced itself is also true in a minority.
+      if (new_liveness == Liveness::up || cluster_.has_announced_stop(node) ||
+          node == cluster_.get_metadata()->get_local_node().id) {
+        publish_status(NodeChangeType::down, node);
+      } else {
+        is_reported_by_lost_peer_.emplace(node, false);
+      }
     }
+    publish_lost_peers();
   }
 
  private:
+  void publish_lost_peers() {
+    const bool should_report = !cluster::is_in_minority(cluster_);
+    for (auto& [peer, is_reported] : is_reported_by_lost_peer_) {
+      if (std::exchange(is_reported, should_report) == should_report) continue;
+      if (should_report || cluster_.get_metadata()->get_node(peer).is_participant()) {
+        publish_status(should_report ? NodeChangeType::down : NodeChangeType::up, peer);
+      }
+    }
+    std::erase_if(is_reported_by_lost_peer_, [&](const auto& entry) {
+      return !cluster_.get_metadata()->get_node(entry.first).is_participant();
+    });
+  }
+
   void publish_status(NodeChangeType type, NodeId node) {
     const cluster::Topology& topology = cluster_.get_metadata()->get_topology();
     if (!topology.owns_client_address(topology.nodes[node])) return;
@@ -76,7 +87,8 @@ class StatusPublisher {
 
   const cluster::ClusterService& cluster_;
   CqlServer& server_;
-  std::set<NodeId> reported_nodes_;  // The peers whose last event was DOWN.
+  // For each peer that became unreachable while it served: whether its last event was DOWN.
+  std::map<NodeId, bool> is_reported_by_lost_peer_;
 };
 
 }  // namespace

@@ -183,6 +183,25 @@ TEST_F(ClientAvailabilityTest, IsolatedNodeLeavesNoPeerReportedAsDown) {
   EXPECT_THAT(down_addresses, testing::ElementsAre(cluster.get_machine(1).get_address().view()));
 }
 
+TEST_F(ClientAvailabilityTest, StoppedNodeStaysReportedAsDownInAMinority) {
+  const auto connection = track_down_addresses(0);
+  for (const size_t node : {2, 1}) {
+    cluster.terminate_node(node);
+    simulation.run_for(20s);
+  }
+  EXPECT_THAT(down_addresses, testing::SizeIs(2));
+}
+
+TEST_F(ClientAvailabilityTest, UnreachablePeerIsReportedAsDownWhenTheMajorityReturns) {
+  const auto connection = track_down_addresses(0);
+  cluster.isolate_node(2);
+  cluster.get_machine(1).pause_process();
+  simulation.run_for(20s);
+  cluster.get_machine(1).resume_process();
+  simulation.run_for(20s);
+  EXPECT_THAT(down_addresses, testing::ElementsAre(cluster.get_machine(2).get_address().view()));
+}
+
 TEST_F(ClientAvailabilityTest, ConnectsDespiteAnUnresolvedContactPoint) {
   EXPECT_OK(connect_session({"deleted", "node1", "absent"}));
   EXPECT_EQ(get_error_code(connect_session({"deleted"})), ErrorCode::not_found);
