@@ -25,3 +25,10 @@ the `CONTAINS` case held an unoptimized build for 0.3 s before it was refused.
 ## Tests
 
 `RequestLimitTest.SearchesOfACollectionAreCharged`, `RequestLimitTest.CostlyFilterReturnsEachRowOnce`.
+
+## Regression: cheap statements were refused
+
+An independent model that tested the new limits had `max` of a static list over 10,000 rows refused, and 500 assignments by index to a list of 10,000.
+Both repeated work. `min` and `max` now skip a value with the bytes of the current result, and consecutive assignments to one list share its sorted elements.
+Each deletion by index still sorts the list, so about 400 on a list of 10,000 reach the limit.
+Tests: `RequestLimitTest.MaximumOfALargeStaticListIsComputedOverManyRows`, `RequestLimitTest.ManyElementsOfALongListAreAssignedByIndex`.

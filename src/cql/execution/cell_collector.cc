@@ -138,10 +138,9 @@ Result<std::vector<Cell>> CellCollector::collect_list_elements(const ColumnSchem
 }
 
 Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, Value value,
-                                             CellCursor current_cells, EvaluationContext& context) {
+                                             std::span<const Cell> elements,
+                                             EvaluationContext& context) {
   const ColumnSchema& column = *operation.column;
-  ASSIGN_OR_RETURN(const std::vector<Cell> elements,
-                   collect_list_elements(column, current_cells, context));
   if (operation.kind == Kind::assign_list_element) {
     ASSIGN_OR_RETURN(const Bytes key, evaluate_required_term(operation.key, context, "list index"));
     const int64_t index = decode_integer(key);
@@ -169,14 +168,25 @@ Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, V
 Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operations,
                                          CellCursor current_cells, EvaluationContext& context,
                                          WriteClock& clock) {
+  std::vector<Cell> list_elements;
+  // Set if the previous operation replaced an element, which leaves the paths of the list
+  // unchanged.
+  const ColumnSchema* assigned_list = nullptr;
   for (const ColumnOperation& operation : operations) {
     ASSIGN_OR_RETURN(const Value value, evaluate_term(operation.value, context));
-    if (value.is_unset() && operation.kind != Kind::assign_list_element) continue;
+    const bool is_by_index = operation.kind == Kind::assign_list_element;
+    const bool can_reuse_elements = is_by_index && operation.column == assigned_list;
+    assigned_list = is_by_index && value.has_bytes() ? operation.column : nullptr;
+    if (value.is_unset() && !is_by_index) continue;
     if (is_deletion_of_unset_element(operation, context)) continue;
     if (!operation.column->type.is_multi_cell() || operation.kind == Kind::delete_column) {
       add_cell(*operation.column, {}, value);
     } else if (operation.needs_current_list()) {
-      RETURN_IF_ERROR(apply_list_operation(operation, value, current_cells, context));
+      if (!can_reuse_elements) {
+        ASSIGN_OR_RETURN(list_elements,
+                         collect_list_elements(*operation.column, current_cells, context));
+      }
+      RETURN_IF_ERROR(apply_list_operation(operation, value, list_elements, context));
     } else {
       RETURN_IF_ERROR(apply_multi_cell_operation(operation, value, context, clock));
     }

@@ -54,7 +54,7 @@ class CellCollector {
                                                   CellCursor current_cells,
                                                   EvaluationContext& context) const;
   Result<> apply_list_operation(const ColumnOperation& operation, Value value,
-                                CellCursor current_cells, EvaluationContext& context);
+                                std::span<const Cell> elements, EvaluationContext& context);
 
   const WriteTimes& times_;
   ValueArena& arena_;

@@ -28,7 +28,7 @@ Result<> Accumulator::add_row(EvaluationContext& context) {
     if (value.get_bytes().empty()) return {};
     RETURN_IF_ERROR(charge_work(context, estimate_arithmetic_work(type.kind, value.get_bytes())));
     RETURN_IF_ERROR(add_to_sum(type.kind, value.get_bytes()));
-  } else if (kind != AggregateKind::count) {
+  } else if (kind != AggregateKind::count && value.get_bytes() != extreme_value_.view()) {
     RETURN_IF_ERROR(charge_comparison(type, value.get_bytes(), extreme_value_, context.work_bytes));
     const auto order = value_count_ == 0 ? std::weak_ordering::equivalent
                                          : compare_values(type, value.get_bytes(), extreme_value_);

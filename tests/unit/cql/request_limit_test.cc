@@ -50,14 +50,28 @@ TEST_F(RequestLimitTest, SearchesOfACollectionAreCharged) {
   EXPECT_THAT(get_error_message(make_query(990)), HasSubstr("processed bytes"));
 }
 
-// A known issue: each assignment by index is charged for the whole list.
 TEST_F(RequestLimitTest, ManyElementsOfALongListAreAssignedByIndex) {
   execute_statements(
       {"CREATE TABLE t (k int PRIMARY KEY, l list<int>)",
        fmt::format("INSERT INTO t (k, l) VALUES (1, [{}])", join_items("{}", 10'000))});
   const std::string message =
       get_error_message(fmt::format("UPDATE t SET {} WHERE k = 1", join_items("l[{}] = 0", 500)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(message, ""), "processed bytes");
+  EXPECT_EQ(message, "no error");
+  EXPECT_EQ(select_rows("SELECT k FROM t WHERE l CONTAINS 499 ALLOW FILTERING"), "");
+  EXPECT_EQ(select_rows("SELECT k FROM t WHERE l CONTAINS 500 ALLOW FILTERING"), "1");
+
+  // A known issue: each deletion by index is charged for the whole list.
+  const std::string deletion_message =
+      get_error_message(fmt::format("DELETE {} FROM t WHERE k = 1", join_items("l[{}]", 500)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_message, "no error"), "processed bytes");
+}
+
+TEST_F(RequestLimitTest, MaximumOfALargeStaticListIsComputedOverManyRows) {
+  execute_statements(
+      {"CREATE TABLE t (k int, c int, v int, s frozen<list<int>> static, PRIMARY KEY (k, c))",
+       fmt::format("UPDATE t SET v = 0, s = [{}] WHERE k = 1 AND c IN ({})", join_items("{}", 1000),
+                   join_items("{}", 10'000))});
+  EXPECT_EQ(get_error_message("SELECT max(s), count(*) FROM t WHERE k = 1"), "no error");
 }
 
 TEST_F(RequestLimitTest, EachRowMaySelectFromALargeStaticMap) {
