@@ -23,3 +23,10 @@ Such results wait for each other sooner, and fail with `Overloaded` if that outl
 ## Tests
 
 `test_many_unpaged_results_near_the_size_limit`, with an empty cache. The case with a full cache fails only sometimes, and has no test.
+
+## Regression: scans failed lookups
+
+An independent model that tested the new limits saw three slow unpaged scans fail every 200 KB lookup with `Overloaded`: all results shared the budget and
+the mutex. Scans now have their own. The cost is a second share of 1/32 and a second result beyond it.
+Large results of slow partition reads can still delay such a lookup. Test: `NodeTest.SlowUnpagedScansDelayNoUnpagedLookup`.
+Waiting before each read instead of after it would spare a complete result the wait, but `test_many_large_uncached_reads` then exceeded the memory limit by 1.2 GB.

@@ -32,3 +32,9 @@ and an unprepared scan, large read or schema statement is compiled twice. Throug
 An independent model that tested the schema fence saw 924 prepared scans get `Unprepared` three times in a row. PREPARE requests are ordinary, so
 they overtook a queued scan and evicted its statement. A request that moves to another class now reserves its statement, and the cache evicts reserved statements
 last. Keeping the plan in the request was rejected on paper, because that memory would have no bound. Test: `MissedRemovalTest.QueuedScanKeepsItsPreparedStatement`.
+
+## Regression: aggregates blocked large writes
+
+An independent model that tested the new limits saw 1 MB writes wait 9 s. Unprepared statements over 16 KiB queued behind slow reads in the large class, and held
+the frame memory of all connections there. They are now ordinary, so a slow unprepared read of that length uses ordinary memory, as it did before the classes.
+Queued prepared reads over 16 KiB still hold frame memory. Test: `NodeTest.LargeUnpreparedWritesDoNotWaitBehindSlowReads`.

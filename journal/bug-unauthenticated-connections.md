@@ -9,10 +9,14 @@
 
 **Fix.** Both ports use `ConnectionLimiter`: a new connection replaces the oldest one of the address that has the most. A handshake moves between
 cores and into TLS, so the limiter shuts the descriptor down instead of closing a socket object. A waiting login cannot be ended that way, so those
-have their own limit. Connections from members' addresses are counted but never evicted: after a restart thousands arrive at once, and would evict
+have their own limit. Connections from members' addresses are counted but normally not evicted: after a restart thousands arrive at once, and would evict
 each other before any handshake ends.
 
-**Cost.** An address gets 503 for more than 32 concurrent unverified admin logins. A flood from a member's own machine still delays inbound internode
+**Cost.** An address gets 503 for more than 32 concurrent unverified admin logins. A flood from the machines of two members still delays inbound internode
 connections, and connections that never log in still count towards `max_connections` on the CQL port until they time out.
 
 **Tests.** `NodeTest.IdleConnectionsAreBoundedAndEvictOnlyThoseOfTheirAddress`, `test_admin_login_overtakes_wrong_passwords_of_another_address`.
+
+**Regression.** An independent model that tested this fix took all slots with idle connections from one member's address, and a restarted member could not
+connect. An address's connections beyond half of the slots are now evictable, so a member with more concurrent handshakes may have to repeat some.
+Test: `NodeTest.IdleConnectionsOfAMemberDoNotBlockTheInternodePort`.

@@ -150,9 +150,11 @@ Task<> RpcService::accept_connections(Listener listener) {
   while (Result<AcceptedConnection> connection = co_await listener.accept_connection()) {
     auto slot = co_await handshake_limiter_.admit_connection(*connection);
     // After a restart all cores of all members connect at once, and must not evict each other.
-    slot->set_evictable(std::ranges::none_of(context_.directory.members, [&](const auto& member) {
-      return member.address.ip == connection->get_remote_address().ip;
-    }));
+    // Half of the slots are enough for one address, which could otherwise block the port.
+    slot->set_evictable(slot->get_address_slot_count() > get_max_handshake_count() / 2 ||
+                        std::ranges::none_of(context_.directory.members, [&](const auto& member) {
+                          return member.address.ip == connection->get_remote_address().ip;
+                        }));
     spawn(route_connection(std::move(*connection), std::move(slot)));
   }
 }

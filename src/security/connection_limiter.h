@@ -23,6 +23,8 @@ class ConnectionLimiter {
     Slot& operator=(const Slot&) = delete;
     ~Slot();
 
+    // The number of slots with the same remote IP address, including this one.
+    size_t get_address_slot_count() const { return address_count_->second; }
     void set_evictable(bool is_evictable) { is_evictable_ = is_evictable; }
 
    private:

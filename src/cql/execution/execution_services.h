@@ -13,6 +13,13 @@
 
 namespace widecore::cql {
 
+// Bounds the unpaged results that are being built.
+struct UnpagedResultBudget {
+  Semaphore memory{get_max_computed_bytes()};
+  // While that or the heap is exhausted, only its holder enlarges a result.
+  Semaphore large_result_mutex{1};
+};
+
 // What the statements of one core execute against.
 struct ExecutionServices {
   cluster::ClusterService& cluster;
@@ -26,9 +33,9 @@ struct ExecutionServices {
   LongJobRunner long_jobs;
   // Keeps new passwords from queueing on the auxiliary thread ahead of logins.
   Semaphore password_hash_mutex{1};
-  Semaphore unpaged_result_memory{get_max_computed_bytes()};
-  // While that or the heap is exhausted, only its holder enlarges an unpaged result.
-  Semaphore large_result_mutex{1};
+  // Separate, so that a read of listed partitions does not wait for whole scans.
+  UnpagedResultBudget lookup_results;
+  UnpagedResultBudget scan_results;
   ConcurrentReadLimiter concurrent_reads{get_max_computed_bytes()};
   BatchLog batch_log{cluster, coordinator, options};
   Counter& dead_rows = register_counter(

@@ -47,6 +47,10 @@ uint32_t get_isolation_byte_limit(const Slice& slice) {
   return limit + slice.ranges.size();
 }
 
+UnpagedResultBudget& get_result_budget(ExecutionServices& services, bool is_user_table_scan) {
+  return is_user_table_scan ? services.scan_results : services.lookup_results;
+}
+
 template <typename T>
 Task<Result<T>> make_ready_task(T value) {
   co_return value;
@@ -313,8 +317,8 @@ bool SelectExecution::try_reserve_result_memory() {
   if (size > services_.options.page_bytes && is_heap_exhausted()) return false;
   while (result_memory_permits_.size() < size / kResultMemoryUnitBytes) {
     // A buffer's capacity is up to twice its size.
-    Semaphore::Permit permit =
-        services_.unpaged_result_memory.try_acquire(2 * kResultMemoryUnitBytes);
+    Semaphore::Permit permit = get_result_budget(services_, is_scan() && !is_system_table())
+                                   .memory.try_acquire(2 * kResultMemoryUnitBytes);
     if (!permit) return false;
     result_memory_permits_.push_back(std::move(permit));
   }
@@ -322,7 +326,8 @@ bool SelectExecution::try_reserve_result_memory() {
 }
 
 Task<Result<>> SelectExecution::wait_for_memory() {
-  large_result_permit_ = co_await services_.large_result_mutex.acquire(1, options.deadline);
+  UnpagedResultBudget& budget = get_result_budget(services_, is_scan() && !is_system_table());
+  large_result_permit_ = co_await budget.large_result_mutex.acquire(1, options.deadline);
   result_memory_permits_.clear();
   if (large_result_permit_) co_return Result<>();
   co_return make_error(ErrorCode::overloaded,

@@ -54,10 +54,15 @@ bool may_return_rows(const QueuedRequest& request) {
          request.statement_kind != StatementKind::metadata_change;
 }
 
+bool is_long_query(const QueuedRequest& request) {
+  return request.header.opcode == Opcode::query &&
+         get_uncompressed_size(request) > kMaxClassifiedQuerySize;
+}
+
 // Such a request is admitted as ordinary for its compilation, and classified afterwards.
 bool is_unclassified_query(const QueuedRequest& request) {
   return request.header.opcode == Opcode::query && !request.statement_kind &&
-         get_uncompressed_size(request) <= kMaxClassifiedQuerySize;
+         !is_long_query(request);
 }
 
 }  // namespace
@@ -124,7 +129,8 @@ std::optional<size_t> RequestExecutor::estimate_response_size(const QueuedReques
 }
 
 void RequestExecutor::record_response_size(const RequestState& state, bool is_successful) {
-  if (!may_return_rows(*state.request)) return;
+  // A long QUERY is admitted by its estimate, before its kind is known.
+  if (!may_return_rows(*state.request) && !is_long_query(*state.request)) return;
   const cql::Response& response = state.response;
   const size_t read_bytes = is_read(response) ? response.trace.max_read_bytes : 0;
   if (is_successful || read_bytes > state.expected_response_size) {
@@ -153,8 +159,10 @@ RequestClass RequestExecutor::select_request_class(const QueuedRequest& request)
   if (request.statement_kind == StatementKind::scan) return RequestClass::scan;
   if (request.statement_kind == StatementKind::metadata_change)
     return RequestClass::metadata_change;
+  // A long QUERY may be a write. Behind slow reads it would hold frame memory that all classes
+  // need.
   if (!request.statement_kind && request.header.opcode == Opcode::query) {
-    return is_unclassified_query(request) ? RequestClass::ordinary : RequestClass::large;
+    return RequestClass::ordinary;
   }
   // A compressed EXECUTE of unknown kind is probably a write, which later ones should not overtake.
   const size_t default_size = request.statement_kind ? kUnknownResponseSize : 0;

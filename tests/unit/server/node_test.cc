@@ -343,6 +343,52 @@ TEST_F(NodeTest, ScanWaitsBehindSlowScansOfManyConnections) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 100ms), "latency");
 }
 
+TEST_F(NodeTest, SlowUnpagedScansDelayNoUnpagedLookup) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    EXPECT_TRUE(co_await execute_query(socket, "ALTER TABLE ks.t ADD v text"));
+    for (int key = 0; key < 60; ++key) {
+      EXPECT_TRUE(co_await execute_query(
+          socket,
+          fmt::format("INSERT INTO ks.t (k, v) VALUES ({}, '{}')", key, std::string(60_KiB, 'v'))));
+    }
+  });
+  simulation_.set_link_delay(*machines_[0], *machines_[1], 50ms);
+  run_client([&]() -> Task<> {
+    std::vector<Socket> scan_sockets(3);
+    for (Socket& socket : scan_sockets) {
+      socket = co_await open_connection();
+      send_query(socket, "SELECT v, v, v, v, v, v, v, v FROM ks.t USING TIMEOUT 50s");
+    }
+    Socket lookup_socket = co_await open_connection();
+    for (int count = 0; count < 30; ++count) {
+      EXPECT_LT(
+          co_await measure_query(lookup_socket, "SELECT v FROM ks.t WHERE k IN (0, 1, 2, 3, 4, 5)"),
+          700ms);
+    }
+  });
+}
+
+TEST_F(NodeTest, LargeUnpreparedWritesDoNotWaitBehindSlowReads) {
+  start_nodes_and_pause_replica();
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    for (int stream = 1; stream <= 50; ++stream) {
+      send_query(socket, "SELECT count(*) FROM ks.t WHERE k = 0", stream);
+    }
+    co_await sleep_for(50ms);
+    const std::string text = "INSERT INTO ks.t (k) VALUES (1)" + std::string(100_KiB, ' ');
+    protocol::append_request_frame(
+        socket.get_output(), 0,
+        protocol::QueryRequest{text, {.consistency = ConsistencyLevel::one}});
+    const Frame first_response = (co_await read_frame(socket)).value();
+    EXPECT_EQ(first_response.header.stream, 0);
+    EXPECT_EQ(first_response.header.opcode, Opcode::result);
+  });
+}
+
 TEST_F(NodeTest, SlowReadersDelayNoNewSmallStatement) {
   start_nodes(1);
   run_client([&]() -> Task<> {
@@ -650,6 +696,22 @@ TEST_F(NodeTest, IdleConnectionsAreBoundedAndEvictOnlyThoseOfTheirAddress) {
       co_return;
     });
   }
+}
+
+TEST_F(NodeTest, IdleConnectionsOfAMemberDoNotBlockTheInternodePort) {
+  start_nodes(2);
+  const SocketAddress address = get_address(Configuration().internode_port);
+  std::vector<Socket> sockets(1100);
+  simulation_.run_task(*machines_[1], [&]() -> Task<> {
+    for (Socket& socket : sockets) socket = (co_await connect_to(address)).value();
+  });
+  run_client([&]() -> Task<> {
+    Socket socket = (co_await connect_to(address)).value();
+    // An accepted connection gets an error response to this invalid preamble.
+    socket.get_output().append(std::string(1_KiB, 'x'));
+    EXPECT_TRUE(co_await socket.wait_for_input(1, get_monotonic_time() + 1s));
+  });
+  simulation_.run_task(*machines_[1], [&]() -> Task<> { co_return sockets.clear(); });
 }
 
 TEST_F(NodeTest, AdminApiReturnsResultsProgressAndErrors) {
