@@ -38,3 +38,6 @@ last. Keeping the plan in the request was rejected on paper, because that memory
 An independent model that tested the new limits saw 1 MB writes wait 9 s. Unprepared statements over 16 KiB queued behind slow reads in the large class, and held
 the frame memory of all connections there. They are now ordinary, so a slow unprepared read of that length uses ordinary memory, as it did before the classes.
 Queued prepared reads over 16 KiB still hold frame memory. Test: `NodeTest.LargeUnpreparedWritesDoNotWaitBehindSlowReads`.
+
+Another independent model saw only two such writes run at once on a core of 128 MiB: their response size was never recorded, so each reserved a full page.
+It is recorded now. Test: `NodeTest.LargeUnpreparedWritesRunConcurrently`.

@@ -389,6 +389,21 @@ TEST_F(NodeTest, LargeUnpreparedWritesDoNotWaitBehindSlowReads) {
   });
 }
 
+TEST_F(NodeTest, LargeUnpreparedWritesRunConcurrently) {
+  constexpr int kWriteCount = 32;
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    const std::string text = "INSERT INTO ks.t (k) VALUES (1)" + std::string(20_KiB, ' ');
+    EXPECT_TRUE(co_await execute_query(socket, text));
+    machines_[1]->pause_process();
+    for (int stream = 0; stream < kWriteCount; ++stream) send_query(socket, text, stream);
+    co_await sleep_for(100ms);
+  });
+  EXPECT_EQ(read_metric("widecore_cql_requests_in_flight"), kWriteCount);
+}
+
 TEST_F(NodeTest, SlowReadersDelayNoNewSmallStatement) {
   start_nodes(1);
   run_client([&]() -> Task<> {
