@@ -72,6 +72,10 @@ def test_node_that_lost_data_does_not_form_a_stale_quorum(scenario: Scenario, da
     scenario.wait_until_healthy()
     with block_links(list_links_between([holder], [lagging, victim])):
         assert scenario.read_all_at_quorum(victim) > 0.99
+    if damage == "sstable":
+        # A tracked read uses the storage of one replica, so a corrupt block may still be unread.
+        # The final repair would fail for its range.
+        victim.run_admin_command("scrub")
     scenario.check_final_state()
 
 
