@@ -42,6 +42,9 @@ does. The same holds for a write that node 3 missed after its last observation, 
 A node that restarts alone cannot serve even at `ONE` for the same reason: its intact disk equals one from before a purge round, whose deleted rows
 would return. It now names what it waits for, and obeys `accept-data-loss`.
 
+**Open.** A disk without a replicated table has no range to wait for, so tables that it learns of later count as verified. In the simulator, two `QUORUM`
+reads missed a write as its holder returned. A fix would make such a node wait for every member; none was tried.
+
 **Cost.** After all three replicas were down at once, two no longer serve without the third or the operator. A restart with a backlog beside a dead peer takes up to 1 s longer.
 The state file and two messages have
 further fields, which earlier versions skip. A witness of an earlier version still counts as continuous.

@@ -481,6 +481,26 @@ TEST_F(NewWitnessTest, WitnessThatHasRunSinceItFirstSharedARangeVerifiesTheDisk)
   wait_for_recovery(kRestarted);
 }
 
+// A known issue. When the holder returns, QUORUM reads miss the write from the arrival of the
+// schema until the holder's first observation.
+TEST_F(NewWitnessTest, DiskFromBeforeTheFirstTableLeavesLaterTablesUnverified) {
+  start_cluster({1, 1, 1});
+  ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
+  simulation_.run_for(1min);
+  const auto snapshot = machines_[kRestarted]->get_disk().take_snapshot();
+  stop_node(kThird);
+  create_table();
+  ASSERT_OK(write_partition(kHolder, 0, make_partition(0, 1)));
+  simulation_.run_for(3s);
+  for (const size_t index : {kHolder, kRestarted}) machines_[index]->cut_power();
+  machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
+  for (const size_t index : {kRestarted, kThird}) restart_node(index);
+  simulation_.run_for(20s);
+  const bool is_unverified =
+      first_cores_[kRestarted]->recovery->get_context().unverified.overlaps_span(table_id_, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unverified), "is_unverified");
+}
+
 // A witness is up, but exchanges no data until the metadata log has committed a change.
 class InactiveWitnessTest : public WitnessTest {
  protected:
