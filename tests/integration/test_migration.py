@@ -195,6 +195,18 @@ def test_copy_adds_no_marker_to_an_updated_row(session: Session, tmp_path: Path)
     check_both_tables(session, expected_rows=[])
 
 
+@expect_failure("the later assumed row marker has the TTL of the updated value")
+def test_second_copy_keeps_a_permanent_row_marker(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    session.execute("INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    for table in ("old", "new"):
+        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 8 SET v = 2 WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 2)], "v has expired")
+    check_both_tables(session, expected_rows=[(1, None)])
+
+
 @expect_failure("CQL cannot read a tombstone")
 def test_copy_keeps_a_deletion_that_covers_a_later_write(session: Session, tmp_path: Path) -> None:
     create_tables(session, "v int")

@@ -215,6 +215,34 @@ TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
   expect_one_log_with_keyspace("recovered");
 }
 
+// A known issue: the recovery adopts a command at an index where node 2 has an empty entry.
+TEST_F(QuorumRecoveryTest, UncommittedEntryOfTheSurvivorExpelsNoNode) {
+  ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
+  const std::set<NodeId> lost_nodes = {nodes[1].get_id(), nodes[2].get_id()};
+  // The leader gets the answers to its barrier after it can no longer send the entry.
+  for (const size_t index : {1, 2}) {
+    cluster.simulation.set_link_delay(*nodes[index].machine, *nodes[0].machine, 100ms);
+  }
+  nodes[0].machine->spawn_task([&]() -> Task<> {
+    std::ignore = co_await nodes[0].services[0]->change_schema(make_keyspace("uncommitted"));
+  });
+  cluster.simulation.run_for(50ms);
+  for (const size_t index : {1, 2}) {
+    cluster.simulation.block_link(*nodes[0].machine, *nodes[index].machine);
+  }
+  cluster.simulation.run_for(10s);
+  for (TestNode& node : nodes) node.machine->cut_power();
+  cluster.simulation.heal_network();
+  nodes[1].machine->get_disk().wipe_contents();
+  restart_nodes({0});
+  ASSERT_OK(recover_quorum(0, lost_nodes));
+  ASSERT_NE(nodes[0].get_metadata().get_schema().find_keyspace("uncommitted"), nullptr);
+  restart_nodes({1});
+  TestCluster::start_node(nodes[2]);
+  cluster.simulation.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes[2].is_serving()), "is_serving");
+}
+
 TEST_F(QuorumRecoveryTest, OnlySurvivorRecoversAtANewAddress) {
   const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id()};
   for (TestNode& node : nodes) node.machine->cut_power();

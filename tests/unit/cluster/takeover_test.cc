@@ -137,6 +137,24 @@ TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
   }
 }
 
+// A known issue: the members keep connecting to the address in their `seeds`.
+TEST(TakeoverTest, NewClusterFormsAtTheFormerAddressOfAMovedSeed) {
+  TestCluster cluster(1, 3, 1);
+  TestNode& seed_node = cluster.nodes[0];
+  for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
+  start_with_table(cluster, 3);
+  TestNode& founder = cluster.add_node();
+  founder.options.seeds = seed_node.options.seeds;
+  seed_node.machine->cut_power();
+  cluster.simulation.swap_addresses(*seed_node.machine, *founder.machine);
+  for (TestNode* node : {&seed_node, &founder}) {
+    TestCluster::start_node(*node);
+    ASSERT_OK(cluster.wait_for_start(*node));
+    cluster.simulation.run_for(10s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(founder.get_metadata().get_nodes().size(), 1), "get_nodes");
+}
+
 TEST(TakeoverTest, EmptyNodeWithoutSeedsRejoinsByItsHostId) {
   TestCluster cluster(1, 4, 1);
   start_with_table(cluster, 3);

@@ -1,4 +1,6 @@
 // The levels at which logged batches are stored and replayed.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "unit/cql/node_group.h"
@@ -92,6 +94,41 @@ TEST_F(BatchConsistencyTest, BatchThatSucceededInOneDatacenterIsNotReplayed) {
   simulation_.run_for(30s);
   EXPECT_EQ(count_rows("k.t WHERE b = 1 ALLOW FILTERING", local_quorum, 3), 2);
   EXPECT_EQ(sum_metric("widecore_cql_replayed_batches_total"), 0);
+}
+
+// A known issue: the replay at LOCAL_QUORUM applies a record that only one disk has.
+TEST_F(BatchConsistencyTest, LostRecordOfAnIsolatedDatacenterLeavesNoPartialBatch) {
+  configurations_.resize(2, {.datacenter = "east"});
+  configurations_.resize(4, {.datacenter = "west"});
+  start_nodes();
+  create_table("k", "'east': 2, 'west': 1");
+  constexpr int kBatchCount = 100;
+  constexpr int kPartitionCount = 12;
+  // With these delays, the partition interrupts batches in each of their steps.
+  for (const int east : {0, 1}) simulation_.set_link_delay(*machines_[2], *machines_[east], 20ms);
+  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    machines_[2]->spawn_task([=, this]() -> Task<> {
+      std::ignore = co_await send_query(2, format_batch(batch_id, kPartitionCount), quorum);
+    });
+    simulation_.run_for(1ms);
+  }
+  for (const int east : {0, 1}) {
+    for (const int west : {2, 3}) {
+      simulation_.partition_machines(*machines_[east], *machines_[west]);
+      simulation_.reset_connections(*machines_[east], *machines_[west]);
+    }
+  }
+  simulation_.run_for(30s);
+  machines_[2]->cut_power();
+  simulation_.heal_network();
+  simulation_.run_for(1min);
+  std::set<int> counts;
+  for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    counts.insert(count_rows(fmt::format("k.t WHERE b = {} ALLOW FILTERING", batch_id), quorum));
+  }
+  ASSERT_GE(*counts.begin(), 0);
+  std::erase_if(counts, [](int count) { return count % kPartitionCount == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts.empty()), "counts");
 }
 
 TEST_F(BatchConsistencyTest, UnavailableRangeDelaysNoOtherPart) {

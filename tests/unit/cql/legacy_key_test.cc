@@ -92,6 +92,18 @@ TEST_F(LegacyKeyTest, DeletionCoversADelayedWrite) {
   }
 }
 
+// A known issue: the deletion is written to both forms of the key.
+TEST_F(LegacyKeyTest, BatchOnOnePartitionNeedsNoBatchLog) {
+  const auto has_batch_log = [&] {
+    return get_metadata()->get_schema().find_table("test", kBatchLogTableName) != nullptr;
+  };
+  constexpr std::string_view kBatch = "BEGIN BATCH DELETE FROM t WHERE k = ?; APPLY BATCH";
+  ASSERT_OK(send_query(kBatch, {.values = {Value(normalized_key_)}}));
+  ASSERT_FALSE(has_batch_log());
+  execute_with_key(kBatch);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_batch_log()), "has_batch_log");
+}
+
 TEST_F(LegacyKeyTest, KnownIssueNullInTheLastLegacyRowDoesNotCoverADelayedWrite) {
   execute_statements({"UPDATE source USING TIMESTAMP 1 SET v = 1 WHERE k = (null, 1) AND c = 1"});
   copy_partition("source", normalized_key_, "t", bound_key_);
