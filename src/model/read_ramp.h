@@ -14,15 +14,18 @@ class ReadRamp {
  public:
   // Avoids the replica from `start`, which may be in the past, until `end`. Another avoidance
   // during the ramp sets that back by a multiple of its duration. A restart of the ramp would let
-  // occasional stalls keep a healthy replica from ever finishing it.
-  void record_avoidance(MonotonicTime start, MonotonicTime end) {
+  // occasional stalls keep a healthy replica from ever finishing it. `max_setback` limits that
+  // multiple, but not below the duration itself.
+  void record_avoidance(MonotonicTime start, MonotonicTime end,
+                        Duration max_setback = kMaxRampDuration) {
     if (end <= avoidance_end_) return;
     const bool is_recurrence = start > avoidance_end_ && start < ramp_end_;
     start = std::max(start, avoidance_end_);
     if (start >= ramp_end_) ramp_duration_ = {};
-    const Duration remaining = std::min(std::max(ramp_end_ - start, Duration()) +
-                                            (end - start) * (is_recurrence ? kSetbackFactor : 1),
-                                        kMaxRampDuration);
+    Duration setback = end - start;
+    if (is_recurrence) setback = std::max(setback, std::min(setback * kSetbackFactor, max_setback));
+    const Duration remaining =
+        std::min(std::max(ramp_end_ - start, Duration()) + setback, kMaxRampDuration);
     ramp_duration_ = std::max(ramp_duration_, remaining);
     avoidance_end_ = end;
     ramp_end_ = end + remaining;

@@ -18,6 +18,10 @@ constexpr Duration kScanHedgeDelay = 200ms;
 // hottest keys are cached on all replicas.
 constexpr uint64_t kLocalLoadInterval = 32;
 
+// The wait for a data replica grows with the local disk queue. Without this limit, two abandoned
+// reads during an overload of all replicas would move reads for seconds after it.
+constexpr Duration kMaxDataRampSetback = 250ms;
+
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
 constexpr Duration kBehindPenalty = 5ms;
@@ -156,7 +160,8 @@ void ReplicaSelector::record_cancellation(RequestKind kind, Replica& replica, Du
 
 void ReplicaSelector::record_data_replica_failure(Replica& replica, Duration elapsed,
                                                   MonotonicTime now) {
-  replica.data_ramp.record_avoidance(now - elapsed, now + get_data_replica_timeout());
+  replica.data_ramp.record_avoidance(now - elapsed, now + get_data_replica_timeout(),
+                                     kMaxDataRampSetback);
 }
 
 }  // namespace widecore::replication
