@@ -23,8 +23,12 @@ inline constexpr Duration kLateLatency = 2ms;
 struct Period {
   double get_late_share() const { return static_cast<double>(late_count) / read_count; }
   double get_disk_reads_per_read() const { return disk_read_count / read_count; }
+  // The random share of hot keys in a sample does not affect this ratio.
+  double get_disk_reads_per_cold_read() const { return disk_read_count / cold_read_count; }
 
   int read_count = 0;
+  // Reads of keys that are not hot.
+  int cold_read_count = 0;
   int late_count = 0;
   int failure_count = 0;
   Duration max_latency{};
@@ -40,7 +44,8 @@ struct Period {
 
 class LookupFixture : public testing::Test {
  protected:
-  explicit LookupFixture(Duration cost = 1us) : task_cost(cost) {}
+  explicit LookupFixture(Duration cost = 1us, uint64_t seed = 1)
+      : task_cost(cost), simulation(seed) {}
 
   void SetUp() override {
     cluster.start_all_nodes();
@@ -111,8 +116,9 @@ class LookupFixture : public testing::Test {
   Task<> send_request() {
     const bool is_write = draw_fraction() < write_fraction;
     const bool is_hot = !is_write && draw_fraction() < kHotFraction;
-    const client::IntegerValue key(
-        static_cast<int64_t>(get_random().draw_below(is_hot ? kHotKeyCount : kKeyCount)));
+    const auto id =
+        static_cast<int64_t>(get_random().draw_below(is_hot ? kHotKeyCount : kKeyCount));
+    const client::IntegerValue key(id);
     const std::array<client::Value, 1> values = {key};
     client::Session& session = *sessions[get_random().draw_below(kSessionCount)];
     const MonotonicTime start_time = get_monotonic_time();
@@ -122,6 +128,7 @@ class LookupFixture : public testing::Test {
     if (is_write) co_return;
     const Duration latency = get_monotonic_time() - start_time;
     ++current.read_count;
+    current.cold_read_count += id >= kHotKeyCount;
     current.failure_count += !result;
     current.late_count += !result || latency > kLateLatency;
     current.max_latency = std::max(current.max_latency, latency);
@@ -174,7 +181,7 @@ class LookupFixture : public testing::Test {
                           .max_disk_latency = 200us,
                           .task_cost = task_cost,
                           .request_timeout = 2s};
-  Simulation simulation{1};
+  Simulation simulation;
   TestCluster cluster{simulation, settings};
   client::SessionOptions options{.connections_per_core = 16};
   std::array<client::Session*, kSessionCount> sessions{};

@@ -6,8 +6,28 @@ namespace {
 // In samples of 500 ms and 1 s, the disk reads per read differ by 4% by chance; the limit is 5%.
 constexpr Duration kSampleDuration = 5s;
 
+struct OverloadTotals {
+  Period baseline;
+  Period overload;
+  Period after;
+};
+
+void add_read_counts(Period& total, const Period& period) {
+  total.read_count += period.read_count;
+  total.cold_read_count += period.cold_read_count;
+  total.disk_read_count += period.disk_read_count;
+}
+
+void expect_few_added_disk_reads(const OverloadTotals& totals) {
+  const auto& [baseline, overload, after] = totals;
+  EXPECT_LT(overload.get_disk_reads_per_read(), 1.2 * baseline.get_disk_reads_per_read());
+  EXPECT_LT(after.get_disk_reads_per_cold_read(), 1.05 * baseline.get_disk_reads_per_cold_read());
+}
+
 class ReplicaChoiceTest : public LookupFixture {
  protected:
+  using LookupFixture::LookupFixture;
+
   static double get_faulty_node_share(const Period& period) {
     return period.coordinated_read_counts[kFaultyNode] / period.read_count;
   }
@@ -30,21 +50,24 @@ class ReplicaChoiceTest : public LookupFixture {
               1.05 * healthy.get_disk_reads_per_read() * (first.read_count + later.read_count));
   }
   // All nodes share a device that sustains the load, but has a third of its rate for one second.
-  void overload_shared_device(double operations_per_second) {
+  void overload_shared_device(double operations_per_second, OverloadTotals& totals) {
     const auto device = share_device(operations_per_second);
-    EXPECT_LT(run_period(1s).max_latency, 20ms);
+    const Period before = run_period(1s);
+    EXPECT_LT(before.max_latency, 20ms);
+    add_read_counts(totals.baseline, healthy);
+    add_read_counts(totals.baseline, before);
 
     device->operations_per_second = operations_per_second / 3;
     const Period overload = run_period(1s);
     EXPECT_GT(overload.max_latency, 100ms);
-    EXPECT_LT(overload.get_disk_reads_per_read(), 1.2 * healthy.get_disk_reads_per_read());
     EXPECT_LT(overload.server_hedge_count, 0.01 * overload.read_count);
+    add_read_counts(totals.overload, overload);
 
     device->operations_per_second = operations_per_second;
     run_period(1500ms);
     const Period after = run_period(1s);
-    EXPECT_LT(after.get_disk_reads_per_read(), 1.05 * healthy.get_disk_reads_per_read());
     EXPECT_LT(after.max_latency, 20ms);
+    add_read_counts(totals.after, after);
   }
   // `max_onset_late_count` applies to the first 200 ms of a fault, in which 500 reads are for the
   // faulty node.
@@ -66,18 +89,38 @@ class ReplicaChoiceTest : public LookupFixture {
 
 class StockRoutingTest : public ReplicaChoiceTest {
  protected:
-  StockRoutingTest() {
+  explicit StockRoutingTest(uint64_t seed = 1) : ReplicaChoiceTest(1us, seed) {
     options.prefers_one_replica = false;
     options.min_hedge_delay.reset();
   }
 };
 
+// One of several independent simulations of a test.
+class StockOverloadRun : public StockRoutingTest {
+ public:
+  StockOverloadRun(uint64_t seed, OverloadTotals& totals)
+      : StockRoutingTest(seed), totals_(totals) {}
+
+  void TestBody() override {
+    ASSERT_NO_FATAL_FAILURE(SetUp());
+    overload_shared_device(4400, totals_);
+  }
+
+ private:
+  OverloadTotals& totals_;
+};
+
 TEST_F(ReplicaChoiceTest, TransientOverloadOfASharedDeviceAddsFewDiskReadsAndEnds) {
-  overload_shared_device(3300);
+  OverloadTotals totals;
+  overload_shared_device(3300, totals);
+  expect_few_added_disk_reads(totals);
 }
 
-TEST_F(StockRoutingTest, TransientOverloadOfASharedDeviceAddsFewDiskReadsAndEnds) {
-  overload_shared_device(4400);
+// In a single run, each limit on disk reads is within two standard deviations of the mean.
+TEST(StockRoutingOverloadTest, TransientOverloadOfASharedDeviceAddsFewDiskReadsAndEnds) {
+  OverloadTotals totals;
+  for (uint64_t seed = 1; seed <= 4; ++seed) StockOverloadRun(seed, totals).TestBody();
+  expect_few_added_disk_reads(totals);
 }
 
 TEST_F(StockRoutingTest, NodeWithSlowDiskIsAvoided) {

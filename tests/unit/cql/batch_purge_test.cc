@@ -1,6 +1,7 @@
 // Logged batches and other writes that stay unfinished while purge rounds run.
 #include <gtest/gtest-spi.h>
 
+#include <numeric>
 #include <set>
 
 #include "convergence/purge/purge_service.h"
@@ -195,10 +196,18 @@ class BatchPurgeTest : public testing::Test {
     machine.cut_power();
     machine.get_disk().restore_snapshot(disk_with_records);
   }
+  // A replay writes the partitions in token order. It could finish its batch during a table scan.
+  bool is_replay_in_first_half() {
+    std::array<int32_t, kPartitionCount> keys{};
+    std::iota(keys.begin(), keys.end(), 0);
+    std::ranges::sort(keys, {}, get_key_token);
+    const int started_batch_count = count_rows(fmt::format("p = {}", keys[0]));
+    return count_rows(fmt::format("p = {}", keys[kPartitionCount / 2])) < started_batch_count;
+  }
   // Starts node 4, and cuts its power once it has replayed a part of a batch.
   void interrupt_replay() {
     restart_stopped_nodes(0s);
-    for (int attempt = 0; count_rows("b > 0") % kPartitionCount == 0; ++attempt) {
+    for (int attempt = 0; !is_replay_in_first_half(); ++attempt) {
       ASSERT_LT(attempt, 3000);
       simulation_.run_for(10ms);
     }
