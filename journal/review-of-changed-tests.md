@@ -54,8 +54,7 @@ Seven scripts on real processes needed a step that is now refused or needs the o
 | `SurvivorsShareReplayWithoutDuplicates` | The partition healed just as the survivors' connections reached their idle timeout of 60 s. Presumably a watermark was lost there, which causes a takeover | It lasts 10 s longer. At `dae7b98`, 7 of 200 seeds failed before, and none after |
 | `UniformlySlowDisksMoveNoReads`, and the same for links | The limit of 5% on disk reads was about one standard deviation of the samples | The same limits on samples of 5 s. 4 of 20 seeds failed before, and 0 of 24 after |
 
-Two such tests remain. `StockRoutingTest.TransientOverloadOfASharedDeviceAddsFewDiskReadsAndEnds` fails with 3 of 12 seeds, once with 47% more disk reads after the overload;
-the cause is unknown. `DiskThatReturnsBetweenTwoSettlingsLeavesNoPartialBatch` misses its expected failure with 1 of 12.
+Three more are [examined separately](bug-overload-prolongs-read-ramp.md#tests-that-depended-on-their-seed); one of them remains sensitive to its seed.
 
 ## Second review
 
