@@ -68,12 +68,37 @@ Another independent model checked the changes that the first reviewer had writte
 | A topology change hides a lost range | Accepted; the checks are unchanged. Both variants pass. On `eded327`, the one with `ALTER` fails, and the one with a join in 1 of 3 runs, so a pass of that one proves little |
 | Missed ranges apply to a new keyspace | Accepted, and stricter. It passes, and fails on `eded327`. Only the run with `ALTER KEYSPACE` still reaches the trigger |
 
-It also adapted two more scripts, which nobody else has reviewed. Each passes on `e577acc` without a failed read, and shows its bug on `eded327`. The controls pass on both.
+It also adapted two more scripts, which the third review checked. Each passes on `e577acc` without a failed read, and shows its bug on `eded327`. The controls pass on both.
 
 | Bug | Why the set-up failed | The copy |
 |---|---|---|
 | A resent write crosses a dropped backlog | No write is logged without a schema lease, which needs the paused replica. Also, only 7 of the 100 large unprepared writes were admitted at once | Prepares the writes, and resumes the replica for 2 ms at a time until they are logged. It requires 16 MB of unacknowledged writes after the drop |
 | A cancelled replacement, with all nodes up | No running witness had observed the intact node, so its disk stayed unverified | Runs `accept-data-loss` on that node, never on the erased one, and also requires that all reads succeed |
+
+## Third review
+
+A third independent model read the changes to existing tests from `d9ba0a0` to `84c7dba`, those two scripts, and a patch of the simulated operator. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `TransientOverload*`: the baseline (`9f2a6a8`) | **Less strict.** Two thirds of the baseline are now on the shared device, where no check limits the disk reads. A lasting excess that begins there must reach 17% to fail, not 5%. A comparison of `before` with `healthy` would close the gap. The division by cold reads is accepted |
+| The same with stock routing: the sum of four runs | Accepted. An excess in every run has the same limits, and latency and hedges are checked with three more seeds. An excess in one run alone must reach 20% after the overload, or 80% during it. `DataRampTest` covers the known cause of that |
+| `BatchPurgeTest::interrupt_replay` (`9f2a6a8`) | Accepted. It reaches a partial batch more reliably, with the same assertions and attempt limit |
+| A scrub in `test_node_that_lost_data_does_not_form_a_stale_quorum` (`5510baf`) | Accepted; see below |
+| `LateWriteTest` (`ded5ad4`) | **Less strict, because its fix was undone.** One expected failure replaces three tests, and the README lists the bug. The retry of a batch, and that of a value that compaction dropped, lost their tests. The test of the read count is stricter |
+| `ManyElementsOfALongListAreAssignedByIndex`, three witness tests, `NodeThatCopiesNoRangeLearnsTheReset` | Accepted, and stricter. Expected failures became assertions, and the last test wipes a second node |
+| `make_history` | Accepted. Empty entries no longer conflict, by design and with their own test. The same assertions apply to entries with commands |
+| `NodeKeepsRunningAfterAFailedLogWrite`, `HeldTableIsUnavailableAndReported` | Accepted. The first waits so that its fault hits the intended write; the set-up of the second only moved |
+| The simulated operator stops waiting for a retired replacement | Accepted; not part of `84c7dba`. A retired node never starts, so the wait could not end. The checks are unchanged. If the cluster itself removed a replacement, that would no longer show as an unfinished change |
+| Script: a resent write crosses a dropped backlog | Accepted. Any stale read still fails it, and a pass has a further precondition. The resend is inferred from the unacknowledged bytes |
+| Script: a cancelled replacement | Accepted. Its check is stricter, but it shows no recovery without the operator. No run shows that the bug still appears after `accept-data-loss`, so `RebuildDuringRemovalTest` is the main evidence for the fix |
+
+**The scrub** follows all `QUORUM` reads, so it hides no stale read, and each replica is still read alone at the end. In the failed run, the final repair reported a checksum mismatch
+and no differences. The node logged that block as lost about 1 s after its last slow read, and had recovered 25 ms later. That is the documented behaviour:
+a tracked read uses one replica's storage, so the test was wrong to assume that its reads find every corrupt block.
+The scrub would hide a read that finds corruption but starts no recovery. `LsmCorruptionTest.RecordBlockLosesOnlyItsSpanUntilCleared` checks that a read reports the loss,
+and `RecoveryTest.BadBlockQuarantinesOnlyItsSpan` that a reported loss is recovered.
+The old test passed 12 of 12 runs on `eded327` and 1 of 2 after the fixes. Those are too few to tell whether corrupt blocks now stay unread more often.
 
 ## Checks that were loosened earlier
 
