@@ -81,7 +81,11 @@ void TopologyOperator::extend_transition() {
 
 void TopologyOperator::continue_operations() {
   if (!refresh_view()) return;
-  if (replacement_node_ && cluster_.is_serving(*replacement_node_)) replacement_node_.reset();
+  // A replacement may be retired between the end of its transition and the end of its start.
+  if (replacement_node_ &&
+      (cluster_.is_serving(*replacement_node_) || !cluster_.is_active(*replacement_node_))) {
+    replacement_node_.reset();
+  }
   const cluster::Topology& topology = view_->get_topology();
   cluster::RemoveNodes removal;
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
