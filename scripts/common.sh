@@ -11,7 +11,7 @@ BUILD_PACKAGES=(
 )
 TEST_PACKAGES=(
   clang-format-19 clang-tidy-19 libbenchmark-dev libclang-rt-19-dev libgmock-dev libgtest-dev
-  dpkg-dev e2fsprogs file iproute2 mount nftables openssl python3 python3-venv strace
+  dpkg-dev e2fsprogs file iproute2 libfaketime mount nftables openssl python3 python3-venv strace
 )
 PYTHON_ENVIRONMENT=build/python
 

@@ -79,6 +79,40 @@ def test_upgraded_nodes_take_the_time_from_old_peers(tmp_path: Path) -> None:
         wait_until(lambda: get_horizon_age() < 20, "the horizon is current")
 
 
+@pytest.mark.usefixtures("private_namespaces")
+def test_corrected_clocks_of_old_peers_stop_no_write(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    offset_path = tmp_path / "clock_offset"
+    offset_path.write_text("-3600\n")
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset_path))
+    monkeypatch.setenv("FAKETIME_CACHE_DURATION", "1")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    with run_release_cluster("0.2.0", tmp_path / "cluster", SMALL_CLUSTER) as cluster:
+        node = cluster.nodes[0]
+        session = cluster.open_session(node)
+        create_keyspace(session, "ks")
+        session.execute("CREATE TABLE t (k int PRIMARY KEY)")
+        cluster.close_sessions()
+        monkeypatch.undo()
+        (tmp_path / "new_offset").write_text("+0\n")
+        (tmp_path / "new_offset").replace(offset_path)
+        cluster.stop_node_safely(node)
+        cluster.start_node(node)
+        wait_until(
+            lambda: (
+                not any("clock" in text for text in node.run_admin_command("status")["problems"])
+            ),
+            "no clock is reported as wrong",
+        )
+        node.wait_until_recovered()
+        session = cluster.open_session(node)
+        session.execute("INSERT INTO ks.t (k) VALUES (1)")
+        assert session.execute("SELECT k FROM ks.t").one().k == 1
+
+
 def test_alter_through_an_earlier_release_holds_no_table(tmp_path: Path) -> None:
     with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
         upgraded_node, old_node, stopped_node = cluster.nodes

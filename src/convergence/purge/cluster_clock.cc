@@ -24,6 +24,8 @@ struct ClockReading {
   Duration wall_time{};
   std::optional<Duration> confirmed_time;
   WIDECORE_FIELDS(wall_time, confirmed_time)
+
+  bool may_omit_step = false;  // `wall_time` is really the confirmed time.
 };
 
 struct ClockRequest {
@@ -53,6 +55,7 @@ std::vector<NodeId> select_peers(const cluster::ClusterService& cluster) {
 struct PeerOffsets {
   Duration wall{};
   std::optional<Duration> confirmed;
+  bool may_omit_step = false;
 };
 
 // A node of an earlier release reports only its confirmed time, in whole seconds.
@@ -63,7 +66,7 @@ Task<Result<ClockReading>> read_peer_clock(rpc::RpcService& rpc, rpc::Endpoint e
     co_return reading;
   CO_ASSIGN_OR_RETURN(const PurgeProbeResponse probe,
                       co_await rpc.call(endpoint, PurgeProbeRequest(), deadline));
-  co_return ClockReading{probe.wall_time * 1s, probe.wall_time * 1s};
+  co_return ClockReading{probe.wall_time * 1s, probe.wall_time * 1s, /*may_omit_step=*/true};
 }
 
 Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
@@ -73,7 +76,8 @@ Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpo
   const MonotonicTime now = get_monotonic_time();
   // The response may have waited through a pause of this process.
   if (now > deadline) co_return make_error(ErrorCode::timeout, "the clock reading is outdated");
-  PeerOffsets offsets{reading.wall_time - now.time_since_epoch()};
+  PeerOffsets offsets{.wall = reading.wall_time - now.time_since_epoch(),
+                      .may_omit_step = reading.may_omit_step};
   if (reading.confirmed_time) offsets.confirmed = *reading.confirmed_time - now.time_since_epoch();
   co_return offsets;
 }
@@ -165,10 +169,17 @@ Task<bool> ClusterClock::measure_peers() {
   const std::vector<Result<PeerOffsets>> outcomes = co_await when_all(std::move(calls));
   std::erase_if(peer_offsets_,
                 [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
+  Duration slowest_offset = measure_wall_offset();
+  for (const Result<PeerOffsets>& outcome : outcomes) {
+    if (outcome && !outcome->may_omit_step)
+      slowest_offset = std::min(slowest_offset, outcome->wall);
+  }
   std::optional<Duration> confirmed_offset;
   for (size_t index = 0; index < peers.size(); ++index) {
     if (!outcomes[index]) continue;
     peer_offsets_[peers[index]] = outcomes[index]->wall;
+    // Its clock may have been slow at its start, and be right now.
+    if (outcomes[index]->wall < slowest_offset - margin_) peer_offsets_.erase(peers[index]);
     confirmed_offset = std::max(confirmed_offset, outcomes[index]->confirmed);
   }
   const bool had_confirmed_time = std::exchange(has_confirmed_time_, true);
