@@ -19,5 +19,9 @@ flag for founding could separate the two, and every existing installation proced
 removed seed or stopped member had had its address. A `DROP KEYSPACE` in the new cluster then dropped the old one's. A member now invites the node only if it knows its host id, or
 if all of the node's seeds are among its own and none is removed. A member of an earlier release cannot tell, and is believed only by a sole seed.
 
+An independent model that tested recovery then showed the same at the former address of a moved seed, which stays in the members' `seeds` but leaves no topology entry. One of the node's
+seeds must now also be a member's address, or an address that a seed's name has resolved to only since the member started. Inviting the node whenever some member is down was rejected, because
+any outage would reopen the bug. The cost: an empty sole seed at a new address needs its `host_id` to rejoin if all members that reach it started with that address as their seed.
+
 **Tests.** `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.
-For the regression: `TakeoverTest.NewClusterFormsAtTheAddressOfAStoppedMember`, `ReusedAddressTest.RemovedSoleSeedFoundsANewCluster`.
+For the regression: `TakeoverTest.NewClusterFormsAtTheAddressOfAStoppedMember`, `TakeoverTest.NewClusterFormsAtTheFormerAddressOfAMovedSeed`, `ReusedAddressTest.RemovedSoleSeedFoundsANewCluster`.

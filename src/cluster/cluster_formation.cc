@@ -64,13 +64,20 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
       });
 }
 
-// Another cluster may reuse the address of a stopped member, or that of a removed seed.
+// Another cluster may reuse the address of a stopped member, or that of a removed or moved seed.
 Task<bool> ClusterFormation::is_requester_known(const DiscoveryRequest& request) const {
   if (request.seeds.empty() || find_topology_() == nullptr) co_return false;
   const std::vector<SocketAddress> seeds =
       co_await resolve_seeds(options_, transport_.get_local_address().port);
   const Topology& topology = *find_topology_();
   if (request.host_id && topology.find_node_by_host_id(*request.host_id) != nullptr) co_return true;
+  // The `seeds` setting outlives a move, so one address must be a member's, or one that a seed's
+  // name has resolved to only since the start.
+  const bool has_current_seed = std::ranges::any_of(request.seeds, [&](const SocketAddress& seed) {
+    return topology.find_node_by_address(seed) != nullptr ||
+           std::ranges::count(options_.seeds, seed) == 0;
+  });
+  if (!has_current_seed) co_return false;
   co_return std::ranges::all_of(request.seeds, [&](const SocketAddress& seed) {
     const bool is_removed = topology.find_node_by_address(seed) == nullptr &&
                             std::ranges::count(topology.nodes, seed, &NodeInfo::address) != 0;

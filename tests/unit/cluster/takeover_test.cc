@@ -137,7 +137,7 @@ TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
   }
 }
 
-// A known issue: the members keep connecting to the address in their `seeds`.
+// The members keep connecting to the address in their `seeds`.
 TEST(TakeoverTest, NewClusterFormsAtTheFormerAddressOfAMovedSeed) {
   TestCluster cluster(1, 3, 1);
   TestNode& seed_node = cluster.nodes[0];
@@ -152,7 +152,8 @@ TEST(TakeoverTest, NewClusterFormsAtTheFormerAddressOfAMovedSeed) {
     ASSERT_OK(cluster.wait_for_start(*node));
     cluster.simulation.run_for(10s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(founder.get_metadata().get_nodes().size(), 1), "get_nodes");
+  EXPECT_EQ(founder.get_metadata().get_nodes().size(), 1);
+  EXPECT_EQ(seed_node.get_metadata().get_nodes().size(), 3);
 }
 
 TEST(TakeoverTest, EmptyNodeWithoutSeedsRejoinsByItsHostId) {
