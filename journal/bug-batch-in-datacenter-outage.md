@@ -9,8 +9,14 @@ failed mutation, so one unavailable range delayed all later parts.
 
 **Fix.** A coordinator deletes the record at the level at which it stored it. A replay falls back to `LOCAL_QUORUM` where `QUORUM` is unavailable, and continues after a
 failed part. It deletes the record only when `QUORUM` has all parts, because the batch may be from the other datacenter, and remembers its progress until then.
-Storing the level in the record would have changed its format.
+
+**A regression of the first fix**, found by an independent model that tested recovery. The fallback replayed every record that a local quorum had. With
+`{dc1: 2, dc2: 1}`, an isolated dc2 applied its parts of a `QUORUM` batch whose record only one disk had. That disk was lost, and the batch stayed partial permanently.
+The record of a `LOCAL_QUORUM` batch now names its coordinator's datacenter, and a local read of the log replays only the records that name the reader's.
+The field is appended, so earlier releases skip it, and their records wait for `QUORUM` as before.
 
 **Cost.** During the outage, each replica of an unfinished batch's record writes its available parts once every 10 minutes.
+Batches at other levels, or from the other datacenter, are completed only when a `QUORUM` of their record is available again.
 
-**Tests.** `BatchConsistencyTest.BatchIsCompletedWhileTheOtherDatacenterIsDown`, `BatchThatSucceededInOneDatacenterIsNotReplayed` and `UnavailableRangeDelaysNoOtherPart`.
+**Tests.** `BatchConsistencyTest.BatchIsCompletedWhileTheOtherDatacenterIsDown`, `BatchThatSucceededInOneDatacenterIsNotReplayed`,
+`LostRecordOfAnIsolatedDatacenterLeavesNoPartialBatch` and `UnavailableRangeDelaysNoOtherPart`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <set>
 
 #include "base/logging.h"
@@ -96,7 +97,9 @@ struct BatchLog::StoredMutation {
 struct BatchLog::StoredBatch {
   WallSeconds creation_time = 0;
   std::vector<StoredMutation> mutations;
-  WIDECORE_FIELDS(creation_time, mutations)
+  // The coordinator's datacenter if the batch runs at LOCAL_QUORUM. Earlier releases omit it.
+  std::optional<std::string> local_datacenter;
+  WIDECORE_FIELDS(creation_time, mutations, local_datacenter)
 };
 
 BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
@@ -173,6 +176,10 @@ Task<Result<>> BatchLog::confirm_schema(const TableSchema& table,
 Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutation> mutations,
                                                      replication::RequestOptions options) {
   StoredBatch batch{.creation_time = options.creation_time};
+  if (options.consistency == ConsistencyLevel::local_one ||
+      options.consistency == ConsistencyLevel::local_quorum) {
+    batch.local_datacenter = cluster_.get_metadata()->get_local_node().datacenter;
+  }
   // The first row decides whether the batch is applied, so it must be the most durable.
   std::set<std::pair<uint32_t, std::string_view>, std::greater<>> keyspaces_by_factor;
   std::map<std::string_view, const ReplicaMap*> replica_maps;
@@ -341,8 +348,16 @@ Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey
   co_return status;
 }
 
-Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch) {
+Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch,
+                                      ConsistencyLevel read_consistency) {
   CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(encoded_batch));
+  // No part is applied before the record is as durable as the batch's own level requires. A local
+  // quorum may be one disk, whose loss would leave the batch partial.
+  if (read_consistency == ConsistencyLevel::local_quorum &&
+      batch.local_datacenter != cluster_.get_metadata()->get_local_node().datacenter) {
+    co_return make_error(ErrorCode::unavailable, "the replay of the batch of time {} needs QUORUM",
+                         batch.creation_time);
+  }
   CO_ASSIGN_OR_RETURN(const bool is_obsolete, co_await is_batch_obsolete(batch, row.table_id));
   if (is_obsolete) {
     log_warning("discarding a logged batch of time {} in keyspace {}: a purge round has passed it",
@@ -374,7 +389,8 @@ Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map
       Cell cell;
       if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
       row.position = entry.get_position();
-      if (Result<> outcome = co_await replay_batch(row, cell.value); !outcome) status = outcome;
+      const Result<> outcome = co_await replay_batch(row, cell.value, read_consistency);
+      if (!outcome) status = outcome;
     }
     if (!result.has_more) co_return status;
     unread_ranges.clear();

@@ -92,7 +92,7 @@ class BatchLog {
   Task<Result<WallSeconds>> settle_batches(WallSeconds time);
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
                                ConsistencyLevel read_consistency);
-  Task<Result<>> replay_batch(RowKey row, Bytes encoded_batch);
+  Task<Result<>> replay_batch(RowKey row, Bytes encoded_batch, ConsistencyLevel read_consistency);
   // Whether a range with `state` may have purged tombstones of `table` that are newer than a batch
   // of `creation_time` in the log `log_table_id`.
   bool may_resurrect_rows(const convergence::RangePurgeState& state, const TableSchema& table,

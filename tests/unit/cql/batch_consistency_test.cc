@@ -1,6 +1,4 @@
 // The levels at which logged batches are stored and replayed.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "unit/cql/node_group.h"
@@ -96,7 +94,7 @@ TEST_F(BatchConsistencyTest, BatchThatSucceededInOneDatacenterIsNotReplayed) {
   EXPECT_EQ(sum_metric("widecore_cql_replayed_batches_total"), 0);
 }
 
-// A known issue: the replay at LOCAL_QUORUM applies a record that only one disk has.
+// The replay at LOCAL_QUORUM must not apply a QUORUM batch whose record only one disk has.
 TEST_F(BatchConsistencyTest, LostRecordOfAnIsolatedDatacenterLeavesNoPartialBatch) {
   configurations_.resize(2, {.datacenter = "east"});
   configurations_.resize(4, {.datacenter = "west"});
@@ -128,7 +126,7 @@ TEST_F(BatchConsistencyTest, LostRecordOfAnIsolatedDatacenterLeavesNoPartialBatc
   }
   ASSERT_GE(*counts.begin(), 0);
   std::erase_if(counts, [](int count) { return count % kPartitionCount == 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts.empty()), "counts");
+  EXPECT_TRUE(counts.empty());
 }
 
 TEST_F(BatchConsistencyTest, UnavailableRangeDelaysNoOtherPart) {
