@@ -81,7 +81,7 @@ A third independent model read the changes to existing tests from `d9ba0a0` to `
 
 | Change | Verdict |
 |---|---|
-| `TransientOverload*`: the baseline (`9f2a6a8`) | **Less strict.** Two thirds of the baseline are now on the shared device, where no check limits the disk reads. A lasting excess that begins there must reach 17% to fail, not 5%. A comparison of `before` with `healthy` would close the gap. The division by cold reads is accepted |
+| `TransientOverload*`: the baseline (`9f2a6a8`) | It was less strict. Two thirds of the baseline are now on the shared device, where no check limits the disk reads. A lasting excess that begins there must reach 17% to fail, not 5%. A comparison of `before` with `healthy` now closes the gap. The division by cold reads is accepted |
 | The same with stock routing: the sum of four runs | Accepted. An excess in every run has the same limits, and latency and hedges are checked with three more seeds. An excess in one run alone must reach 20% after the overload, or 80% during it. `DataRampTest` covers the known cause of that |
 | `BatchPurgeTest::interrupt_replay` (`9f2a6a8`) | Accepted. It reaches a partial batch more reliably, with the same assertions and attempt limit |
 | A scrub in `test_node_that_lost_data_does_not_form_a_stale_quorum` (`5510baf`) | Accepted; see below |

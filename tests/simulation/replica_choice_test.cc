@@ -7,7 +7,9 @@ namespace {
 constexpr Duration kSampleDuration = 5s;
 
 struct OverloadTotals {
-  Period baseline;
+  Period healthy;
+  Period before;
+  Period baseline;  // The sum of those two.
   Period overload;
   Period after;
 };
@@ -19,7 +21,9 @@ void add_read_counts(Period& total, const Period& period) {
 }
 
 void expect_few_added_disk_reads(const OverloadTotals& totals) {
-  const auto& [baseline, overload, after] = totals;
+  const auto& [healthy, before, baseline, overload, after] = totals;
+  // An excess that starts with the shared device must not raise the other limits.
+  EXPECT_LT(before.get_disk_reads_per_cold_read(), 1.05 * healthy.get_disk_reads_per_cold_read());
   EXPECT_LT(overload.get_disk_reads_per_read(), 1.2 * baseline.get_disk_reads_per_read());
   EXPECT_LT(after.get_disk_reads_per_cold_read(), 1.05 * baseline.get_disk_reads_per_cold_read());
 }
@@ -54,6 +58,8 @@ class ReplicaChoiceTest : public LookupFixture {
     const auto device = share_device(operations_per_second);
     const Period before = run_period(1s);
     EXPECT_LT(before.max_latency, 20ms);
+    add_read_counts(totals.healthy, healthy);
+    add_read_counts(totals.before, before);
     add_read_counts(totals.baseline, healthy);
     add_read_counts(totals.baseline, before);
 
