@@ -29,8 +29,8 @@ it has dropped or could not observe is not covered, as before.
   keyspaces. The witnesses are now saved with the unverified spans, to which they do not apply.
 - A file of version 1 has no pause counts, so a witness that had ever paused did not verify an upgraded node. Comparing only boot ids would accept a later
   pause too. Instead, the witness reports its last observation of the previous boot if it has not paused since.
-- Of two equal datacenters, one that restarted as a whole waited for the other. Its own witnesses now suffice: a total quorum without one of them includes
-  all remote replicas, of which every `QUORUM` read needs one. A datacenter with fewer than half of the replicas still waits.
+- Of two equal datacenters, one that restarted as a whole waits for the other. Accepting its own witnesses was tried and undone. That covers the quorums of
+  known tables, but an independent model that tested restarts showed a rolled-back schema losing a write, and stale `QUORUM` reads of a later keyspace.
 
 **Rejected.** "The witness has observed an earlier boot": a second restart of the old disk satisfies it. "The witness is verified itself": so is one that
 was paused or cut off for hours.

@@ -39,24 +39,6 @@ bool is_observer_active(const RecoveryState& state, NodeId witness,
          state.active_witnesses->at(witness).boot_id == observation.run.boot_id;
 }
 
-// Whether the local datacenter has exactly half of the replicas of `part`, and all its other ones
-// are in `witnesses`. A total quorum without a witness then includes every remote replica, and any
-// other total quorum includes one of those.
-bool is_verified_by_datacenter(const cluster::ClusterMetadata& metadata, const ReplicatedSpan& part,
-                               const std::set<NodeId>& witnesses) {
-  if (part.is_moving || !part.dead_replicas.empty() ||
-      part.placement->get_settings().strategy != ReplicationStrategy::network_topology) {
-    return false;
-  }
-  size_t local_replica_count = 1;
-  for (const NodeId peer : part.other_replicas) {
-    if (metadata.get_node(peer).datacenter != metadata.get_local_node().datacenter) continue;
-    if (!witnesses.contains(peer)) return false;
-    ++local_replica_count;
-  }
-  return 2 * local_replica_count == part.current_replica_count;
-}
-
 }  // namespace
 
 void DiskVerifier::start() {
@@ -343,7 +325,6 @@ bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
     return true;
   }
   const auto metadata = context_.get_metadata();
-  if (is_verified_by_datacenter(*metadata, part, witnesses)) return true;
   return !is_in_handover &&
          cluster::intersects_quorums_of(metadata->get_topology(), *part.placement, part.span.last,
                                         metadata->get_local_node_id(), has_checked_disk);

@@ -200,6 +200,24 @@ TEST(IndistinguishableStartTest, UnreachableSoleSeedWithAnEmptyDiskFoundsACluste
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.wait_for_start(seed_node)), "wait_for_start");
 }
 
+TEST(IndistinguishableStartTest, SoleSeedAtANewAddressWithoutAHostIdFoundsACluster) {
+  TestCluster cluster(1, 3);
+  for (TestNode& node : cluster.nodes) node.options.seeds = {cluster.nodes[0].get_address()};
+  start_with_table(cluster, 3);
+  cluster.nodes[0].machine->cut_power();
+  TestNode& seed_node = cluster.add_node();
+  for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
+  for (const size_t index : {1, 2}) {
+    cluster.nodes[index].machine->kill_process();
+    TestCluster::start_node(cluster.nodes[index]);
+    ASSERT_TRUE(cluster.wait_for_start(cluster.nodes[index]));
+  }
+  TestCluster::start_node(seed_node);
+  ASSERT_TRUE(cluster.wait_for_start(seed_node));
+  const size_t member_count = seed_node.get_metadata().get_nodes().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(member_count, 1U), "member_count");
+}
+
 TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
   TestCluster cluster(1, 3);
   std::deque<TestNode>& nodes = cluster.nodes;
