@@ -109,7 +109,8 @@ struct KeyspaceSchema {
 
 // Level 1 has SSTable format 3, placeholders in read results, and cell boundaries in repair.
 // Level 2 has the requests, log entries and file formats that came with protocol version 4.
-inline constexpr uint16_t kLatestFeatureLevel = 2;
+// Level 3 has those of protocol version 5.
+inline constexpr uint16_t kLatestFeatureLevel = 3;
 
 // All user keyspaces. The system keyspaces are in cql/system and are not part of it.
 struct Schema {
