@@ -195,15 +195,31 @@ def test_copy_adds_no_marker_to_an_updated_row(session: Session, tmp_path: Path)
     check_both_tables(session, expected_rows=[])
 
 
-@expect_failure("the later assumed row marker has the TTL of the updated value")
-def test_second_copy_keeps_a_permanent_row_marker(session: Session, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("ttl", "updated_tables"), [(0, ["old"]), (86400, ["old", "new"])])
+def test_second_copy_keeps_the_row_marker_after_an_update(
+    session: Session, tmp_path: Path, ttl: int, updated_tables: list[str]
+) -> None:
     create_tables(session, "v int")
-    session.execute("INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10")
+    session.execute(f"INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10 AND TTL {ttl}")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    for table in updated_tables:
+        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 6 SET v = 2 WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    wait_until(lambda: select_rows(session, "SELECT * FROM old") != [(1, 2)], "old.v has expired")
+    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 2)], "new.v has expired")
+    check_both_tables(session, expected_rows=[(1, None)])
+
+
+def test_first_copy_adds_a_row_marker_beside_a_dual_update(
+    session: Session, tmp_path: Path
+) -> None:
+    create_tables(session, "v int")
+    session.execute("INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10 AND TTL 86400")
+    for table in ("old", "new"):
+        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 86400 SET v = 2 WHERE p = 1")
     assert run_migrate(session, "copy", tmp_path).returncode == 0
     for table in ("old", "new"):
-        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 8 SET v = 2 WHERE p = 1")
-    assert run_migrate(session, "copy", tmp_path).returncode == 0
-    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 2)], "v has expired")
+        session.execute(f"DELETE v FROM {table} WHERE p = 1")
     check_both_tables(session, expected_rows=[(1, None)])
 
 

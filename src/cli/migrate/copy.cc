@@ -17,11 +17,22 @@ constexpr Duration kMaxPageAge = 60s;
 // Any deletion covers it.
 constexpr int64_t kKeyOnlyTimestamp = 0;
 
-// The result is negative, so an assumed row marker loses to that of a dual write or a key-only row.
-// It keeps the order of timestamps, so a later copy replaces the marker of an earlier one.
-int64_t compute_marker_timestamp(int64_t value_timestamp) {
-  constexpr int64_t kOffset = int64_t{1} << 62;
-  return std::clamp(value_timestamp, 1 - kOffset, kOffset - 1) - kOffset;
+// Assumed row markers have negative timestamps, so they lose to that of a dual write or a key-only
+// row. Among those of several copies, one without a TTL wins: the TTL may come from an UPDATE.
+constexpr int64_t kPermanentMarkerTimestamp = -1;
+constexpr int64_t kMarkerTimestampOffset = int64_t{1} << 62;
+
+// A marker for a value that the target lacks replaces the expiring marker of an earlier copy. If
+// the target has the value, it has received that write, so any earlier marker stays.
+int64_t compute_expiring_marker_timestamp(int64_t value_timestamp, bool is_value_in_target) {
+  const int64_t order = std::clamp<int64_t>(value_timestamp, 0, kMarkerTimestampOffset - 2);
+  return (is_value_in_target ? -order - 1 : order) - kMarkerTimestampOffset;
+}
+
+bool has_same_version(const std::optional<Row>& row, const TimedValue& value) {
+  return row && std::ranges::any_of(row->values, [&](const TimedValue& other) {
+           return other.column_index == value.column_index && other.timestamp == value.timestamp;
+         });
 }
 
 struct Write {
@@ -30,6 +41,8 @@ struct Write {
   const std::string* value = nullptr;  // Null for a row marker.
   int64_t timestamp = 0;
   int32_t ttl = 0;
+  // If set, the write depends on whether the target has this value.
+  const TimedValue* checked_value = nullptr;
 };
 
 class TableCopier {
@@ -81,7 +94,7 @@ class TableCopier {
         }
         plan_writes(row, writes);
       }
-      CO_RETURN_IF_ERROR(co_await erase_copied_lists(writes));
+      CO_RETURN_IF_ERROR(co_await adapt_writes_to_target(writes));
       CO_RETURN_IF_ERROR(co_await execute_writes(writes));
       completed_token = cursor.after_token;
       CO_RETURN_IF_ERROR(co_await migration_.traversal.record_rows(rows.size()));
@@ -104,8 +117,9 @@ class TableCopier {
  private:
   void plan_writes(const Row& row, std::vector<Write>& writes) {
     for (const TimedValue& value : row.values) {
-      writes.push_back(
-          {&updates_[value.column_index], &row, &value.value, value.timestamp, value.ttl});
+      const bool is_list = layout_.data_columns[value.column_index].kind == Kind::list;
+      writes.push_back({&updates_[value.column_index], &row, &value.value, value.timestamp,
+                        value.ttl, is_list ? &value : nullptr});
       approximate_list_count_ += value.is_approximate ? 1 : 0;
     }
     if (row.values.empty()) {
@@ -119,30 +133,31 @@ class TableCopier {
             layout_.data_columns[value.column_index].kind != Kind::atomic;
         return std::pair(has_replaced_timestamp, value.timestamp);
       });
-      writes.push_back(
-          {&marker_insert_, &row, nullptr, compute_marker_timestamp(oldest.timestamp), oldest.ttl});
+      writes.push_back({&marker_insert_, &row, nullptr, kPermanentMarkerTimestamp, oldest.ttl,
+                        oldest.ttl != 0 ? &oldest : nullptr});
     }
   }
 
-  // A list keeps its timestamp when an element expires. Assigning it again with that timestamp
-  // would add its elements to those of the earlier copy.
-  Task<Result<>> erase_copied_lists(std::vector<Write>& writes) {
-    const auto check_write = [this](Write& write, size_t column_index) -> Task<Result<>> {
+  // Sets the timestamps of expiring row markers, and omits the lists that the target has. A list
+  // keeps its timestamp when an element expires. Assigning it again with that timestamp would add
+  // its elements to those of the earlier copy.
+  Task<Result<>> adapt_writes_to_target(std::vector<Write>& writes) {
+    const auto check_write = [this](Write& write) -> Task<Result<>> {
       const Semaphore::Permit permit = co_await write_permits_.acquire();
       CO_ASSIGN_OR_RETURN(const std::optional<Row> row,
                           co_await migration_.target.read_row(write.row->key));
-      const auto is_copy = [&](const TimedValue& value) {
-        return value.column_index == column_index && value.timestamp == write.timestamp;
-      };
-      if (row && std::ranges::any_of(row->values, is_copy)) write.statement = nullptr;
+      const bool is_in_target = has_same_version(row, *write.checked_value);
+      if (write.statement == &marker_insert_) {
+        write.timestamp =
+            compute_expiring_marker_timestamp(write.checked_value->timestamp, is_in_target);
+      } else if (is_in_target) {
+        write.statement = nullptr;
+      }
       co_return {};
     };
     std::vector<Task<Result<>>> checks;
-    for (size_t index = 0; index < updates_.size(); ++index) {
-      if (layout_.data_columns[index].kind != Kind::list) continue;
-      for (Write& write : writes) {
-        if (write.statement == &updates_[index]) checks.push_back(check_write(write, index));
-      }
+    for (Write& write : writes) {
+      if (write.checked_value != nullptr) checks.push_back(check_write(write));
     }
     CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
     std::erase_if(writes, [](const Write& write) { return write.statement == nullptr; });
