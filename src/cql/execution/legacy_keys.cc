@@ -5,9 +5,29 @@
 #include "cql/execution/execution_services.h"
 #include "cql/term/functions.h"
 #include "cql/value/number.h"
+#include "model/merge.h"
 #include "model/partition_format.h"
+#include "model/partition_transform.h"
 
 namespace widecore::cql {
+namespace {
+
+// Returns either the live cells and row markers of `partition`, or all of its other items.
+ByteBuffer select_by_liveness(Bytes partition, bool selects_live, WallSeconds now) {
+  return transform_partition(
+      parse_partition(partition),
+      {[&](Cell& cell) { return cell.is_live(now) == selects_live; },
+       [&](Tombstone tombstone) { return selects_live ? Tombstone() : tombstone; },
+       [&](Liveness marker) { return marker.is_live(now) == selects_live ? marker : Liveness(); }});
+}
+
+ByteBuffer merge_two_partitions(Bytes first, Bytes second) {
+  ByteBuffer merged;
+  merge_partitions(std::array{first, second}, merged);
+  return merged;
+}
+
+}  // namespace
 
 Result<LegacyKeys> evaluate_legacy_keys(const Restrictions& restrictions,
                                         std::span<const Bytes> keys, const BoundValues& values,
@@ -40,6 +60,12 @@ bool is_deletion(const ModificationPlan& plan) {
 bool may_have_rows(const ReadResult& result, WallSeconds now) {
   const CellCursor static_cells(parse_partition(result.partition).header.static_cells);
   return result.live_row_count != 0 || result.has_more || static_cells.has_live_cell(now);
+}
+
+ByteBuffer remove_hidden_items(Bytes mutation, Bytes dead_partition, WallSeconds now) {
+  return merge_two_partitions(
+      select_by_liveness(merge_two_partitions(mutation, dead_partition), true, now),
+      select_by_liveness(mutation, false, now));
 }
 
 Task<Result<TokenRange>> resolve_token_range(TableId table_id, const Restrictions& restrictions,

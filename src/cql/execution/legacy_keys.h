@@ -28,6 +28,9 @@ Result<LegacyKeys> evaluate_legacy_keys(const Restrictions& restrictions,
 bool is_deletion(const ModificationPlan& plan);
 // `result` starts at the beginning of its partition. A live static cell counts as a row.
 bool may_have_rows(const ReadResult& result, WallSeconds now);
+// Returns `mutation` without the values and row markers that the deletions and the expired items of
+// `dead_partition` hide. That has no live item at `now`.
+ByteBuffer remove_hidden_items(Bytes mutation, Bytes dead_partition, WallSeconds now);
 
 using ScanFunction = std::function<Task<Result<ScanResult>>(const ScanCommand&)>;
 // As evaluate_token_range(), but a bound has the token of a legacy key if that has rows.

@@ -95,6 +95,20 @@ Task<> MutationSet::merge_mutations() {
   }
 }
 
+bool MutationSet::order_key_forms() {
+  if (mutations_.size() != 2 || key_forms_.empty()) return false;
+  const Mutation& first = mutations_[0].mutation;
+  const Mutation& second = mutations_[1].mutation;
+  if (first.key.table_id != second.key.table_id ||
+      !std::ranges::is_permutation(key_forms_, std::array{first.key.bytes, second.key.bytes})) {
+    return false;
+  }
+  ByteBuffer merged;
+  merge_partitions(std::array{first.partition, second.partition}, merged);
+  if (merged.view() == second.partition) std::swap(mutations_[0], mutations_[1]);
+  return merged.view() == mutations_[0].mutation.partition;
+}
+
 Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options) {
   options_ = options;
   if (mutations_.size() > 1) {
@@ -104,8 +118,9 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
           *pending.replica_map, pending.mutation, options_.deadline));
     }
   }
-  // One mutation is atomic by itself.
-  if (operation_ == OperationKind::batch_log && mutations_.size() < 2) {
+  // One mutation is atomic by itself, and so is one that is followed by a copy of a part of it.
+  writes_in_order_ = operation_ == OperationKind::batch_log && order_key_forms();
+  if (writes_in_order_ || (operation_ == OperationKind::batch_log && mutations_.size() < 2)) {
     operation_ = OperationKind::write;
   }
   while (true) {
@@ -225,7 +240,8 @@ Task<Result<>> MutationSet::write_all_mutations(replication::RequestOptions opti
   Result<> status;
   for (std::span<const TableMutation> rest = mutations_; !rest.empty() && status;) {
     std::vector<Task<Result<>>> writes;
-    std::vector<replication::RequestTrace> traces(std::min(rest.size(), kMaxConcurrentWrites));
+    std::vector<replication::RequestTrace> traces(
+        writes_in_order_ ? 1 : std::min(rest.size(), kMaxConcurrentWrites));
     writes.reserve(traces.size());
     for (size_t index = 0; index < traces.size(); ++index) {
       writes.push_back(write_mutation(rest[index], options, traces[index]));

@@ -24,6 +24,10 @@ class MutationSet {
 
   // INSERT JSON also writes the columns that it does not name.
   void record_json_insert() { has_json_insert_ = true; }
+  // The two keys are forms of one partition key; see cql/execution/legacy_keys.h.
+  void record_key_forms(Bytes first, Bytes second) {
+    key_forms_ = {std::string(first), std::string(second)};
+  }
 
   // If a table changes after a part may have been stored, the mutations are converted to its new
   // definition.
@@ -34,6 +38,9 @@ class MutationSet {
 
  private:
   Task<> merge_mutations();
+  // Returns whether the mutations are for the two forms of one partition key, and one of them
+  // contains the other. It then comes first.
+  bool order_key_forms();
   Task<Result<>> write_logged_batch();
   Task<Result<>> write_all_mutations(replication::RequestOptions options);
   Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestOptions options,
@@ -54,6 +61,8 @@ class MutationSet {
   // Owns the tables and the replica maps of converted mutations.
   std::shared_ptr<const cluster::ClusterMetadata> converted_metadata_;
   absl::InlinedVector<Uuid, 1> leased_tables_;
+  std::vector<std::string> key_forms_;
+  bool writes_in_order_ = false;
   bool may_be_applied_ = false;
   bool has_json_insert_ = false;
 };

@@ -89,11 +89,16 @@ class WriteSet {
   // Merges the result into `partition`.
   Task<Result<>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
                                   ByteBuffer& partition);
-  Task<Result<bool>> check_has_rows(const ReplicaMap& replica_map, PartitionKey key);
+  Task<Result<ReadResult>> read_first_row(const ReplicaMap& replica_map, PartitionKey key);
+
+  struct WriteTargets {
+    BytesList keys;
+    ByteBuffer dead_legacy_partition;  // If the write does not go there for its lack of rows.
+  };
   // Returns the partitions that a write to `key` changes.
-  Task<Result<BytesList>> select_target_keys(const ModificationPlan& plan,
-                                             const ReplicaMap& replica_map, Bytes key,
-                                             const LegacyKeys& legacy_keys);
+  Task<Result<WriteTargets>> select_targets(const ModificationPlan& plan,
+                                            const ReplicaMap& replica_map, Bytes key,
+                                            const LegacyKeys& legacy_keys);
 
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
@@ -191,49 +196,56 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   CO_ASSIGN_OR_RETURN(const LegacyKeys legacy_keys,
                       evaluate_legacy_keys(plan.restrictions, keys, bound_values_, context_));
   for (const Bytes key : keys) {
-    CO_ASSIGN_OR_RETURN(const BytesList targets,
-                        co_await select_target_keys(plan, replica_map, key, legacy_keys));
+    CO_ASSIGN_OR_RETURN(const WriteTargets targets,
+                        co_await select_targets(plan, replica_map, key, legacy_keys));
     ByteBuffer current;
-    for (size_t index = 0; plan.needs_current_lists && index < targets.size(); ++index) {
-      command.key = make_partition_key(plan, targets[index]);
+    for (size_t index = 0; plan.needs_current_lists && index < targets.keys.size(); ++index) {
+      command.key = make_partition_key(plan, targets.keys[index]);
       CO_RETURN_IF_ERROR(co_await read_whole_slice(replica_map, command, current));
     }
-    CO_ASSIGN_OR_RETURN(const Bytes partition,
+    CO_ASSIGN_OR_RETURN(Bytes partition,
                         modification.encode_partition(mutations_.get_remaining_bytes(), current));
-    for (const Bytes target : targets) {
+    // A scan does not merge the two partitions, so it would show an outdated write.
+    if (!parse_partition(targets.dead_legacy_partition).is_empty()) {
+      partition = arena_.store_buffer(
+          remove_hidden_items(partition, targets.dead_legacy_partition, command.now));
+    }
+    if (targets.keys.size() > 1) mutations_.record_key_forms(targets.keys[0], targets.keys[1]);
+    for (const Bytes target : targets.keys) {
       CO_RETURN_IF_ERROR(add_mutation(plan, replica_map, target, partition));
     }
   }
   co_return Result<>();
 }
 
-Task<Result<bool>> WriteSet::check_has_rows(const ReplicaMap& replica_map, PartitionKey key) {
+Task<Result<ReadResult>> WriteSet::read_first_row(const ReplicaMap& replica_map, PartitionKey key) {
   const ReadCommand command{
       .key = key, .slice = {.row_limit = 1}, .now = get_statement_time(context_)};
   replication::RequestOptions options = get_request_options();
   if (options.consistency == ConsistencyLevel::any) options.consistency = ConsistencyLevel::one;
-  CO_ASSIGN_OR_RETURN(const ReadResult result,
-                      co_await services_.coordinator.read(replica_map, command, options));
-  co_return may_have_rows(result, command.now);
+  co_return co_await services_.coordinator.read(replica_map, command, options);
 }
 
-Task<Result<BytesList>> WriteSet::select_target_keys(const ModificationPlan& plan,
-                                                     const ReplicaMap& replica_map, Bytes key,
-                                                     const LegacyKeys& legacy_keys) {
+Task<Result<WriteSet::WriteTargets>> WriteSet::select_targets(const ModificationPlan& plan,
+                                                              const ReplicaMap& replica_map,
+                                                              Bytes key,
+                                                              const LegacyKeys& legacy_keys) {
   const auto entry = legacy_keys.find(key);
-  if (entry == legacy_keys.end()) co_return BytesList{key};
+  if (entry == legacy_keys.end()) co_return WriteTargets{{key}};
   const Bytes legacy_key = entry->second;
   // A read can miss rows, and a delayed write can go to either key.
-  if (is_deletion(plan)) co_return BytesList{key, legacy_key};
+  if (is_deletion(plan)) co_return WriteTargets{{key, legacy_key}};
+  const WallSeconds now = get_statement_time(context_);
   // A coordinator of an earlier version reads only the legacy key.
   if (get_feature_level() >= kNormalizedKeyFeatureLevel) {
-    CO_ASSIGN_OR_RETURN(const bool has_legacy_rows,
-                        co_await check_has_rows(replica_map, make_partition_key(plan, legacy_key)));
-    if (!has_legacy_rows) co_return BytesList{key};
+    CO_ASSIGN_OR_RETURN(ReadResult legacy,
+                        co_await read_first_row(replica_map, make_partition_key(plan, legacy_key)));
+    if (!may_have_rows(legacy, now)) co_return WriteTargets{{key}, std::move(legacy.partition)};
   }
-  CO_ASSIGN_OR_RETURN(const bool has_rows,
-                      co_await check_has_rows(replica_map, make_partition_key(plan, key)));
-  co_return has_rows ? BytesList{key, legacy_key} : BytesList{legacy_key};
+  CO_ASSIGN_OR_RETURN(const ReadResult normalized,
+                      co_await read_first_row(replica_map, make_partition_key(plan, key)));
+  co_return WriteTargets{may_have_rows(normalized, now) ? BytesList{key, legacy_key}
+                                                        : BytesList{legacy_key}};
 }
 
 Task<Result<>> WriteSet::read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,

@@ -92,7 +92,6 @@ TEST_F(LegacyKeyTest, DeletionCoversADelayedWrite) {
   }
 }
 
-// A known issue: the deletion is written to both forms of the key.
 TEST_F(LegacyKeyTest, BatchOnOnePartitionNeedsNoBatchLog) {
   const auto has_batch_log = [&] {
     return get_metadata()->get_schema().find_table("test", kBatchLogTableName) != nullptr;
@@ -101,16 +100,38 @@ TEST_F(LegacyKeyTest, BatchOnOnePartitionNeedsNoBatchLog) {
   ASSERT_OK(send_query(kBatch, {.values = {Value(normalized_key_)}}));
   ASSERT_FALSE(has_batch_log());
   execute_with_key(kBatch);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_batch_log()), "has_batch_log");
+  EXPECT_FALSE(has_batch_log());
+
+  store_legacy_rows();
+  const Value key(bound_key_);
+  EXPECT_OK(send_query(
+      "BEGIN BATCH DELETE FROM t WHERE k = ? AND c = 1; UPDATE t SET v = 2 WHERE k = ? AND c = 2; "
+      "APPLY BATCH",
+      {.values = {key, key}}));
+  EXPECT_EQ(select_rows("SELECT v FROM t WHERE c = 2 ALLOW FILTERING"), "2");
+  EXPECT_FALSE(has_batch_log());
+  execute_with_key("BEGIN BATCH DELETE FROM t WHERE k IN (?, (0, 0)); APPLY BATCH");
+  EXPECT_TRUE(has_batch_log());
 }
 
-TEST_F(LegacyKeyTest, KnownIssueNullInTheLastLegacyRowDoesNotCoverADelayedWrite) {
+TEST_F(LegacyKeyTest, NullInTheLastLegacyRowCoversADelayedWrite) {
   execute_statements({"UPDATE source USING TIMESTAMP 1 SET v = 1 WHERE k = (null, 1) AND c = 1"});
   copy_partition("source", normalized_key_, "t", bound_key_);
   execute_with_key("UPDATE t SET v = null WHERE k = ? AND c = 1");
   execute_with_key("UPDATE t USING TIMESTAMP 1 SET v = 1 WHERE k = ? AND c = 1");
-  const std::string scanned_rows = select_rows("SELECT v FROM t");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scanned_rows, ""), "scanned_rows");
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "");
+}
+
+TEST_F(LegacyKeyTest, DeletionOfAnEarlierReleaseCoversOnlyOlderItems) {
+  execute_statements({"DELETE FROM source USING TIMESTAMP 5 WHERE k = (null, 1) AND c = 1",
+                      "DELETE v FROM source USING TIMESTAMP 5 WHERE k = (null, 1) AND c = 2"});
+  copy_partition("source", normalized_key_, "t", bound_key_);
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 1) USING TIMESTAMP 4");
+  execute_with_key("INSERT INTO t (k, c, v, l) VALUES (?, 2, 1, [1]) USING TIMESTAMP 3");
+  execute_with_key("INSERT INTO t (k, c, v, l) VALUES (?, 2, 2, [2]) USING TIMESTAMP 4");
+  EXPECT_EQ(select_rows("SELECT c, v, l FROM t"), "2 null [2]");
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 6) USING TIMESTAMP 6");
+  EXPECT_EQ(select_rows("SELECT c, v, l FROM t"), "1 6 null; 2 null [2]");
 }
 
 // Other partitions lie between the two tokens of the key.
