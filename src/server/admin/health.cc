@@ -24,8 +24,6 @@ constexpr Duration kQueryTimeout = 500ms;
 // The timestamps of writes come from the clocks of clients and nodes, and the highest one wins.
 constexpr Duration kMaxClockSkew = 1s;
 constexpr uint64_t kMinFreeDiskPercent = 10;
-// A datacenter with fewer replicas loses its local quorum with any stop, however long that waits.
-constexpr uint32_t kMinDatacenterFactor = 3;
 
 struct NodeHealth {
   bool is_complete_replica = false;  // It serves reads and writes of all of its ranges.
@@ -133,6 +131,7 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
 struct QuorumGroup {
   std::vector<NodeId> members;
   size_t replication_factor = 0;  // Requests need a majority of it, even with fewer members.
+  bool is_local = false;          // For LOCAL_QUORUM.
 
   auto operator<=>(const QuorumGroup&) const = default;
 };
@@ -153,8 +152,8 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
     QuorumGroup group{{replicas.begin(), replicas.end()}, settings.get_total_factor()};
     add_group("QUORUM requests in keyspace " + keyspace, group);
     group.replication_factor = settings.get_datacenter_factor(metadata.get_local_node().datacenter);
-    if (group.replication_factor >= kMinDatacenterFactor &&
-        group.replication_factor < settings.get_total_factor()) {
+    if (group.replication_factor != 0 && group.replication_factor < settings.get_total_factor()) {
+      group.is_local = true;
       std::erase_if(group.members, [&](NodeId id) { return !metadata.is_in_local_datacenter(id); });
       add_group("LOCAL_QUORUM requests in keyspace " + keyspace, group);
     }
@@ -225,7 +224,12 @@ Task<HealthReport> assess_health(Node& node) {
     return count <= group.replication_factor / 2;
   };
   for (const auto& [subject, subject_groups] : groups) {
-    if (std::ranges::any_of(subject_groups, loses_majority)) report.stop_hazards.push_back(subject);
+    if (std::ranges::none_of(subject_groups, loses_majority)) continue;
+    report.stop_hazards.push_back(subject);
+    report.has_avoidable_hazard |= std::ranges::any_of(subject_groups, [&](const auto& group) {
+      const bool needs_all_local_replicas = group.is_local && group.replication_factor <= 2;
+      return loses_majority(group) && !needs_all_local_replicas;
+    });
   }
   co_return report;
 }

@@ -13,6 +13,8 @@ class Node;
 struct HealthReport {
   std::vector<std::string> problems;      // Of this node, and of those that share a range with it.
   std::vector<std::string> stop_hazards;  // What stopping this node now would make unavailable.
+  // Whether a hazard is other than LOCAL_QUORUM with one or two replicas, which any stop causes.
+  bool has_avoidable_hazard = false;
 };
 
 // Both run on core 0. Call the first once, after the node has joined its cluster.

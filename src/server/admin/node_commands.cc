@@ -174,9 +174,22 @@ Task<Result<Json>> execute_check_ready(AdminCall& call) {
 
 Task<Result<Json>> execute_check_safe_to_stop(AdminCall& call) {
   const HealthReport health = co_await assess_health(call.node);
-  if (health.stop_hazards.empty()) co_return Json::object();
-  co_return make_error(ErrorCode::unavailable, "without this node, these would fail: {}",
-                       fmt::join(health.stop_hazards, "; "));
+  if (call.arguments.contains("allow_local_quorum_outage") ? !health.has_avoidable_hazard
+                                                           : health.stop_hazards.empty()) {
+    co_return Json{{"accepted_hazards", health.stop_hazards}};
+  }
+  co_return make_error(ErrorCode::unavailable, "without this node, these would fail: {}{}",
+                       fmt::join(health.stop_hazards, "; "),
+                       health.has_avoidable_hazard
+                           ? ""
+                           : ". Its datacenter has fewer than three replicas, so waiting does not "
+                             "help; --allow-local-quorum-outage accepts that");
+}
+
+std::string format_safe_to_stop(const Json& result) {
+  const auto hazards = result.value("accepted_hazards", std::vector<std::string>());
+  if (hazards.empty()) return "The node is safe to stop.\n";
+  return fmt::format("Only these will fail without the node: {}.\n", fmt::join(hazards, "; "));
 }
 
 Task<Result<Json>> execute_drain(AdminCall& call) {
@@ -220,8 +233,11 @@ AdminCommand make_check_ready_command() {
 AdminCommand make_check_safe_to_stop_command() {
   return {.name = "check-safe-to-stop",
           .description = "Fail unless every quorum remains available without this node",
+          .parameters = {{"allow_local_quorum_outage",
+                          "Disregard LOCAL_QUORUM in a datacenter with one or two replicas",
+                          AdminParameter::Kind::flag}},
           .execute = execute_check_safe_to_stop,
-          .format_result = [](const Json&) { return std::string("The node is safe to stop.\n"); }};
+          .format_result = format_safe_to_stop};
 }
 
 AdminCommand make_accept_data_loss_command() {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "server/admin/admin_command.h"
 #include "server/admin/health.h"
 #include "unit/topology/topology_fixture.h"
 
@@ -50,15 +50,26 @@ TEST_F(StopHazardTest, EachDatacenterKeepsItsQuorum) {
   EXPECT_THAT(list_stop_hazards(3), testing::IsEmpty());
 }
 
-// A known issue: a datacenter with one or two replicas is not checked.
 TEST_F(StopHazardTest, DatacenterWithTwoReplicasKeepsItsQuorum) {
   locations_ = {{"a", "r"}, {"a", "r"}, {"b", "r"}};
   replication_ = {.strategy = ReplicationStrategy::network_topology,
                   .datacenter_factors = {{"a", 2}, {"b", 1}}};
   start_cluster({1, 1, 1});
   simulation_.run_for(10s);
-  const std::vector<std::string> hazards = list_stop_hazards(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hazards.empty()), "hazards");
+  const auto check_stop = [&](size_t index, const server::AdminArguments& arguments) {
+    server::AdminCall call{*nodes_[index], arguments};
+    return simulation_.run_task(
+        *machines_[index], [&] { return server::make_check_safe_to_stop_command().execute(call); });
+  };
+  const server::AdminArguments allows_outage = {{"allow_local_quorum_outage", "true"}};
+  for (const size_t index : {0, 2}) {
+    EXPECT_THAT(list_stop_hazards(index),
+                testing::ElementsAre("LOCAL_QUORUM requests in keyspace ks"));
+    EXPECT_FALSE(check_stop(index, {}));
+    EXPECT_OK(check_stop(index, allows_outage));
+  }
+  stop_node(1);
+  EXPECT_FALSE(check_stop(0, allows_outage));
 }
 
 }  // namespace
