@@ -41,8 +41,8 @@ void publish_ring_changes(CqlServer& server, const ClusterMetadata& old_metadata
   }
 }
 
-// Some drivers stop using a node after a DOWN event. A node in a minority may be the one that is
-// cut off, so it reports unreachable peers as down only while it is not in a minority.
+// Some drivers stop using a node after a DOWN event. A node outside of a majority may be the one
+// that is cut off, so it reports unreachable peers as down only while it is in a majority.
 class StatusPublisher {
  public:
   StatusPublisher(const cluster::ClusterService& cluster, CqlServer& server)
@@ -67,7 +67,7 @@ class StatusPublisher {
 
  private:
   void publish_lost_peers() {
-    const bool should_report = !cluster::is_in_minority(cluster_);
+    const bool should_report = cluster::is_in_majority(cluster_);
     for (auto& [peer, is_reported] : is_reported_by_lost_peer_) {
       if (std::exchange(is_reported, should_report) == should_report) continue;
       if (should_report || cluster_.get_metadata()->get_node(peer).is_participant()) {

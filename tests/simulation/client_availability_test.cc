@@ -282,12 +282,11 @@ TEST_F(FourNodeClientTest, DecommissionFailsNoWrite) {
   }
 }
 
-// Known issue: only a node in a strict minority withholds DOWN events.
 TEST_F(FourNodeClientTest, EvenSplitLeavesNoPeerReportedAsDown) {
   const auto connection = track_down_addresses(3);
   split_cluster();
   simulation.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(down_addresses, testing::IsEmpty()), "down_addresses");
+  EXPECT_THAT(down_addresses, testing::IsEmpty());
 }
 
 TEST_F(FourNodeClientTest, ForwardsPastAReplicaThatReachesNoOther) {
