@@ -24,6 +24,17 @@ void split_cells(CellCursor cursor, size_t target_size,
   consume_cells(cells);
 }
 
+// Returns the boundary after the first component in which the bounds of `range` differ. It may be
+// outside of `range`.
+std::string make_inner_boundary(PositionRange range) {
+  size_t prefix_size = 0;
+  while (const size_t size = get_component_size(range.start.substr(prefix_size))) {
+    prefix_size += size;
+    if (!range.end.starts_with(range.start.substr(0, prefix_size))) break;
+  }
+  return std::string(range.start.substr(0, prefix_size)) + kAfterSuffix;
+}
+
 // Appends a partition for each entry of `block`, or several for a large row.
 void split_entries(Bytes block, size_t target_size, std::vector<ByteBuffer>& parts) {
   const auto add_part = [&](absl::FunctionRef<void(EntryWriter&)> write_entries) {
@@ -44,9 +55,19 @@ void split_entries(Bytes block, size_t target_size, std::vector<ByteBuffer>& par
       continue;
     }
     if (const Tombstone tombstone = entry.get_range_tombstone()) {
-      add_part([&](EntryWriter& writer) {
-        writer.append_range_tombstone({marker_position, entry.get_position()}, tombstone);
-      });
+      const auto add_range = [&](PositionRange range) {
+        add_part([&](EntryWriter& writer) { writer.append_range_tombstone(range, tombstone); });
+      };
+      // The bounds may come from two deletions, and together exceed the size of a mutation.
+      const PositionRange range{marker_position, entry.get_position()};
+      const std::string middle = make_inner_boundary(range);
+      if (std::min(range.start.size(), range.end.size()) > middle.size() + target_size &&
+          range.start < middle && middle < range.end) {
+        add_range({range.start, middle});
+        add_range({middle, range.end});
+      } else {
+        add_range(range);
+      }
     }
     marker_position = entry.get_position();
   }

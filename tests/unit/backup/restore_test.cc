@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
 #include "unit/backup/backup_fixture.h"
@@ -125,25 +126,50 @@ TEST_F(RestoreTest, ValueAtTheSizeLimitIsRestoredBesideARowMarker) {
   EXPECT_THAT(select_rows(kSelectAll), SizeIs(20));
 }
 
-// A known issue: the range between the two bounds does not fit one mutation.
-TEST_F(RestoreTest, RangeDeletionsWithLargeBoundsAreRestored) {
-  execute_queries(
-      {"CREATE TABLE ks.t (k int, a text, b text, c text, d text, e text, PRIMARY KEY (k, a, b, c, "
-       "d, e))"});
-  for (const char letter : {'a', 'b'}) {
-    ASSERT_OK(send_query(fmt::format(
-        "DELETE FROM ks.t WHERE k = 0 AND (a, b, c, d, e) > ('{0}', '{0}', '{0}', '{0}', '{0}')",
-        std::string(60'000, letter))));
+// The range between the bounds of two deletions does not fit one mutation.
+class LargeBoundRestoreTest : public RestoreTest {
+ protected:
+  // The two bounds differ only after `common_count` components.
+  Result<Json> restore_deletions(int common_count) {
+    execute_queries(
+        {"CREATE TABLE ks.t (k int, a text, b text, c text, d text, e text, PRIMARY KEY (k, a, b, "
+         "c, d, e))"});
+    for (const int timestamp : {10, 20}) {
+      std::vector<std::string> bound(5, std::string(60'000, timestamp == 10 ? 'b' : 'd'));
+      std::fill_n(bound.begin(), common_count, std::string(60'000, 'b'));
+      EXPECT_OK(send_query(fmt::format(
+          "DELETE FROM ks.t USING TIMESTAMP {} WHERE k = 0 AND (a, b, c, d, e) > ('{}')", timestamp,
+          fmt::join(bound, "', '"))));
+    }
+    for (int key = 1; key <= 20; ++key) insert_row(key, "c", 1);
+    take_backup();
+    execute_queries({"TRUNCATE ks.t"});
+    const Result<Json> result = run_command(0, "restore", {{"name", "backup"}});
+    EXPECT_THAT(select_rows(kSelectAll), SizeIs(20));
+    return result;
   }
-  for (int key = 0; key < 20; ++key) {
-    ASSERT_OK(send_query(
-        fmt::format("INSERT INTO ks.t (k, a, b, c, d, e) VALUES ({}, 'c', '', '', '', '')", key)));
+  void insert_row(int key, std::string_view first_component, int timestamp) {
+    EXPECT_OK(send_query(fmt::format(
+        "INSERT INTO ks.t (k, a, b, c, d, e) VALUES ({}, '{}', 'z', '', '', '') USING TIMESTAMP {}",
+        key, first_component, timestamp)));
   }
-  take_backup();
-  execute_queries({"TRUNCATE ks.t"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(run_command(0, "restore", {{"name", "backup"}})),
-                          "too large, such as in table ks.t at token");
-  EXPECT_THAT(select_rows(kSelectAll), SizeIs(20));
+};
+
+TEST_F(LargeBoundRestoreTest, RangeDeletionsAreRestored) {
+  EXPECT_OK(restore_deletions(0));
+  insert_row(0, "a", 10);
+  insert_row(0, std::string(60'000, 'b'), 10);
+  insert_row(0, "c", 10);
+  insert_row(0, "cc", 11);
+  insert_row(0, "e", 20);
+  EXPECT_THAT(select_rows("SELECT JSON a FROM ks.t WHERE k = 0"),
+              ElementsAre(R"({"a": "a"})", R"({"a": "cc"})"));
+}
+
+// A known issue: every boundary between the two bounds has their common prefix.
+TEST_F(LargeBoundRestoreTest, KnownIssueBoundsWithALargeCommonPrefixFailTheRestore) {
+  const Result<Json> result = restore_deletions(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(result), "too large, such as in table ks.t at token");
 }
 
 TEST_F(RestoreTest, ColumnThatIsAddedAgainNeedsAllRestoresAgain) {
