@@ -73,6 +73,17 @@ TEST_F(IntrospectionTest, DescribedStatementsRebuildSchema) {
   }
 }
 
+TEST_F(IntrospectionTest, UnknownCompressionClassOfTheFirstReleaseIsNotDescribed) {
+  auto table = std::make_shared<TableSchema>(get_table("plain"));
+  table->options.ignored_options["compression"] = NameMap<std::string>{{"class", "Unknown"}};
+  auto keyspace = std::make_shared<KeyspaceSchema>(*schema.find_keyspace("ks"));
+  keyspace->tables["plain"] = table;
+  schema.keyspaces["ks"] = keyspace;
+  const DescribeResult dump = run_describe("DESCRIBE TABLE plain").value();
+  execute_all({"DROP TABLE plain", dump.rows[0][3]});
+  EXPECT_EQ(get_table("plain").columns, table->columns);
+}
+
 TEST_F(IntrospectionTest, DescribesEachSubject) {
   EXPECT_EQ(run_describe("DESC plain").value().rows[0][3],
             "CREATE TABLE ks.plain (\n    k int PRIMARY KEY,\n    v text\n) WITH comment = ''\n"
