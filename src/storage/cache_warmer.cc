@@ -29,7 +29,7 @@ Task<> CacheWarmer::run_loop(Duration save_interval) {
     co_await sleep_for(save_interval);
     const uint64_t read_count = read_path_.get_hit_count();
     if (std::exchange(saved_read_count, read_count) == read_count) continue;
-    co_await save_keys(std::min(memory_bytes_ / kPeriodicFileMemoryDivisor, kMaxPeriodicFileBytes));
+    co_await save_keys(get_periodic_file_bytes());
   }
 }
 
@@ -39,6 +39,16 @@ Task<> CacheWarmer::wait_until_loaded(MonotonicTime deadline) {
 
 Task<> CacheWarmer::save_keys_before_exit() {
   return save_keys(std::min(memory_bytes_ / kFinalFileMemoryDivisor, kMaxFinalFileBytes));
+}
+
+Task<Result<>> CacheWarmer::erase_deleted_keys() {
+  co_await is_loaded_.wait();
+  co_await cache_.remove_dead_partitions(get_wall_seconds());
+  co_return co_await write_keys(get_periodic_file_bytes());
+}
+
+size_t CacheWarmer::get_periodic_file_bytes() const {
+  return std::min(memory_bytes_ / kPeriodicFileMemoryDivisor, kMaxPeriodicFileBytes);
 }
 
 Task<> CacheWarmer::load_saved_keys() {
@@ -68,6 +78,11 @@ Task<> CacheWarmer::load_partitions(ByteReader& keys) {
 }
 
 Task<> CacheWarmer::save_keys(size_t max_file_bytes) {
+  const Result<> saved = co_await write_keys(max_file_bytes);
+  if (!saved) log_warning("cannot save the keys of the row cache: {}", saved.error().message);
+}
+
+Task<Result<>> CacheWarmer::write_keys(size_t max_file_bytes) {
   const Semaphore::Permit permit = co_await save_mutex_.acquire();
   std::array<ByteBuffer, CachePolicy::kMaxReadCount + 1> items_by_read_count;
   co_await cache_.visit_partitions([&](const RowCache::PartitionUse& use) {
@@ -83,8 +98,7 @@ Task<> CacheWarmer::save_keys(size_t max_file_bytes) {
     co_await yield_if_needed();
   }
   const ByteBuffer contents = seal_record(kFileFormat, items);
-  const Result<> saved = co_await replace_file(path_, contents);
-  if (!saved) log_warning("cannot save the keys of the row cache: {}", saved.error().message);
+  co_return co_await replace_file(path_, contents);
 }
 
 }  // namespace widecore::storage

@@ -30,8 +30,13 @@ class CacheWarmer {
   Task<> wait_until_loaded(MonotonicTime deadline);
   // Saves more keys than run_loop() does. It may stall the core for milliseconds.
   Task<> save_keys_before_exit();
+  // Removes the keys of deleted partitions from the cache and from the file.
+  // Errors: those of replace_file().
+  Task<Result<>> erase_deleted_keys();
 
  private:
+  size_t get_periodic_file_bytes() const;
+  Task<Result<>> write_keys(size_t max_file_bytes);
   Task<> save_keys(size_t max_file_bytes);
   Task<> load_saved_keys();
   Task<> load_partitions(ByteReader& keys);

@@ -505,7 +505,8 @@ Task<Result<>> Store::erase_deleted_data() {
   co_await wait_for_accepted_writes();
   CO_RETURN_IF_ERROR(co_await flush_memtables());
   CO_RETURN_IF_ERROR(co_await components_.log.wait_for_erasure());
-  co_return co_await erase_old_sstables(*components_.tree);
+  CO_RETURN_IF_ERROR(co_await erase_old_sstables(*components_.tree));
+  co_return co_await components_.cache_warmer.erase_deleted_keys();
 }
 
 void Store::retain_tables(std::vector<TableId> live_table_ids, TableId next_table_id) {

@@ -159,6 +159,14 @@ Task<Result<ManifestTable>> create_table_archive(Store& store, TableId table_id,
   co_return describe_table(table_id, *version);
 }
 
+uint64_t get_archive_bytes(const ManifestTable& table) {
+  uint64_t byte_count = 0;
+  for (const ManifestRun& run : table.runs) {
+    for (const ManifestFile& stored : run.files) byte_count += get_used_size(stored.descriptor);
+  }
+  return byte_count;
+}
+
 Task<Result<>> check_archive_files(const ManifestTable& table, std::string path_prefix) {
   for (const ManifestRun& run : table.runs) {
     for (const ManifestFile& stored : run.files) {

@@ -17,6 +17,9 @@ class Store;
 Task<Result<ManifestTable>> create_table_archive(Store& store, TableId table_id,
                                                  std::string path_prefix);
 
+// A file that has several spans counts once for each.
+uint64_t get_archive_bytes(const ManifestTable& table);
+
 // Errors: not_found; corruption: a file is truncated.
 Task<Result<>> check_archive_files(const ManifestTable& table, std::string path_prefix);
 

@@ -79,7 +79,6 @@ def test_erasure_leaves_no_deleted_value_and_loses_nothing(
     assert select_rows(session, "SELECT count(*) FROM ks.users") == [(expected_count,)]
 
 
-@expect_failure("the SSTables of an automatic snapshot are not rewritten")
 def test_erasure_covers_the_snapshot_of_a_later_truncate(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
@@ -94,8 +93,7 @@ def test_erasure_covers_the_snapshot_of_a_later_truncate(
     session.execute("TRUNCATE users")
     node.wait_for_snapshots(1)
     node.run_admin_command("erase-deleted-data")
-    paths = find_files_with_secret(cluster)
-    assert_promise(not paths, f"the deleted value is in {paths}")
+    assert find_files_with_secret(cluster) == []
 
 
 @expect_failure("a tombstone contains its key until it is purged")

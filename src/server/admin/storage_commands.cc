@@ -1,7 +1,7 @@
 #include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
-#include "server/backup/snapshot_format.h"
+#include "server/backup/snapshot.h"
 #include "server/node.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
@@ -55,14 +55,7 @@ Task<Result<Json>> run_on_all_stores(AdminCall& call, StoreOperation operation) 
 Task<Result<Json>> execute_erase(AdminCall& call) {
   CO_RETURN_IF_ERROR(co_await call.node.get_services().topology->discard_foreign_data());
   CO_ASSIGN_OR_RETURN(Json result, co_await run_on_all_stores(call, &Store::erase_deleted_data));
-  CO_ASSIGN_OR_RETURN(const std::vector<Snapshot> snapshots,
-                      co_await load_all_snapshots(call.node.get_configuration().data_directory));
-  // Their SSTables are not merged, so they also hold what was deleted before the snapshot.
-  std::vector<std::string> directories;
-  for (const Snapshot& snapshot : snapshots) {
-    if (!snapshot.manifest.archives.empty()) directories.push_back(snapshot.directory);
-  }
-  result["unerased_snapshots"] = directories;
+  CO_RETURN_IF_ERROR(co_await merge_linked_snapshots(call.node));
   co_return result;
 }
 
@@ -71,17 +64,6 @@ std::string format_storage_result(const Json& result) {
       "Completed in {:.1f} s. SSTables: {}, holding {}. Corrupt token spans: {}.\n",
       result.at("duration_s").get<double>(), result.at("sstable_count").get<uint64_t>(),
       format_byte_count(result.at("sstable_bytes")), result.at("lost_span_count").get<uint64_t>());
-}
-
-std::string format_erase_result(const Json& result) {
-  std::string text = format_storage_result(result);
-  for (const std::string& directory :
-       result.value("unerased_snapshots", std::vector<std::string>())) {
-    text += fmt::format(
-        "NOT erased: {} may hold values that were deleted before its DROP or TRUNCATE.\n",
-        directory);
-  }
-  return text;
 }
 
 }  // namespace
@@ -107,7 +89,7 @@ AdminCommand make_erase_command() {
       .name = "erase-deleted-data",
       .description = "Rewrite the SSTables and the commit log, so that no file has deleted data",
       .execute = execute_erase,
-      .format_result = format_erase_result};
+      .format_result = format_storage_result};
 }
 
 AdminCommand make_scrub_command() {

@@ -229,12 +229,8 @@ Task<Result<>> remove_if_failed(Result<> result, const std::string& directory) {
   co_return result;
 }
 
-Task<Result<>> check_space_for_copy(Node& node, const std::string& directory, TableId table_id) {
-  uint64_t required_bytes = 0;
-  for (const uint64_t size : co_await run_on_all_cores(
-           [&] { return node.get_services().store->get_table_bytes(table_id); })) {
-    required_bytes += kRequiredSpaceFactor * size;
-  }
+Task<Result<>> check_space_for_copy(const std::string& directory, uint64_t sstable_bytes) {
+  const uint64_t required_bytes = kRequiredSpaceFactor * sstable_bytes;
   CO_RETURN_IF_ERROR(co_await create_directories(directory));
   CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await get_disk_space(directory));
   if (space.available_bytes >= required_bytes) co_return Result<>();
@@ -247,14 +243,88 @@ Task<Result<>> check_space_for_copy(Node& node, const std::string& directory, Ta
 // For a directory that cannot have links to the table's files, as on another filesystem.
 Task<Result<>> copy_table_rows(Node& node, Snapshot& snapshot, TableId table_id) {
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(snapshot.directory));
+  uint64_t sstable_bytes = 0;
+  for (const uint64_t size : co_await run_on_all_cores(
+           [&] { return node.get_services().store->get_table_bytes(table_id); })) {
+    sstable_bytes += size;
+  }
   CO_RETURN_IF_ERROR(
-      co_await check_space_for_copy(node, get_parent_directory(snapshot.directory), table_id));
+      co_await check_space_for_copy(get_parent_directory(snapshot.directory), sstable_bytes));
   ProgressCounter progress;
   const Result<> result =
       co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::fail, progress);
   if (result || result.error().code != ErrorCode::corruption) co_return result;
   snapshot.manifest.origin->is_intact = false;
   co_return co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
+}
+
+struct MergedArchive {
+  uint64_t file_size = 0;
+  bool is_intact = true;
+};
+
+// Writes the data file that has the index of the archive.
+Task<Result<MergedArchive>> merge_archive(const Snapshot& snapshot, size_t archive_index) {
+  const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
+  const storage::ManifestTable& archive = snapshot.manifest.archives[archive_index];
+  CO_ASSIGN_OR_RETURN(auto file,
+                      co_await SnapshotFile<SnapshotRecord>::create(snapshot, archive_index));
+  SnapshotRecord record{archive.id};
+  size_t record_bytes = 0;
+  const auto add_partition = [&](PartitionKey key, Bytes partition) -> Task<Result<>> {
+    record.partitions.push_back({key.token, std::string(key.bytes), ByteBuffer(partition)});
+    record_bytes += sizeof(Token) + key.bytes.size() + partition.size();
+    if (record_bytes < kRecordBytes) co_return Result<>();
+    record_bytes = 0;
+    co_return co_await file.append_record(std::exchange(record, {archive.id}));
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_intact,
+                      co_await storage::read_table_archive(
+                          archive, snapshot.get_archive_prefix(archive_index), add_partition));
+  if (record_bytes != 0) CO_RETURN_IF_ERROR(co_await file.append_record(std::move(record)));
+  CO_RETURN_IF_ERROR(co_await file.sync_data());
+  co_return MergedArchive{file.get_offset(), is_intact};
+}
+
+Task<Result<>> remove_files_by_suffix(std::string directory, std::string_view suffix) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(directory));
+  bool has_removed_file = false;
+  for (const DirectoryEntry& entry : entries) {
+    if (!entry.name.ends_with(suffix)) continue;
+    CO_RETURN_IF_ERROR(co_await remove_file(directory + "/" + entry.name));
+    has_removed_file = true;
+  }
+  if (!has_removed_file) co_return Result<>();
+  co_return co_await sync_directory(directory);
+}
+
+// Makes the manifest list data files instead of archives.
+Task<Result<>> replace_archives(Snapshot snapshot) {
+  SnapshotManifest& manifest = snapshot.manifest;
+  CO_RETURN_IF_ERROR(co_await check_data_files(snapshot));
+  uint64_t sstable_bytes = 0;
+  for (const storage::ManifestTable& archive : manifest.archives) {
+    sstable_bytes += storage::get_archive_bytes(archive);
+  }
+  CO_RETURN_IF_ERROR(co_await check_space_for_copy(snapshot.directory, sstable_bytes));
+  std::vector<MergedArchive> outputs(manifest.archives.size());
+  for (const Result<>& result : co_await run_on_all_cores([&]() -> Task<Result<>> {
+         for (size_t index = get_core_id(); index < outputs.size(); index += get_core_count()) {
+           CO_ASSIGN_OR_RETURN(outputs[index], co_await merge_archive(snapshot, index));
+         }
+         co_return Result<>();
+       })) {
+    if (result) continue;
+    std::ignore = co_await remove_files_by_suffix(snapshot.directory, ".data");
+    co_return result;
+  }
+  for (const MergedArchive& output : outputs) {
+    manifest.data_file_sizes.push_back(output.file_size);
+    if (manifest.origin) manifest.origin->is_intact &= output.is_intact;
+  }
+  manifest.archives.clear();
+  CO_RETURN_IF_ERROR(co_await sync_directory(snapshot.directory));
+  co_return co_await write_snapshot_manifest(snapshot);
 }
 
 // A snapshot by command may have any name, but does not start in the last microsecond of a second.
@@ -370,6 +440,22 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   std::ranges::copy(find_entry()->lost_spans, std::back_inserter(origin.lost_spans));
   if (result) result = co_await write_snapshot_manifest(snapshot);
   co_return co_await remove_if_failed(std::move(result), directory);
+}
+
+Task<Result<>> merge_linked_snapshots(Node& node) {
+  const Semaphore::Permit permit = co_await node.get_snapshot_mutex().acquire();
+  CO_ASSIGN_OR_RETURN(const std::vector<Snapshot> snapshots,
+                      co_await load_all_snapshots(node.get_configuration().data_directory));
+  for (const Snapshot& snapshot : snapshots) {
+    Result<> result;
+    if (!snapshot.manifest.archives.empty()) result = co_await replace_archives(snapshot);
+    // An earlier call may have ended just before this step.
+    if (result) result = co_await remove_files_by_suffix(snapshot.directory, ".sst");
+    if (result) continue;
+    co_return make_error(result.error().code, "snapshot {} may still hold deleted values: {}",
+                         snapshot.directory, result.error().message);
+  }
+  co_return Result<>();
 }
 
 }  // namespace widecore::server

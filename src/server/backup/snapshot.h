@@ -43,4 +43,9 @@ Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table
 // Errors: disk_full: the copy would leave little space. Those of storage.
 Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table);
 
+// Linked SSTables also hold what was deleted before their snapshot. This replaces them by data
+// files with the merged rows, in each snapshot. A crash loses no snapshot.
+// Errors: disk_full: a copy would leave little space. Those of storage.
+Task<Result<>> merge_linked_snapshots(Node& node);
+
 }  // namespace widecore::server

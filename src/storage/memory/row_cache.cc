@@ -337,6 +337,23 @@ void RowCache::remove_partition(const HashedKey& key) {
 }
 
 Task<> RowCache::remove_span(TokenSpan span) {
+  co_await remove_entries(
+      [&](const Entry& entry) { return span.contains_token(entry.get_key().token); });
+}
+
+Task<> RowCache::remove_dead_partitions(WallSeconds now) {
+  co_await remove_entries([&](const Entry& entry) {
+    if (entry.get_blocks() != nullptr) return true;
+    const PartitionView view =
+        parse_partition(entry.is_compressed() ? decompress_contents(entry) : entry.get_contents());
+    for (EntryCursor cursor(view.entries); cursor.is_valid(); cursor.advance()) {
+      if (cursor.is_row() && cursor.get_row().is_live(now)) return false;
+    }
+    return true;
+  });
+}
+
+Task<> RowCache::remove_entries(absl::FunctionRef<bool(const Entry&)> should_remove) {
   // A rebuild calls this for each of its spans, with an empty cache. A yield check costs as much as
   // passing dozens of empty buckets.
   constexpr size_t kMaxBucketsPerCheck = 256;
@@ -344,7 +361,7 @@ Task<> RowCache::remove_span(TokenSpan span) {
     if (buckets_[index] == nullptr && index % kMaxBucketsPerCheck != 0) continue;
     for (Entry* entry = buckets_[index]; entry != nullptr;) {
       Entry& current = *std::exchange(entry, entry->next_in_bucket);
-      if (span.contains_token(current.get_key().token)) remove_entry(current);
+      if (should_remove(current)) remove_entry(current);
     }
     co_await yield_if_needed();
   }

@@ -86,6 +86,8 @@ class RowCache {
   void remove_partition(const HashedKey& key);
   // Removes the partitions of `span`, in all tables, that were cached at the call.
   Task<> remove_span(TokenSpan span);
+  // Removes those that have no live row at `now`, and the large ones, for which that is unknown.
+  Task<> remove_dead_partitions(WallSeconds now);
 
   // Lowering the capacity evicts nothing by itself.
   void set_capacity(size_t capacity_bytes) {
@@ -147,6 +149,7 @@ class RowCache {
   // `entry` must not be known to the policy.
   void destroy_entry(Entry& entry);
   void remove_entry(Entry& entry);
+  Task<> remove_entries(absl::FunctionRef<bool(const Entry&)> should_remove);
   // Moves what the allocator evacuates of `entry`. Returns the cost, as a number of copied bytes.
   size_t relocate_entry(Entry*& entry);
   void enforce_capacity();

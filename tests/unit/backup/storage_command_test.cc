@@ -7,6 +7,12 @@ namespace {
 
 class StorageCommandTest : public BackupFixture {
  protected:
+  bool has_secret() {
+    return std::ranges::any_of(disk_.list_files("/data"), [&](const std::string& path) {
+      return disk_.read_file(path)->contains("secret");
+    });
+  }
+
   SimulatedDisk& disk_ = cluster_.get_machine(0).get_disk();
 };
 
@@ -47,12 +53,49 @@ TEST_F(StorageCommandTest, NodeKeepsRunningAfterAFailedLogWrite) {
                           "get_exit_status");
 }
 
-TEST_F(StorageCommandTest, ErasureNamesTheSnapshotOfALaterTruncate) {
-  create_table(1);
-  execute_queries({"DELETE FROM ks.t WHERE k = 0", "TRUNCATE ks.t"});
+TEST_F(StorageCommandTest, ErasureMergesTheSnapshotOfALaterTruncate) {
+  execute_queries(
+      {"CREATE TABLE ks.t (k int, c int, v text, PRIMARY KEY (k, c)) WITH compression = {}"});
+  // Partition 0 is large.
+  for (int row = 0; row < 600; ++row) {
+    ASSERT_OK(send_query(fmt::format("INSERT INTO ks.t (k, c, v) VALUES ({}, {}, '{:2000}')",
+                                     row < 500 ? 0 : row, row, row % 250 < 10 ? "secret" : "")));
+  }
+  run_on_all_nodes("flush");
+  execute_queries(
+      {"DELETE FROM ks.t WHERE k = 0 AND c < 10",
+       "DELETE FROM ks.t WHERE k = 0 AND c >= 250 AND c < 260",
+       "DELETE FROM ks.t WHERE k IN (500, 501, 502, 503, 504, 505, 506, 507, 508, 509)"});
+  const std::vector<std::string> expected_rows = select_rows("SELECT JSON k, c FROM ks.t");
+  execute_queries({"TRUNCATE ks.t"});
   simulation_.run_for(5s);
-  EXPECT_EQ(run_command(0, "erase-deleted-data").value()["unerased_snapshots"],
-            Json::array({"/data/snapshots/dropped-ks-t-1"}));
+  ASSERT_TRUE(has_secret());
+  for (int run = 0; run < 2; ++run) run_on_all_nodes("erase-deleted-data");
+  EXPECT_FALSE(has_secret());
+  run_on_all_nodes("restore", {{"name", "dropped-ks-t-1"}});
+  EXPECT_OK(run_command(0, "check-restore"));
+  EXPECT_EQ(select_rows("SELECT JSON k, c FROM ks.t"), expected_rows);
+}
+
+TEST_F(StorageCommandTest, ErasureAfterThePurgeLeavesNoCachedKey) {
+  execute_queries({"CREATE TABLE ks.t (k text PRIMARY KEY) WITH gc_grace_seconds = 0",
+                   "INSERT INTO ks.t (k) VALUES ('secret')",
+                   "INSERT INTO ks.t (k) VALUES ('public')"});
+  run_on_all_nodes("flush");
+  const auto read_and_save_keys = [&](std::string_view key) {
+    for (int count = 0; count < 10; ++count) {
+      select_rows(fmt::format("SELECT k FROM ks.t WHERE k = '{}'", key));
+    }
+    simulation_.run_for(6min);
+  };
+  read_and_save_keys("secret");
+  execute_queries({"DELETE FROM ks.t WHERE k = 'secret'"});
+  run_on_all_nodes("flush");
+  simulation_.run_for(5min);
+  run_on_all_nodes("erase-deleted-data");
+  EXPECT_FALSE(has_secret());
+  read_and_save_keys("public");
+  EXPECT_FALSE(has_secret());
 }
 
 // With little memory, each range of the ring covers several SSTables.
