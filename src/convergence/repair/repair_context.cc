@@ -1,6 +1,7 @@
 #include "convergence/repair/repair_context.h"
 
 #include "cluster/cluster_service.h"
+#include "convergence/repair/covering_tombstones.h"
 #include "model/partition_format.h"
 
 namespace widecore::convergence {
@@ -72,6 +73,7 @@ Task<Result<FetchResponse>> serve_fetch(RepairContext& context, FetchRequest req
 
 Task<Result<std::monostate>> serve_push(RepairContext& context, PushRequest request) {
   CO_RETURN_IF_ERROR(co_await context.validate_data(request.data));
+  co_await context.add_covering_tombstones(request.table_id, request.data);
   CO_RETURN_IF_ERROR(co_await context.store_data(request.table_id, request.data, request.stamp));
   co_return std::monostate();
 }
@@ -120,6 +122,22 @@ Task<Result<>> RepairContext::validate_data(const ChunkData& data) const {
     co_await yield_if_needed();
   }
   co_return {};
+}
+
+Task<> RepairContext::add_covering_tombstones(TableId table_id, ChunkData& data) {
+  const auto extend_partition = [&](ChunkPartition& partition, Semaphore::Permit) -> Task<> {
+    std::optional<ByteBuffer> merged = co_await merge_covering_tombstones(
+        store, coordinator.get_purge_hooks(),
+        {{table_id, partition.token, partition.key}, partition.data});
+    if (merged) partition.data = std::move(*merged);
+  };
+  WaitGroup reads;
+  for (ChunkPartition& partition : data) {
+    Semaphore::Permit permit = co_await tombstone_reads.acquire();
+    reads.spawn(extend_partition(partition, std::move(permit)));
+    co_await yield_if_needed();
+  }
+  co_await reads.wait();
 }
 
 Task<Result<>> RepairContext::store_data(TableId table_id, const ChunkData& data,

@@ -18,6 +18,7 @@ struct RepairContext {
   // These bound memory. They are separate, so that nodes that repair each other cannot deadlock.
   Semaphore initiated_steps{2};
   Semaphore served_reads{2};
+  Semaphore tombstone_reads{16};
   Counter& compared_bytes =
       register_counter("widecore_repair_compared_bytes_total",
                        "Data covered by the repair steps that this core initiated.");
@@ -35,6 +36,8 @@ struct RepairContext {
   Task<Result<DataChunk>> load_source_chunk(const ChunkSelection& selection) const;
   // Errors: corruption: data from the network is malformed, or belongs to another core.
   Task<Result<>> validate_data(const ChunkData& data) const;
+  // Applies merge_covering_tombstones() to each partition of `data`.
+  Task<> add_covering_tombstones(TableId table_id, ChunkData& data);
   // Completes when `data` is synced. Errors: those of Coordinator::store_repaired_mutation().
   Task<Result<>> store_data(TableId table_id, const ChunkData& data,
                             replication::MutationStamp stamp) const;

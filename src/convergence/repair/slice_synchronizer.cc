@@ -288,7 +288,12 @@ Task<ChunkData> SliceSynchronizer::select_missing_data(const Step& step,
 
 Task<Result<>> SliceSynchronizer::deliver_data(ChunkData data, replication::MutationStamp stamp,
                                                std::optional<size_t> destination) {
-  if (!destination) co_return co_await context_.store_data(job_.table_id, data, stamp);
+  if (!destination) {
+    if (job_.mode == RepairMode::repair) {
+      co_await context_.add_covering_tombstones(job_.table_id, data);
+    }
+    co_return co_await context_.store_data(job_.table_id, data, stamp);
+  }
   context_.transferred_bytes.increment(count_bytes(data));
   CO_RETURN_IF_ERROR(co_await context_.rpc.call(job_.peers[*destination].endpoint,
                                                 PushRequest{job_.table_id, stamp, std::move(data)},

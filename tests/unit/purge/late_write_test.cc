@@ -112,22 +112,39 @@ TEST_F(LateWriteTest, WriteAfterThePurgeRevivesADeletedRow) {
   expect_revived_row();
 }
 
-TEST_F(LateWriteTest, WriteAfterThePurgeOnOneReplicaMakesReplicasDifferUntilAllHavePurged) {
-  send_write(0, "DELETE FROM t WHERE k = 'a'", start_time_ + 1);
+// The parameters are the statement that covers the late write, and the node that leads the repair.
+class PartialPurgeTest : public LateWriteTest,
+                         public testing::WithParamInterface<std::tuple<std::string_view, size_t>> {
+};
+
+TEST_P(PartialPurgeTest, RepairCopiesAPurgeableTombstoneThatCoversALateWrite) {
+  const auto [deletion, leader] = GetParam();
+  send_write(0, deletion, start_time_ + 1);
+  simulation.run_for(7s);
   advance_horizon("a");
   compact_node(0);
+  compact_node(2);
   ASSERT_TRUE(is_purged(0, "a"));
   ASSERT_FALSE(is_purged(1, "a"));
+  ASSERT_OK(run_round("a", leader));
+  ASSERT_TRUE(is_purged(0, "a")) << "the tombstone covers nothing yet";
   send_write(0, kInsert, start_time_);
-  const auto repair_and_compare = [&] {
-    EXPECT_OK(run_round("a"));
-    return read_stored_partition(0, "a") == read_stored_partition(1, "a");
-  };
-  const bool are_replicas_equal = repair_and_compare();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_replicas_equal), "are_replicas_equal");
+  ASSERT_THAT(select_values("a", 0, ConsistencyLevel::one), ElementsAre("x"));
+  ASSERT_OK(run_round("a", leader));
+  simulation.run_for(1s);
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    EXPECT_THAT(select_values("a", node, ConsistencyLevel::one), IsEmpty()) << node;
+  }
   compact_all_nodes();
-  EXPECT_TRUE(repair_and_compare());
+  for (size_t node = 0; node < kNodeCount; ++node) EXPECT_TRUE(is_purged(node, "a")) << node;
 }
+
+INSTANTIATE_TEST_SUITE_P(Deletions, PartialPurgeTest,
+                         testing::Combine(testing::Values("DELETE FROM t WHERE k = 'a'",
+                                                          "DELETE FROM t WHERE k = 'a' AND c = 0",
+                                                          "DELETE FROM t WHERE k = 'a' AND c < 9",
+                                                          kExpiringInsert),
+                                          testing::Values(0, 1)));
 
 }  // namespace
 }  // namespace widecore::replication
