@@ -10,6 +10,9 @@
 
 **Cost.** At most one partition's first part is read twice in each step. A scan of partitions of about 128 KiB reads up to twice the bytes.
 
+**The same in later pages.** A page that resumed inside a partition read it in steps of 64 KiB, and so could split a batch whose rows were all in that page.
+Its first read now has the limit of a first page.
+
 **What remains.** These are not impossible, but each needs a mechanism that the store lacks.
 
 | Case | It needs |
@@ -18,4 +21,11 @@
 | A read of over 256 KiB | A snapshot on each replica between the rounds. Memtables and the cache merge in place |
 | A larger partition under repair | [Staged repair writes](repair-isolation.md) |
 
-**Tests.** `PaddedPartitionTest.Scan*`. The other two of that suite and `LargePartitionRepairTest.RepairSplitsABatch` are expected failures.
+| Considered | Verdict |
+|---|---|
+| Read a large partition twice, and repeat until both passes agree | A partition that is written more often than it can be read would never be returned |
+| One read of up to the size of the response | It holds a core for milliseconds, and a filter or an aggregate covers any size |
+| Repair with a higher limit if each replica has much that another has deleted | It only moves the limit, and multiplies the reads of each mismatch in a large partition |
+| First send each replica only the deletions | They can be a part of a batch too |
+
+**Tests.** `PaddedPartitionTest.Scan*` and `SecondPageShowsAWriteToItsOwnRowsAsAWhole`. The other two of that suite and `LargePartitionRepairTest.RepairSplitsABatch` are expected failures.

@@ -376,14 +376,14 @@ Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
   co_return co_await resume_result(*longest);
 }
 
-Task<Result<>> SelectExecution::continue_partition() {
+Task<Result<>> SelectExecution::continue_partition(bool is_page_start) {
   ByteBuffer unread_ranges;
   while (page_->needs_partition_rows()) {
     unread_ranges.clear();
     intersect_ranges(ranges_, get_unread_range(page_->get_slice({}), page_->get_boundary()),
                      unread_ranges);
     command = make_command(command.key.bytes, page_->get_slice(unread_ranges));
-    command.byte_limit = kContinuationByteLimit;
+    if (!std::exchange(is_page_start, false)) command.byte_limit = kContinuationByteLimit;
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command, response_.trace));
     CO_RETURN_IF_ERROR(co_await consume_result(result));
     end_page_if_slow();
@@ -528,7 +528,7 @@ Task<Result<>> SelectExecution::read_all_partitions() {
   if (paging_state_) {
     command.key.bytes = paging_state_->partition_key;
     page_->resume_partition(*paging_state_);
-    CO_RETURN_IF_ERROR(co_await continue_partition());
+    CO_RETURN_IF_ERROR(co_await continue_partition(/*is_page_start=*/true));
   }
   if (!is_scan()) co_return co_await read_listed_partitions();
   // Drivers wait for system tables when they connect, so those are not background work.

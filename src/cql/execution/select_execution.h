@@ -70,7 +70,8 @@ class SelectExecution final : private replication::BatchedRead {
   Task<Result<>> consume_result(const ReadResult& result);
   // Consumes the rows of `result` that the page has suspended, and yields between them.
   Task<Result<>> resume_result(const ReadResult& result);
-  Task<Result<>> continue_partition();
+  // With `is_page_start`, the first read covers the rest of a small partition, to isolate batches.
+  Task<Result<>> continue_partition(bool is_page_start = false);
   Task<Result<>> consume_partition(Bytes key, const ReadResult& result);
   // Returns the results of the first commands: at least one, and as many as `reservation` retains.
   Task<std::vector<Result<ReadResult>>> read_concurrently(

@@ -22,9 +22,9 @@ class ReadIsolationTest : public QueryTest {
     return fmt::format("({})", fmt::join(std::views::iota(0, count), ", "));
   }
 
-  Task<Page> run_query(std::string text) {
+  Task<Page> run_query(std::string text, protocol::QueryParameters parameters = {}) {
     Response response;
-    const protocol::QueryRequest request{text};
+    const protocol::QueryRequest request{text, parameters};
     EXPECT_OK(co_await get_processor(get_core_id()).execute_request(session_, request, response));
     co_return text.starts_with("SELECT") ? decode_page(response.body) : Page();
   }
@@ -38,12 +38,13 @@ class ReadIsolationTest : public QueryTest {
     }
   }
 
-  Task<int> count_torn_reads(std::string query, int last_feature) {
+  Task<int> count_torn_reads(std::string query, int last_feature,
+                             protocol::QueryParameters parameters = {}) {
     WaitGroup writer;
     writer.spawn(write_equal_values(last_feature));
     int torn_count = 0;
     while (writer.get_pending_count() != 0) {
-      const Page page = co_await run_query(query);
+      const Page page = co_await run_query(query, parameters);
       torn_count += page.rows.size() < 2 || page.rows.front() != page.rows.back();
       co_await sleep_for(10us);
     }
@@ -101,6 +102,18 @@ TEST_F(PaddedPartitionTest, ScanShowsAWriteAsAWhole) {
 TEST_F(PaddedPartitionTest, ScanWithALimitShowsAWriteAsAWhole) {
   write_rows(60);
   expect_no_torn_read("SELECT v FROM t LIMIT 60", 60);
+}
+
+TEST_F(PaddedPartitionTest, SecondPageShowsAWriteToItsOwnRowsAsAWhole) {
+  constexpr std::string_view kQuery = "SELECT v FROM t WHERE k = 1";
+  write_rows(200);
+  execute_statements({"UPDATE t SET v = 0 WHERE k = 1 AND f = -1 AND n = 5 AND d = 1"});
+  const Page first = fetch_page(kQuery, {.page_size = 1});
+  const int torn_count = simulation_.run_task(machine_, [&] {
+    return count_torn_reads(std::string(kQuery), 200,
+                            {.page_size = 1000, .paging_state = first.paging_state});
+  });
+  EXPECT_EQ(torn_count, 0);
 }
 
 // A known issue: replicas keep no snapshot between the reads of a query.
