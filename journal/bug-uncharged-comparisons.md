@@ -29,6 +29,6 @@ the `CONTAINS` case held an unoptimized build for 0.3 s before it was refused.
 ## Regression: cheap statements were refused
 
 An independent model that tested the new limits had `max` of a static list over 10,000 rows refused, and 500 assignments by index to a list of 10,000.
-Both repeated work. `min` and `max` now skip a value with the bytes of the current result, and consecutive assignments to one list share its sorted elements.
-Each deletion by index still sorts the list, so about 400 on a list of 10,000 reach the limit.
-Tests: `RequestLimitTest.MaximumOfALargeStaticListIsComputedOverManyRows`, `RequestLimitTest.ManyElementsOfALongListAreAssignedByIndex`.
+Both repeated work. `min` and `max` now skip a value with the bytes of the current result, and the assignments and deletions by index of one statement share the sorted elements of each list.
+Each statement of a batch still reads and sorts its list, so about 400 statements on a list of 10,000 reach the limit.
+Tests: `RequestLimitTest.MaximumOfALargeStaticListIsComputedOverManyRows`, `RequestLimitTest.ManyElementsOfALongListAreAssignedByIndex`, `RequestLimitTest.ManyElementsOfLongListsAreDeletedByIndex`.

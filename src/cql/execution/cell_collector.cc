@@ -1,6 +1,8 @@
 #include "cql/execution/cell_collector.h"
 
 #include <algorithm>
+#include <array>
+#include <map>
 
 #include "cql/value/exact_key.h"
 #include "cql/value/number.h"
@@ -19,6 +21,8 @@ using Kind = ColumnOperation::Kind;
 
 // Each operation on the elements of a list sorts its cells.
 constexpr size_t kWorkPerListCell = 4 * kWorkPerItem;
+// A deletion by index moves the later elements.
+constexpr size_t kWorkPerMovedCell = 8;
 
 // As in Cassandra, this is ignored for a list or a set, and an error for a map.
 bool is_deletion_of_unset_element(const ColumnOperation& operation,
@@ -138,7 +142,7 @@ Result<std::vector<Cell>> CellCollector::collect_list_elements(const ColumnSchem
 }
 
 Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, Value value,
-                                             std::span<const Cell> elements,
+                                             std::vector<Cell>& elements,
                                              EvaluationContext& context) {
   const ColumnSchema& column = *operation.column;
   if (operation.kind == Kind::assign_list_element) {
@@ -148,8 +152,13 @@ Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, V
       return make_invalid_error("list index {} is out of bounds: {} has {} elements", index,
                                 column.name, elements.size());
     }
-    if (!value.is_unset()) add_cell(column, elements[index].path, value);
-    return {};
+    if (value.is_unset()) return {};
+    add_cell(column, elements[index].path, value);
+    // An element with a later timestamp survives its deletion.
+    std::array versions{elements[index], cells_.back()};
+    if (!reconcile_cells(versions, {}).front().is_deleted) return {};
+    elements.erase(elements.begin() + index);
+    return charge_work(context, (elements.size() - index) * kWorkPerMovedCell);
   }
   std::vector<Bytes> values;
   for (const Value element : split_elements(column.type, value.get_bytes())) {
@@ -168,25 +177,24 @@ Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, V
 Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operations,
                                          CellCursor current_cells, EvaluationContext& context,
                                          WriteClock& clock) {
-  std::vector<Cell> list_elements;
-  // Set if the previous operation replaced an element, which leaves the paths of the list
-  // unchanged.
-  const ColumnSchema* assigned_list = nullptr;
+  // The elements of each list whose last operation was by index. Their values may be outdated.
+  std::map<ColumnId, std::vector<Cell>> indexed_lists;
   for (const ColumnOperation& operation : operations) {
     ASSIGN_OR_RETURN(const Value value, evaluate_term(operation.value, context));
     const bool is_by_index = operation.kind == Kind::assign_list_element;
-    const bool can_reuse_elements = is_by_index && operation.column == assigned_list;
-    assigned_list = is_by_index && value.has_bytes() ? operation.column : nullptr;
+    if (!is_by_index) indexed_lists.erase(operation.column->id);
     if (value.is_unset() && !is_by_index) continue;
     if (is_deletion_of_unset_element(operation, context)) continue;
     if (!operation.column->type.is_multi_cell() || operation.kind == Kind::delete_column) {
       add_cell(*operation.column, {}, value);
     } else if (operation.needs_current_list()) {
-      if (!can_reuse_elements) {
-        ASSIGN_OR_RETURN(list_elements,
+      const auto [list, is_new] = indexed_lists.try_emplace(operation.column->id);
+      if (is_new) {
+        ASSIGN_OR_RETURN(list->second,
                          collect_list_elements(*operation.column, current_cells, context));
       }
-      RETURN_IF_ERROR(apply_list_operation(operation, value, list_elements, context));
+      RETURN_IF_ERROR(apply_list_operation(operation, value, list->second, context));
+      if (!is_by_index) indexed_lists.erase(list);
     } else {
       RETURN_IF_ERROR(apply_multi_cell_operation(operation, value, context, clock));
     }

@@ -53,8 +53,9 @@ class CellCollector {
   Result<std::vector<Cell>> collect_list_elements(const ColumnSchema& column,
                                                   CellCursor current_cells,
                                                   EvaluationContext& context) const;
+  // A deletion by index also removes its element from `elements`.
   Result<> apply_list_operation(const ColumnOperation& operation, Value value,
-                                std::span<const Cell> elements, EvaluationContext& context);
+                                std::vector<Cell>& elements, EvaluationContext& context);
 
   const WriteTimes& times_;
   ValueArena& arena_;

@@ -1,6 +1,5 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cql/execution/concurrent_read_limiter.h"
 #include "unit/cql/query_fixture.h"
@@ -59,11 +58,27 @@ TEST_F(RequestLimitTest, ManyElementsOfALongListAreAssignedByIndex) {
   EXPECT_EQ(message, "no error");
   EXPECT_EQ(select_rows("SELECT k FROM t WHERE l CONTAINS 499 ALLOW FILTERING"), "");
   EXPECT_EQ(select_rows("SELECT k FROM t WHERE l CONTAINS 500 ALLOW FILTERING"), "1");
+}
 
-  // A known issue: each deletion by index is charged for the whole list.
-  const std::string deletion_message =
-      get_error_message(fmt::format("DELETE {} FROM t WHERE k = 1", join_items("l[{}]", 500)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_message, "no error"), "processed bytes");
+// Each deletion moves the later elements, so index `n` is that of the value `2 * n`.
+TEST_F(RequestLimitTest, ManyElementsOfLongListsAreDeletedByIndex) {
+  execute_statements(
+      {"CREATE TABLE t (k int PRIMARY KEY, a list<int>, b list<int>)",
+       fmt::format("INSERT INTO t (k, a, b) VALUES (1, [{0}], [{0}])", join_items("{}", 10'000))});
+  EXPECT_EQ(get_error_message(
+                fmt::format("DELETE {} FROM t WHERE k = 1", join_items("a[{0}], b[{0}]", 500))),
+            "no error");
+  EXPECT_EQ(select_rows("SELECT collection_count(a), collection_count(b) FROM t"), "9500 9500");
+  EXPECT_EQ(select_rows("SELECT k FROM t WHERE a CONTAINS 998 ALLOW FILTERING"), "");
+  EXPECT_EQ(select_rows("SELECT k FROM t WHERE b CONTAINS 997 ALLOW FILTERING"), "1");
+}
+
+TEST_F(RequestLimitTest, DeletionThatLosesToAnElementMovesNoIndex) {
+  execute_statements({"CREATE TABLE t (k int PRIMARY KEY, l list<int>)",
+                      "UPDATE t USING TIMESTAMP 30 SET l = l + [0] WHERE k = 1",
+                      "UPDATE t USING TIMESTAMP 10 SET l = l + [1, 2, 3] WHERE k = 1",
+                      "DELETE l[0], l[1] FROM t USING TIMESTAMP 20 WHERE k = 1"});
+  EXPECT_EQ(select_rows("SELECT l FROM t"), "[0, 2, 3]");
 }
 
 TEST_F(RequestLimitTest, MaximumOfALargeStaticListIsComputedOverManyRows) {
