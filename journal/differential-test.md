@@ -30,3 +30,15 @@ It now makes up to three, and also draws narrowing casts, operators, vectors and
 | 5000-5059 | 60,410 | 1 | An overflowing `sum` before a division by zero. |
 
 3,000 random quotients and remainders of decimals were equal byte for byte, including their scales.
+
+## Rules that could hide a wrong answer
+
+Of the 13 rules that explain differences, five accept only an error of widecore, and three compare its rows exactly. Three accepted rows that they had not checked, and are now stricter.
+
+| Rule | It now also requires |
+|---|---|
+| The token of the empty key | No matching row |
+| Unsorted `SELECT JSON *` | The row count of the query without `JSON`, and without a limit the rows of Cassandra in any order |
+| Rows that depend on the selection | The rows of the query with all columns, without the added ones |
+
+Where Cassandra fails with an internal error or refuses a valid statement, there is no reference, so those two rules still accept any rows.

@@ -1,10 +1,11 @@
 """The differences from Cassandra that are intended. docs/cql.md lists them."""
 
 import re
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from differential.client import Answer, Request, Unset, WireClient
+from differential.client import Answer, Request, Row, Unset, WireClient
 from differential.schemas import Table, join_names
 
 # Server error, protocol error (for its own paging state), read failure and write failure.
@@ -33,15 +34,15 @@ class Difference:
         expected = replace(self.expected, routing_indexes=self.actual.routing_indexes)
         return replace(expected, rows=self.actual.rows) == self.actual
 
-    def agrees_on_variant(self, old_text: str, new_text: str) -> bool:
-        """Whether only the rows differ, and not for the query with a replacement in its text."""
+    def fetch_agreed_rows(self, old_text: str, new_text: str) -> list[Row]:
+        """If only the rows differ: those that both return after a replacement in the query."""
         request = replace(
             self.request, text=self.request.text.replace(old_text, new_text), page_size=0
         )
         if not self.differs_only_in_rows() or not request.text.startswith("SELECT"):
-            return False
-        expected = self.cassandra.execute_request(request)
-        return bool(expected.rows) and self.widecore.execute_request(request).rows == expected.rows
+            return []
+        rows = self.cassandra.execute_request(request).rows
+        return rows if self.widecore.execute_request(request).rows == rows else []
 
 
 def has_internal_error(difference: Difference) -> bool:
@@ -111,7 +112,8 @@ def has_empty_key_token(difference: Difference) -> bool:
     is_empty_key = difference.has_syntax(r"\) = token\((''|0x)\)") or (
         difference.has_syntax(r"\) = token\(\?\)") and b"" in difference.request.values
     )
-    return is_empty_key and difference.differs_only_in_rows()
+    has_no_match = all(is_empty_aggregate(value) for row in difference.actual.rows for value in row)
+    return is_empty_key and has_no_match and difference.differs_only_in_rows()
 
 
 def has_longer_float_text(difference: Difference) -> bool:
@@ -125,9 +127,14 @@ def has_longer_float_text(difference: Difference) -> bool:
 
 
 def has_unsorted_json(difference: Difference) -> bool:
-    return difference.has_syntax(r"JSON \* .* IN .* ORDER BY") and difference.agrees_on_variant(
-        "JSON ", ""
+    if not difference.has_syntax(r"JSON \* .* IN .* ORDER BY"):
+        return False
+    rows = difference.actual.rows
+    # A limit selects other rows from an unsorted result.
+    has_same_rows = difference.has_syntax("LIMIT") or Counter(rows) == Counter(
+        difference.expected.rows
     )
+    return has_same_rows and 0 < len(rows) == len(difference.fetch_agreed_rows("JSON ", ""))
 
 
 def depends_on_paging(difference: Difference) -> bool:
@@ -139,10 +146,17 @@ def depends_on_paging(difference: Difference) -> bool:
 
 def depends_on_selection(difference: Difference) -> bool:
     """Cassandra omits a row whose marker has expired if its older, live cells are not selected."""
+    rows = difference.actual.rows
+    if not rows or difference.has_syntax(r"\* FROM|DISTINCT"):
+        return False
     selectors = f", {join_names(difference.table.regular)} FROM"
-    return not difference.has_syntax(r"\* FROM|DISTINCT") and difference.agrees_on_variant(
-        " FROM", selectors
-    )
+    extended_rows = difference.fetch_agreed_rows(" FROM", selectors)
+    if difference.has_syntax("^SELECT JSON "):
+        return len(rows) == len(extended_rows) and all(
+            (extended[0] or b"").startswith((row[0] or b"").removesuffix(b"}"))
+            for row, extended in zip(rows, extended_rows, strict=True)
+        )
+    return rows == [row[: len(rows[0])] for row in extended_rows]
 
 
 EXPLANATIONS: dict[str, Callable[[Difference], bool]] = {
