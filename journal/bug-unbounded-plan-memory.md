@@ -14,10 +14,14 @@ The batch kept the plans of all its entries, each with terms for every column. E
 A batch compiles and evaluates one unprepared entry at a time. A limit on the sum of its terms would have refused batches that worked.
 A marker's name has at most about 1,000 characters of the selector, and counts toward the terms.
 
+The limit of 1,000,000 terms still allowed about 350 MiB on any core. It is now also one term for each KiB of `memory_per_core`.
+
 ## Cost
+
+A core with less than the default memory refuses some very large statements that it used to accept.
 
 The partition keys of such a batch are copied. Its compilation time is added to its deadline, as it was before.
 
 ## Tests
 
-`test_batch_of_many_unprepared_statements_on_a_wide_table`, `RequestLimitTest.MarkerNamesDoNotCopyALongSelector`.
+`test_statement_near_the_term_limit`, `test_batch_of_many_unprepared_statements_on_a_wide_table`, `RequestLimitTest.MarkerNamesDoNotCopyALongSelector`.

@@ -247,7 +247,6 @@ def test_many_unpaged_results_near_the_size_limit(empty_node: Node) -> None:
     read_unpaged_results(empty_node, connection_count=100, key_count=60)
 
 
-@expect_failure("the limit on the terms of a statement does not depend on memory_per_core")
 def test_statement_near_the_term_limit(start_cluster: StartCluster) -> None:
     cluster = start_cluster(replace(OPTIONS, memory_per_core="128M"))
     session = cluster.open_session()

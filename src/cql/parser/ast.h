@@ -32,7 +32,7 @@ enum class ExpressionKind : uint8_t {
   user_type,    // {field_names[i]: operands[i]}
   type_hint,    // (type) operands[0]
   // text(operands), including token, writetime, ttl and aggregates; a `system.` prefix is removed.
-  // count(*) and count(1) are "count" without operands.
+  // count(*) and count(constant) are "count" without operands.
   function_call,
   cast,       // CAST(operands[0] AS type)
   column,     // text

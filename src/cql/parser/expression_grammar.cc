@@ -208,8 +208,13 @@ Expression parse_function_call(ParseCursor& cursor, ExpressionContext context) {
   std::string name =
       cursor.accept_syntax("token") ? "token" : cursor.expect_identifier("a function name");
   cursor.expect_syntax("(");
-  if (name == "count" && (cursor.is_at("* )") || cursor.is_at("1 )"))) cursor.consume_lexeme();
+  if (name == "count" && cursor.is_at("* )")) cursor.consume_lexeme();
   Expression call = parse_operands(cursor, context, ExpressionKind::function_call, ")");
+  if (name == "count" && call.operands.size() == 1 &&
+      call.operands[0].kind >= ExpressionKind::string &&
+      call.operands[0].kind <= ExpressionKind::duration) {
+    call.operands.clear();
+  }
   call.text = std::move(name);
   return call;
 }

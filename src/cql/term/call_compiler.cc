@@ -61,6 +61,8 @@ Result<Term> TermCompiler::compile_operation(const Expression& expression,
   if (expected_kind && !CqlType{*expected_kind}.is_native()) expected_kind.reset();
   const Expression& last = expression.operands.back();
   if (!expected_kind && last.kind == ExpressionKind::duration) expected_kind = timestamp;
+  // A timestamp takes only a duration, so this computes its milliseconds.
+  if (expected_kind == timestamp && last.kind == ExpressionKind::integer) expected_kind = bigint;
   std::vector<Term> operands;
   ASSIGN_OR_RETURN(operands.emplace_back(), compile_operand(expression.operands[0], expected_kind));
   const TypeKind left_kind = operands[0].type.kind;

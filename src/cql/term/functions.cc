@@ -215,8 +215,14 @@ Result<Value> compute_key_token(const Term&, Arguments arguments, EvaluationCont
 }
 
 Result<Value> encode_json_value(const Term& call, Arguments arguments, EvaluationContext& context) {
+  using enum TypeKind;
+  const CqlType& type = call.operands[0].type;
+  // As in Cassandra, an empty number, time or id is null to this function, but "" to SELECT JSON.
+  const bool is_null = arguments[0].get_bytes().empty() && type.is_native() && type.kind != text &&
+                       type.kind != ascii && type.kind != blob;
   ByteBuffer output;
-  RETURN_IF_ERROR(convert_to_json(output, call.operands[0].type, get_optional_bytes(arguments[0])));
+  RETURN_IF_ERROR(
+      convert_to_json(output, type, is_null ? std::nullopt : get_optional_bytes(arguments[0])));
   return store_value(context, std::move(output));
 }
 

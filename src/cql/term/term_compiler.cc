@@ -1,5 +1,6 @@
 #include "cql/term/term_compiler.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "cql/term/functions.h"
 #include "cql/value/native_text.h"
 #include "model/cql_text.h"
+#include "runtime/heap_pressure.h"
 
 namespace widecore::cql {
 namespace {
@@ -57,9 +59,17 @@ Result<Term> TermCompiler::make_composite(const CqlType& type, std::vector<Term>
 }
 
 Result<> check_term_count(size_t term_count) {
-  if (term_count <= kMaxTermCount) return {};
-  return make_invalid_error("the statement exceeds the limit of {} terms and nested types",
-                            kMaxTermCount);
+  // A term takes up to about a third of this.
+  constexpr size_t kBudgetBytesPerTerm = 1_KiB;
+  const size_t budget_bytes = get_heap_budget_per_core();
+  const size_t max_count = budget_bytes == 0
+                               ? kMaxTermCount
+                               : std::min(budget_bytes / kBudgetBytesPerTerm, kMaxTermCount);
+  if (term_count <= max_count) return {};
+  return make_invalid_error(
+      "the statement exceeds the limit of {} terms and nested types, the lower of {} and one for "
+      "each KiB of memory_per_core",
+      max_count, kMaxTermCount);
 }
 
 Result<> TermCompiler::count_term(const CqlType& type) {
@@ -128,6 +138,9 @@ Result<Term> TermCompiler::compile_term(const Expression& expression, const CqlT
   }
   if (!is_literal_assignable(expression.kind, type.kind)) {
     return make_mismatch_error(expression, type, receiver_name);
+  }
+  if (type.kind == TypeKind::timestamp && absl::EqualsIgnoreCase(expression.text, "now")) {
+    return make_call_term(find_native_functions("currenttimestamp").front().body, type, {});
   }
   ByteBuffer value;
   RETURN_IF_ERROR(parse_native_value(value, type, expression.text));

@@ -31,7 +31,7 @@ struct RowInput {
 // each of its nested types.
 constexpr size_t kMaxTermCount = 1'000'000;
 
-// Errors: invalid_argument: `term_count` exceeds kMaxTermCount.
+// Errors: invalid_argument: `term_count` exceeds kMaxTermCount, or what the memory budget allows.
 Result<> check_term_count(size_t term_count);
 
 // A long field name counts as several types.
