@@ -6,11 +6,11 @@
 
 **Cause.** The node published the view of its failure detector as `DOWN` events, which gocql obeys.
 
-**Fix.** A node in a minority reports no peer as down. It loses its peers one at a time, so it also sends `UP` for those that it has already reported.
+**Fix.** A node in a minority, or in one half of an even split, reports no peer as down. It loses its peers one at a time, so it also sends `UP` for those that it has already reported.
 
-**Cost.** If most nodes really are down, drivers try to connect to them and find that out themselves. In an even split, each half still reports the other as down.
+**Cost.** If half of the nodes or more really are down, drivers try to connect to them and find that out themselves.
 
-**Tests.** `ClientAvailabilityTest.IsolatedNodeLeavesNoPeerReportedAsDown`.
+**Tests.** `ClientAvailabilityTest.IsolatedNodeLeavesNoPeerReportedAsDown` and `FourNodeClientTest.EvenSplitLeavesNoPeerReportedAsDown`.
 
 **Regression.** An independent model that tested this fix stopped one of three nodes and restarted another: the last event for the stopped node was `UP`.
 A stop that a peer has announced is now always reported and never retracted. Unreachable peers are reported when the majority returns, so after a

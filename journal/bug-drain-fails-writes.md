@@ -13,6 +13,10 @@ or whose pool was removed, takes no request and closes after its last response. 
 Stock drivers can still lose a request in transit: protocol v4 has no such notice, and [refusing their requests](client-connections.md) gained nothing.
 `DrainLosesARequestInTransitOfAStockDriver` shows it as an expected failure.
 
+**Failed attempt.** The node reported itself as `DOWN`, and served for another 2.5 s before it closed idle connections. In 8 stops, a sequential gocql client and a scylla-driver client
+each lost 1 request, against 0 and 1 without that. A mere delay would pass the test, but only moves the race: at any time of closing, the node cannot tell
+a driver that has just sent a request from one that has not.
+
 **Cost.** A frozen client delays a stop by up to 2 s, and may then still lose a request. With no node connected, a request fails after 0.6 s instead of at once.
 
 **Tests.** `ClientAvailabilityTest.DrainLosesNoWriteInTransit` and `FourNodeClientTest.DecommissionFailsNoWrite`.

@@ -19,7 +19,14 @@ and a token bound of a scan uses the legacy key if that has rows.
 
 **Cost.** A request that binds such a key makes one more read, or two for a write to stored legacy rows. Those rows stay reachable only as before: by a scan, and by a key that omits the field.
 
-**Open.** A legacy partition without live rows is treated as absent. Its key's token bound then moves, and if its last value ended by a null, an expiry or a deletion before the upgrade,
-a write with an older timestamp appears in scans. The `KnownIssue` tests show both.
+**Outdated writes.** If the last legacy value had ended by a null, an expiry or a deletion before the upgrade, a write with an older timestamp went to the
+normalized key, and appeared in scans. The read that finds no legacy rows returns their dead data, so the write now omits what that hides.
+Copying the tombstones instead would have added old ones behind the purge fence.
+
+**Batches.** A deletion goes to both keys, which made a logged batch on one partition use the batch log. One of its two mutations contains the other,
+so it is now written first and the other afterwards, without the log. Reading first and omitting the legacy deletion was rejected: the read can miss rows, and so can precede a restore.
+
+**Open.** The token bound of a key moves when its legacy rows are deleted. Both partitions then have the same tombstone, whichever had the rows, so
+nothing tells at which token the client saw them. The wider bound, or an error, would break paging over normalized keys, where it is right today.
 
 **Tests.** `LegacyKeyTest.*`, `LegacyTokenTest.*` and `test_omitted_key_field_of_nodejs_is_null`.

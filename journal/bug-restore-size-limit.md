@@ -13,10 +13,13 @@ The restore wrote the cell together with the row's marker, which another write h
 A mutation that is too large is written as two: its markers and tombstones, and its cells. If one is still too large, the restore continues, and
 fails at its end with the token. Always splitting was rejected, because repair shares that code and would show a row without its value.
 
+The range between two overlapping deletions has a bound of each. If both are large, it is written as two ranges, which meet after the first component
+in which the bounds differ. Repair splits it in the same way.
+
 ## Cost
 
-None. A range tombstone whose two bounds come from different deletions, and together exceed the limit, still needs a larger `memory_per_core`.
+None. If the bounds have a large common prefix, so has every boundary between them, and the restore still needs a larger `memory_per_core`.
 
 ## Tests
 
-`RestoreTest.ValueAtTheSizeLimitIsRestoredBesideARowMarker`. Expected to fail: `RestoreTest.RangeDeletionsWithLargeBoundsAreRestored`.
+`RestoreTest.ValueAtTheSizeLimitIsRestoredBesideARowMarker` and `LargeBoundRestoreTest.*`, of which `KnownIssue*` is expected to fail.

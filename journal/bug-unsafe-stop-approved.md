@@ -14,11 +14,13 @@ The check used only the current placement, as one group for all datacenters. Of 
 
 It also checks the next placement and the node's datacenter, against the replication factor. A suspended node is no longer ready, so it does not count,
 nor does one whose last flush failed.
-A datacenter with one or two replicas is not checked: no waiting keeps its local quorum, so the documented restart loop would never end.
+A datacenter with one or two replicas loses its local quorum with any stop. The check fails there too, says that waiting does not help, and names
+`--allow-local-quorum-outage`, which disregards only that.
 
 ## Cost
 
 With three replicas, a node that shares a range with a joining node is not safe to stop until the join has ended.
+A restart loop in a datacenter with one or two replicas needs the flag.
 
 ## Tests
 
