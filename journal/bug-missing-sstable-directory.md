@@ -12,8 +12,8 @@ An empty directory counted as a new store. Only a gap in the commit log revealed
 ## Fix
 
 The log is created after the manifest, so any file of it proves that a manifest existed. If the log is gone too, `recovery_state` proves that
-the store existed. Both hold during a change of core count. Its resumption also notices a gap among the retired stores, which are removed in order;
-the loss of exactly the next one cannot be told from its import.
+the store existed. Both hold during a change of core count. The retired stores are removed in order, and the loss of
+exactly the next one looked like its import, as a reading of the code showed. The file `next_core` now names the first store that must exist.
 
 ## Cost
 
@@ -21,4 +21,4 @@ None.
 
 ## Tests
 
-`MissingStoreTest.ImportedFilesAreCopiedAgain`.
+`MissingStoreTest.ImportedFilesAreCopiedAgain`, `CoreCountTest.StoreThatIsLostDuringAnInterruptedMoveIsCopiedAgain`.

@@ -5,6 +5,7 @@
 #include "replication/catch_up/cursor_file.h"
 #include "runtime/file.h"
 #include "runtime/process.h"
+#include "runtime/record_file.h"
 #include "storage/lsm/span_export.h"
 #include "storage/retired_store.h"
 #include "storage/store_paths.h"
@@ -29,6 +30,12 @@ constexpr uint64_t kSpaceMarginDivisor = 12;
 std::string get_copy_directory(const std::string& generation) {
   return generation + "/layout_copy";
 }
+
+// Stores are imported in ascending order. This file of a generation has the first core whose store
+// must still exist. Earlier releases do not write it.
+constexpr RecordFormat kNextCoreFormat{"WCNEXTCORE", 1};
+
+std::string get_next_core_path(const std::string& generation) { return generation + "/next_core"; }
 
 Task<Result<std::vector<std::string>>> list_generations(std::string data_directory) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(data_directory));
@@ -147,6 +154,11 @@ Task<Result<>> finish_retirement(std::string data_directory) {
     CO_RETURN_IF_ERROR(co_await write_sharding_layout(get_copy_directory(generation), *layout));
     CO_ASSIGN_OR_RETURN(const auto stores,
                         co_await measure_stores(data_directory, layout->core_count));
+    CO_ASSIGN_OR_RETURN(const bool has_moved_stores, co_await has_stores(generation));
+    if (!has_moved_stores && !stores.empty()) {
+      CO_RETURN_IF_ERROR(co_await save_record_file(kNextCoreFormat, get_next_core_path(generation),
+                                                   stores.begin()->first));
+    }
     for (const auto& [core, size_bytes] : stores) {
       CO_RETURN_IF_ERROR(co_await rename_durably(get_store_directory(data_directory, core),
                                                  get_store_directory(generation, core)));
@@ -187,9 +199,10 @@ class GenerationImporter {
   // Stores are imported together as far as half of the free space allows.
   Task<Result<>> import_stores() {
     CO_ASSIGN_OR_RETURN(auto sizes, co_await measure_stores(generation_, core_count_));
-    // Imported stores are removed in ascending order.
-    for (CoreId core = sizes.empty() ? core_count_ : sizes.begin()->first; core < core_count_;
-         ++core) {
+    const Result<CoreId> next_core =
+        co_await load_record_file<CoreId>(kNextCoreFormat, get_next_core_path(generation_));
+    for (CoreId core = next_core.value_or(sizes.empty() ? core_count_ : sizes.begin()->first);
+         core < core_count_; ++core) {
       if (sizes.contains(core)) continue;
       CO_RETURN_IF_ERROR(
           co_await record_store_loss(data_directory_, generation_, core, "it is missing"));
@@ -206,6 +219,8 @@ class GenerationImporter {
       }
       for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await carry_over_backlog(core));
       CO_RETURN_IF_ERROR(co_await copy_stores(group));
+      CO_RETURN_IF_ERROR(co_await save_record_file<CoreId>(
+          kNextCoreFormat, get_next_core_path(generation_), group.back() + 1));
       for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await remove_store(core));
     }
     co_return {};

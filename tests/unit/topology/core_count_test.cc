@@ -1,3 +1,4 @@
+#include "runtime/file.h"
 #include "server/core_redistribution.h"
 #include "unit/topology/topology_fixture.h"
 
@@ -126,6 +127,29 @@ TEST_F(CoreCountTest, CorruptLayoutFileAtAnyTimeOfTheMoveLosesNothing) {
     ASSERT_NO_FATAL_FAILURE(wait_for_recovery());
     EXPECT_EQ(read_metric(kNode, kRebuiltSpans), 0);
   }
+  expect_stored_keys(kNode, 1);
+}
+
+TEST_F(CoreCountTest, StoreThatIsLostDuringAnInterruptedMoveIsCopiedAgain) {
+  simulation_.run_for(5s);
+  SimulatedDisk& disk = machines_[kNode]->get_disk();
+  const auto find_retired_store = [&]() -> std::optional<std::string> {
+    for (const std::string& path : disk.list_files()) {
+      const size_t offset = path.find("/core0/");
+      if (path.starts_with("/data/retired") && offset != std::string::npos) {
+        return path.substr(0, offset) + "/core0";
+      }
+    }
+    return std::nullopt;
+  };
+  start_with_cores(3);
+  ASSERT_TRUE(simulation_.run_until([&] { return find_retired_store().has_value(); }, 1min));
+  machines_[kNode]->kill_process();
+  const std::string store = *find_retired_store();
+  ASSERT_OK(simulation_.run_task(*machines_[kNode], [&] { return remove_directory_tree(store); }));
+  start_with_cores(3);
+  wait_for_recovery();
+  EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0);
   expect_stored_keys(kNode, 1);
 }
 
