@@ -179,8 +179,11 @@ Task<> FailureDetector::run_probe_loop() {
     }
     // A probe of a random node, if it is down, finds the other side of a healed partition. A node
     // that is down is probed about once per period by the cluster as a whole.
-    const NodeId candidate = get_random().draw_below(replica_.get_topology().nodes.size());
-    if (!is_node_up(candidate) && !is_removed(candidate)) spawn(exchange_entries(candidate));
+    NodeId candidate = 0;
+    do {
+      candidate = get_random().draw_below(replica_.get_topology().nodes.size());
+    } while (candidate != local_node_id_ && is_removed(candidate));
+    if (!is_node_up(candidate)) spawn(exchange_entries(candidate));
   }
 }
 

@@ -132,6 +132,14 @@ std::optional<raft::Configuration> plan_next_step(
     }
   }
   const size_t target_count = get_target_voter_count(count_eligible_nodes(topology));
+  if (healthy_voters.size() > target_count && outgoing_voter == raft::kNoServer &&
+      !topology.transition && std::ranges::all_of(healthy_voters, is_up)) {
+    const auto count_neighbors = [&](const NodeInfo* voter) {
+      return count_nearby_voters(*voter, healthy_voters);
+    };
+    outgoing_voter =
+        std::ranges::max(healthy_voters | std::views::reverse, {}, count_neighbors)->incarnation;
+  }
   const bool needs_voter = healthy_voters.size() < target_count;
   if (configuration.voters.size() > target_count && outgoing_voter != raft::kNoServer &&
       !needs_voter) {

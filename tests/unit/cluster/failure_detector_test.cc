@@ -78,6 +78,33 @@ TEST(FailureDetectorTest, ViewOfAnIsolatedNodeDoesNotSpread) {
   EXPECT_EQ(other_down_count, 19);
 }
 
+TEST(FailureDetectorTest, RemovedNodesDoNotDelayTheEndOfAPartition) {
+  TestCluster cluster(1, 5, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  for (int count = 0; count < 60; ++count) cluster.add_node(1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  RemoveNodes removal;
+  for (; cluster.nodes.size() > 5; cluster.nodes.pop_back()) {
+    removal.nodes.push_back(cluster.nodes.back().get_id());
+    cluster.nodes.back().machine->cut_power();
+  }
+  TestNode& node = cluster.nodes[4];
+  const auto change_topology = [&](const TopologyChange& change) {
+    return cluster.simulation.run_task(*node.machine,
+                                       [&] { return node.services[0]->change_topology(change); });
+  };
+  ASSERT_OK(change_topology(removal));
+  while (const auto& transition = node.get_metadata().get_topology().transition) {
+    ASSERT_OK(change_topology(AdvanceTransition{transition->stage_epoch}));
+  }
+  for (int round = 0; round < 10; ++round) {
+    cluster.simulation.isolate_machine(*node.machine);
+    cluster.simulation.run_for(15s);
+    cluster.simulation.heal_network();
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged(); }, 2s));
+  }
+}
+
 TEST(FailureDetectorTest, DetectsTheLossOfHalfOfTheIds) {
   TestCluster cluster(1, 60, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
