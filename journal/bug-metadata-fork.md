@@ -12,14 +12,17 @@ entry took the index of the lost one. Nothing compared more than epochs, so node
 includes one of them. Followers do not witness each other, so for 10 s it also supports no candidate whose log ends before a witness's; a permanent
 restriction would block all elections if that witness then lost its disk. A join request for a voter, its replacement and its removal end the wait for it.
 
-**Fix, second part: detection.** One case remains: the third voter kept running but was cut off. For it, that run equals the restart of one peer
-beside a dead one, which must work. So entries carry a nonce of their leader, the state keeps one chained hash for each leader, and the RPC layer refuses
+A voter that kept running but was cut off or paused still vouched for a rolled-back one, and a schema change was lost. It now answers as unverified while a
+majority of the voters has failed, without announcing a stop, since it last had a leader. A `remove-node` that was refused as invalid also ended the wait; it no longer does.
+
+**Fix, second part: detection.** One case remains: the third voter saw one peer fail and was cut off later, and that peer returned meanwhile. For it, that run equals the restart of one peer
+beside a dead one, which must work. So does a partition that ends before any node is marked down. So entries carry a nonce of their leader, the state keeps one chained hash for each leader, and the RPC layer refuses
 all requests between nodes that differ at an epoch that both have. The node that differs from a majority of the voters exits.
 
 Rejected: a hash of the last entry alone, which a fetch of the whole state overwrites; the term as the leader's name, because a rollback repeats terms;
 a comparison in gossip, which a catch-up replay overtakes.
 
-**Cost.** After two of three voters have restarted together beside a dead one, schema and topology changes wait for it or for the operator. Each request
+**Cost.** After two of three voters have restarted together beside a dead one, or have failed within seconds of each other and only one has returned, schema and topology changes wait for it or for the operator. Each request
 costs one integer comparison on each side, and each connection one frame for each epoch. The writes that only the diverged node has are lost with its
 directory. Clusters below feature level 2 have no detection.
 

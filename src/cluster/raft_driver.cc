@@ -42,8 +42,9 @@ void RaftDriver::start(bool is_incarnation_new) {
   transport_.register_call_handler<WitnessRequest>(
       [this](rpc::Endpoint, WitnessRequest request) -> Task<Result<WitnessResponse>> {
         const auto known = record_.witnessed_versions.find(request.server);
-        co_return WitnessResponse{known == record_.witnessed_versions.end() ? 0 : known->second,
-                                  replica_.get_epoch(), is_verified(), record_.state.get_log_end()};
+        co_return WitnessResponse{
+            known == record_.witnessed_versions.end() ? 0 : known->second, replica_.get_epoch(),
+            is_verified() && !witnesses_.may_have_missed_commits(), record_.state.get_log_end()};
       });
   transport_.register_call_handler<RaftPauseRequest>(
       [this](rpc::Endpoint, RaftPauseRequest request) -> Task<Result<RaftPauseResponse>> {
@@ -106,6 +107,7 @@ Task<> RaftDriver::run_tick_loop() {
     signal_activity();
     const bool has_joined_group = !server_->get_log().get_configuration().voters.empty();
     co_await sleep_for(has_joined_group ? tick_period_ : kNonMemberTickFactor * tick_period_);
+    witnesses_.track_voter_failures(server_->get_leader() != raft::kNoServer);
     if (is_paused()) continue;
     if (server_->is_leader() || !is_disk_stalled()) server_->advance_tick();
   }

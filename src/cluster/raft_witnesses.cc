@@ -9,6 +9,9 @@ constexpr Duration kBrokenLinkTimeout = 5s;
 constexpr size_t kMaxNonVoterWitnessCount = 4;
 // The witness with the newest log wins an election within this time, unless it has failed too.
 constexpr Duration kVoteRestrictionDuration = 10s;
+constexpr Duration kMinPauseDuration = 2s;
+// A server without contact to its leader, or to a majority, has none after this many ticks.
+constexpr int kLeaderExpiryTickCount = 40;
 
 }  // namespace
 
@@ -59,6 +62,35 @@ Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
   has_enough_answers_ = true;
   if (!verification_time_) verification_time_ = get_monotonic_time();
   co_return witnessed_version_;
+}
+
+void RaftWitnesses::track_voter_failures(bool has_leader) {
+  if (has_missed_ticks()) {
+    unobserved_voters_.insert(up_voters_.begin(), up_voters_.end());
+    stale_leader_tick_count_ = kLeaderExpiryTickCount;
+  }
+  last_tick_time_ = get_monotonic_time();
+  for (const NodeId id : std::exchange(up_voters_, list_other_voters())) {
+    if (!failure_detector_.is_node_up(id) && !failure_detector_.has_announced_stop(id)) {
+      unobserved_voters_.insert(id);
+    }
+  }
+  std::erase_if(up_voters_, [this](NodeId id) { return !failure_detector_.is_node_up(id); });
+  if (stale_leader_tick_count_ > 0) {
+    --stale_leader_tick_count_;
+  } else if (has_leader) {
+    unobserved_voters_.clear();
+  }
+}
+
+bool RaftWitnesses::has_missed_ticks() const {
+  return last_tick_time_ && get_monotonic_time() >= *last_tick_time_ + kMinPauseDuration;
+}
+
+bool RaftWitnesses::may_have_missed_commits() const {
+  std::set<NodeId> voters = unobserved_voters_;
+  if (has_missed_ticks()) voters.insert(up_voters_.begin(), up_voters_.end());
+  return voters.size() > replica_.get_state().voters.size() / 2;
 }
 
 Task<bool> RaftWitnesses::wait_for_unheard_voter() {

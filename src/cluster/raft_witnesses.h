@@ -24,6 +24,13 @@ class RaftWitnesses {
   void mark_node_lost(NodeId node) { lost_nodes_.insert(node); }
   const std::set<NodeId>& get_lost_nodes() const { return lost_nodes_; }
 
+  // Must be called at each tick of the local server.
+  void track_voter_failures(bool has_leader);
+  // Whether a majority of the voters has failed since the local server last had a leader. It may
+  // have been cut off from them instead, so it cannot tell that one of them was not rolled back.
+  // The same holds for the voters that were up before a pause of this process.
+  bool may_have_missed_commits() const;
+
   // Returns true once a voter that has not answered is up, or false if there is none.
   Task<bool> wait_for_unheard_voter();
 
@@ -34,6 +41,7 @@ class RaftWitnesses {
  private:
   std::set<NodeId> list_other_voters() const;
   std::set<NodeId> list_missing_voters(raft::ServerId server) const;
+  bool has_missed_ticks() const;
   Task<> ask_witness(NodeId node, raft::ServerId server);
 
   Transport& transport_;
@@ -43,6 +51,10 @@ class RaftWitnesses {
   std::set<NodeId> lost_nodes_;
   std::set<NodeId> unreachable_nodes_;  // Their last request got no response.
   std::set<NodeId> awaited_nodes_;
+  std::set<NodeId> up_voters_;          // At the last tick.
+  std::set<NodeId> unobserved_voters_;  // See may_have_missed_commits().
+  std::optional<MonotonicTime> last_tick_time_;
+  int stale_leader_tick_count_ = 0;  // While positive, the leader may be one from before a pause.
   bool has_enough_answers_ = false;
   uint64_t witnessed_version_ = 0;
   std::pair<raft::Term, raft::LogIndex> max_log_end_;
