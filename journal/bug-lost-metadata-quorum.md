@@ -22,10 +22,19 @@ is [detected](bug-metadata-fork.md).
 - An intact node that had only seen one more election exited as diverged, with the last copy of `QUORUM` writes. The history now treats the empty entries of all leaders
   as equal, and a recovery starts with 1,000 of them. A leader can now take two of the history's 128 segments.
 - A sole survivor at a new address waited for another member and accepted no command. `accept-data-loss` now ends that wait too.
+- The next added column got the id of a lost one, and returned its values. A recovery now skips 1,024 column ids of every table; they index arrays, so it skips no million.
+  The skipped ids count as dropped columns, so reads of these tables check for residual rows, and each plan is some kilobytes larger.
+- The recovery adopted an uncommitted entry of the survivor, and an intact node that had committed an empty entry at that index exited as diverged. Dropping the entry would expel
+  a node that had committed it. The history now records each recovery with the hashes of the logs that continue a prefix of the adopted entries with empty ones. Such a log
+  has the state of that prefix, and its node fetches the whole state.
+- A majority that was declared lost and returned with later changes kept serving, because it agreed with its own voters. A node now exits once it differs from a peer whose
+  history has more recoveries. If the command was run by mistake beside a running majority, that majority stops when the partition ends.
 
-**What remains.** Column ids index arrays, so none are skipped: after a lost `ALTER TABLE ADD`, the next column can return the lost one's values from a node that rejoined
-without its `metadata` file. A majority that was declared lost and returns with later changes keeps serving apart from the recovered nodes, and `status` reports it
-(`FiveVoterForkTest.DivergedMajorityKeepsServingAfterARecovery`).
+The last two need feature level 3.
 
-**Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `test_survivor_of_two_lost_disks_recovers_the_quorum`.
-`QuorumRecoveryTest.NextColumnGetsTheIdOfALostOne` shows what remains.
+**What remains.** A value identifies the fields of a user type by index, and clients see the indexes, so none can be skipped: after a lost `ALTER TYPE ADD`, the next field can return the
+lost one's values (`QuorumRecoveryTest.NextFieldGetsTheIndexOfALostOne`). A returning majority serves until it reaches a recovered node, because until then it has the same input as after
+its own restart. Two sides that have each run the command keep serving apart.
+
+**Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `FiveVoterForkTest.DivergedMajorityStopsAfterARecovery`,
+`test_survivor_of_two_lost_disks_recovers_the_quorum`.

@@ -30,23 +30,35 @@ std::vector<std::string> ForkDetector::list_problems() const {
   return problems;
 }
 
-void ForkDetector::record_comparison(const rpc::Endpoint& peer, bool has_conflict) {
-  if (!has_conflict) diverged_host_ids_.erase(peer.host_id);
-  if (!has_conflict || peer.is_anonymous() || !diverged_host_ids_.insert(peer.host_id).second) {
+void ForkDetector::record_comparison(const rpc::Endpoint& peer, const rpc::LogHistory& history,
+                                     bool has_conflict) {
+  if (!has_conflict) {
+    diverged_host_ids_.erase(peer.host_id);
     return;
   }
-  log_warning("this node {}", describe_fork(peer.address));
   const MetadataState& state = replica_.get_state();
+  // The recovery has revoked the votes of the local group, even if they are a majority.
+  if (history.recoveries.size() > state.history.recoveries.size()) {
+    return exit_as_diverged(fmt::format("that of {}, which recover-metadata-quorum has started",
+                                        format_socket_address(peer.address)));
+  }
+  if (peer.is_anonymous() || !diverged_host_ids_.insert(peer.host_id).second) return;
+  log_warning("this node {}", describe_fork(peer.address));
   const size_t diverged_count = std::ranges::count_if(state.voters, [&](raft::ServerId voter) {
     const NodeInfo* node = state.topology->find_node_by_incarnation(voter);
     return node != nullptr && diverged_host_ids_.contains(node->host_id);
   });
-  if (diverged_count <= state.voters.size() / 2 || std::exchange(is_exiting_, true)) return;
+  if (diverged_count <= state.voters.size() / 2) return;
+  exit_as_diverged(fmt::format("that of {} of its {} voters", diverged_count, state.voters.size()));
+}
+
+void ForkDetector::exit_as_diverged(std::string_view other_log) {
+  if (std::exchange(is_exiting_, true)) return;
   log_error(
-      "stopping: the metadata log of this node has diverged from that of {} of its {} voters, so "
-      "its table ids may name other tables; move its data directory aside, which may have the only "
-      "copy of some writes, and start it with an empty one",
-      diverged_count, state.voters.size());
+      "stopping: the metadata log of this node has diverged from {}, so its table ids may name "
+      "other tables; move its data directory aside, which may have the only copy of some writes, "
+      "and start it with an empty one",
+      other_log);
   spawn(SchedulingClass::system, exit_process(EXIT_FAILURE));
 }
 

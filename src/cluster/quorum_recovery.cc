@@ -8,6 +8,10 @@ namespace {
 // A lost node that returns after at most this many elections, and no change, has not diverged.
 constexpr int kEmptyEntryCount = 1000;
 constexpr TableId kMinSkippedTableIdCount = 1'000'000;
+// Column ids index arrays, so fewer are skipped.
+constexpr ColumnId kSkippedColumnIdCount = 1024;
+// Earlier versions drop LogHistory::recoveries.
+constexpr uint16_t kRecoveryHistoryFeatureLevel = 3;
 
 struct SurvivingState {
   raft::PersistentState newest_log;
@@ -34,7 +38,30 @@ Task<Result<>> pause_member(const NodeInfo& node, bool is_lost, NodeId requester
   co_return co_await replica.fetch_epoch(node.get_endpoint(), response->epoch);
 }
 
-// The lost voters may have committed any entry of the newest log.
+// The stores may have rows of tables, and cells of columns, that only the lost log had.
+std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
+  auto schema = std::make_shared<Schema>(old_schema);
+  // The random part separates two recoveries from one state.
+  schema->next_table_id +=
+      kMinSkippedTableIdCount + get_random().draw_below(kMinSkippedTableIdCount);
+  if (!has_tables(*schema)) return schema;
+  ++schema->change_count;
+  schema->version = generate_uuid(get_random());
+  for (auto& [keyspace_name, keyspace] : schema->keyspaces) {
+    auto new_keyspace = std::make_shared<KeyspaceSchema>(*keyspace);
+    for (auto& [name, table] : new_keyspace->tables) {
+      if (name == kBatchLogTableName) continue;
+      auto new_table = std::make_shared<TableSchema>(*table);
+      new_table->next_column_id += kSkippedColumnIdCount;
+      new_table->version = schema->change_count;
+      table = std::move(new_table);
+    }
+    keyspace = std::move(new_keyspace);
+  }
+  return schema;
+}
+
+// The lost voters may have committed any entry of the newest log, or an empty one in its place.
 Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingState& survivors,
                                          NodeId local_node_id) {
   const raft::PersistentState& log = survivors.newest_log;
@@ -42,8 +69,15 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
   if (log.snapshot.index > state.epoch) {
     ASSIGN_OR_RETURN(state, deserialize<MetadataState>(log.snapshot.data));
   }
+  rpc::LogHistory::Recovery recovery;
   for (const raft::LogEntry& entry : log.entries) {
-    if (entry.index == state.epoch + 1) RETURN_IF_ERROR(state.apply_entry(entry));
+    if (entry.index != state.epoch + 1) continue;
+    if (!state.history.segments.empty()) {
+      MetadataState overwritten = state;
+      RETURN_IF_ERROR(overwritten.apply_entry({entry.index, entry.term}));
+      recovery.prefix_hashes.push_back(overwritten.history.segments.back().hash);
+    }
+    RETURN_IF_ERROR(state.apply_entry(entry));
   }
   old_ids.insert(state.voters.begin(), state.voters.end());
 
@@ -54,12 +88,7 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
   for (int count = 0; count < kEmptyEntryCount; ++count) {
     RETURN_IF_ERROR(state.apply_entry({state.epoch + 1, term}));
   }
-  // A node without metadata may rejoin with the rows of tables that only the lost log had. The
-  // random part separates two recoveries from one state.
-  auto schema = std::make_shared<Schema>(*state.schema);
-  schema->next_table_id +=
-      kMinSkippedTableIdCount + get_random().draw_below(kMinSkippedTableIdCount);
-  state.schema = std::move(schema);
+  state.schema = skip_lost_ids(*state.schema);
   const std::shared_ptr<const Topology> topology = state.topology;
   for (const NodeInfo& node : topology->nodes) {
     const bool is_local = node.id == local_node_id;
@@ -70,6 +99,10 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
         is_local ? record.incarnation : generate_raft_record().incarnation};
     RETURN_IF_ERROR(state.apply_entry(
         {state.epoch + 1, term, encode_command(command), configuration, leader_nonce}));
+  }
+  if (state.schema->feature_level >= kRecoveryHistoryFeatureLevel) {
+    recovery.epoch = state.epoch;
+    state.history.recoveries.push_back(std::move(recovery));
   }
   record.state = {
       .term = term,

@@ -263,6 +263,7 @@ void Connection::handle_history(Bytes payload) {
   const Result<LogHistory> update = deserialize<LogHistory>(payload);
   if (!update) return close_for_protocol_error("a malformed history");
   remote_history_.epoch = update->epoch;
+  remote_history_.recoveries = update->recoveries;
   std::vector<LogHistory::Segment>& segments = remote_history_.segments;
   for (const LogHistory::Segment& segment : update->segments) {
     // Both sides are past the earlier segments.
@@ -279,7 +280,7 @@ void Connection::compare_histories() {
   has_history_conflict_ |= context_.history.conflicts_with(remote_history_);
   if (has_history_conflict_) send_history_if_changed();
   if (context_.history_listener) {
-    context_.history_listener(peer_.get_endpoint(), has_history_conflict_);
+    context_.history_listener(peer_.get_endpoint(), remote_history_, has_history_conflict_);
   }
 }
 

@@ -61,7 +61,8 @@ using ConnectionListener = std::function<void(const Endpoint& endpoint, uint64_t
 using AddressConflictListener = std::function<void(const SocketAddress& address)>;
 
 // Runs inline when the LogHistory of `endpoint` has been compared with the local one.
-using HistoryListener = std::function<void(const Endpoint& endpoint, bool has_conflict)>;
+using HistoryListener =
+    std::function<void(const Endpoint& endpoint, const LogHistory& history, bool has_conflict)>;
 
 // Runs inline when the process at `address` has authenticated itself to one that is no member.
 using ContactListener = std::function<void(const SocketAddress& address)>;

@@ -14,6 +14,13 @@ std::optional<uint64_t> find_hash(const LogHistory& history, uint64_t epoch) {
   return std::prev(next)->hash;
 }
 
+bool is_recovered_prefix(const LogHistory& prefix, const LogHistory& history) {
+  return std::ranges::any_of(history.recoveries, [&](const LogHistory::Recovery& recovery) {
+    return prefix.epoch < recovery.epoch &&
+           std::ranges::count(recovery.prefix_hashes, prefix.segments.back().hash) != 0;
+  });
+}
+
 }  // namespace
 
 void LogHistory::start_segment(uint64_t first_epoch, uint64_t leader_nonce) {
@@ -28,7 +35,8 @@ bool LogHistory::conflicts_with(const LogHistory& other) const {
   const uint64_t common_epoch = std::min(epoch, other.epoch);
   const std::optional<uint64_t> hash = find_hash(*this, common_epoch);
   const std::optional<uint64_t> other_hash = find_hash(other, common_epoch);
-  return hash && other_hash && hash != other_hash;
+  return hash && other_hash && hash != other_hash && !is_recovered_prefix(*this, other) &&
+         !is_recovered_prefix(other, *this);
 }
 
 }  // namespace widecore::rpc

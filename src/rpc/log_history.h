@@ -19,12 +19,22 @@ struct LogHistory {
     WIDECORE_FIELDS(first_epoch, hash)
   };
 
-  uint64_t epoch = 0;             // Of the last entry, or 0 without segments.
-  std::vector<Segment> segments;  // The newest ones, in ascending order.
-  WIDECORE_FIELDS(epoch, segments)
+  // A replacement of the Raft group, which adopts entries that the old one may have overwritten.
+  struct Recovery {
+    uint64_t epoch = 0;  // Of its last entry. A node that is behind it fetches the whole state.
+    // The last hashes of the logs that have only empty entries after a prefix of the adopted ones.
+    std::vector<uint64_t> prefix_hashes;
+    WIDECORE_FIELDS(epoch, prefix_hashes)
+  };
+
+  uint64_t epoch = 0;                // Of the last entry, or 0 without segments.
+  std::vector<Segment> segments;     // The newest ones, in ascending order.
+  std::vector<Recovery> recoveries;  // All since feature level 3.
+  WIDECORE_FIELDS(epoch, segments, recoveries)
 
   void start_segment(uint64_t first_epoch, uint64_t leader_nonce);
-  // Compares the newest epoch that both have. A missing segment is no difference.
+  // Compares the newest epoch that both have. A missing segment is no difference, nor are empty
+  // entries at the end of one log where a recovery has adopted others.
   bool conflicts_with(const LogHistory& other) const;
 };
 

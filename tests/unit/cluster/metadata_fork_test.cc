@@ -36,9 +36,12 @@ class MetadataForkTest : public testing::Test {
     for (const size_t index : indexes) ASSERT_OK(cluster.wait_for_start(nodes[index]));
   }
 
-  // Node 2 cannot tell that its peers ran while it was cut off, so it vouches for node 1.
   void roll_back_beside_isolated_voter() {
     cluster.simulation.isolate_machine(*nodes[2].machine);
+    if (!nodes[0].machine->is_running()) {
+      restart_nodes({0});
+      cluster.simulation.run_for(5s);
+    }
     commit_and_roll_back();
     nodes[0].machine->cut_power();
     cluster.simulation.run_for(10s);
@@ -46,11 +49,23 @@ class MetadataForkTest : public testing::Test {
     restart_nodes({1});
   }
 
+  // Node 2 cannot tell that node 0 returned while it was cut off, so it vouches for node 1.
+  void roll_back_after_unobserved_return() {
+    nodes[0].machine->cut_power();
+    cluster.simulation.run_for(10s);
+    roll_back_beside_isolated_voter();
+  }
+
   std::vector<std::string> list_problems(size_t index) {
     return cluster.simulation.run_task(*nodes[index].machine,
                                        [&]() -> Task<std::vector<std::string>> {
                                          co_return nodes[index].services[0]->list_problems();
                                        });
+  }
+
+  Result<> change_topology(size_t index, const TopologyChange& change) {
+    return cluster.simulation.run_task(
+        *nodes[index].machine, [&] { return nodes[index].services[0]->change_topology(change); });
   }
 
   Result<> recover_quorum(size_t index, std::set<NodeId> lost_nodes) {
@@ -107,20 +122,69 @@ TEST_F(MetadataForkTest, RestartedVotersDoNotWaitForANodeThatIsRemoved) {
   for (TestNode& node : nodes) node.machine->cut_power();
   restart_nodes({1, 2});
   cluster.simulation.run_for(2s);
-  EXPECT_OK(cluster.simulation.run_task(
-      *nodes[1].machine, [&] { return nodes[1].services[0]->change_topology(removal); }));
+  EXPECT_OK(change_topology(1, removal));
+}
+
+TEST_F(MetadataForkTest, IsolatedVoterVerifiesNoRolledBackOne) {
+  roll_back_beside_isolated_voter();
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  EXPECT_THAT(list_problems(1), Contains(HasSubstr("until it hears from 10.0.0.1:7000")));
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(MetadataForkTest, PausedVoterVerifiesNoRolledBackOne) {
+  cluster.simulation.isolate_machine(*nodes[2].machine);
+  nodes[2].machine->pause_process();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  cluster.simulation.run_for(10s);
+  cluster.simulation.heal_network();
+  nodes[2].machine->resume_process();
+  restart_nodes({1});
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(MetadataForkTest, VoterReturnsFromALongOutageBesideADeadOne) {
+  for (const size_t index : {0, 1}) {
+    nodes[index].machine->cut_power();
+    cluster.simulation.run_for(10s);
+  }
+  restart_nodes({1});
+  EXPECT_OK(create_keyspace(1, "first"));
+}
+
+TEST_F(MetadataForkTest, RemovalReleasesAVoterThatFailedTogetherWithTheRemovedOne) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
+  for (const size_t index : {0, 1}) nodes[index].machine->cut_power();
+  cluster.simulation.run_for(10s);
+  restart_nodes({1});
+  EXPECT_OK(change_topology(2, removal));
+}
+
+TEST_F(MetadataForkTest, RefusedRemovalReleasesNoRolledBackVoter) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
+  ASSERT_OK(create_keyspace(0, "first"));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
+  nodes[2].machine->cut_power();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  restart_nodes({1, 2});
+  EXPECT_FALSE(change_topology(2, removal));
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  expect_one_log_with_keyspace("acknowledged");
 }
 
 // A known issue.
-TEST_F(MetadataForkTest, RollbackBesideAnIsolatedVoterLosesAChange) {
-  roll_back_beside_isolated_voter();
+TEST_F(MetadataForkTest, RollbackAfterAnUnobservedReturnLosesAChange) {
+  roll_back_after_unobserved_return();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
 }
 
 class DivergedNodeTest : public MetadataForkTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DivergedNodeTest, OnlyTheNodeThatDiffersFromTheQuorumStops) {
-  roll_back_beside_isolated_voter();
+  roll_back_after_unobserved_return();
   for (int number = 0; number < GetParam(); ++number) {
     ASSERT_OK(create_keyspace(1, fmt::format("fork{}", number)));
   }
@@ -188,14 +252,32 @@ TEST_F(QuorumRecoveryTest, NewTableDoesNotGetTheIdOfALostOne) {
             lost_schema.find_table("first", "lost")->table_id);
 }
 
-// A known issue: column ids index arrays, so a recovery skips none.
-TEST_F(QuorumRecoveryTest, NextColumnGetsTheIdOfALostOne) {
+TEST_F(QuorumRecoveryTest, NewColumnDoesNotGetTheIdOfALostOne) {
   const Schema lost_schema =
       lose_schema_change(AlterTable{{"first", "users"}, {{"lost", CqlType{TypeKind::bigint}}}});
-  const bool is_id_reused =
-      nodes[2].get_metadata().get_schema().find_table("first", "users")->next_column_id <
-      lost_schema.find_table("first", "users")->next_column_id;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_id_reused), "is_id_reused");
+  ASSERT_OK(cluster.change_schema(
+      nodes[2], AlterTable{{"first", "users"}, {{"new", CqlType{TypeKind::bigint}}}}));
+  for (const TestNode& node : nodes) {
+    EXPECT_GT(node.get_metadata().get_schema().find_table("first", "users")->find_column("new")->id,
+              lost_schema.find_table("first", "users")->find_column("lost")->id);
+  }
+}
+
+// A known issue: a value identifies its fields by their indexes, so a recovery can skip none.
+TEST_F(QuorumRecoveryTest, NextFieldGetsTheIndexOfALostOne) {
+  const auto count_fields = [](const Schema& schema) {
+    return schema.find_keyspace("types")->user_types.at("point").parameters.size();
+  };
+  ASSERT_OK(create_keyspace(0, "types"));
+  ASSERT_OK(cluster.change_schema(
+      nodes[0], CreateType{{"types", "point"}, {{"x", CqlType{TypeKind::bigint}}}}));
+  const Schema lost_schema =
+      lose_schema_change(AlterType{{"types", "point"}, {{"lost", CqlType{TypeKind::bigint}}}});
+  const bool is_index_reused =
+      cluster.change_schema(nodes[2],
+                            AlterType{{"types", "point"}, {{"new", CqlType{TypeKind::bigint}}}}) &&
+      count_fields(nodes[2].get_metadata().get_schema()) == count_fields(lost_schema);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_index_reused), "is_index_reused");
 }
 
 TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
@@ -215,7 +297,7 @@ TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
   expect_one_log_with_keyspace("recovered");
 }
 
-// A known issue: the recovery adopts a command at an index where node 2 has an empty entry.
+// The recovery adopts a command at an index where node 2 has an empty entry.
 TEST_F(QuorumRecoveryTest, UncommittedEntryOfTheSurvivorExpelsNoNode) {
   ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
   const std::set<NodeId> lost_nodes = {nodes[1].get_id(), nodes[2].get_id()};
@@ -238,9 +320,7 @@ TEST_F(QuorumRecoveryTest, UncommittedEntryOfTheSurvivorExpelsNoNode) {
   ASSERT_OK(recover_quorum(0, lost_nodes));
   ASSERT_NE(nodes[0].get_metadata().get_schema().find_keyspace("uncommitted"), nullptr);
   restart_nodes({1});
-  TestCluster::start_node(nodes[2]);
-  cluster.simulation.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes[2].is_serving()), "is_serving");
+  expect_one_log_with_keyspace("uncommitted");
 }
 
 TEST_F(QuorumRecoveryTest, OnlySurvivorRecoversAtANewAddress) {
@@ -317,8 +397,7 @@ TEST_F(FiveVoterForkTest, AtMostOneOfTwoConcurrentRecoveriesSucceeds) {
   expect_one_log_with_keyspace("first");
 }
 
-// A known issue: each side has a majority of its own voters, so neither exits.
-TEST_F(FiveVoterForkTest, DivergedMajorityKeepsServingAfterARecovery) {
+TEST_F(FiveVoterForkTest, DivergedMajorityStopsAfterARecovery) {
   std::set<NodeId> lost_nodes;
   for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
   ASSERT_OK(create_keyspace(0, "lost"));
@@ -329,11 +408,18 @@ TEST_F(FiveVoterForkTest, DivergedMajorityKeepsServingAfterARecovery) {
   }
   restart_nodes({3, 4});
   ASSERT_OK(recover_quorum(3, lost_nodes));
-  restart_nodes({0, 1, 2});
+  ASSERT_OK(create_keyspace(3, "recovered"));
+  for (const size_t index : {0, 1, 2}) TestCluster::start_node(nodes[index]);
   cluster.simulation.run_for(30s);
-  ASSERT_TRUE(nodes[3].is_serving());
+  ASSERT_TRUE(nodes[3].is_serving() && nodes[4].is_serving());
   EXPECT_THAT(list_problems(3), Contains(HasSubstr("metadata logs have diverged")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes[0].is_serving()), "is_serving");
+  for (const size_t index : {0, 1, 2}) {
+    ASSERT_FALSE(nodes[index].machine->is_running());
+    EXPECT_FALSE(nodes[index].start_result);
+    nodes[index].machine->get_disk().wipe_contents();
+    nodes[index].options.seeds = {nodes[3].get_address()};
+  }
+  expect_one_log_with_keyspace("recovered");
 }
 
 }  // namespace
