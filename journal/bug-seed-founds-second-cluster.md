@@ -21,7 +21,9 @@ if all of the node's seeds are among its own and none is removed. A member of an
 
 An independent model that tested recovery then showed the same at the former address of a moved seed, which stays in the members' `seeds` but leaves no topology entry. One of the node's
 seeds must now also be a member's address, or an address that a seed's name has resolved to only since the member started. Inviting the node whenever some member is down was rejected, because
-any outage would reopen the bug. The cost: an empty sole seed at a new address needs its `host_id` to rejoin if all members that reach it started with that address as their seed.
+any outage would reopen the bug. An empty sole seed at a new address without `host_id` then founded a second cluster if all members had started with that address as their seed.
+While a member is down, such a node now neither joins nor founds, and `status` names the choices. The cost: a new cluster at a moved seed's former address needs `accept-data-loss`
+if it starts during an outage in the old one. A new cluster of the same name at the address of a member that is the sole seed still joins, because that is how a lost disk is replaced.
 
-**Tests.** `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.
+**Tests.** `MovedSoleSeedTest.*`, `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.
 For the regression: `TakeoverTest.NewClusterFormsAtTheAddressOfAStoppedMember`, `TakeoverTest.NewClusterFormsAtTheFormerAddressOfAMovedSeed`, `ReusedAddressTest.RemovedSoleSeedFoundsANewCluster`.

@@ -1,3 +1,4 @@
+#include <csignal>
 #include <map>
 
 #include "cli/commands.h"
@@ -27,7 +28,16 @@ Result<server::Configuration> load_configuration(const ServerArguments& argument
   return configuration;
 }
 
+// The signal stays pending until the runtime reads it, instead of ending the process.
+void block_hangup_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 Result<int> run_server(const ServerArguments& arguments) {
+  block_hangup_signal();
   ASSIGN_OR_RETURN(const server::Configuration configuration, load_configuration(arguments));
   if (arguments.prints_configuration) {
     fmt::print("{}", server::format_configuration(configuration));

@@ -22,6 +22,11 @@ const NodeInfo* find_stored_member(const StoredNodeState& stored, const SocketAd
   return member != topology.nodes.end() ? &*member : topology.find_node_by_address(address);
 }
 
+bool is_invalid(const MetadataState& state, const TopologyChange& change) {
+  const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
+  return !version && version.error().code == ErrorCode::invalid_argument;
+}
+
 }  // namespace
 
 ClusterController::Member::Member(ClusterController& controller, StoredNodeState stored,
@@ -45,7 +50,8 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   formation_.emplace(
       options_, stored.identity, rpc_, transport_, storage_, start_progress_,
       [this] { return list_voter_addresses(); },
-      [this] { return member_ ? &member_->replica.get_topology() : nullptr; });
+      [this] { return member_ ? &member_->replica.get_topology() : nullptr; },
+      [this](NodeId id) { return member_->failure_detector.is_node_up(id); });
   const NodeInfo local_node{.host_id = options_.host_id.value_or(generate_uuid(get_random())),
                             .incarnation = stored.raft.incarnation,
                             .address = transport_.get_local_address(),
@@ -58,6 +64,7 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     if (is_new_member) co_return std::unexpected(*error);
     log_warning("{}", error->message);
   }
+  if (const auto& error = options_.unresolved_seed_error) log_warning("{}", error->message);
 
   if (is_new_member) CO_RETURN_IF_ERROR(co_await acquire_membership(local_node, stored));
   CO_ASSIGN_OR_RETURN(const NodeId local_node_id, find_local_node_id(stored, local_node));
@@ -160,9 +167,11 @@ Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, Epoch epo
   co_return co_await member_->replica.fetch_and_publish(source, epoch, deadline);
 }
 
-// Voters that have restarted or moved may be waiting for the nodes to remove.
+// Voters that have restarted or moved may be waiting for the nodes to remove. An invalid removal
+// must not end that wait, because those nodes stay members.
 Task<Result<>> ClusterController::change_topology(const TopologyChange& change) {
-  if (const auto* removal = std::get_if<RemoveNodes>(&change)) {
+  if (const auto* removal = std::get_if<RemoveNodes>(&change);
+      removal != nullptr && !is_invalid(member_->replica.get_state(), change)) {
     WaitGroup calls;
     const ConsensusStatus status = get_consensus_status();
     for (const NodeId voter : status.voters) {

@@ -42,14 +42,16 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
                                    rpc::RpcService& rpc, Transport& transport, NodeStorage& storage,
                                    StartProgress& progress,
                                    std::function<std::vector<SocketAddress>()> list_voter_addresses,
-                                   std::function<const Topology*()> find_topology)
+                                   std::function<const Topology*()> find_topology,
+                                   std::function<bool(NodeId)> is_node_up)
     : options_(options),
       identity_(identity),
       rpc_(rpc),
       transport_(transport),
       storage_(storage),
       progress_(progress),
-      find_topology_(std::move(find_topology)) {
+      find_topology_(std::move(find_topology)),
+      is_node_up_(std::move(is_node_up)) {
   rpc_.set_contact_listener([this](const SocketAddress& address) { contacts_.insert(address); });
   if (identity_.cluster_id) transport_.set_cluster_id(*identity_.cluster_id);
   rpc_.register_call_handler<DiscoveryRequest>(
@@ -58,27 +60,25 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
         if (request.new_cluster_id) {
           CO_RETURN_IF_ERROR(co_await record_cluster_id(*request.new_cluster_id, false));
         }
-        const bool is_known = co_await is_requester_known(request);
+        const Recognition recognition = co_await recognize_requester(request);
         const Semaphore::Permit permit = co_await identity_mutex_.acquire();
-        co_return DiscoveryResponse{identity_.cluster_id, list_voter_addresses(), is_known};
+        co_return DiscoveryResponse{identity_.cluster_id, list_voter_addresses(),
+                                    recognition == Recognition::known,
+                                    recognition == Recognition::ambiguous};
       });
 }
 
 // Another cluster may reuse the address of a stopped member, or that of a removed or moved seed.
-Task<bool> ClusterFormation::is_requester_known(const DiscoveryRequest& request) const {
-  if (request.seeds.empty() || find_topology_() == nullptr) co_return false;
+Task<ClusterFormation::Recognition> ClusterFormation::recognize_requester(
+    const DiscoveryRequest& request) const {
+  if (request.seeds.empty() || find_topology_() == nullptr) co_return Recognition::unknown;
   const std::vector<SocketAddress> seeds =
       co_await resolve_seeds(options_, transport_.get_local_address().port);
   const Topology& topology = *find_topology_();
-  if (request.host_id && topology.find_node_by_host_id(*request.host_id) != nullptr) co_return true;
-  // The `seeds` setting outlives a move, so one address must be a member's, or one that a seed's
-  // name has resolved to only since the start.
-  const bool has_current_seed = std::ranges::any_of(request.seeds, [&](const SocketAddress& seed) {
-    return topology.find_node_by_address(seed) != nullptr ||
-           std::ranges::count(options_.seeds, seed) == 0;
-  });
-  if (!has_current_seed) co_return false;
-  co_return std::ranges::all_of(request.seeds, [&](const SocketAddress& seed) {
+  if (request.host_id && topology.find_node_by_host_id(*request.host_id) != nullptr) {
+    co_return Recognition::known;
+  }
+  const bool has_local_seeds = std::ranges::all_of(request.seeds, [&](const SocketAddress& seed) {
     const bool is_removed = topology.find_node_by_address(seed) == nullptr &&
                             std::ranges::count(topology.nodes, seed, &NodeInfo::address) != 0;
     // `options_.seeds` has the addresses from the start, in case a name does not resolve now.
@@ -86,6 +86,18 @@ Task<bool> ClusterFormation::is_requester_known(const DiscoveryRequest& request)
            std::ranges::count(seeds.size() < options_.seeds.size() ? options_.seeds : seeds,
                               seed) != 0;
   });
+  if (!has_local_seeds) co_return Recognition::unknown;
+  // The `seeds` setting outlives a move, so one address must be a member's, or one that a seed's
+  // name has resolved to only since the start.
+  const bool has_current_seed = std::ranges::any_of(request.seeds, [&](const SocketAddress& seed) {
+    return topology.find_node_by_address(seed) != nullptr ||
+           std::ranges::count(options_.seeds, seed) == 0;
+  });
+  if (has_current_seed) co_return Recognition::known;
+  const bool is_member_down = std::ranges::any_of(topology.nodes, [this](const NodeInfo& node) {
+    return node.is_participant() && !is_node_up_(node.id);
+  });
+  co_return is_member_down ? Recognition::ambiguous : Recognition::unknown;
 }
 
 Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node) {
@@ -99,7 +111,7 @@ Task<Result<MetadataState>> ClusterFormation::become_member(NodeInfo local_node)
     co_await sleep_for(delay);
     // A seed may restart at another address while this node waits.
     std::vector<SocketAddress> seeds = co_await resolve_seeds(options_, local_node.address.port);
-    if (seeds.size() == seeds_.size()) seeds_ = std::move(seeds);
+    if (seeds.size() >= seeds_.size()) seeds_ = std::move(seeds);
   }
 }
 
@@ -108,6 +120,9 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
   CO_ASSIGN_OR_RETURN(Discovery discovery,
                       co_await discover_cluster(
                           seeds_, {identity_.is_founding ? identity_.cluster_id : std::nullopt}));
+  if (options_.unresolved_seed_error && (!discovery.cluster_id || identity_.is_founding)) {
+    co_return std::unexpected(*options_.unresolved_seed_error);
+  }
   if (discovery.voter_addresses.empty() && !discovery.unreachable_seed_error && is_lowest_seed() &&
       !identity_.is_founding) {
     DiscoveryRequest request{.seeds = seeds_, .host_id = options_.host_id};
@@ -135,6 +150,12 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
     co_return std::optional(make_initial_state(local_node));
   } else if (identity_.cluster_id || !is_lowest_seed()) {
     report_wait("no other seed is a member yet");
+  } else if (ambiguous_contact_ && !progress_.is_takeover_forced()) {
+    progress_.report_takeover_wait(fmt::format(
+        "this node has no data, and is a seed of {}, whose cluster has a member that is down; to "
+        "become that member, set host_id; to join as a new one, add that address to seeds; to "
+        "found another cluster, run accept-data-loss on this node",
+        format_socket_address(*ambiguous_contact_)));
   } else if (seeds_.size() <= 1 && get_monotonic_time() < start_time_ + options_.founding_delay) {
     report_wait("this node is the only seed, and founds a cluster unless a member connects soon");
   } else {
@@ -165,6 +186,7 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
       if (!request.seeds.empty() && response->cluster_id != identity_.cluster_id &&
           !options_.has_stored_data &&
           !response->is_requester_known.value_or(request.seeds.size() == 1)) {
+        if (response->may_succeed_member) ambiguous_contact_ = seeds[index];
         continue;
       }
       if (!discovery.cluster_id) discovery.cluster_id = response->cluster_id;

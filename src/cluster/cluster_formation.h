@@ -21,14 +21,16 @@ inline constexpr Epoch kFirstEpoch = 1;
 // Only the lowest seed founds a cluster, and only after every other seed has first denied having
 // one and then durably recorded the new id. So while one seed keeps its disk, the seed list cannot
 // yield a second cluster. A seed also asks the nodes that have connected to it before it founds
-// one, and joins their cluster if that knows its seeds or its host id.
+// one, and joins their cluster if that knows its seeds or its host id. If the cluster cannot tell,
+// the operator decides.
 class ClusterFormation {
  public:
   // `list_voter_addresses` and `find_topology` return nothing until the node is a member.
   ClusterFormation(const ClusterOptions& options, NodeIdentity identity, rpc::RpcService& rpc,
                    Transport& transport, NodeStorage& storage, StartProgress& progress,
                    std::function<std::vector<SocketAddress>()> list_voter_addresses,
-                   std::function<const Topology*()> find_topology);
+                   std::function<const Topology*()> find_topology,
+                   std::function<bool(NodeId)> is_node_up);
 
   // Founds or joins a cluster, without a time limit, and returns a state that includes
   // `local_node`. A founder's Raft state must then be bootstrapped from it. Errors:
@@ -36,6 +38,8 @@ class ClusterFormation {
   Task<Result<MetadataState>> become_member(NodeInfo local_node);
 
  private:
+  enum class Recognition : uint8_t { unknown, ambiguous, known };
+
   // What one round of discovery requests to the other seeds found.
   struct Discovery {
     std::optional<Uuid> cluster_id;
@@ -46,7 +50,7 @@ class ClusterFormation {
   Task<Result<std::optional<MetadataState>>> attempt_membership(const NodeInfo& local_node);
   Task<Result<Discovery>> discover_cluster(std::vector<SocketAddress> seeds,
                                            DiscoveryRequest request);
-  Task<bool> is_requester_known(const DiscoveryRequest& request) const;
+  Task<Recognition> recognize_requester(const DiscoveryRequest& request) const;
   Task<Result<std::optional<MetadataState>>> attempt_join(const NodeInfo& local_node,
                                                           std::vector<SocketAddress> voters);
   MetadataState make_initial_state(NodeInfo local_node) const;
@@ -63,9 +67,12 @@ class ClusterFormation {
   NodeStorage& storage_;
   StartProgress& progress_;
   const std::function<const Topology*()> find_topology_;
+  const std::function<bool(NodeId)> is_node_up_;
   Semaphore identity_mutex_{1};
   const MonotonicTime start_time_ = get_monotonic_time();
   std::set<SocketAddress> contacts_;  // The nodes that have connected to this one.
+  // A contact that has answered with DiscoveryResponse::may_succeed_member.
+  std::optional<SocketAddress> ambiguous_contact_;
 };
 
 }  // namespace widecore::cluster

@@ -36,9 +36,12 @@ struct ClusterOptions {
   // When the node first joins, it takes over the tokens of the dead node with this address.
   std::optional<SocketAddress> replaced_address;
   std::optional<Uuid> replaced_host_id;  // Instead of `replaced_address`.
-  // Set if a name in `seeds` or `replaced_address` could not be resolved. A member does not need
-  // them; any other node fails to start with this error.
+  // Set if the name of `replaced_address` could not be resolved. A member does not need it; any
+  // other node fails to start with this error.
   std::optional<Error> resolution_error;
+  // Set if `seeds` lacks one of `seed_names`. A new node fails to start with this error unless
+  // another seed has a cluster.
+  std::optional<Error> unresolved_seed_error;
   // Whether the stores have rows. Their table ids belong to some cluster, so a node without
   // metadata then neither founds a cluster nor joins as a new member.
   bool has_stored_data = false;

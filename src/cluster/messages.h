@@ -21,7 +21,10 @@ struct DiscoveryResponse {
   // Whether DiscoveryRequest::seeds are seeds of the responder's cluster, or its `host_id` is a
   // member's. Older versions omit it.
   std::optional<bool> is_requester_known{};
-  WIDECORE_FIELDS(cluster_id, voter_addresses, is_requester_known)
+  // The requester is not known, but has the responder's seeds, and may succeed a member that is
+  // down.
+  bool may_succeed_member = false;
+  WIDECORE_FIELDS(cluster_id, voter_addresses, is_requester_known, may_succeed_member)
 };
 
 // Asks a seed for its cluster. A seed that has none first records `new_cluster_id`, if given.

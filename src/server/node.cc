@@ -105,20 +105,26 @@ rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreS
           .max_send_interval = configuration.internode_send_interval_us * 1us};
 }
 
-Task<Result<>> resolve_peer_addresses(const Configuration& configuration,
-                                      cluster::ClusterOptions& options) {
+Task<> resolve_peer_addresses(const Configuration& configuration,
+                              cluster::ClusterOptions& options) {
+  const auto name_setting = [](const Error& error, std::string_view setting) {
+    return Error{error.code, fmt::format("{}; check the setting {}", error.message, setting)};
+  };
   for (const std::string& seed : configuration.seeds) {
-    CO_ASSIGN_OR_RETURN(const SocketAddress address,
-                        co_await resolve_address(seed, configuration.internode_port));
-    options.seeds.push_back(address);
+    if (const auto address = co_await resolve_address(seed, configuration.internode_port)) {
+      options.seeds.push_back(*address);
+    } else {
+      options.unresolved_seed_error = name_setting(address.error(), "seeds");
+    }
   }
   options.replaced_host_id = parse_uuid(configuration.replace_address);
-  if (!configuration.replace_address.empty() && !options.replaced_host_id) {
-    CO_ASSIGN_OR_RETURN(
-        options.replaced_address,
-        co_await resolve_address(configuration.replace_address, configuration.internode_port));
+  if (configuration.replace_address.empty() || options.replaced_host_id) co_return;
+  if (const auto address =
+          co_await resolve_address(configuration.replace_address, configuration.internode_port)) {
+    options.replaced_address = *address;
+  } else {
+    options.resolution_error = name_setting(address.error(), "replace_address");
   }
-  co_return Result<>();
 }
 
 Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configuration) {
@@ -135,12 +141,7 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
   if (is_loopback_address(configuration.listen_address)) {
     options.founding_delay = kLoopbackFoundingDelay;
   }
-  if (const Result<> resolved = co_await resolve_peer_addresses(configuration, options);
-      !resolved) {
-    options.resolution_error =
-        Error{resolved.error().code,
-              resolved.error().message + "; check the settings seeds and replace_address"};
-  }
+  co_await resolve_peer_addresses(configuration, options);
   co_return options;
 }
 

@@ -2,11 +2,14 @@
 
 import ctypes
 import errno
+import os
+import signal
 import socket
 import struct
 import subprocess
 from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -76,6 +79,38 @@ def test_unusable_data_directory(single_node: LocalCluster) -> None:
         assert result.returncode == 1
         assert cause in result.stderr
         assert "the setting data_directory" in result.stderr
+
+
+def test_hangup_signal_before_the_configuration_is_read(tmp_path: Path) -> None:
+    path = tmp_path / "widecore.yaml"
+    os.mkfifo(path)
+    command = [str(BINARY), "server", f"--config={path}", "--print-config"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        # Opening returns once the node has opened the other end.
+        with suppress(BrokenPipeError), path.open("w") as configuration:
+            process.send_signal(signal.SIGHUP)
+            configuration.write("cluster_name: test\n")
+        assert process.wait(timeout=60) == 0
+
+
+def test_unresolvable_seed_prevents_founding_but_not_joining(tmp_path: Path) -> None:
+    """The name has an empty label, so no name server is asked."""
+    with run_cluster(tmp_path, ClusterOptions(1, 1)) as cluster:
+        directory = f"--data-directory={tmp_path}/second"
+        seeds = f"--seeds=no..name,{cluster.address_prefix}2"
+        command = make_second_node_command(cluster, directory, seeds)
+        result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=60)
+        assert result.returncode == 1
+        assert "no..name" in result.stderr
+
+        seeds = f"--seeds=no..name,{cluster.nodes[0].address}"
+        command = make_second_node_command(cluster, directory, seeds)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                assert process.stderr is not None
+                assert any("this is node 2 of 2" in line for line in process.stderr)
+            finally:
+                process.kill()
 
 
 def test_node_of_another_cluster_is_refused(single_node: LocalCluster) -> None:

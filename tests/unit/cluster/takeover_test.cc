@@ -156,6 +156,47 @@ TEST(TakeoverTest, NewClusterFormsAtTheFormerAddressOfAMovedSeed) {
   EXPECT_EQ(seed_node.get_metadata().get_nodes().size(), 3);
 }
 
+// The members have restarted with the address of an empty node as their sole seed.
+class MovedSoleSeedTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TestNode& node : nodes) node.options.seeds = {nodes[0].get_address()};
+    start_with_table(cluster, 3);
+    host_id = nodes[0].get_metadata().get_local_node().host_id;
+    nodes[0].machine->cut_power();
+    cluster.add_node();
+    for (TestNode& node : nodes) node.options.seeds = {nodes[3].get_address()};
+    for (const size_t index : {1, 2}) {
+      nodes[index].machine->kill_process();
+      TestCluster::start_node(nodes[index]);
+      ASSERT_TRUE(cluster.wait_for_start(nodes[index]));
+    }
+    expect_start_to_wait(cluster, nodes[3], "set host_id");
+  }
+
+  TestCluster cluster{1, 3};
+  std::deque<TestNode>& nodes = cluster.nodes;
+  Uuid host_id;
+};
+
+TEST_F(MovedSoleSeedTest, WaitsAndRejoinsByItsHostId) {
+  cluster.simulation.isolate_machine(*nodes[3].machine);
+  cluster.simulation.run_for(10s);
+  ASSERT_FALSE(nodes[3].start_result);
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(5s);
+  nodes[3].options.host_id = host_id;
+  TestCluster::start_node(nodes[3]);
+  ASSERT_OK(cluster.wait_for_start(nodes[3]));
+  EXPECT_EQ(nodes[3].get_metadata().get_nodes().size(), 3);
+}
+
+TEST_F(MovedSoleSeedTest, FoundsAClusterOnCommand) {
+  ASSERT_TRUE(nodes[3].services[0]->get_start_progress().force_takeover());
+  ASSERT_OK(cluster.wait_for_start(nodes[3]));
+  EXPECT_EQ(nodes[3].get_metadata().get_nodes().size(), 1);
+}
+
 TEST(TakeoverTest, EmptyNodeWithoutSeedsRejoinsByItsHostId) {
   TestCluster cluster(1, 4, 1);
   start_with_table(cluster, 3);
@@ -198,24 +239,6 @@ TEST(IndistinguishableStartTest, UnreachableSoleSeedWithAnEmptyDiskFoundsACluste
   cluster.simulation.isolate_machine(*seed_node.machine);
   TestCluster::start_node(seed_node);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.wait_for_start(seed_node)), "wait_for_start");
-}
-
-TEST(IndistinguishableStartTest, SoleSeedAtANewAddressWithoutAHostIdFoundsACluster) {
-  TestCluster cluster(1, 3);
-  for (TestNode& node : cluster.nodes) node.options.seeds = {cluster.nodes[0].get_address()};
-  start_with_table(cluster, 3);
-  cluster.nodes[0].machine->cut_power();
-  TestNode& seed_node = cluster.add_node();
-  for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
-  for (const size_t index : {1, 2}) {
-    cluster.nodes[index].machine->kill_process();
-    TestCluster::start_node(cluster.nodes[index]);
-    ASSERT_TRUE(cluster.wait_for_start(cluster.nodes[index]));
-  }
-  TestCluster::start_node(seed_node);
-  ASSERT_TRUE(cluster.wait_for_start(seed_node));
-  const size_t member_count = seed_node.get_metadata().get_nodes().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(member_count, 1U), "member_count");
 }
 
 TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
