@@ -27,8 +27,8 @@ is [detected](bug-metadata-fork.md).
 - The recovery adopted an uncommitted entry of the survivor, and an intact node that had committed an empty entry at that index exited as diverged. Dropping the entry would expel
   a node that had committed it. The history now records each recovery with the hashes of the logs that continue a prefix of the adopted entries with empty ones. Such a log
   has the state of that prefix, and its node fetches the whole state.
-- A majority that was declared lost and returned with later changes kept serving, because it agreed with its own voters. A node now exits once it differs from a peer whose
-  history has more recoveries. If the command was run by mistake beside a running majority, that majority stops when the partition ends.
+- A majority that was declared lost and returned with later changes kept serving, because it agreed with its own voters. A node now exits once it differs from a member whose
+  history has more recoveries. A first version believed any peer, so a removed node or another cluster of the same name could stop healthy nodes. If the command was run by mistake beside a running majority, that majority stops when the partition ends.
 
 The last two need feature level 3.
 
@@ -37,4 +37,4 @@ lost one's values (`QuorumRecoveryTest.NextFieldGetsTheIndexOfALostOne`). A retu
 its own restart. Two sides that have each run the command keep serving apart.
 
 **Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `FiveVoterForkTest.DivergedMajorityStopsAfterARecovery`,
-`test_survivor_of_two_lost_disks_recovers_the_quorum`.
+`FiveVoterForkTest.RecoveryOnARemovedNodeStopsNoMember`, `MetadataForkTest.RecoveryStopsNoNodeOfAnotherCluster`, `test_survivor_of_two_lost_disks_recovers_the_quorum`.

@@ -36,13 +36,19 @@ void ForkDetector::record_comparison(const rpc::Endpoint& peer, const rpc::LogHi
     diverged_host_ids_.erase(peer.host_id);
     return;
   }
+  // An anonymous peer may belong to another cluster.
+  if (peer.is_anonymous()) return;
   const MetadataState& state = replica_.get_state();
-  // The recovery has revoked the votes of the local group, even if they are a majority.
-  if (history.recoveries.size() > state.history.recoveries.size()) {
-    return exit_as_diverged(fmt::format("that of {}, which recover-metadata-quorum has started",
-                                        format_socket_address(peer.address)));
+  // A member's recovery has revoked the votes of the local group, even if they are a majority.
+  if (const NodeInfo* member = state.topology->find_node_by_host_id(peer.host_id);
+      member != nullptr && member->is_participant() &&
+      history.recoveries.size() > state.history.recoveries.size()) {
+    return exit_as_diverged(fmt::format(
+        "that of {}, which recover-metadata-quorum has started (if that command was a mistake, "
+        "stop the nodes with that log instead, and restart this one with its data)",
+        format_socket_address(peer.address)));
   }
-  if (peer.is_anonymous() || !diverged_host_ids_.insert(peer.host_id).second) return;
+  if (!diverged_host_ids_.insert(peer.host_id).second) return;
   log_warning("this node {}", describe_fork(peer.address));
   const size_t diverged_count = std::ranges::count_if(state.voters, [&](raft::ServerId voter) {
     const NodeInfo* node = state.topology->find_node_by_incarnation(voter);

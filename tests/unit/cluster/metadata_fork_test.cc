@@ -397,6 +397,32 @@ TEST_F(FiveVoterForkTest, AtMostOneOfTwoConcurrentRecoveriesSucceeds) {
   expect_one_log_with_keyspace("first");
 }
 
+TEST_F(FiveVoterForkTest, RecoveryOnARemovedNodeStopsNoMember) {
+  cluster.simulation.isolate_machine(*nodes[4].machine);
+  cluster.simulation.run_for(10s);
+  ASSERT_OK(change_topology(0, RemoveNodes{{nodes[4].get_id()}}));
+  ASSERT_OK(recover_quorum(
+      4, {nodes[0].get_id(), nodes[1].get_id(), nodes[2].get_id(), nodes[3].get_id()}));
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(20s);
+  for (const size_t index : {0, 1, 2, 3}) EXPECT_TRUE(nodes[index].is_serving());
+}
+
+// Node 2 keeps connecting to its seed, whose address the other cluster has.
+TEST_F(MetadataForkTest, RecoveryStopsNoNodeOfAnotherCluster) {
+  const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id()};
+  for (const size_t index : {0, 1}) nodes[index].machine->cut_power();
+  cluster.simulation.isolate_machine(*nodes[0].machine);
+  nodes[0].machine->get_disk().wipe_contents();
+  nodes[0].options.seeds.clear();
+  restart_nodes({0});
+  ASSERT_OK(create_keyspace(0, "other"));
+  ASSERT_OK(recover_quorum(2, lost_nodes));
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(20s);
+  EXPECT_TRUE(nodes[0].is_serving());
+}
+
 TEST_F(FiveVoterForkTest, DivergedMajorityStopsAfterARecovery) {
   std::set<NodeId> lost_nodes;
   for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
