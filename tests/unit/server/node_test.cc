@@ -541,7 +541,7 @@ TEST_F(NodeTest, TerminationCompletesRequestsInFlightAndRefusesNewOnes) {
 }
 
 TEST_F(NodeTest, RegisteredClientLearnsOfAPeerStoppingAndStarting) {
-  start_nodes(2);
+  start_nodes(3);  // Only a node in a majority reports an unreachable peer.
   run_client([&]() -> Task<> {
     Socket socket = co_await open_connection();
     protocol::append_register_frame(socket.get_output(), 0, {.status_changes = true});
