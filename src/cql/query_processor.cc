@@ -124,6 +124,12 @@ BatchLog& QueryProcessor::get_batch_log() { return services_->batch_log; }
 
 PauseDetector& QueryProcessor::get_pause_detector() { return services_->pause_detector; }
 
+void QueryProcessor::assign_timestamp(Session& session, ArrivalInterval& arrival) {
+  arrival.assigned_timestamp =
+      services_->write_times.estimate_time(arrival, std::nullopt, session.client_clock)
+          .assigned_timestamp;
+}
+
 std::string QueryProcessor::get_statement_summary(const Response& response) {
   if (!response.is_statement_prepared) return summarize_statement(response.statement);
   const StatementPointer statement = statements_->find_statement(response.statement);

@@ -48,6 +48,8 @@ class QueryProcessor {
   void connect_cores(std::vector<QueryProcessor*> processors_by_core);
   BatchLog& get_batch_log();
   PauseDetector& get_pause_detector();
+  // Sets `arrival.assigned_timestamp`. It exceeds the earlier ones of `session`.
+  void assign_timestamp(Session& session, ArrivalInterval& arrival);
   // See summarize_statement(). The request of `response` must still be valid.
   std::string get_statement_summary(const Response& response);
 

@@ -17,6 +17,7 @@ namespace widecore::cql {
 struct RoleLogin {
   std::string name;
   uint64_t role_id = 0;
+  std::string password_hash{};  // At the time of the login.
 };
 
 // See cql/statement_id.h.
@@ -42,6 +43,8 @@ struct ArrivalInterval {
   MonotonicTime latest = kNoDeadline;
   // If set, a full receive window may have kept the request at its client since this time.
   MonotonicTime stall_start_time = kNoDeadline;
+  // Of a write without a client timestamp. 0: it is assigned at the execution.
+  int64_t assigned_timestamp = 0;
 };
 
 // What a connection has shown about the timestamps of its requests. See WriteTimeEstimator.

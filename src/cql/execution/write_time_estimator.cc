@@ -41,7 +41,9 @@ WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
   };
   WriteTime time{convert_time(arrival.earliest), convert_time(arrival.latest)};
   if (!client_timestamp) {
-    time.assigned_timestamp = assign_timestamp(now, time.latest, client);
+    time.assigned_timestamp = arrival.assigned_timestamp != 0
+                                  ? arrival.assigned_timestamp
+                                  : assign_timestamp(now, time.latest, client);
     return time;
   }
   MonotonicTime stall_start_time = arrival.stall_start_time;

@@ -51,6 +51,13 @@ class AdmissionQueue {
   };
 
   struct Request : ListNode, PoolAllocated {
+    // Links the request into a list of its client, which has the order of the frames.
+    struct FrameOrderNode : ListNode {
+      explicit FrameOrderNode(Request& owner) : request(owner) {}
+      Request& request;
+    };
+
+    FrameOrderNode frame_order_node{*this};
     protocol::FrameHeader header;
     ByteBuffer body;
     Semaphore::Permit frame_permit;  // Of a large body.

@@ -91,6 +91,8 @@ Task<> RequestExecutor::wait_for_capacity() {
 
 void RequestExecutor::submit_request(std::unique_ptr<QueuedRequest> request) {
   pending_tasks_.add_pending();
+  if (request->header.opcode != Opcode::prepare)
+    undated_requests_.push_back(request->frame_order_node);
   services_.admission.enqueue_request(*this, std::move(request));
 }
 
@@ -220,6 +222,21 @@ void RequestExecutor::store_estimate(RequestState& state) const {
   state.expected_response_size = estimate_response_size(*state.request).value_or(0);
 }
 
+void RequestExecutor::assign_timestamps(QueuedRequest& request, bool has_client_timestamp) {
+  const auto may_write = [](std::optional<StatementKind> kind) {
+    return !kind || kind == StatementKind::without_rows;
+  };
+  if (has_client_timestamp || !may_write(request.statement_kind)) [[likely]]
+    return request.frame_order_node.unlink();
+  while (request.frame_order_node.is_linked()) {
+    QueuedRequest& oldest = undated_requests_.pop_front().request;
+    if (&oldest == &request || oldest.header.opcode == Opcode::query ||
+        may_write(find_statement_kind(oldest))) {
+      services_.processor.assign_timestamp(handshake_.get_session(), oldest.socket_arrival);
+    }
+  }
+}
+
 Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
   if (is_client_disconnected()) [[unlikely]]
     return std::unexpected(socket_.get_error());
@@ -260,6 +277,11 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
   if constexpr (requires { request.keyspace; }) request.keyspace = state->request->keyspace;
   const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
   if (result) {
+    if constexpr (std::is_same_v<Request, protocol::QueryRequest>) {
+      assign_timestamps(*state->request, request.parameters.default_timestamp.has_value());
+    } else if constexpr (std::is_same_v<Request, protocol::BatchRequest>) {
+      assign_timestamps(*state->request, request.default_timestamp.has_value());
+    }
     const cql::ArrivalInterval arrival = state->request->socket_arrival;
     cql::QueryProcessor& processor = services_.processor;
     cql::Session& session = handshake_.get_session();
@@ -293,6 +315,8 @@ void RequestExecutor::start_prepared_request(Bytes message, std::unique_ptr<Requ
       [[unlikely]] {
     return finish_request(std::move(state), status);
   }
+  assign_timestamps(*state->request,
+                    state->execute_request.parameters.default_timestamp.has_value());
   state->executor = this;
   state->metadata_epoch = services_.cluster.get_metadata()->get_epoch();
   std::optional<Task<Result<>>> execution = services_.processor.start_request(

@@ -54,6 +54,9 @@ class RequestExecutor final : private AdmissionQueue::Client {
   void store_estimate(RequestState& state) const;
   void record_response_size(const RequestState& state, bool is_successful);
 
+  // Call when the execution of `request` starts. If it needs a timestamp, the requests that it has
+  // overtaken get theirs first, so that writes take effect in the order of their frames.
+  void assign_timestamps(QueuedRequest& request, bool has_client_timestamp);
   // Takes `state` unless it fails.
   Result<> start_request(std::unique_ptr<RequestState>& state);
   // `message` points into the body of `state->request`.
@@ -79,6 +82,8 @@ class RequestExecutor final : private AdmissionQueue::Client {
   ResponseWriter& writer_;
   WaitGroup pending_tasks_;  // The queued and executing requests, and the tasks of the limiter.
   OutputLimiter output_limiter_;
+  // The requests that have neither started nor been assigned a timestamp.
+  IntrusiveList<QueuedRequest::FrameOrderNode> undated_requests_;
   size_t unfinished_read_count_ = 0;  // Of prepared statements.
   uint64_t request_count_ = 0;
   MonotonicTime last_response_time_;

@@ -176,6 +176,24 @@ TEST_F(WriteArrivalTest, SynchronizedClientDatesAWriteThatAFullWindowDelayed) {
   EXPECT_NEAR(select_ttl("a"), 80, 1);
 }
 
+// The long statement is compiled on the auxiliary thread, so the short one is executed first.
+TEST_F(WriteArrivalTest, PipelinedWritesWithoutTimestampsKeepTheirOrder) {
+  for (const size_t padding_size : {5_KiB, 20_KiB}) {
+    run_on_client([&] {
+      for (const std::string& text :
+           {"UPDATE ks.t SET v = 'long' WHERE k = 'a' AND c = 0" + std::string(padding_size, ' '),
+            std::string("UPDATE ks.t SET v = 'later' WHERE k = 'a' AND c = 0")}) {
+        protocol::append_request_frame(
+            socket_.get_output(), kWriteStream,
+            protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+      }
+    });
+    ASSERT_OK(receive_write_result());
+    ASSERT_OK(receive_write_result());
+    EXPECT_THAT(select_values("a"), ElementsAre("later")) << padding_size;
+  }
+}
+
 // A known issue: no node can tell this from a write that was sent when the window opened.
 TEST_F(WriteArrivalTest, WriteWithoutATimestampBehindAFullWindowBeatsALaterWrite) {
   block_connection(WaitLocation::client);
