@@ -6,9 +6,10 @@
 
 **Cause.** The client looked only at the status.
 
-**Fix, in part.** It now requires the exact text with which nodes of all releases ask for credentials, so a proxy or another service gets nothing.
-A server that imitates a node still does. Closing that needs a flag for plaintext, which would break the documented commands, and so the backup
-scripts, of every cluster without TLS. A challenge-response login could be downgraded as long as the client supports earlier nodes.
+**Fix.** Without TLS it sends a password only with `--allow-plaintext-password`, and then only after the exact text with which nodes ask for credentials.
+That text alone was not enough: a server that imitated it got the password of a cluster with TLS whenever `--tls-ca-file` was forgotten.
+A challenge-response login could be downgraded as long as the client supports earlier nodes. The launcher still sends the password to the loopback addresses of its own nodes.
 
-**Tests.** `test_admin_sends_no_password_to_another_http_server`, and the expected failure
-`test_admin_sends_no_password_to_a_server_that_answers_like_a_node`.
+**Cost.** The commands and scripts of a cluster with a password and without TLS need the flag.
+
+**Tests.** `test_admin_sends_no_password_to_another_http_server`, `test_admin_sends_no_password_to_a_server_that_answers_like_a_node`.

@@ -9,6 +9,8 @@
 **Fix.** `alternate_cluster_secret_file` and `internode_tls_optional` widen what a node accepts, and not what it offers. So there is no negotiation to
 downgrade, and the protocol is unchanged. The steps are restarts and not reloads, because a restart also ends the connections that proved the old secret.
 
-**Cost.** Two settings, and three rolling restarts. A cluster with TLS alone still cannot add a secret one node at a time.
+`cluster_secret_optional` does the same for the first secret, and for its removal. It is refused where it would leave a network address without any credential.
 
-**Test.** `test_cluster_secret_and_internode_tls_change_one_node_at_a_time`.
+**Cost.** Three settings, and three rolling restarts.
+
+**Tests.** `test_first_cluster_secret_is_added_one_node_at_a_time`, `test_cluster_secret_and_internode_tls_change_one_node_at_a_time`.

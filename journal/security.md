@@ -82,8 +82,5 @@ running cluster can [enable TLS](bug-secret-change-needs-outage.md) one node at 
 signs for others, the cluster secret is the second factor. Raft does not tolerate malicious members, and each member can read and write the data anyway.
 A host id certificate omits the address on purpose; one that lists it too can be verified by stock drivers.
 
-**A new password closes no connection.** A role has one password, so closing them would turn each routine change into an outage of all clients that still
-have the old one. `LOGIN = false` disables stolen sessions while it is set, and dropping and creating the role ends them for good.
-
 **Handshakes share a thread with hashes.** Each core queues at most two hashes, and pauses after a wrong password, so the delay is bounded. Another
 thread would take CPU time from the cores, on behalf of peers without credentials.

@@ -68,6 +68,8 @@ void add_admin_command(CLI::App& app, int& exit_code) {
   admin->add_option("--username", options.username, "A superuser")->capture_default_str();
   admin->add_option("--password-file", options.password_file, "Holds the superuser's password");
   admin->add_option("--tls-ca-file", options.tls_ca_file, "Use TLS, and trust these authorities");
+  admin->add_flag("--allow-plaintext-password", options.allows_plaintext_password,
+                  "Send the password without TLS, to a server whose identity is unverified");
   admin->add_flag("--json", invocation->prints_json, "Print the result as one line of JSON");
   for (const AdminCommand& command : server::get_admin_commands()) {
     CLI::App* subcommand = admin->add_subcommand(command.name, command.description)->fallthrough();

@@ -30,6 +30,8 @@ struct RpcOptions {
   std::string cluster_secret;
   // If not empty, a peer that connects may prove this secret instead.
   std::string alternate_cluster_secret;
+  // A peer that connects may have no secret.
+  bool is_cluster_secret_optional = false;
   // Each is null for plaintext, or belongs to this core and adds mutual TLS.
   security::TlsContext* outbound_tls = nullptr;
   security::TlsContext* inbound_tls = nullptr;

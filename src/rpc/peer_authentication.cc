@@ -1,5 +1,6 @@
 #include "rpc/peer_authentication.h"
 
+#include "base/assert.h"
 #include "security/secrets.h"
 #include "security/tls.h"
 
@@ -68,7 +69,11 @@ SecurityMode get_security_mode(const RpcOptions& options) {
 }
 
 bool accepts_security_mode(const RpcOptions& options, SecurityMode mode) {
-  if (options.inbound_tls == nullptr) return mode == get_security_mode(options);
+  if (options.inbound_tls == nullptr) {
+    return mode == get_security_mode(options) ||
+           (mode == SecurityMode::none && options.is_cluster_secret_optional) ||
+           (mode == SecurityMode::secret && !options.alternate_cluster_secret.empty());
+  }
   return mode == SecurityMode::tls ||
          (mode == SecurityMode::secret && options.is_inbound_tls_optional &&
           !options.cluster_secret.empty());
@@ -103,7 +108,8 @@ Task<Result<Socket>> authenticate_outbound(const RpcOptions& options, Socket soc
 
 Task<Result<Socket>> authenticate_inbound(const RpcOptions& options, Socket socket,
                                           Preamble preamble) {
-  if (get_security_mode(options) == SecurityMode::none) co_return socket;
+  WIDECORE_ASSERT(accepts_security_mode(options, preamble.security_mode));
+  if (preamble.security_mode == SecurityMode::none) co_return socket;
   const MonotonicTime deadline = get_monotonic_time() + kTimeout;
   Transcript transcript{preamble, options.address, security::generate_random_bytes(kNonceSize)};
   send_frame(socket, FrameKind::challenge, transcript.acceptor_nonce);
@@ -120,8 +126,9 @@ Task<Result<Socket>> authenticate_inbound(const RpcOptions& options, Socket sock
                        transcript.compute_proof(candidate, "connector"));
   };
   const std::string& alternate = options.alternate_cluster_secret;
-  const std::string& secret =
-      !alternate.empty() && check_secret(alternate) ? alternate : options.cluster_secret;
+  Bytes secret = options.cluster_secret;
+  if (!alternate.empty() && check_secret(alternate)) secret = alternate;
+  if (options.is_cluster_secret_optional && check_secret({})) secret = {};
   const Result<> validity = check_secret(secret);
   if (!validity) {
     append_frame(socket.get_output(), {FrameKind::reject},

@@ -24,6 +24,18 @@ size_t get_max_handshake_count() {
   return std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 16, 64, 1024);
 }
 
+// Of a connection from a member's address, which has `slot_count` unfinished handshakes. After a
+// restart all cores of all members connect at once, and must not evict each other. Only its share
+// of the slots is always protected, because idle connections could otherwise block the port.
+MonotonicTime get_protection_end_time(size_t slot_count, size_t member_count) {
+  constexpr size_t kMaxShareCount = 16;
+  constexpr Duration kExcessProtectionTime = 500ms;
+  const size_t max_count = get_max_handshake_count();
+  if (slot_count > max_count / 2) return MonotonicTime::min();
+  const size_t share = max_count / std::clamp<size_t>(member_count + 1, 2, kMaxShareCount);
+  return slot_count <= share ? kNoDeadline : get_cached_time() + kExcessProtectionTime;
+}
+
 class AwaitedCall final : public Call {
  public:
   explicit AwaitedCall(const Peer& peer) : peer_(peer) {}
@@ -149,12 +161,12 @@ Semaphore::Permit RpcService::admit_call(const Responder& responder, size_t payl
 Task<> RpcService::accept_connections(Listener listener) {
   while (Result<AcceptedConnection> connection = co_await listener.accept_connection()) {
     auto slot = co_await handshake_limiter_.admit_connection(*connection);
-    // After a restart all cores of all members connect at once, and must not evict each other.
-    // Half of the slots are enough for one address, which could otherwise block the port.
-    slot->set_evictable(slot->get_address_slot_count() > get_max_handshake_count() / 2 ||
-                        std::ranges::none_of(context_.directory.members, [&](const auto& member) {
-                          return member.address.ip == connection->get_remote_address().ip;
-                        }));
+    const auto& members = context_.directory.members;
+    if (std::ranges::any_of(members, [&](const auto& member) {
+          return member.address.ip == connection->get_remote_address().ip;
+        })) {
+      slot->protect_until(get_protection_end_time(slot->get_address_slot_count(), members.size()));
+    }
     spawn(route_connection(std::move(*connection), std::move(slot)));
   }
 }

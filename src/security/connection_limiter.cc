@@ -1,10 +1,14 @@
 #include "security/connection_limiter.h"
 
+#include <ranges>
+
 namespace widecore::security {
 namespace {
 
 // No slot may be evictable yet, or the task of an evicted connection may wait for something else.
 constexpr Duration kEvictionRetryInterval = 100ms;
+// Bounds the time of one eviction.
+constexpr size_t kMaxCandidateCount = 1024;
 
 }  // namespace
 
@@ -34,17 +38,19 @@ Task<std::unique_ptr<ConnectionLimiter::Slot>> ConnectionLimiter::admit_connecti
   co_return std::make_unique<Slot>(*this, connection, std::move(permit));
 }
 
-void ConnectionLimiter::evict_connection() {
+bool ConnectionLimiter::evict_connection() {
   Slot* victim = nullptr;
-  for (Slot* slot : slots_) {
-    if (slot->is_evictable_ &&
+  for (Slot* slot : slots_ | std::views::take(kMaxCandidateCount)) {
+    if (slot->protection_end_time_ <= get_cached_time() &&
         (victim == nullptr || slot->address_count_->second > victim->address_count_->second)) {
       victim = slot;
     }
   }
-  if (victim == nullptr) return;
-  victim->is_evictable_ = false;
+  if (victim == nullptr) return false;
+  victim->protect_until(kNoDeadline);
   victim->abort_connection_();
+  if (victim->eviction_handler_) victim->eviction_handler_();
+  return true;
 }
 
 }  // namespace widecore::security

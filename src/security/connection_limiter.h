@@ -25,7 +25,12 @@ class ConnectionLimiter {
 
     // The number of slots with the same remote IP address, including this one.
     size_t get_address_slot_count() const { return address_count_->second; }
-    void set_evictable(bool is_evictable) { is_evictable_ = is_evictable; }
+    // The connection is not evicted before `time`.
+    void protect_until(MonotonicTime time) { protection_end_time_ = time; }
+    // `handler` ends those waits of the connection's task that are not for its socket.
+    void set_eviction_handler(std::function<void()> handler) {
+      eviction_handler_ = std::move(handler);
+    }
 
    private:
     friend class ConnectionLimiter;
@@ -34,17 +39,18 @@ class ConnectionLimiter {
     const Semaphore::Permit permit_;
     const std::list<Slot*>::iterator position_;
     const std::map<IpAddress, size_t>::iterator address_count_;
-    bool is_evictable_ = true;
+    MonotonicTime protection_end_time_ = MonotonicTime::min();
+    std::function<void()> eviction_handler_;
   };
 
   explicit ConnectionLimiter(size_t max_connection_count) : permits_(max_connection_count) {}
 
   // Waits for a free slot. One task at a time.
   Task<std::unique_ptr<Slot>> admit_connection(const AcceptedConnection& connection);
+  // Returns false if it has found no evictable connection.
+  bool evict_connection();
 
  private:
-  void evict_connection();
-
   Semaphore permits_;
   std::list<Slot*> slots_;  // Oldest first.
   std::map<IpAddress, size_t> counts_by_address_;

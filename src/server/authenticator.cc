@@ -1,5 +1,7 @@
 #include "server/authenticator.h"
 
+#include <algorithm>
+
 #include "runtime/cross_core.h"
 #include "security/secrets.h"
 
@@ -12,6 +14,7 @@ constexpr Duration kQueueTimeout = 10s;
 constexpr Duration kFailureDelayPerCore = 100ms;
 constexpr Duration kMaxFailureDelay = 2s;
 constexpr size_t kMaxRefusedFingerprintCount = 1024;
+constexpr size_t kMaxFailedAddressCount = 4096;
 
 Duration get_failure_delay() {
   return std::min(get_core_count() * kFailureDelayPerCore, kMaxFailureDelay);
@@ -37,42 +40,46 @@ bool Authenticator::is_verified(const std::string& name, Bytes fingerprint) cons
 
 Task<Result<Role>> Authenticator::authenticate_role(std::shared_ptr<const Schema> schema,
                                                     std::string name, std::string password,
-                                                    IpAddress client_address) {
+                                                    Attempt& attempt) {
   const Role* role = name == kBuiltInRoleName ? &built_in_role_
                      : schema != nullptr      ? schema->find_role(name)
                                               : nullptr;
   const bool can_login = role != nullptr && role->can_login && !role->password_hash.empty();
   // An unknown name takes as long as a wrong password.
-  const std::string hash = (can_login ? *role : built_in_role_).password_hash;
+  // This is a copy, because the built-in role's password may change during the verification.
+  Role candidate = can_login ? *role : built_in_role_;
+  const std::string& hash = candidate.password_hash;
   password.resize(std::min(password.size(), security::kMaxPasswordSize + 1));
-  const std::string fingerprint = security::compute_mac(
+  attempt.fingerprint_ = security::compute_mac(
       fingerprint_key_, fmt::format("{}:{}{}:{}{}", name.size(), name, can_login, hash, password));
   const MonotonicTime failure_time = get_monotonic_time() + get_failure_delay();
-  co_await verify_password(name, hash, password, fingerprint, can_login, client_address);
-  if (can_login && is_verified(name, fingerprint)) co_return *role;
-  if (!refused_fingerprints_.contains(fingerprint)) {
-    co_return make_error(ErrorCode::overloaded, "too many logins await verification");
+  co_await verify_password(name, hash, password, can_login, attempt);
+  if (can_login && is_verified(name, attempt.fingerprint_)) co_return candidate;
+  if (refused_fingerprints_.contains(attempt.fingerprint_)) {
+    failures_.increment();
+    attempt.wakeup_.reset();
+    if (!attempt.is_cancelled_) co_await attempt.wakeup_.wait_until(failure_time);
+    co_return make_error(ErrorCode::unauthorized, "the role name or the password is incorrect");
   }
-  failures_.increment();
-  co_await sleep_until(failure_time);
-  co_return make_error(ErrorCode::unauthorized, "the role name or the password is incorrect");
+  co_return make_error(ErrorCode::overloaded, "too many logins await verification");
+}
+
+bool Authenticator::is_outcome_known(const std::string& name,
+                                     const std::string& fingerprint) const {
+  return is_verified(name, fingerprint) || refused_fingerprints_.contains(fingerprint);
 }
 
 Task<> Authenticator::verify_password(const std::string& name, const std::string& hash,
-                                      const std::string& password, const std::string& fingerprint,
-                                      bool can_login, IpAddress client_address) {
-  const auto is_known = [&] {
-    return is_verified(name, fingerprint) || refused_fingerprints_.contains(fingerprint);
-  };
-  if (is_known()) co_return;
-  const MonotonicTime deadline = get_monotonic_time() + kQueueTimeout;
-  std::shared_ptr<Semaphore>& entry = slots_by_address_[client_address];
-  if (entry == nullptr) entry = std::make_shared<Semaphore>(1);
-  const std::shared_ptr<Semaphore> address_slot = entry;
-  const Semaphore::Permit address_permit = co_await address_slot->acquire(1, deadline);
-  Semaphore::Permit permit;
-  if (address_permit && !is_known()) permit = co_await verification_slot_.acquire(1, deadline);
-  if (permit && !is_known()) {
+                                      const std::string& password, bool can_login,
+                                      Attempt& attempt) {
+  const std::string& fingerprint = attempt.fingerprint_;
+  if (attempt.is_cancelled_ || is_outcome_known(name, fingerprint)) co_return;
+  const auto position = waiting_attempts_.insert(waiting_attempts_.end(), &attempt);
+  if (active_attempt_ == nullptr) start_next_attempt();
+  co_await attempt.wakeup_.wait_for(kQueueTimeout);
+  waiting_attempts_.erase(position);
+  if (active_attempt_ != &attempt) co_return;
+  if (!attempt.is_cancelled_) {
     verifications_.increment();
     const bool is_match =
         co_await run_on_auxiliary_thread([&] { return security::verify_password(hash, password); });
@@ -83,9 +90,29 @@ Task<> Authenticator::verify_password(const std::string& name, const std::string
       if (refused_fingerprints_.size() == kMaxRefusedFingerprintCount)
         refused_fingerprints_.clear();
       refused_fingerprints_.insert(fingerprint);
+      if (failure_times_.size() == kMaxFailedAddressCount) failure_times_.clear();
+      failure_times_[attempt.client_address_] = get_cached_time();
+    }
+    for (Attempt* other : waiting_attempts_) {
+      if (other->fingerprint_ == fingerprint) other->wakeup_.set();
     }
   }
-  if (address_slot.use_count() == 2) slots_by_address_.erase(client_address);
+  start_next_attempt();
+}
+
+void Authenticator::start_next_attempt() {
+  active_attempt_ = nullptr;
+  MonotonicTime min_failure_time = kNoDeadline;
+  for (Attempt* attempt : waiting_attempts_) {
+    if (attempt->wakeup_.is_set()) continue;
+    const auto entry = failure_times_.find(attempt->client_address_);
+    const MonotonicTime failure_time =
+        entry == failure_times_.end() ? MonotonicTime::min() : entry->second;
+    if (failure_time >= min_failure_time) continue;
+    min_failure_time = failure_time;
+    active_attempt_ = attempt;
+  }
+  if (active_attempt_ != nullptr) active_attempt_->wakeup_.set();
 }
 
 }  // namespace widecore::server

@@ -82,6 +82,8 @@ std::vector<Setting> build_settings() {
                      "Holds the secret with which nodes prove their membership."),
       define_setting("alternate_cluster_secret_file", &C::alternate_cluster_secret_file,
                      "Holds a second secret that peers may prove, while the secret is replaced."),
+      define_setting("cluster_secret_optional", &C::cluster_secret_optional,
+                     "Whether peers may have no secret, while the secret is added or removed."),
       define_setting("cql_tls", &C::cql_tls, "Whether the CQL ports use TLS."),
       define_setting("http_tls", &C::http_tls, "Whether the HTTP port uses TLS."),
       define_setting("internode_tls", &C::internode_tls, "Whether nodes use mutual TLS."),
@@ -169,13 +171,19 @@ Result<> validate_security(const Configuration& configuration) {
     if (configuration.cluster_secret_file.empty() && !configuration.internode_tls) {
       return make_missing_error("'cluster_secret_file' or 'internode_tls'", kReason);
     }
+    if (configuration.cluster_secret_optional && !configuration.internode_tls) {
+      return make_missing_error("'internode_tls'",
+                                fmt::format("for cluster_secret_optional, {}", kReason));
+    }
   }
-  if (configuration.cluster_secret_file.empty()) {
-    if (configuration.internode_tls_optional) {
+  if (configuration.internode_tls_optional) {
+    if (configuration.cluster_secret_file.empty()) {
       return make_missing_error("'cluster_secret_file'", "for internode_tls_optional");
     }
-    if (!configuration.alternate_cluster_secret_file.empty()) {
-      return make_missing_error("'cluster_secret_file'", "for alternate_cluster_secret_file");
+    if (configuration.cluster_secret_optional) {
+      return make_error(ErrorCode::invalid_configuration,
+                        "settings 'cluster_secret_optional' and 'internode_tls_optional' together "
+                        "would admit peers without credentials");
     }
   }
   if (!configuration.uses_tls()) return {};

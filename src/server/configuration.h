@@ -38,6 +38,7 @@ struct Configuration {
   std::string superuser_password_file;
   std::string cluster_secret_file;
   std::string alternate_cluster_secret_file;
+  bool cluster_secret_optional = false;
   bool cql_tls = false;
   bool http_tls = false;
   bool internode_tls = false;

@@ -15,11 +15,14 @@ constexpr Duration kStartPollInterval = 100ms;
 
 // Reads the paths with which the node started.
 Task<Result<>> reload_secret_files(Node& node) {
-  CO_ASSIGN_OR_RETURN(const SecurityMaterial material,
-                      co_await run_on_auxiliary_thread([configuration = node.get_configuration()] {
-                        return read_secrets(configuration);
-                      }));
   const CoreSecurity& current = *node.get_services().security;
+  const std::string hash =
+      current.authenticator ? current.authenticator->get_built_in_role_hash() : "";
+  CO_ASSIGN_OR_RETURN(
+      const SecurityMaterial material,
+      co_await run_on_auxiliary_thread([configuration = node.get_configuration(), hash] {
+        return read_secrets(configuration, hash);
+      }));
   if (material.cluster_secret != current.cluster_secret) {
     log_warning("the content of cluster_secret_file has changed, which needs a restart");
   }

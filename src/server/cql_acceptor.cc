@@ -6,16 +6,28 @@
 #include <numeric>
 
 #include "base/logging.h"
+#include "server/connection/pending_login.h"
 #include "server/cql_server.h"
 
 namespace widecore::server {
 namespace {
+
+// An evicted connection ends on its own core, a little after its replacement was accepted.
+constexpr size_t kMaxEvictedCount = 64;
 
 // Storage stops the node if it cannot open a file, and peers need their connections.
 size_t get_client_descriptor_limit() {
   constexpr size_t kMinReservedCount = 1024;
   const auto limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
   return limit - std::clamp(kMinReservedCount, limit / 4, limit / 2);
+}
+
+Task<> cancel_login_on_core(CoreId core, std::shared_ptr<Authenticator::Attempt> attempt) {
+  co_await run_on_core(core, [&] { attempt->cancel_login(); });
+}
+
+Task<> release_slot(std::unique_ptr<security::ConnectionLimiter::Slot>& slot) {
+  co_await run_on_core(0, [&] { slot.reset(); });
 }
 
 }  // namespace
@@ -47,9 +59,10 @@ void CqlAcceptor::close_listeners() {
 Task<> CqlAcceptor::accept_connections(Listener& listener, CoreSelection selection) {
   while (Result<AcceptedConnection> connection = co_await listener.accept_connection()) {
     const auto& counts = connection_counts_;
-    if (std::reduce(counts.begin(), counts.end()) >= max_connection_count_) {
+    const size_t open_count = std::reduce(counts.begin(), counts.end()) - evicted_count_;
+    if (open_count >= max_connection_count_) {
       refused_connections_.increment();
-      continue;
+      if (evicted_count_ >= kMaxEvictedCount || !handshake_limiter_.evict_connection()) continue;
     }
     const CoreId core = selection == CoreSelection::source_port
                             ? connection->get_remote_address().port % servers_.size()
@@ -61,8 +74,18 @@ Task<> CqlAcceptor::accept_connections(Listener& listener, CoreSelection selecti
 
 Task<> CqlAcceptor::serve_on_core(CoreId core, AcceptedConnection connection) {
   ++connection_counts_[core];
-  co_await run_on_core(core,
-                       [&] { return servers_[core]->serve_connection(std::move(connection)); });
+  const auto attempt = std::make_shared<Authenticator::Attempt>(connection.get_remote_address().ip);
+  auto slot = co_await handshake_limiter_.admit_connection(connection);
+  bool is_evicted = false;
+  slot->set_eviction_handler([&] {
+    is_evicted = true;
+    ++evicted_count_;
+    spawn(cancel_login_on_core(core, attempt));
+  });
+  const PendingLogin pending_login{*attempt, [&] { return release_slot(slot); }};
+  co_await run_on_core(
+      core, [&] { return servers_[core]->serve_connection(std::move(connection), pending_login); });
+  if (is_evicted) --evicted_count_;
   --connection_counts_[core];
 }
 

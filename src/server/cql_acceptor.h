@@ -5,12 +5,14 @@
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
 #include "runtime/socket.h"
+#include "security/connection_limiter.h"
 
 namespace widecore::server {
 
 class CqlServer;
 
 // Accepts CQL connections and hands each to its final core before anything is read from it.
+// At the limit, a new connection replaces one that has not completed its handshake.
 // Ownership: core 0, until the process ends.
 class CqlAcceptor {
  public:
@@ -35,6 +37,8 @@ class CqlAcceptor {
   size_t max_connection_count_ = 0;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::vector<size_t> connection_counts_;  // By core.
+  size_t evicted_count_ = 0;               // They are included in `connection_counts_`.
+  security::ConnectionLimiter handshake_limiter_{SIZE_MAX};
   Counter& refused_connections_;
 };
 

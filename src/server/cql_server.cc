@@ -29,14 +29,14 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterServi
                            [this] { return services_.requests_in_flight.get_pending_count(); });
 }
 
-Task<> CqlServer::serve_connection(AcceptedConnection accepted) {
+Task<> CqlServer::serve_connection(AcceptedConnection accepted, const PendingLogin& pending_login) {
   Result<Socket> socket = co_await open_server_socket(std::move(accepted), services_.options.tls);
   if (!socket) services_.metrics.protocol_errors.increment();
   if (!socket || services_.refusal_scope != RefusalScope::none) co_return;
   CqlConnection connection(services_, std::move(*socket));
   connection.index_in_server = connections_.size();
   connections_.push_back(&connection);
-  co_await connection.serve_frames();
+  co_await connection.serve_frames(pending_login);
   connections_.back()->index_in_server = connection.index_in_server;
   connections_[connection.index_in_server] = connections_.back();
   connections_.pop_back();

@@ -9,6 +9,7 @@
 namespace widecore::server {
 
 class CqlConnection;
+struct PendingLogin;
 
 // The CQL connections of one core.
 // Ownership: the constructing core, until the process ends.
@@ -18,7 +19,7 @@ class CqlServer {
             replication::HotKeyMonitor& hot_keys, CqlServerOptions options);
 
   // Adopts `accepted` on this core, and completes when it is closed and its requests have ended.
-  Task<> serve_connection(AcceptedConnection accepted);
+  Task<> serve_connection(AcceptedConnection accepted, const PendingLogin& pending_login);
   // Sends `event` to the connections that registered for its type.
   void publish_event(const protocol::ServerEvent& event);
 

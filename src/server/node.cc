@@ -99,6 +99,7 @@ rpc::RpcOptions make_rpc_options(const Configuration& configuration, const CoreS
           .bind_address = configuration.listen_address,
           .cluster_secret = security.cluster_secret,
           .alternate_cluster_secret = security.alternate_cluster_secret,
+          .is_cluster_secret_optional = configuration.cluster_secret_optional,
           .outbound_tls = configuration.internode_tls ? security.tls.get() : nullptr,
           .inbound_tls = configuration.accepts_internode_tls() ? security.tls.get() : nullptr,
           .is_inbound_tls_optional = configuration.internode_tls_optional,

@@ -14,12 +14,15 @@ constexpr Duration kHandshakeTimeout = 10s;
 
 }  // namespace
 
-Result<SecurityMaterial> read_secrets(const Configuration& configuration) {
+Result<SecurityMaterial> read_secrets(const Configuration& configuration,
+                                      const std::string& current_hash) {
   SecurityMaterial material;
   if (!configuration.superuser_password_file.empty()) {
     ASSIGN_OR_RETURN(const std::string password,
                      security::read_secret_file(configuration.superuser_password_file));
-    material.built_in_role_hash = security::hash_password(password);
+    const bool is_unchanged =
+        !current_hash.empty() && security::verify_password(current_hash, password);
+    material.built_in_role_hash = is_unchanged ? current_hash : security::hash_password(password);
   }
   if (!configuration.cluster_secret_file.empty()) {
     ASSIGN_OR_RETURN(

@@ -18,8 +18,10 @@ struct SecurityMaterial {
 };
 
 // Errors of all three: invalid_configuration.
-// Blocks, and leaves `tls_credentials` empty.
-Result<SecurityMaterial> read_secrets(const Configuration& configuration);
+// Blocks, and leaves `tls_credentials` empty. It returns `current_hash` for an unchanged password,
+// because a new hash ends the sessions of the built-in role.
+Result<SecurityMaterial> read_secrets(const Configuration& configuration,
+                                      const std::string& current_hash = {});
 Task<Result<SecurityMaterial>> load_security_material(const Configuration& configuration);
 // Also fails if clients or peers with the same authorities would not verify the certificate.
 Task<Result<security::TlsCredentials>> load_node_tls_credentials(

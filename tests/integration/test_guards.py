@@ -28,7 +28,6 @@ from harness.frames import (
     encode_string,
     make_query_frame,
 )
-from harness.known_issues import assert_promise, expect_failure
 
 PASSWORD = secrets.token_hex(8)
 UNAUTHORIZED_ERROR = 0x2100
@@ -81,72 +80,90 @@ def test_dropped_role_compiles_nothing_and_receives_no_events(node: Node) -> Non
         assert former.is_closed_by_server()
 
 
-@expect_failure("a password is checked only at the login")
 def test_new_password_ends_the_sessions_of_the_earlier_one(node: Node) -> None:
     create_role(node, "rotated")
     with log_in(node, "admin") as admin, log_in(node, "rotated") as rotated:
         execute_query(admin, "ALTER ROLE rotated WITH PASSWORD = 'other'")
         response = rotated.exchange_frame(make_query_frame("SELECT key FROM system.local"))
-        assert_promise(response.opcode != Opcode.RESULT, "the session still executes queries")
+        assert response.get_error_code() == UNAUTHORIZED_ERROR
+        assert rotated.is_closed_by_server()
 
 
 def test_login_overtakes_queued_password_changes(node: Node) -> None:
     change_count = 60
     for name in ("guest", "application"):
         create_role(node, name)
-    with log_in(node, "guest") as guest:
+    with log_in(node, "admin") as admin:
         change = "ALTER ROLE guest WITH PASSWORD = 'other'"
-        guest.socket.sendall(
+        admin.socket.sendall(
             b"".join(make_query_frame(change, stream).encode() for stream in range(change_count))
         )
-        guest.socket.recv(1, socket.MSG_PEEK)
+        admin.socket.recv(1, socket.MSG_PEEK)
         log_in(node, "application").close()
-        received_size = len(guest.socket.recv(65536, socket.MSG_PEEK))
-        responses = [guest.read_frame() for _ in range(change_count)]
+        received_size = len(admin.socket.recv(65536, socket.MSG_PEEK))
+        responses = [admin.read_frame() for _ in range(change_count)]
     assert received_size < sum(len(frame.encode()) for frame in responses[: change_count // 2])
+
+
+def send_admin_login(node: Node, credentials: str, source: str) -> socket.socket:
+    client = socket.create_connection((node.address, HTTP_PORT), 60, (source, 0))
+    client.sendall(
+        b"POST /admin/status HTTP/1.1\r\nContent-Type: application/json\r\n"
+        b"Authorization: Basic " + base64.b64encode(credentials.encode()) + b"\r\n\r\n"
+    )
+    return client
 
 
 def test_admin_login_overtakes_wrong_passwords_of_another_address(node: Node) -> None:
     create_role(node, "operator", "AND SUPERUSER = true")
     with ExitStack() as stack:
-
-        def send_login(credentials: str, source: str) -> socket.socket:
-            client = socket.create_connection((node.address, HTTP_PORT), 60, (source, 0))
-            client.sendall(
-                b"POST /admin/status HTTP/1.1\r\nContent-Type: application/json\r\n"
-                b"Authorization: Basic " + base64.b64encode(credentials.encode()) + b"\r\n\r\n"
-            )
-            return stack.enter_context(client)
-
         metric = "widecore_password_verifications_total"
         count_before = node.sum_metric(metric)
         for index in range(300):
-            send_login(f"admin:{index}", node.address)
-        operator = send_login(f"operator:{PASSWORD}", node.address[:-1] + "2")
-        assert operator.recv(12) == b"HTTP/1.1 200"
+            stack.enter_context(send_admin_login(node, f"admin:{index}", node.address))
+        with send_admin_login(node, f"operator:{PASSWORD}", node.address[:-1] + "2") as operator:
+            assert operator.recv(12) == b"HTTP/1.1 200"
         assert node.sum_metric(metric) - count_before < 32
 
 
-@expect_failure("connections without a login count towards max_connections until they time out")
+def test_wrong_passwords_of_many_addresses_fail_no_admin_login(tmp_path: Path) -> None:
+    settings = {"superuser_password_file": write_secret(tmp_path / "password", PASSWORD)}
+    options = ClusterOptions(1, 1, settings=settings)
+    with run_cluster(tmp_path, options) as cluster, ExitStack() as stack:
+        [node] = cluster.nodes
+        for index in range(300):
+            source = node.address[:-1] + str(2 + index % 8)
+            stack.enter_context(send_admin_login(node, f"admin:{index}", source))
+        with send_admin_login(node, f"admin:{PASSWORD}", node.address) as operator:
+            assert operator.recv(12) == b"HTTP/1.1 200"
+
+
 def test_idle_cql_connections_keep_no_client_from_logging_in(tmp_path: Path) -> None:
     connection_count = 8
     settings = {
         "superuser_password_file": write_secret(tmp_path / "password", PASSWORD),
         "max_connections": connection_count,
     }
-    options = ClusterOptions(1, 1, settings=settings)
+    options = ClusterOptions(1, 2, settings=settings)
     with run_cluster(tmp_path, options) as cluster, ExitStack() as stack:
         [node] = cluster.nodes
         wait_until(lambda: node.sum_metric("widecore_cql_connections") == 0, "no client remains")
-        for _ in range(connection_count):
-            stack.enter_context(RawConnection(node.address))
-        response = None
-        with suppress(ConnectionError), RawConnection(node.address) as client:
-            response = client.exchange_frame(Frame(Opcode.OPTIONS))
-        assert_promise(response is not None, "the connection was closed before its login")
+        clients = [stack.enter_context(log_in(node, "admin"))]
+        for index in range(100):
+            connection = stack.enter_context(RawConnection(node.address))
+            connection.send_startup(Opcode.AUTHENTICATE)
+            if index % 4 != 0:
+                token = encode_bytes(f"\0admin\0{index}".encode())
+                connection.socket.sendall(Frame(Opcode.AUTH_RESPONSE, token).encode())
+        while len(clients) < connection_count:
+            clients.append(stack.enter_context(log_in(node, "admin")))
+            execute_query(clients[-1], "SELECT key FROM system.local")
+        assert stack.enter_context(RawConnection(node.address)).is_closed_by_server()
+        for client in clients:
+            execute_query(client, "SELECT key FROM system.local")
 
 
-def is_password_sent_after_challenge(node: Node, challenge: str) -> bool:
+def is_password_sent_after_challenge(node: Node, challenge: str, *flags: str) -> bool:
     """Runs an admin command against a mock server that always answers 401 with `challenge`."""
 
     def serve_requests(listener: socket.socket) -> bytes:
@@ -162,20 +179,18 @@ def is_password_sent_after_challenge(node: Node, challenge: str) -> bool:
         requests = executor.submit(serve_requests, listener)
         host = f"--host={node.address}:{listener.getsockname()[1]}"
         login = f"--password-file={node.directory.parent}/password"
-        run_widecore("admin", host, login, "status", check=False)
+        run_widecore("admin", host, login, *flags, "status", check=False)
         listener.shutdown(socket.SHUT_RDWR)
     assert b"POST /admin/status" in requests.result()
     return b"Authorization" in requests.result()
 
 
 def test_admin_sends_no_password_to_another_http_server(node: Node) -> None:
-    assert not is_password_sent_after_challenge(node, "unauthorized")
+    assert not is_password_sent_after_challenge(node, "unauthorized", "--allow-plaintext-password")
 
 
-@expect_failure("without --tls-ca-file, nothing distinguishes a node from a copy of its response")
 def test_admin_sends_no_password_to_a_server_that_answers_like_a_node(node: Node) -> None:
-    is_sent = is_password_sent_after_challenge(node, NODE_CHALLENGE)
-    assert_promise(not is_sent, "the password was sent in plaintext")
+    assert not is_password_sent_after_challenge(node, NODE_CHALLENGE)
 
 
 def create_tls_files(cluster: LocalCluster) -> list[str]:
@@ -235,20 +250,31 @@ def test_cluster_secret_and_internode_tls_change_one_node_at_a_time(tmp_path: Pa
                 wait_until(lambda: all(map(can_write_to_all, cluster.nodes)), "both nodes write")
 
 
-@expect_failure("a node with cluster_secret_file refuses every peer without a secret")
-def test_first_cluster_secret_is_added_one_node_at_a_time(tmp_path: Path) -> None:
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_first_cluster_secret_is_added_one_node_at_a_time(tmp_path: Path, uses_tls: bool) -> None:
+    """A removal passes through the same pairs of settings, in reverse order."""
     secret_file = write_secret(tmp_path / "secret", secrets.token_hex(16))
     with run_cluster(tmp_path, ClusterOptions(2, 1)) as cluster:
         create_replicated_table(cluster)
-        coordinator, restarted = cluster.nodes
-        wait_until(lambda: can_write_to_all(coordinator), "both nodes write")
-        restarted.kill_process()
-        cluster.start_node(restarted, f"--set=cluster_secret_file={secret_file}")
+        tls_flags = [*create_tls_files(cluster), "--set=internode_tls=true"] if uses_tls else []
 
-        def is_handshake_refused() -> bool:
-            return any("nodes differ in their use" in node.read_log() for node in cluster.nodes)
+        def restart_node(node: Node, step: int) -> None:
+            node.kill_process()
+            cluster.start_node(
+                node,
+                *tls_flags,
+                f"--set=alternate_cluster_secret_file={secret_file if step == 1 else ''}",
+                f"--set=cluster_secret_file={secret_file if step >= 2 else ''}",
+                f"--set=cluster_secret_optional={'true' if step == 2 else 'false'}",
+            )
 
-        wait_until(
-            lambda: is_handshake_refused() or can_write_to_all(coordinator), "a handshake has ended"
-        )
-        assert_promise(can_write_to_all(coordinator), "the nodes refuse each other")
+        if uses_tls:
+            for node in cluster.nodes:
+                restart_node(node, 0)
+        for step in (1, 2, 3):
+            for node in cluster.nodes:
+                restart_node(node, step)
+                wait_until(lambda: all(map(can_write_to_all, cluster.nodes)), "both nodes write")
+        restart_node(cluster.nodes[1], 0)
+        reason = "different cluster secrets" if uses_tls else "nodes differ in their use"
+        wait_until(lambda: reason in cluster.nodes[1].read_log(), "the node is refused")

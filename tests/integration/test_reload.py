@@ -63,13 +63,24 @@ def test_password_file_is_read_again(
 
     def can_log_in(password: str) -> bool:
         login = ["--host", node.address, "--password-file", write_password("client", password)]
-        return run_widecore("admin", *login, "status", check=False).returncode == 0
+        return (
+            run_widecore(
+                "admin", *login, "--allow-plaintext-password", "status", check=False
+            ).returncode
+            == 0
+        )
 
     settings = {"superuser_password_file": write_password("server", "first")}
     [node] = start_cluster(ClusterOptions(node_count=1, settings=settings)).nodes
     write_password("server", "")
     assert "stay in use" in reload_settings(node)
     assert can_log_in("first")
-    write_password("server", "second")
-    reload_settings(node)
+    with RawConnection(node.address) as session:
+        session.send_startup(Opcode.AUTHENTICATE)
+        assert session.send_credentials("admin", "first").opcode == Opcode.AUTH_SUCCESS
+        for password, expected_opcode in (("first", Opcode.SUPPORTED), ("second", Opcode.ERROR)):
+            write_password("server", password)
+            reload_settings(node)
+            assert session.exchange_frame(Frame(Opcode.OPTIONS)).opcode == expected_opcode
+        assert session.is_closed_by_server()
     assert [can_log_in("first"), can_log_in("second")] == [False, True]

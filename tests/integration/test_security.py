@@ -53,7 +53,9 @@ class SecuredCluster:
 
     def run_admin(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         host = self.cluster.nodes[0].address
-        return run_widecore("admin", "--host", host, *arguments, check=False)
+        return run_widecore(
+            "admin", "--host", host, "--allow-plaintext-password", *arguments, check=False
+        )
 
 
 @pytest.fixture(scope="module")
@@ -156,9 +158,8 @@ def test_role_lifecycle(secured: SecuredCluster, superuser: Session) -> None:
     worker.execute("ALTER ROLE worker WITH PASSWORD = 'second'")
     with pytest.raises(NoHostAvailable, match="incorrect"):
         secured.open_session("worker", "first")
-    assert select_rows(secured.open_session("worker", "second"), "LIST ROLES OF worker") == [
-        ("worker", False, True)
-    ]
+    worker = secured.open_session("worker", "second")
+    assert select_rows(worker, "LIST ROLES OF worker") == [("worker", False, True)]
     superuser.execute("DROP ROLE worker")
     superuser.execute(create.format("") + " AND SUPERUSER = true")
     assert_unauthorized(worker, "LIST ROLES")

@@ -178,7 +178,7 @@ def test_admin_password_is_never_sent_in_clear_to_a_node_with_tls(
         with socket.create_server((node.address, 0)) as listener, ThreadPoolExecutor() as executor:
             requests = executor.submit(relay_connections, listener, node)
             host = f"--host={node.address}:{listener.getsockname()[1]}"
-            login = ["--password-file", tmp_path / "password"]
+            login = ["--password-file", tmp_path / "password", "--allow-plaintext-password"]
             result = run_widecore("admin", host, *login, "status", check=False)
             listener.shutdown(socket.SHUT_RDWR)
         assert b"POST /admin/status" in requests.result()

@@ -41,6 +41,7 @@ Task<Json> fetch_status(const Configuration& configuration) {
       {configuration.listen_address, configuration.http_port}, "status", {},
       {.password_file = configuration.superuser_password_file,
        .tls_ca_file = configuration.requires_tls_for_admin_api() ? configuration.tls_ca_file : "",
+       .allows_plaintext_password = server::is_loopback_address(configuration.listen_address),
        .idle_timeout = kStatusTimeout});
   const bool is_this_node =
       status && status->is_object() && (*status)["data_directory"] == configuration.data_directory;

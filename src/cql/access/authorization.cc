@@ -77,6 +77,10 @@ Result<const Role*> find_login_role(const Schema& schema, const RoleLogin& login
     return make_error(ErrorCode::unauthorized, "role {} was dropped or may no longer log in",
                       login.name);
   }
+  if (role->password_hash != login.password_hash) {
+    return make_error(ErrorCode::unauthorized, "the password of role {} has changed; log in again",
+                      login.name);
+  }
   return role;
 }
 

@@ -82,6 +82,14 @@ class AdminClient {
             "so the password was not sent; check --host and --tls-ca-file",
             host_);
       }
+      if (!options_.allows_plaintext_password) {
+        co_return make_error(
+            ErrorCode::unauthorized,
+            "{} asks for the password without TLS, so its identity is unverified and the password "
+            "was not sent; use --tls-ca-file, or --allow-plaintext-password if the cluster has no "
+            "TLS",
+            host_);
+      }
       CO_ASSIGN_OR_RETURN(status, co_await start_command(name, arguments, authorization));
     }
     if (status == kStatusOk) co_return co_await read_result();

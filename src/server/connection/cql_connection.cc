@@ -31,14 +31,14 @@ CqlConnection::CqlConnection(RequestServices& services, Socket socket)
               services.options.batching_interval),
       executor_(services, socket_, handshake_, writer_) {}
 
-Task<> CqlConnection::serve_frames() {
-  co_await read_frames();
+Task<> CqlConnection::serve_frames(const PendingLogin& pending_login) {
+  co_await read_frames(pending_login);
   co_await executor_.wait_until_idle();
   writer_.send_rejections();
   co_await socket_.drain_output(0, get_client_deadline());
 }
 
-Task<> CqlConnection::read_frames() {
+Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
   const MonotonicTime handshake_deadline = get_client_deadline();
   while (true) {
     is_inside_frame_ = false;
@@ -82,15 +82,20 @@ Task<> CqlConnection::read_frames() {
       }
       request->frame_permit = std::move(*permit);
     }
+    if (const Result<> status = handshake_.check_password(); !status) [[unlikely]]
+      co_return writer_.send_error(header.stream, status.error());
     if (const Result<> result = handle_frame(std::move(request)); !result) [[unlikely]] {
       writer_.send_error(header.stream, result.error());
     }
     if (handshake_.has_pending_login()) [[unlikely]] {
-      if (const Result<> login = co_await handshake_.complete_login(header.stream); !login) {
+      if (const Result<> login =
+              co_await handshake_.complete_login(header.stream, pending_login.attempt);
+          !login) {
         co_return writer_.send_error(header.stream, login.error(),
                                      {.operation = protocol::OperationKind::login});
       }
     }
+    if (!is_ready && handshake_.is_complete()) co_await pending_login.report_completion();
     co_await yield_if_needed();
   }
 }
@@ -150,6 +155,7 @@ void CqlConnection::send_event(const protocol::ServerEvent& event) {
   if (login && !cql::find_login_role(services_.cluster.get_metadata()->get_schema(), *login)) {
     return socket_.close();
   }
+  if (!handshake_.check_password()) return socket_.close();
   if (socket_.get_unsent_bytes() > kMaxUnsentBytesForEvent) return socket_.close();
   protocol::append_event_frame(socket_.get_output(), event);
 }

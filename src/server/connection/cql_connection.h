@@ -2,6 +2,7 @@
 
 #include "protocol/event.h"
 #include "server/admission/arrival_tracker.h"
+#include "server/connection/pending_login.h"
 #include "server/connection/request_executor.h"
 
 namespace widecore::server {
@@ -13,7 +14,7 @@ class CqlConnection {
   CqlConnection(RequestServices& services, Socket socket);
 
   // Completes when the connection has ended and none of its requests is in flight.
-  Task<> serve_frames();
+  Task<> serve_frames(const PendingLogin& pending_login);
   // Does nothing unless the client registered for the type of `event`.
   void send_event(const protocol::ServerEvent& event);
   // Closes the connection unless a request is unread, or a response is outstanding, unsent or more
@@ -29,7 +30,7 @@ class CqlConnection {
   size_t index_in_server = 0;
 
  private:
-  Task<> read_frames();
+  Task<> read_frames(const PendingLogin& pending_login);
   // Each of these either produces a response, now or later, or returns the error to respond with.
   Result<> handle_frame(std::unique_ptr<QueuedRequest> request);
   Result<> handle_control_message(const protocol::FrameHeader& header, Bytes message);

@@ -7,7 +7,6 @@
 #include "cluster/cluster_service.h"
 #include "cql/statement_id.h"
 #include "runtime/unix_time.h"
-#include "server/authenticator.h"
 
 namespace widecore::server {
 
@@ -38,16 +37,33 @@ Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes me
   return {};
 }
 
-Task<Result<>> Handshake::complete_login(int16_t stream) {
+Task<Result<>> Handshake::complete_login(int16_t stream, Authenticator::Attempt& attempt) {
   const protocol::Credentials credentials = *std::exchange(credentials_, std::nullopt);
   const std::string& name = credentials.username;
   CO_ASSIGN_OR_RETURN(const Role role, co_await authenticator_->authenticate_role(
                                            cluster_.get_metadata()->share_schema(), name,
-                                           credentials.password, socket_.get_remote_address().ip));
-  if (name != kBuiltInRoleName) session_.login = cql::RoleLogin{name, role.id};
+                                           credentials.password, attempt));
+  password_hash_ = role.password_hash;
+  if (name != kBuiltInRoleName) session_.login = cql::RoleLogin{name, role.id, role.password_hash};
   phase_ = Phase::complete;
   protocol::append_auth_success_frame(socket_.get_output(), stream);
   co_return Result<>();
+}
+
+Result<> Handshake::check_password() const {
+  if (password_hash_.empty()) return {};
+  if (session_.login) {
+    // The statements of a dropped role are refused by their authorization.
+    const Role* role = cluster_.get_metadata()->get_schema().find_role(session_.login->name);
+    if (role == nullptr || role->id != session_.login->role_id ||
+        role->password_hash == password_hash_) {
+      return {};
+    }
+  } else if (authenticator_->get_built_in_role_hash() == password_hash_) {
+    return {};
+  }
+  return make_error(ErrorCode::unauthorized,
+                    "the password of this connection's role has changed; log in again");
 }
 
 cql::ClientInfo Handshake::describe_client() const {

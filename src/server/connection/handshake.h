@@ -7,14 +7,13 @@
 #include "protocol/frame.h"
 #include "protocol/handshake.h"
 #include "runtime/socket.h"
+#include "server/authenticator.h"
 
 namespace widecore::cluster {
 class ClusterService;
 }
 
 namespace widecore::server {
-
-class Authenticator;
 
 // The STARTUP and the login of one connection, and the state that they establish.
 class Handshake {
@@ -29,7 +28,9 @@ class Handshake {
   Result<> handle_message(const protocol::FrameHeader& header, Bytes message);
   bool has_pending_login() const { return credentials_.has_value(); }
   // Responds to the pending login, unless it fails.
-  Task<Result<>> complete_login(int16_t stream);
+  Task<Result<>> complete_login(int16_t stream, Authenticator::Attempt& attempt);
+  // Errors: unauthorized: the password with which the client has logged in was changed.
+  Result<> check_password() const;
 
   const protocol::StartupOptions& get_startup_options() const { return startup_options_; }
   cql::Session& get_session() { return session_; }
@@ -46,6 +47,7 @@ class Handshake {
   protocol::StartupOptions startup_options_;
   cql::Session session_;
   std::optional<protocol::Credentials> credentials_;
+  std::string password_hash_;  // Empty without a login.
 };
 
 }  // namespace widecore::server

@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/assert.h"
 #include "base/logging.h"
@@ -27,13 +26,8 @@ constexpr Duration kTransferTimeout = 10s;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr size_t kMaxConnectionCount = 256;
 constexpr size_t kMaxUnsentProgressBytes = 64_KiB;
-// A login waits for seconds behind wrong passwords, and closing its connection would not end that.
-constexpr size_t kMaxLoginCount = kMaxConnectionCount * 3 / 4;
-constexpr size_t kMaxLoginCountPerAddress = 32;
 
 using ConnectionSlot = security::ConnectionLimiter::Slot;
-// The client address of each login that awaits its outcome.
-using PendingLogins = std::multiset<IpAddress>;
 
 // A browser adds Origin to every POST, also after DNS rebinding, and a page cannot remove it.
 // Independently, a cross-origin page cannot send this content type without a CORS preflight, which
@@ -46,7 +40,7 @@ bool may_come_from_browser(const HttpMessage& request) {
 
 // Succeeds if the node needs no login, or `request` has the Basic credentials of a superuser.
 Task<Result<>> authenticate_operator(Node& node, const HttpMessage& request,
-                                     IpAddress client_address, PendingLogins& logins) {
+                                     Authenticator::Attempt& attempt) {
   constexpr std::string_view kScheme = "Basic ";
   const CoreServices& services = node.get_services();
   if (services.security->authenticator == nullptr) co_return Result<>();
@@ -57,16 +51,11 @@ Task<Result<>> authenticate_operator(Node& node, const HttpMessage& request,
       !credentials.contains(':')) {
     co_return make_error(ErrorCode::unauthorized, "{}", kCredentialsRequiredText);
   }
-  if (logins.size() >= kMaxLoginCount || logins.count(client_address) >= kMaxLoginCountPerAddress) {
-    co_return make_error(ErrorCode::overloaded, "too many logins await verification");
-  }
   const size_t separator = credentials.find(':');
   const bool has_metadata = services.cluster && services.cluster->get_metadata();
-  const auto login = logins.insert(client_address);
   const Result<Role> role = co_await services.security->authenticator->authenticate_role(
       has_metadata ? services.cluster->get_metadata()->share_schema() : nullptr,
-      credentials.substr(0, separator), credentials.substr(separator + 1), client_address);
-  logins.erase(login);
+      credentials.substr(0, separator), credentials.substr(separator + 1), attempt);
   if (!role) co_return std::unexpected(role.error());
   if (role->is_superuser) co_return Result<>();
   co_return make_error(ErrorCode::unauthorized, "admin commands need a superuser");
@@ -135,7 +124,7 @@ Task<> run_admin_command(Node& node, Socket& socket, const AdminCommand& command
 }
 
 Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& request,
-                           PendingLogins& logins) {
+                           ConnectionSlot& slot, Authenticator::Attempt& attempt) {
   const auto refuse = [&](int status, std::string_view reason) {
     append_http_text_response(socket.get_output(), status, reason);
   };
@@ -143,12 +132,11 @@ Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& reques
   if (may_come_from_browser(request)) {
     co_return refuse(403, "admin commands need Content-Type: application/json and no Origin");
   }
-  if (const Result<> login =
-          co_await authenticate_operator(node, request, socket.get_remote_address().ip, logins);
-      !login) {
+  if (const Result<> login = co_await authenticate_operator(node, request, attempt); !login) {
     co_return refuse(login.error().code == ErrorCode::unauthorized ? 401 : 503,
                      login.error().message);
   }
+  slot.protect_until(kNoDeadline);
   const std::string name = request.path.substr(kAdminPathPrefix.size());
   const auto command = std::ranges::find(get_admin_commands(), name, &AdminCommand::name);
   if (command == get_admin_commands().end()) co_return refuse(404, "unknown admin command");
@@ -166,7 +154,9 @@ bool requires_tls(const Configuration& configuration, const HttpMessage& request
 }
 
 Task<> serve_connection(Node& node, AcceptedConnection connection,
-                        std::unique_ptr<ConnectionSlot> slot, PendingLogins& logins) {
+                        std::unique_ptr<ConnectionSlot> slot) {
+  const auto attempt = std::make_shared<Authenticator::Attempt>(connection.get_remote_address().ip);
+  slot->set_eviction_handler([attempt] { attempt->cancel_login(); });
   Socket socket(std::move(connection));
   const MonotonicTime deadline = get_monotonic_time() + kTransferTimeout;
   if (!co_await socket.wait_for_input(1, deadline)) co_return;
@@ -185,9 +175,7 @@ Task<> serve_connection(Node& node, AcceptedConnection connection,
     append_http_text_response(socket.get_output(), 426,
                               "this request needs TLS; use --tls-ca-file, or an https URL");
   } else if (request->path.starts_with(kAdminPathPrefix)) {
-    // A refusal fits into the kernel's send buffer, so only a superuser can hold the slot for long.
-    slot->set_evictable(false);
-    co_await serve_admin_request(node, socket, *request, logins);
+    co_await serve_admin_request(node, socket, *request, *slot, *attempt);
   } else if (request->path == "/metrics" && request->method == "GET") {
     const std::string metrics = co_await collect_metrics();
     append_http_response_head(socket.get_output(), 200, "text/plain; version=0.0.4; charset=utf-8",
@@ -211,13 +199,11 @@ Task<> serve_connection(Node& node, AcceptedConnection connection,
 
 Task<> serve_http(Node& node, Listener listener) {
   security::ConnectionLimiter limiter(kMaxConnectionCount);
-  PendingLogins logins;
   while (true) {
     Result<AcceptedConnection> connection = co_await listener.accept_connection();
     WIDECORE_ASSERT(connection, "{}", connection.error().message);
     auto slot = co_await limiter.admit_connection(*connection);
-    spawn(SchedulingClass::scan,
-          serve_connection(node, std::move(*connection), std::move(slot), logins));
+    spawn(SchedulingClass::scan, serve_connection(node, std::move(*connection), std::move(slot)));
   }
 }
 

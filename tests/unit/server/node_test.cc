@@ -729,6 +729,27 @@ TEST_F(NodeTest, IdleConnectionsOfAMemberDoNotBlockTheInternodePort) {
   simulation_.run_task(*machines_[1], [&]() -> Task<> { co_return sockets.clear(); });
 }
 
+TEST_F(NodeTest, IdleConnectionsOfTwoMembersDoNotBlockTheInternodePort) {
+  start_nodes(3);
+  const SocketAddress address = get_address(Configuration().internode_port);
+  std::array<std::vector<Socket>, 3> sockets_by_node;
+  for (const size_t index : {1, 2}) {
+    simulation_.run_task(*machines_[index], [&]() -> Task<> {
+      sockets_by_node[index].resize(550);
+      for (Socket& socket : sockets_by_node[index]) socket = (co_await connect_to(address)).value();
+    });
+  }
+  run_client([&]() -> Task<> {
+    Socket socket = (co_await connect_to(address)).value();
+    socket.get_output().append(std::string(1_KiB, 'x'));
+    EXPECT_TRUE(co_await socket.wait_for_input(1, get_monotonic_time() + 1s));
+  });
+  for (const size_t index : {1, 2}) {
+    simulation_.run_task(*machines_[index],
+                         [&]() -> Task<> { co_return sockets_by_node[index].clear(); });
+  }
+}
+
 TEST_F(NodeTest, AdminApiReturnsResultsProgressAndErrors) {
   start_nodes(1);
   run_client([&]() -> Task<> {
