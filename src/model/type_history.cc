@@ -1,6 +1,7 @@
 #include "model/type_history.h"
 
 #include <algorithm>
+#include <set>
 
 #include "model/schema.h"
 
@@ -23,6 +24,18 @@ bool is_extension(const CqlType& old_type, const CqlType& new_type) {
          (old_type.kind == TypeKind::user_type ? old_count <= new_count : old_count == new_count) &&
          std::ranges::equal(old_type.parameters, std::span(new_type.parameters).first(old_count),
                             is_extension);
+}
+
+// Requires is_extension(old_type, new_type).
+bool has_renamed_field(const CqlType& old_type, const CqlType& new_type) {
+  for (size_t index = 0; index < old_type.parameters.size(); ++index) {
+    if ((old_type.kind == TypeKind::user_type &&
+         old_type.field_names[index] != new_type.field_names[index]) ||
+        has_renamed_field(old_type.parameters[index], new_type.parameters[index])) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Returns false if a field of `type` has a name that another field has had.
@@ -49,9 +62,13 @@ void select_version(ColumnHistory& column, const CqlType& type) {
   if (column.current_index == versions.size()) add_field_names(versions.emplace_back(type), type);
 }
 
-void alter_type(ColumnHistory& column, const CqlType& type) {
+void alter_type(ColumnHistory& column, const CqlType& type, uint16_t feature_level) {
   TypeVersion version = column.versions[column.current_index];
   if (is_extension(version.latest_type, type) && add_field_names(version, type)) {
+    if (feature_level >= TypeHistory::kExtendedFeatureLevel &&
+        has_renamed_field(version.latest_type, type)) {
+      ++version.rename_count;
+    }
     version.latest_type = type;
     column.versions[column.current_index] = std::move(version);
   } else {
@@ -80,8 +97,10 @@ NameMap<CqlType> list_column_types(const KeyspaceSchema& keyspace, ObjectKind ki
 
 class HistoryEditor {
  public:
-  HistoryEditor(TypeHistory& history, uint64_t change_count)
-      : history_(history), change_count_(change_count) {}
+  HistoryEditor(TypeHistory& history, const Schema& schema)
+      : history_(history),
+        change_count_(schema.change_count),
+        feature_level_(schema.feature_level) {}
 
   // A keyspace that does not exist is passed as an empty one.
   void record_keyspace(std::string_view name, const KeyspaceSchema& old_keyspace,
@@ -102,6 +121,12 @@ class HistoryEditor {
     };
     record_objects(ObjectKind::table, old_keyspace.tables, new_keyspace.tables);
     record_objects(ObjectKind::user_type, old_keyspace.user_types, new_keyspace.user_types);
+    for (const auto& [table_name, table] : old_keyspace.tables) {
+      const auto entry = new_keyspace.tables.find(table_name);
+      if (entry == new_keyspace.tables.end() || entry->second->table_id != table->table_id) {
+        record_dropped_columns(*table);
+      }
+    }
   }
 
   void evict_dropped_objects() {
@@ -119,6 +144,24 @@ class HistoryEditor {
   }
 
  private:
+  void record_dropped_columns(const TableSchema& table) {
+    if (feature_level_ < TypeHistory::kExtendedFeatureLevel) return;
+    std::set<ColumnId> range_ends = {table.next_column_id};
+    for (const ColumnSchema& column : table.columns) range_ends.insert(column.id);
+    std::vector<TypeHistory::ColumnIdRange> ranges;
+    ColumnId start = 0;
+    for (const ColumnId end : range_ends) {
+      if (start != end) ranges.emplace_back(start, end);
+      start = end + 1;
+    }
+    if (ranges.empty()) return;
+    auto& ids_by_table = history_.dropped_column_ids;
+    ids_by_table.emplace_back(table.table_id, std::move(ranges));
+    if (ids_by_table.size() > TypeHistory::kMaxDroppedObjectCount) {
+      ids_by_table.erase(ids_by_table.begin());
+    }
+  }
+
   void record_object(const TypeHistory::Key& key, const NameMap<CqlType>& old_types,
                      const NameMap<CqlType>& new_types) {
     if (old_types == new_types) return;
@@ -131,7 +174,7 @@ class HistoryEditor {
       if (new_type != new_types.end() && new_type->second == old_type) continue;
       ColumnHistory& column = object.columns[name];
       select_version(column, old_type);
-      if (new_type != new_types.end()) alter_type(column, new_type->second);
+      if (new_type != new_types.end()) alter_type(column, new_type->second, feature_level_);
     }
     for (auto& [name, column] : object.columns) {
       const auto new_type = new_types.find(name);
@@ -144,6 +187,7 @@ class HistoryEditor {
 
   TypeHistory& history_;
   const uint64_t change_count_;
+  const uint16_t feature_level_;
 };
 
 }  // namespace
@@ -156,7 +200,7 @@ const ObjectHistory* TypeHistory::find_object(const Key& key) const {
 void record_type_changes(const Schema& old_schema, Schema& new_schema) {
   if (new_schema.type_history == nullptr) return;
   auto history = std::make_shared<TypeHistory>(*new_schema.type_history);
-  HistoryEditor editor(*history, new_schema.change_count);
+  HistoryEditor editor(*history, new_schema);
   // A new keyspace has no objects.
   const KeyspaceSchema empty_keyspace;
   for (const auto& [name, old_keyspace] : old_schema.keyspaces) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/cql_type.h"
+#include "model/ids.h"
 
 // The types that the names of a schema have had. A client encodes values for the types at the time
 // of its PREPARE, so statement ids include the type versions of the names that they use.
@@ -19,7 +20,9 @@ struct TypeVersion {
   CqlType latest_type;  // Without is_frozen, which does not affect the wire form.
   // The index of each name that a field has had, by the path of its user type and that name.
   std::map<std::pair<std::vector<uint32_t>, std::string>, uint32_t> field_indexes;
-  WIDECORE_FIELDS(latest_type, field_indexes)
+  // The changes that have renamed fields, from feature level 3 on. Earlier ones keep statement ids.
+  uint32_t rename_count = 0;
+  WIDECORE_FIELDS(latest_type, field_indexes, rename_count)
 };
 
 struct ColumnHistory {
@@ -44,13 +47,20 @@ struct ObjectHistory {
 
 struct TypeHistory {
   static constexpr size_t kMaxDroppedObjectCount = 1000;
+  // Below this Schema::feature_level, neither rename_count nor dropped_column_ids is recorded.
+  static constexpr uint16_t kExtendedFeatureLevel = 3;
 
   enum class ObjectKind : uint8_t { table, user_type };
   using Key = std::tuple<ObjectKind, std::string, std::string>;  // With keyspace and name.
 
+  using ColumnIdRange = std::pair<ColumnId, ColumnId>;  // Excludes its end.
+
   std::map<Key, std::shared_ptr<const ObjectHistory>> objects;
   uint64_t evicted_count = 0;
-  WIDECORE_FIELDS(objects, evicted_count)
+  // The ids of the columns that were dropped before the DROP or TRUNCATE of their table, for a node
+  // that has missed both. It has the last kMaxDroppedObjectCount such tables, the oldest first.
+  std::vector<std::pair<TableId, std::vector<ColumnIdRange>>> dropped_column_ids;
+  WIDECORE_FIELDS(objects, evicted_count, dropped_column_ids)
 
   // Returns nullptr if the generation and all type versions of the object are 0.
   const ObjectHistory* find_object(const Key& key) const;

@@ -34,6 +34,25 @@ std::vector<TableId> list_table_ids(const Schema& schema) {
   return table_ids;
 }
 
+// This node may have missed the last changes of `table`, which `schema` no longer has.
+std::shared_ptr<const TableSchema> remove_dropped_columns(std::shared_ptr<const TableSchema> table,
+                                                          const Schema& schema) {
+  if (schema.type_history == nullptr) return table;
+  const auto& ids_by_table = schema.type_history->dropped_column_ids;
+  const auto dropped = std::ranges::find_if(
+      ids_by_table, [&](const auto& entry) { return entry.first == table->table_id; });
+  if (dropped == ids_by_table.end()) return table;
+  auto result = std::make_shared<TableSchema>(*table);
+  for (const auto& [start, end] : dropped->second) {
+    std::erase_if(result->columns, [&](const ColumnSchema& column) {
+      return column.id >= start && column.id < end;
+    });
+  }
+  result->static_count =
+      std::ranges::count(result->columns, ColumnKind::static_column, &ColumnSchema::kind);
+  return result;
+}
+
 DroppedTable describe_dropped_table(const KeyspaceSchema& keyspace,
                                     const std::shared_ptr<const TableSchema>& table,
                                     WallSeconds drop_time) {
@@ -136,7 +155,8 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   for (const auto& [keyspace_name, keyspace] : state_.schema.keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!needs_snapshot(*table)) continue;
-      state_.tables.push_back(describe_dropped_table(*keyspace, table, drop_time));
+      state_.tables.push_back(
+          describe_dropped_table(*keyspace, remove_dropped_columns(table, schema), drop_time));
       state_.tables.back().intact_placement_epoch = intact_epoch;
       for (const convergence::Loss& loss :
            node_.get_services().recovery->get_context().state.losses) {

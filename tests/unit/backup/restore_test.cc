@@ -196,7 +196,6 @@ TEST_F(RestoreTest, ColumnThatWasDroppedBetweenSnapshotsIsNotComplete) {
   EXPECT_OK(run_command(0, "check-restore"));
 }
 
-// A known issue: the automatic snapshot has the last schema that its node applied.
 TEST_F(RestoreTest, NodeThatMissedAColumnDropRevivesNoValueOfADroppedTable) {
   create_table(1);
   cluster_.get_machine(2).cut_power();
@@ -208,7 +207,7 @@ TEST_F(RestoreTest, NodeThatMissedAColumnDropRevivesNoValueOfADroppedTable) {
   restore_backup("dropped-ks-t-1");
   const std::vector<std::string> rows = select_rows(kSelectAll);
   ASSERT_THAT(rows, SizeIs(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows[0], R"({"k": 0, "v": null})"), "rows[0]");
+  EXPECT_EQ(rows[0], R"({"k": 0, "v": null})");
 }
 
 TEST_F(RestoreTest, DefaultNamesFormOneBackupIfSomeAreEqual) {
