@@ -15,7 +15,10 @@ A snapshot first catches up with the metadata log. At its end, every core checks
 that was recovered meanwhile, with which another independent model revived deleted rows.
 
 A drop between the snapshots of two nodes is invisible to both. So the receipt of a restore lists the snapshot's column ids, and
-`check-restore` names a column that only some snapshots have. That also covers the automatic snapshot of a node that was down.
+`check-restore` names a column that only some snapshots have.
+
+A node that missed the drop of a column and then of its table wrote the automatic snapshot with its own last schema, and a restore returned the column.
+From feature level 3, the type history has the dropped column ids of the last 1,000 dropped or truncated tables that had any, and the snapshot's schema omits them.
 
 ## Cost
 
@@ -23,5 +26,5 @@ A drop between the snapshots of two nodes is invisible to both. So the receipt o
 
 ## Tests
 
-`SnapshotTest.FailsIf*`, `SnapshotTest.NodeThatMayHaveMissedADropSavesNoIntactSnapshot` and
+`SnapshotTest.FailsIf*`, `SnapshotTest.NodeThatMayHaveMissedADropSavesNoIntactSnapshot`, `RestoreTest.NodeThatMissedAColumnDropRevivesNoValueOfADroppedTable` and
 `RestoreTest.ColumnThatWasDroppedBetweenSnapshotsIsNotComplete`.

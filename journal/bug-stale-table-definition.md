@@ -19,7 +19,12 @@ and the error of a refused write says which of three cases holds:
 | May be stored, without a known lease: a hedged forward, or a batch with another table | It is converted if its meaning is unchanged, and fails otherwise. |
 
 **Cost.** Adding a column or field needs a replica in every quorum, as a `DROP` does, so it times out beside a dead datacenter. A restarted
-replica makes every coordinator with an older epoch fetch it. A write at `ONE` on an isolated node [still uses the old definition](metadata-fence.md#writes-below-a-quorum).
+replica makes every coordinator with an older epoch fetch it.
+
+**Isolated nodes.** An isolated replica acknowledged writes at `ONE` with the old default TTL or names after the `ALTER` had succeeded.
+[No fence can reach it](metadata-fence.md#writes-below-a-quorum), so `RENAME` and `default_time_to_live` now succeed only when all replicas have saved them, and are refused
+while one is down. The old name of an unconfirmed `RENAME` counts as dropped. Tests: `MissedRemovalTest.DefaultTtlDoesNotChangeBesideAnIsolatedNode`,
+`RedefinitionOfWritesIsRefusedWhileAReplicaIsDown` and `OldNameOfAnUnconfirmedRenameIsNotCreatedAgain`.
 
 **Tests.** `MissedRemovalLevelTest.WriteDoesNotGetARemovedDefaultTtl`, `WriteGetsANewDefaultTtl` and `WriteFollowsAFieldNameToAnotherField`,
 `MissedRemovalTest.ReadKnowsAnAddedField` and its neighbours, and the default TTLs of the simulation's `table_change`.

@@ -19,7 +19,8 @@ names such a column is valid on only one side of the change.
 | Hold until all replicas have it | One machine that fails at that moment would stop the table. |
 
 **Cost.** The table's requests pause until the nodes have saved the change, and for 30 ms more if one is down. Such a change is refused while
-a quorum is down. If a quorum fails in the seconds before its detection, the whole table is unavailable until one of its replicas returns or is removed.
+a quorum is down. The proposer asks all nodes first, because the failure detector takes seconds (`RemovalBarrierTest.QuorumThatHasJustFailedLeavesNoTableHeld`).
+If a quorum fails after that query, or cannot save the change, the whole table is unavailable until one of its replicas returns or is removed.
 
 **Tests.** `TruncationOrderTest.*`, `RemovalBarrierTest.TableIsHeldAcrossARestartUntilEveryQuorumHasItsRedefinition`, and the order of
 surviving rows in the simulation's final scan.

@@ -13,5 +13,5 @@ itself and writes at `ONE` stay available. The check follows the log's barrier, 
 
 **Tests.** `MissedRemovalLevelTest.WriteReachesARecreatedTable` and `WriteReachesAColumnThatWasAddedAgain`.
 
-**Open.** Version 0.2.0 does not record the name of a dropped column. If a replica still lacks that `DROP` at the upgrade, adding the column again waits only
-for quorums. `test_column_dropped_before_the_upgrade_needs_all_replicas_to_be_added` is an expected failure.
+**Columns that 0.2.0 dropped.** That version's pending removals lack the column's name, so adding the column again waited only for quorums. Below feature level 2,
+any pending removal of the table now counts for a name that is in the table's type history. Test: `test_column_dropped_before_the_upgrade_needs_all_replicas_to_be_added`.

@@ -55,7 +55,7 @@ a write at `ONE` from its own log before the refusals arrived, and the write was
 | Refuse writes without a lease from the metadata quorum | Exact, but an isolated node refuses `ONE`. |
 | After healing, convert the logged writes that are dated after the removal | A skewed clock resurrects truncated rows, and another column type has no conversion. It also needs the removal's time in the replicated state. Not built. |
 | **A lease from a majority of the range, skipped if none answers** | Covers every node that reaches its peers. Chosen for all removals. |
-| **The removal waits for all replicas** | Exact. Chosen for `TRUNCATE`, as in 0.1.0. |
+| **The removal waits for all replicas** | Exact. Chosen for `TRUNCATE`, as in 0.1.0, and for renames and the default TTL. |
 
 If a majority accepts the definition after time *t*, the barrier had not passed at *t*. The barrier then waits for longer than a lease, so
 a write that starts within the lease precedes the removal's success. That wait is what keeps the lease short: 25 ms. The query precedes
@@ -64,11 +64,11 @@ the log write, so a refused write at `ONE` stores nothing.
 **Wrong guess:** that `TRUNCATE` needed all replicas only for lack of a gate. With a quorum it succeeded beside an isolated node, whose later
 writes at `ONE` were then lost.
 
-What remains is a `DROP`, a rename or a new default TTL beside an isolated node. That node gets the same messages whether its write at `ONE`
+A lease does not cover an isolated node. That node gets the same messages whether its write at `ONE`
 precedes the change or follows it, and so do the others. The first history must use the old definition and the second the new one. So without
-trusting clocks, either `ONE` or the change has to be unavailable during the isolation, or the write is ordered before the change. A schema that
-can change while a machine is dead was judged the more important. Only the [creation of a dropped name](bug-write-to-recreated-name.md) waits.
-`MissedRemovalTest.IsolatedNodeStillUsesTheOldDefaultTtlAtOne` is an expected failure that shows the rest.
+trusting clocks, either `ONE` or the change has to be unavailable during the isolation, or the write is ordered before the change.
+That order is harmless for a `DROP`, which discards the write either way, as long as the [creation of the dropped name](bug-write-to-recreated-name.md) waits.
+After a rename or a new default TTL it would store other data, so those wait for all replicas.
 
 ## Waiting for queue space
 

@@ -63,9 +63,11 @@ void ClusterService::add_liveness_listener(LivenessListener listener) {
   liveness_listeners_.push_back(std::move(listener));
 }
 
-Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondition precondition) {
-  co_return co_await run_on_controller_core(
-      [&] { return controller_->get_log_client().change_schema(change, precondition); });
+Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondition precondition,
+                                             std::optional<int64_t> client_timestamp) {
+  co_return co_await run_on_controller_core([&] {
+    return controller_->get_log_client().change_schema(change, precondition, client_timestamp);
+  });
 }
 
 Task<Result<>> ClusterService::change_topology(TopologyChange change) {

@@ -81,9 +81,11 @@ class ClusterService {
   // that this change, or an earlier one of the same tables, has ended: see RemovalBarrier.
   // Errors: those of `precondition` and of apply_schema_change(), unchanged.
   //         invalid_configuration: see apply_schema_change() in cluster/topology_change.h.
-  //         unavailable: nothing was applied: no metadata quorum, or too few replicas.
+  //         unavailable: nothing was applied: no metadata quorum, too few replicas, or a DROP or
+  //         TRUNCATE whose `client_timestamp` shows that a later statement has overtaken it.
   //         timeout: the change may or may not be applied, or too few replicas confirmed a removal.
-  Task<Result<>> change_schema(SchemaChange change, SchemaPrecondition precondition = {});
+  Task<Result<>> change_schema(SchemaChange change, SchemaPrecondition precondition = {},
+                               std::optional<int64_t> client_timestamp = {});
 
   // Whether this core has a TableChange::redefinition of the table, but some quorum may still
   // accept the old definition. No request for the table may start meanwhile.

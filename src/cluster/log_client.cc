@@ -1,15 +1,37 @@
 #include "cluster/log_client.h"
 
 #include "model/schema_size.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cluster {
 namespace {
 
 constexpr Duration kLeaderRetryDelay = 50ms;
 constexpr Duration kUpgradeCheckInterval = 1s;
+// A statement whose client timestamp is more recent is not compared with those of other clients.
+constexpr Duration kMaxUncheckedStatementAge = 2s;
 
 std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
   return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
+}
+
+// The client of a delayed DROP or TRUNCATE may have repeated it and written data. The timestamps of
+// one client are ordered whatever its clock error is.
+Result<> check_statement_order(const MetadataState& state, const SchemaChange& change,
+                               std::optional<int64_t> client_timestamp) {
+  if (!client_timestamp ||
+      *client_timestamp >= get_wall_microseconds() - to_microseconds(kMaxUncheckedStatementAge)) {
+    return {};
+  }
+  const bool is_superseded = std::ranges::any_of(state.outcomes, [&](const ChangeOutcome& other) {
+    return other.client_timestamp >= client_timestamp && other.is_discarded_by(change);
+  });
+  if (!is_superseded || !state.evaluate_change(change, state.epoch + 1)) return {};
+  return make_error(ErrorCode::unavailable,
+                    "a schema statement with the same or a later client timestamp than {} has "
+                    "changed the same object, so this one was not applied; it was delayed or "
+                    "repeated, or the client's clock is slow",
+                    *client_timestamp);
 }
 
 }  // namespace
@@ -68,7 +90,8 @@ void LogClient::start() {
 }
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change,
-                                        const SchemaPrecondition& precondition) {
+                                        const SchemaPrecondition& precondition,
+                                        std::optional<int64_t> client_timestamp) {
   co_await try_start_type_history(get_monotonic_time() + RaftDriver::kRequestTimeout);
   if (defines_type_kind(change, TypeKind::vector)) {
     CO_RETURN_IF_ERROR(co_await check_vector_support());
@@ -78,8 +101,9 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change,
     CO_RETURN_IF_ERROR(co_await removal_barrier_.check_replicas_are_up(truncation->target));
   }
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
-                      co_await decide_schema_change(change, precondition, deadline));
+  CO_ASSIGN_OR_RETURN(
+      const ChangeOutcome outcome,
+      co_await decide_schema_change(change, precondition, client_timestamp, deadline));
   const uint64_t change_count = replica_.get_state().schema->change_count;
   co_await failure_detector_.wait_for_schema_agreement(
       change_count, get_monotonic_time() + options_.schema_agreement_timeout);
@@ -276,15 +300,20 @@ Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
 // It waits for replicas without `change_mutex_`, so that other changes proceed.
 Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& change,
                                                             const SchemaPrecondition& precondition,
+                                                            std::optional<int64_t> client_timestamp,
                                                             MonotonicTime deadline) {
   const ProposalCheck check = [&]() -> Task<Result<>> {
     if (precondition) CO_RETURN_IF_ERROR(precondition(*replica_.get_state().schema));
     CO_RETURN_IF_ERROR(check_schema_growth(*replica_.get_state().schema, change));
+    CO_RETURN_IF_ERROR(check_statement_order(replica_.get_state(), change, client_timestamp));
     co_return co_await removal_barrier_.check_change(change);
   };
   while (true) {
     Result<ChangeOutcome> outcome =
-        co_await decide_or_extend<AlterKeyspace>(change, deadline, check);
+        co_await decide_or_extend<AlterKeyspace>(change, deadline, check, client_timestamp);
+    if (outcome && outcome->error_code == ErrorCode::not_ready) {
+      outcome = std::unexpected(outcome->get_result().error());
+    }
     if (outcome || outcome.error().code != ErrorCode::not_ready) co_return outcome;
     if (get_monotonic_time() + RaftDriver::kRequestTimeout >= deadline) {
       outcome.error().code = ErrorCode::unavailable;
@@ -296,12 +325,15 @@ Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& 
 
 template <typename Change>
 Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, MonotonicTime deadline,
-                                                     ProposalCheck check) {
+                                                     ProposalCheck check,
+                                                     std::optional<int64_t> client_timestamp) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire(1, deadline);
   if (!permit) {
     co_return make_error(ErrorCode::unavailable, "earlier schema changes are still waiting");
   }
   CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  // Entries that are applied while `check` waits are concurrent with the command.
+  const Epoch base_epoch = replica_.get_epoch();
   if (check) CO_RETURN_IF_ERROR(co_await check());
   const MetadataState& state = replica_.get_state();
   // The barrier makes a rejection linearizable without an entry.
@@ -311,7 +343,10 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   if (!checked) {
     co_return ChangeOutcome{{}, state.epoch, checked.error().code, checked.error().message};
   }
-  const ChangeCommand<Change> command{generate_uuid(get_random()), state.epoch, change};
+  // A fast clock must not make the statements of other clients look delayed.
+  if (client_timestamp) client_timestamp = std::min(*client_timestamp, get_wall_microseconds());
+  const ChangeCommand<Change> command{generate_uuid(get_random()), base_epoch, change,
+                                      client_timestamp};
   const ProposalRequest request{.command = encode_command(command)};
   while (true) {
     const Result<> proposal = co_await call_leader(request, deadline);
@@ -325,11 +360,12 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
 
 template <typename Operation, typename Change>
 Task<Result<ChangeOutcome>> LogClient::decide_or_extend(const Change& change,
-                                                        MonotonicTime deadline,
-                                                        ProposalCheck check) {
+                                                        MonotonicTime deadline, ProposalCheck check,
+                                                        std::optional<int64_t> client_timestamp) {
   const Operation* operation = std::get_if<Operation>(&change);
   while (true) {
-    CO_ASSIGN_OR_RETURN(ChangeOutcome outcome, co_await decide_change(change, deadline, check));
+    CO_ASSIGN_OR_RETURN(ChangeOutcome outcome,
+                        co_await decide_change(change, deadline, check, client_timestamp));
     if (!operation || !outcome.error_code || !replica_.get_topology().transition) co_return outcome;
     if (replica_.get_topology().is_moving_data()) {
       CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*operation}, deadline));

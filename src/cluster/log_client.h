@@ -25,7 +25,8 @@ class LogClient {
   void start();
 
   // See ClusterService.
-  Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition);
+  Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition,
+                               std::optional<int64_t> client_timestamp);
   Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> catch_up_with_log();
 
@@ -58,15 +59,18 @@ class LogClient {
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   Task<Result<ChangeOutcome>> decide_schema_change(const SchemaChange& change,
                                                    const SchemaPrecondition& precondition,
+                                                   std::optional<int64_t> client_timestamp,
                                                    MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline,
-                                            ProposalCheck check = {});
+                                            ProposalCheck check = {},
+                                            std::optional<int64_t> client_timestamp = {});
   // Like decide_change(), but an `Operation` extends a running transition, or waits for its
   // cleanup.
   template <typename Operation, typename Change>
   Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline,
-                                               ProposalCheck check = {});
+                                               ProposalCheck check = {},
+                                               std::optional<int64_t> client_timestamp = {});
   // Refuses `extension` unless every node has confirmed that its version can apply it.
   Task<Result<ChangeOutcome>> decide_extension(ExtendTransition extension, MonotonicTime deadline);
 

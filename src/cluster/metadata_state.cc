@@ -9,12 +9,37 @@ namespace widecore::cluster {
 namespace {
 
 constexpr uint16_t kHistoryFeatureLevel = 2;
+constexpr uint16_t kOutcomeTargetFeatureLevel = 3;
+
+Result<MetadataVersion> evaluate_command(const MetadataState& state,
+                                         const ChangeCommand<TopologyChange>& command,
+                                         ChangeOutcome& /*outcome*/) {
+  return state.evaluate_change(command.change, state.epoch);
+}
+
+// The network may have delayed `command` until its client repeated the statement and wrote data. A
+// proposer that is still waiting checks the statement again.
+Result<MetadataVersion> evaluate_command(const MetadataState& state, const SchemaCommand& command,
+                                         ChangeOutcome& outcome) {
+  Result<MetadataVersion> version = state.evaluate_change(command.change, state.epoch);
+  if (!version || state.schema->feature_level < kOutcomeTargetFeatureLevel) return version;
+  for (const ChangeOutcome& other : state.outcomes) {
+    if (other.epoch > command.base_epoch && other.is_discarded_by(command.change)) {
+      return make_error(
+          ErrorCode::not_ready,
+          "the statement was not applied, because of concurrent changes of its target");
+    }
+  }
+  outcome.target = find_change_target(command.change);
+  outcome.client_timestamp = command.client_timestamp;
+  return version;
+}
 
 template <typename Change>
 void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
   if (command.base_epoch < state.evicted_epoch || state.find_outcome(command.request_id)) return;
   ChangeOutcome outcome{command.request_id, state.epoch};
-  if (Result<MetadataVersion> version = state.evaluate_change(command.change, state.epoch)) {
+  if (Result<MetadataVersion> version = evaluate_command(state, command, outcome)) {
     state.schema = std::move(version->schema);
     state.topology = std::move(version->topology);
   } else {
@@ -64,6 +89,13 @@ void apply_command(MetadataState& state, const IncarnationCommand& command) {
 Result<> ChangeOutcome::get_result() const {
   if (!error_code) return {};
   return std::unexpected(Error{*error_code, error_message});
+}
+
+bool ChangeOutcome::is_discarded_by(const SchemaChange& change) const {
+  if (!target || !discards_data(change)) return false;
+  const QualifiedName discarded = find_change_target(change).value();
+  return discarded.keyspace == target->keyspace &&
+         (discarded.name.empty() || discarded.name == target->name);
 }
 
 Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {

@@ -18,7 +18,9 @@ struct ChangeCommand {
   Uuid request_id;
   Epoch base_epoch = 0;  // Before every copy of this command.
   Change change;
-  WIDECORE_FIELDS(request_id, base_epoch, change)
+  // Of the client's request, in Unix microseconds. It is only copied to the outcome.
+  std::optional<int64_t> client_timestamp{};
+  WIDECORE_FIELDS(request_id, base_epoch, change, client_timestamp)
 };
 
 using SchemaCommand = ChangeCommand<SchemaChange>;
@@ -60,9 +62,14 @@ struct ChangeOutcome {
   Epoch epoch = 0;
   std::optional<ErrorCode> error_code;
   std::string error_message;
-  WIDECORE_FIELDS(request_id, epoch, error_code, error_message)
+  // Only a schema change that was applied at feature level 3 or higher has these.
+  std::optional<QualifiedName> target{};
+  std::optional<int64_t> client_timestamp{};
+  WIDECORE_FIELDS(request_id, epoch, error_code, error_message, target, client_timestamp)
 
   Result<> get_result() const;
+  // Whether `change` discards data of `target`, so that it must not be reordered with this change.
+  bool is_discarded_by(const SchemaChange& change) const;
 };
 
 struct MetadataState {

@@ -25,6 +25,28 @@ std::vector<ReplicationSettings> list_placements(const MetadataVersion& version,
   return removal.placements;
 }
 
+// `type` is a later form of `old_type`.
+void collect_renamed_fields(const CqlType& old_type, const CqlType& type,
+                            std::set<std::string>& old_names) {
+  const size_t count = std::min(old_type.parameters.size(), type.parameters.size());
+  for (size_t index = 0; index < count; ++index) {
+    if (type.kind == TypeKind::user_type &&
+        old_type.field_names[index] != type.field_names[index]) {
+      old_names.insert(old_type.field_names[index]);
+    }
+    collect_renamed_fields(old_type.parameters[index], type.parameters[index], old_names);
+  }
+}
+
+// Version 0.2.0 records the name of a dropped column only in the type history.
+bool may_be_dropped_by_earlier_version(const Schema& schema, const QualifiedName& table,
+                                       const std::string& column) {
+  if (schema.feature_level >= kFenceFeatureLevel || schema.type_history == nullptr) return false;
+  const ObjectHistory* history = schema.type_history->find_object(
+      {TypeHistory::ObjectKind::table, table.keyspace, table.name});
+  return history != nullptr && history->columns.contains(column);
+}
+
 // Describes what has happened to `old_table`, except for the placements. `table` has its name in
 // `new_schema`, or is null.
 std::optional<Removal> find_removal(const Schema& old_schema, const TableSchema& old_table,
@@ -35,8 +57,13 @@ std::optional<Removal> find_removal(const Schema& old_schema, const TableSchema&
   Removal removal{table->version};
   if (change == TableChange::redefinition) removal.held_change_count = table->version;
   for (const ColumnSchema& column : old_table.columns) {
-    if (find_column_by_id(*table, column.id) == nullptr)
+    const ColumnSchema* successor = find_column_by_id(*table, column.id);
+    if (successor == nullptr || successor->name != column.name) {
       removal.dropped_columns.insert(column.name);
+    }
+    if (successor != nullptr && table->uuid == old_table.uuid) {
+      collect_renamed_fields(column.type, successor->type, removal.dropped_columns);
+    }
   }
   return removal;
 }
@@ -75,25 +102,6 @@ uint64_t get_held_change_count(const PendingRemovals& pending, const std::string
   if (removals == pending.by_keyspace.end()) return 0;
   const auto removal = removals->second.find(table);
   return removal == removals->second.end() ? 0 : removal->second.held_change_count;
-}
-
-template <typename T, typename... Candidates>
-constexpr bool kIsAnyOf = (std::is_same_v<T, Candidates> || ...);
-
-// The name is empty for a whole keyspace.
-std::optional<QualifiedName> find_target(const SchemaChange& change) {
-  return std::visit(
-      []<typename Change>(const Change& body) -> std::optional<QualifiedName> {
-        if constexpr (kIsAnyOf<Change, CreateTable, AlterTable, DropTable, TruncateTable,
-                               AlterType>) {
-          return body.target;
-        } else if constexpr (kIsAnyOf<Change, CreateKeyspace, DropKeyspace>) {
-          return QualifiedName{.keyspace = body.keyspace};
-        } else {
-          return std::nullopt;
-        }
-      },
-      change);
 }
 
 }  // namespace
@@ -161,7 +169,7 @@ void PendingRemovals::merge_peer_removals(const PendingRemovals& peer, uint64_t 
 
 std::vector<Removal> PendingRemovals::list_removals(const SchemaChange& change,
                                                     const Schema& schema) const {
-  const std::optional<QualifiedName> target = find_target(change);
+  const std::optional<QualifiedName> target = find_change_target(change);
   if (!target) return {};
   return select_removals(*this, target->keyspace, [&](const std::string& name, const Removal&) {
     if (!std::holds_alternative<AlterType>(change)) {
@@ -178,6 +186,17 @@ std::vector<Removal> PendingRemovals::list_drops_of_created_names(const SchemaCh
       std::holds_alternative<CreateTable>(change)) {
     return list_removals(change, schema);
   }
+  if (const auto* type = std::get_if<AlterType>(&change); type && !type->added_fields.empty()) {
+    const QualifiedName& target = type->target;
+    return select_removals(
+        *this, target.keyspace, [&](const std::string& name, const Removal& drop) {
+          const auto table = schema.find_table(target.keyspace, name);
+          return table != nullptr && has_user_type(*table, target.name) &&
+                 std::ranges::any_of(type->added_fields, [&](const ColumnDefinition& field) {
+                   return drop.dropped_columns.contains(field.name);
+                 });
+        });
+  }
   const auto* alteration = std::get_if<AlterTable>(&change);
   if (alteration == nullptr || alteration->added_columns.empty()) return {};
   const QualifiedName& target = alteration->target;
@@ -185,7 +204,9 @@ std::vector<Removal> PendingRemovals::list_drops_of_created_names(const SchemaCh
   return select_removals(*this, target.keyspace, [&](const std::string& name, const Removal& drop) {
     return name == target.name &&
            std::ranges::any_of(alteration->added_columns, [&](const ColumnDefinition& column) {
-             return drop.dropped_columns.contains(column.name) && !table->find_column(column.name);
+             return !table->find_column(column.name) &&
+                    (drop.dropped_columns.contains(column.name) ||
+                     may_be_dropped_by_earlier_version(schema, target, column.name));
            });
   });
 }

@@ -20,7 +20,7 @@ struct Removal {
   // If not 0, the table is held: its requests wait until no quorum lacks the schema with this
   // count, which has a TableChange::redefinition. So two meanings of a statement never alternate.
   uint64_t held_change_count = 0;
-  std::set<std::string> dropped_columns{};
+  std::set<std::string> dropped_columns{};  // Also the old names of renamed columns and fields.
   WIDECORE_FIELDS(change_count, placements, held_change_count, dropped_columns)
 
   bool operator==(const Removal&) const = default;

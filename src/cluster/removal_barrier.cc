@@ -45,6 +45,31 @@ bool drops_or_renames(const SchemaChange& change) {
   return type == nullptr || !type->renamed_fields.empty();
 }
 
+// Returns what all replicas must save before `change` succeeds, if it sets the names or the
+// default TTL with which writes are evaluated. `pending` and `version` are from after `change`. A
+// repetition changes nothing, so the earlier removals of its tables count too.
+std::optional<Removal> find_write_redefinition(const SchemaChange& change,
+                                               const PendingRemovals& pending,
+                                               const MetadataVersion& version) {
+  const KeyspaceSchema* keyspace = nullptr;
+  if (const auto* table = std::get_if<AlterTable>(&change);
+      table &&
+      (!table->renamed_columns.empty() || table->options.contains("default_time_to_live"))) {
+    keyspace = version.schema->find_keyspace(table->target.keyspace);
+  } else if (const auto* type = std::get_if<AlterType>(&change);
+             type && !type->renamed_fields.empty()) {
+    keyspace = version.schema->find_keyspace(type->target.keyspace);
+  }
+  if (keyspace == nullptr) return std::nullopt;
+  Removal redefinition;
+  for (const Removal& removal : pending.list_removals(change, *version.schema)) {
+    redefinition.change_count = std::max(redefinition.change_count, removal.change_count);
+  }
+  if (redefinition.change_count == 0) return std::nullopt;
+  add_keyspace_placements(redefinition, *version.topology, *keyspace);
+  return redefinition;
+}
+
 std::string format_addresses(const Topology& topology, std::span<const NodeId> ids) {
   std::vector<std::string> addresses;
   for (const NodeId id : ids)
@@ -167,9 +192,28 @@ Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
                          "DROP, TRUNCATE and RENAME are refused until all nodes have been upgraded "
                          "from 0.1.0, and have been up at the same time");
   }
+  if (const auto* type = std::get_if<AlterType>(&change);
+      type && !type->renamed_fields.empty() &&
+      state.schema->feature_level < TypeHistory::kExtendedFeatureLevel) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "renaming a field is refused until all nodes have been upgraded to 0.3.0, "
+                         "and have been up at the same time");
+  }
   for (const Removal& drop :
        replica_.get_removals().list_drops_of_created_names(change, *state.schema)) {
     CO_RETURN_IF_ERROR(co_await check_drop_is_saved(drop));
+  }
+  if (const auto redefinition = find_write_redefinition(change, pending, *version)) {
+    const std::string replicas = co_await format_replicas(*redefinition, [&](NodeId id) {
+      return !failure_detector_.is_node_up(id) &&
+             !failure_detector_.has_schema(id, redefinition->change_count);
+    });
+    if (!replicas.empty()) {
+      co_return make_error(ErrorCode::unavailable,
+                           "RENAME and default_time_to_live need all replicas, but these are "
+                           "down: {}; start or remove them",
+                           replicas);
+    }
   }
   for (const Removal& redefinition : pending.list_redefinitions()) {
     if (redefinition.change_count != version->schema->change_count) continue;
@@ -178,18 +222,50 @@ Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
   co_return Result<>();
 }
 
+// The failure detector needs seconds, and a quorum that has failed meanwhile would leave the tables
+// held.
 Task<Result<>> RemovalBarrier::check_quorums_are_up(const Removal& redefinition) {
-  const auto is_down = [&](NodeId id) { return !failure_detector_.is_node_up(id); };
-  if (select_participants(replica_.get_topology(), is_down).empty()) co_return Result<>();
+  const std::set<NodeId> unreachable_nodes = co_await list_unreachable_nodes();
+  if (unreachable_nodes.empty()) co_return Result<>();
   co_await query_fence_support();
   const Placements placements = co_await compute_placements(redefinition);
-  const std::vector<NodeId> quorum = co_await find_unfenced_quorum(
-      placements, [&](NodeId id) { return !is_down(id) && has_fence_support(id); });
+  const std::vector<NodeId> quorum = co_await find_unfenced_quorum(placements, [&](NodeId id) {
+    return !unreachable_nodes.contains(id) && has_fence_support(id);
+  });
   if (quorum.empty()) co_return Result<>();
-  co_return make_error(ErrorCode::unavailable,
+  const bool may_be_slow = std::ranges::any_of(quorum, [&](NodeId id) {
+    return unreachable_nodes.contains(id) && failure_detector_.is_node_up(id);
+  });
+  co_return make_error(may_be_slow ? ErrorCode::not_ready : ErrorCode::unavailable,
                        "the change needs a replica in every quorum, but these replicas form one "
-                       "and are down or run an older version: {}; start, upgrade or remove them",
+                       "and are unreachable or run an older version: {}; start, upgrade or remove "
+                       "them",
                        format_addresses(*placements.topology, quorum));
+}
+
+Task<std::set<NodeId>> RemovalBarrier::list_unreachable_nodes() {
+  std::set<NodeId> ids;
+  const auto query_node = [&](NodeId id, rpc::Endpoint endpoint) -> Task<> {
+    const Result<uint16_t> level =
+        co_await transport_.call(endpoint, FeatureLevelRequest(), kQueryTimeout);
+    if (level) co_return;
+    // An earlier version may refuse the request.
+    const ErrorCode code = level.error().code;
+    if (code == ErrorCode::timeout || code == ErrorCode::connection_failed) ids.insert(id);
+  };
+  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+  WaitGroup queries;
+  for (const NodeInfo& node : topology->nodes) {
+    if (!node.is_participant()) continue;
+    if (failure_detector_.is_node_up(node.id)) {
+      queries.spawn(query_node(node.id, node.get_endpoint()));
+    } else {
+      ids.insert(node.id);
+    }
+    co_await yield_if_needed();
+  }
+  co_await queries.wait();
+  co_return ids;
 }
 
 Task<Result<>> RemovalBarrier::check_drop_is_saved(const Removal& drop) {
@@ -212,6 +288,11 @@ Task<Result<>> RemovalBarrier::wait_for_removals(const SchemaChange& change,
   for (const Removal& removal :
        replica_.get_removals().list_removals(change, *replica_.get_state().schema)) {
     CO_RETURN_IF_ERROR(co_await wait_for_removal(removal, deadline));
+  }
+  const MetadataState& state = replica_.get_state();
+  if (const auto redefinition = find_write_redefinition(change, replica_.get_removals(),
+                                                        {state.schema, state.topology})) {
+    co_return co_await wait_for_all_replicas(*redefinition, "schema change", deadline);
   }
   co_return Result<>();
 }
@@ -248,8 +329,10 @@ Task<Result<>> RemovalBarrier::wait_for_removal(const Removal& removal, Monotoni
 }
 
 Task<Result<>> RemovalBarrier::check_replicas_are_up(const QualifiedName& table) {
-  const std::string replicas =
-      co_await format_replicas(table, [&](NodeId id) { return !failure_detector_.is_node_up(id); });
+  const std::optional<Removal> truncation = describe_truncation(table);
+  if (!truncation) co_return Result<>();
+  const std::string replicas = co_await format_replicas(
+      *truncation, [&](NodeId id) { return !failure_detector_.is_node_up(id); });
   if (replicas.empty()) co_return Result<>();
   co_return make_error(ErrorCode::unavailable,
                        "TRUNCATE needs all replicas of {}.{}, but these are down: {}; start or "
@@ -259,17 +342,24 @@ Task<Result<>> RemovalBarrier::check_replicas_are_up(const QualifiedName& table)
 
 Task<Result<>> RemovalBarrier::wait_for_all_replicas(const QualifiedName& table,
                                                      MonotonicTime deadline) {
-  const uint64_t change_count = replica_.get_state().schema->change_count;
+  const std::optional<Removal> truncation = describe_truncation(table);
+  if (!truncation) co_return Result<>();
+  co_return co_await wait_for_all_replicas(*truncation, "TRUNCATE", deadline);
+}
+
+Task<Result<>> RemovalBarrier::wait_for_all_replicas(Removal removal, std::string_view change_name,
+                                                     MonotonicTime deadline) {
   const MonotonicTime start_time = get_monotonic_time();
   while (true) {
-    const std::string replicas = co_await format_replicas(
-        table, [&](NodeId id) { return !failure_detector_.has_schema(id, change_count); });
+    const std::string replicas = co_await format_replicas(removal, [&](NodeId id) {
+      return !failure_detector_.has_schema(id, removal.change_count);
+    });
     if (replicas.empty()) co_return Result<>();
     if (get_monotonic_time() >= deadline) {
       co_return make_error(ErrorCode::timeout,
-                           "a TRUNCATE is committed, but these replicas have not confirmed it: {}; "
-                           "they truncate the table when they return",
-                           replicas);
+                           "a {} is committed, but these replicas have not confirmed it: {}; "
+                           "they apply it when they return",
+                           change_name, replicas);
     }
     co_await sleep_before_next_poll(start_time);
   }
@@ -286,13 +376,12 @@ Task<RemovalBarrier::Placements> RemovalBarrier::compute_placements(const Remova
   co_return placements;
 }
 
-Task<std::string> RemovalBarrier::format_replicas(const QualifiedName& table,
-                                                  NodePredicate is_selected) {
+std::optional<Removal> RemovalBarrier::describe_truncation(const QualifiedName& table) const {
   const Schema& schema = *replica_.get_state().schema;
-  if (!schema.find_table(table.keyspace, table.name)) co_return "";
-  Removal removal;
+  if (!schema.find_table(table.keyspace, table.name)) return std::nullopt;
+  Removal removal{schema.change_count};
   add_keyspace_placements(removal, replica_.get_topology(), *schema.find_keyspace(table.keyspace));
-  co_return co_await format_replicas(removal, std::move(is_selected));
+  return removal;
 }
 
 Task<std::string> RemovalBarrier::format_replicas(const Removal& removal,

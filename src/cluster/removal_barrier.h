@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "cluster/failure_detector.h"
@@ -9,9 +10,9 @@ namespace widecore::cluster {
 
 // Waits until no quorum can serve a coordinator that lacks a removal: every quorum of every range
 // must include a replica that has the removal on all cores and on disk, and so refuses the request.
-// A TRUNCATE and the creation of a dropped name wait for all replicas, because each of them
-// acknowledges writes at ONE by itself. Every node also runs the barrier in the background, to
-// release its held tables. Ownership: core 0.
+// A TRUNCATE, a RENAME, a new default TTL and the creation of a dropped name wait for all replicas,
+// because each of them acknowledges writes at ONE by itself. Every node also runs the barrier in
+// the background, to release its held tables. Ownership: core 0.
 class RemovalBarrier {
  public:
   RemovalBarrier(Transport& transport, MetadataReplica& replica, FailureDetector& failure_detector)
@@ -20,9 +21,9 @@ class RemovalBarrier {
   void start();
 
   // Call before `change` is proposed, once the replica has all committed entries.
-  // Errors: unavailable: replicas are down, so that tables would stay held, or so that one of them
-  //         lacks the DROP of a name that `change` creates.
-  //         not_ready: only replicas that are up lack that DROP.
+  // Errors: unavailable: replicas are down, so that tables would stay held, so that one of them
+  //         would lack a RENAME or a default TTL, or lacks the DROP of a name that `change`
+  //         creates. not_ready: only replicas that count as up lack that DROP, or do not answer.
   //         invalid_argument: `change` is unsafe while a node may run version 0.1.0.
   Task<Result<>> check_change(const SchemaChange& change);
 
@@ -50,12 +51,17 @@ class RemovalBarrier {
   // See PendingRemovals::merge_peer_removals().
   Task<> fetch_peer_removals();
   Task<Result<>> check_quorums_are_up(const Removal& redefinition);
+  // Returns the nodes that are down or do not answer now.
+  Task<std::set<NodeId>> list_unreachable_nodes();
   Task<Result<>> check_drop_is_saved(const Removal& drop);
   Task<Result<>> wait_for_removal(const Removal& removal, MonotonicTime deadline);
+  Task<Result<>> wait_for_all_replicas(Removal removal, std::string_view change_name,
+                                       MonotonicTime deadline);
 
   Task<Placements> compute_placements(const Removal& removal) const;
-  // These return the addresses of the replicas for which `is_selected` holds, as one string.
-  Task<std::string> format_replicas(const QualifiedName& table, NodePredicate is_selected);
+  // Returns the local change count with the placements of `table`, if that exists.
+  std::optional<Removal> describe_truncation(const QualifiedName& table) const;
+  // Returns the addresses of the replicas for which `is_selected` holds, as one string.
   Task<std::string> format_replicas(const Removal& removal, NodePredicate is_selected);
   // Asks the nodes that are up whether their version refuses all outdated requests.
   Task<> query_fence_support();

@@ -155,7 +155,8 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
     return execute_batch_statement(*services_, session.client_clock, arrival, std::move(statement),
                                    parameters, response);
   }
-  return execute_utility(*services_, arrival, std::move(statement), session, response);
+  return execute_utility(*services_, arrival, parameters.default_timestamp, std::move(statement),
+                         session, response);
 }
 
 Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& session,

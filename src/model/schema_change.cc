@@ -261,6 +261,9 @@ class SchemaEditor {
   std::shared_ptr<KeyspaceSchema> keyspace_;
 };
 
+template <typename T, typename... Candidates>
+constexpr bool kIsAnyOf = (std::is_same_v<T, Candidates> || ...);
+
 Uuid derive_next_version(const Uuid& version, const SchemaChange& change) {
   Random random(compute_hash(serialize(change), compute_hash(version.view())));
   return generate_uuid(random);
@@ -270,6 +273,28 @@ Uuid derive_next_version(const Uuid& version, const SchemaChange& change) {
 
 bool has_user_type(const TableSchema& table, std::string_view type_name) {
   return uses_type(table.columns, type_name);
+}
+
+std::optional<QualifiedName> find_change_target(const SchemaChange& change) {
+  return std::visit(
+      []<typename Change>(const Change& body) -> std::optional<QualifiedName> {
+        if constexpr (kIsAnyOf<Change, CreateTable, AlterTable, DropTable, TruncateTable,
+                               AlterType>) {
+          return body.target;
+        } else if constexpr (kIsAnyOf<Change, CreateKeyspace, DropKeyspace>) {
+          return QualifiedName{.keyspace = body.keyspace};
+        } else {
+          return std::nullopt;
+        }
+      },
+      change);
+}
+
+bool discards_data(const SchemaChange& change) {
+  const auto* table = std::get_if<AlterTable>(&change);
+  if (table != nullptr) return !table->dropped_columns.empty();
+  return std::holds_alternative<DropKeyspace>(change) ||
+         std::holds_alternative<DropTable>(change) || std::holds_alternative<TruncateTable>(change);
 }
 
 bool defines_type_kind(const SchemaChange& change, TypeKind kind) {

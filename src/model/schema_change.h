@@ -126,4 +126,9 @@ bool defines_type_kind(const SchemaChange& change, TypeKind kind);
 //         invalid_argument: any other invalid change.
 Result<Schema> apply_schema_change(const Schema& schema, const SchemaChange& change);
 
+// Returns the object whose data `change` can affect. The name is empty for a whole keyspace.
+std::optional<QualifiedName> find_change_target(const SchemaChange& change);
+// Whether `change` is a TRUNCATE, or drops a keyspace, a table or a column.
+bool discards_data(const SchemaChange& change);
+
 }  // namespace widecore

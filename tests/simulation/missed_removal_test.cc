@@ -5,6 +5,7 @@
 #include "cluster/cluster_service.h"
 #include "cql/query_processor.h"
 #include "protocol/handshake.h"
+#include "runtime/unix_time.h"
 #include "server/admin/health.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
@@ -24,6 +25,8 @@ constexpr std::string_view kSetDefaultTtl =
     "ALTER TABLE simulation.t WITH default_time_to_live = 5";
 constexpr std::string_view kResetDefaultTtl =
     "ALTER TABLE simulation.t WITH default_time_to_live = 0";
+// The protocol has timeouts only for reads and writes.
+constexpr ErrorCode kAlterTimeoutCode = ErrorCode::internal;
 
 template <typename Request>
 ByteBuffer make_frame(const Request& request) {
@@ -44,6 +47,10 @@ std::vector<ByteBuffer> make_query_frames(std::string_view pattern, size_t frame
     frames[index] = make_query_frame(fmt::format(fmt::runtime(pattern), index));
   }
   return frames;
+}
+
+bool needs_all_replicas(std::string_view change) {
+  return change.contains("default_time_to_live") || change.contains("RENAME");
 }
 
 size_t count_failures(std::span<const DirectReply> replies) {
@@ -82,6 +89,11 @@ class MissedRemovalTest : public testing::Test, protected ClusterFixture {
   void change_schema_during_pause(std::span<const std::string_view> changes) {
     cluster.get_machine(0).pause_process();
     cluster.isolate_node(0);
+    // A change that needs all replicas is committed only before node 0 is marked down.
+    if (needs_all_replicas(changes[0])) {
+      EXPECT_EQ(get_error_code(execute_query(1, changes[0])), kAlterTimeoutCode);
+      changes = changes.subspan(1);
+    }
     simulation.run_for(10s);
     for (const std::string_view change : changes) EXPECT_OK(execute_query(1, change));
     for (const size_t peer : {1, 2}) {
@@ -156,11 +168,11 @@ TEST_P(MissedRemovalLevelTest, WriteGetsANewDefaultTtl) {
 }
 
 TEST_P(MissedRemovalLevelTest, WriteFollowsAFieldNameToAnotherField) {
-  ASSERT_OK(execute_query(1, "CREATE TYPE simulation.u (score int)"));
+  ASSERT_OK(execute_query(1, "CREATE TYPE simulation.u (score int, new_score int)"));
   ASSERT_OK(execute_query(1, "ALTER TABLE simulation.t ADD scores u"));
   ASSERT_OK(execute_query(0, "UPDATE simulation.t SET scores.score = 1 WHERE id = 1"));
-  const std::string_view changes[] = {"ALTER TYPE simulation.u RENAME score TO old_score",
-                                      "ALTER TYPE simulation.u ADD score int"};
+  const std::string_view changes[] = {
+      "ALTER TYPE simulation.u RENAME score TO old_score AND new_score TO score"};
   change_schema_during_pause(changes);
   ASSERT_OK(execute_query(0, "UPDATE simulation.t SET scores.score = 2 WHERE id = 1", GetParam()));
   simulation.run_for(10s);
@@ -174,9 +186,8 @@ TEST_P(MissedRemovalLevelTest, WriteFollowsAFieldNameToAnotherField) {
 TEST_F(MissedRemovalTest, WriteFollowsExchangedClusteringColumns) {
   ASSERT_OK(
       execute_query(1, "CREATE TABLE simulation.r (k int, c int, d int, PRIMARY KEY (k, c, d))"));
-  const std::string_view changes[] = {"ALTER TABLE simulation.r RENAME c TO e",
-                                      "ALTER TABLE simulation.r RENAME d TO c",
-                                      "ALTER TABLE simulation.r RENAME e TO d"};
+  const std::string_view changes[] = {
+      "ALTER TABLE simulation.r RENAME c TO e AND d TO c AND e TO d"};
   change_schema_during_pause(changes);
   ASSERT_OK(execute_query(0, "INSERT INTO simulation.r (k, c, d) VALUES (0, 1, 2)"));
   EXPECT_EQ(count_rows_after_healing("SELECT k FROM simulation.r"), 1U);
@@ -227,14 +238,46 @@ TEST_F(MissedRemovalTest, UnloggedBatchWithAnUnchangedTableFailsInsteadOfUsingTh
   EXPECT_EQ(count_rows_after_healing(kSelectRow), 0U);
 }
 
-// An expected failure: see "Writes below a quorum" in journal/metadata-fence.md.
-TEST_F(MissedRemovalTest, IsolatedNodeStillUsesTheOldDefaultTtlAtOne) {
+TEST_F(MissedRemovalTest, DefaultTtlDoesNotChangeBesideAnIsolatedNode) {
   ASSERT_OK(execute_query(1, kSetDefaultTtl));
   simulation.run_for(1s);
   cluster.isolate_node(0);
+  EXPECT_EQ(get_error_code(execute_query(1, kResetDefaultTtl)), kAlterTimeoutCode);
+  EXPECT_EQ(get_error_code(execute_query(2, kResetDefaultTtl)), ErrorCode::unavailable);
+  EXPECT_OK(execute_query(1, kInsertRow));
+  cluster.end_isolations();
+  simulation.run_for(10s);
   ASSERT_OK(execute_query(1, kResetDefaultTtl));
+  cluster.isolate_node(0);
   ASSERT_OK(execute_query(0, kInsertRow, ConsistencyLevel::one));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U), "kSelectRow");
+  EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U);
+}
+
+TEST_F(MissedRemovalTest, RedefinitionOfWritesIsRefusedWhileAReplicaIsDown) {
+  ASSERT_OK(execute_query(1, "CREATE TYPE simulation.u (score int)"));
+  ASSERT_OK(execute_query(1, "ALTER TABLE simulation.t ADD scores u"));
+  cluster.isolate_node(0);
+  simulation.run_for(10s);
+  EXPECT_OK(execute_query(1, kResetDefaultTtl));
+  for (const std::string_view change : std::initializer_list<std::string_view>{
+           kSetDefaultTtl, "ALTER TABLE simulation.t RENAME id TO k",
+           "ALTER TYPE simulation.u RENAME score TO old_score"}) {
+    EXPECT_EQ(get_error_code(execute_query(1, change)), ErrorCode::unavailable) << change;
+  }
+  EXPECT_OK(execute_query(1, "ALTER TABLE simulation.t WITH read_repair = 'NONE'"));
+  ASSERT_OK(execute_query(1, "UPDATE simulation.t SET scores.score = 1 WHERE id = 1"));
+  EXPECT_EQ(count_rows_after_healing("SELECT id FROM simulation.t WHERE id = 1"), 1U);
+}
+
+TEST_F(MissedRemovalTest, OldNameOfAnUnconfirmedRenameIsNotCreatedAgain) {
+  ASSERT_OK(execute_query(1, "CREATE TYPE simulation.u (score int)"));
+  ASSERT_OK(execute_query(1, "ALTER TABLE simulation.t ADD scores u"));
+  cluster.isolate_node(0);
+  ASSERT_EQ(get_error_code(execute_query(1, "ALTER TYPE simulation.u RENAME score TO old_score")),
+            kAlterTimeoutCode);
+  EXPECT_EQ(get_error_code(execute_query(1, "ALTER TYPE simulation.u ADD score int")),
+            ErrorCode::unavailable);
+  EXPECT_OK(execute_query(1, "ALTER TYPE simulation.u ADD other int"));
 }
 
 TEST_F(MissedRemovalTest, LeaseOfABusyTableAddsNoRoundTrip) {
@@ -290,19 +333,73 @@ TEST_F(MissedRemovalTest, DropThatWaitedAtAPausedNodeIsRefused) {
   EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U);
 }
 
-// An expected failure: a node cannot tell how long the network has delayed a statement.
-TEST_F(MissedRemovalTest, TruncateThatTheNetworkDelayedStillDiscardsLaterWrites) {
-  client.spawn_task([&]() -> Task<> {
-    Result<Socket> socket = co_await connect_to({cluster.get_machine(0).get_address(), 9042}, {});
-    simulation.set_link_delay(client, cluster.get_machine(0), 4s);
-    protocol::append_startup_frame(socket->get_output(), 1, {});
-    socket->get_output().append(make_query_frame("TRUNCATE simulation.t"));
-    std::ignore = co_await socket->wait_for_input(1, kNoDeadline);
-  });
-  simulation.run_for(3s);
-  ASSERT_OK(execute_query(1, "TRUNCATE simulation.t"));
-  ASSERT_OK(execute_query(1, kInsertRow));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rows_after_healing(kSelectRow), 1U), "kSelectRow");
+class DelayedTruncationTest : public MissedRemovalTest {
+ protected:
+  // Has a client timestamp if `clock_error` is set. Call on the client's machine.
+  static ByteBuffer make_truncation_frame(std::optional<Duration> clock_error) {
+    protocol::QueryRequest request{"TRUNCATE simulation.t", {}};
+    if (clock_error) {
+      request.parameters.default_timestamp =
+          get_wall_microseconds() + to_microseconds(*clock_error);
+    }
+    return make_frame(request);
+  }
+  Result<ByteBuffer> truncate_table(std::optional<Duration> clock_error) {
+    return simulation
+        .run_task(client,
+                  [&] {
+                    return send_direct_request(cluster.get_machine(1).get_address(),
+                                               make_truncation_frame(clock_error), 20s);
+                  })
+        .message;
+  }
+  // Returns the count of the rows that are written after the repetition, and survive.
+  size_t repeat_delayed_truncation(std::optional<Duration> clock_error) {
+    client.spawn_task([&]() -> Task<> {
+      Result<Socket> socket = co_await connect_to({cluster.get_machine(0).get_address(), 9042}, {});
+      simulation.set_link_delay(client, cluster.get_machine(0), 4s);
+      protocol::append_startup_frame(socket->get_output(), 1, {});
+      socket->get_output().append(make_truncation_frame(clock_error));
+      std::ignore = co_await socket->wait_for_input(1, kNoDeadline);
+    });
+    simulation.run_for(3s);
+    EXPECT_OK(truncate_table(clock_error));
+    EXPECT_OK(execute_query(1, kInsertRow));
+    return count_rows_after_healing(kSelectRow);
+  }
+};
+
+TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsRepetition) {
+  EXPECT_EQ(repeat_delayed_truncation(0s), 1U);
+}
+
+TEST_F(DelayedTruncationTest, SlowClientClockRefusesOnlyTheDelayedStatement) {
+  EXPECT_EQ(repeat_delayed_truncation(-1h), 1U);
+  EXPECT_OK(truncate_table(-1h));
+}
+
+// An expected failure: see journal/bug-late-schema-statement.md.
+TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithoutAClientTimestamp) {
+  const size_t row_count = repeat_delayed_truncation(std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
+}
+
+// An expected failure: see journal/bug-late-schema-statement.md.
+TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithAFastClientClock) {
+  const size_t row_count = repeat_delayed_truncation(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
+}
+
+TEST_F(DelayedTruncationTest, ConcurrentStatementsAllSucceed) {
+  std::vector<DirectReply> replies;
+  for (size_t index = 0; index < 12; ++index) {
+    client.spawn_task([&, index]() -> Task<> {
+      replies.push_back(co_await send_direct_request(cluster.get_machine(index % 3).get_address(),
+                                                     make_truncation_frame(0s), 20s));
+    });
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return replies.size() == 12; }, 30s));
+  EXPECT_EQ(count_failures(replies), 0U);
 }
 
 // An expected failure: see journal/bug-stale-table-definition.md.
@@ -390,6 +487,16 @@ class TruncationOrderTest : public MissedRemovalTest {
     cluster.get_machine(4).get_disk().get_options().write_error_probability = 1;
     ASSERT_FALSE(execute_query(0, "TRUNCATE single.t"));
   }
+  // Starts a TRUNCATE through `node`, and returns when that node has applied it.
+  void commit_truncation(size_t node) {
+    const auto get_table_id = [&] {
+      const auto metadata = cluster.get_first_core(node).cluster->get_metadata();
+      return metadata->get_schema().find_table("partial", "t")->table_id;
+    };
+    const TableId old_id = get_table_id();
+    start_truncation(node);
+    ASSERT_TRUE(simulation.run_until([&] { return get_table_id() != old_id; }, 10s));
+  }
   void start_truncation(size_t node) {
     truncation_.reset();
     acknowledged_ids_.clear();
@@ -473,13 +580,18 @@ TEST_F(TruncationOrderTest, LongHoldDelaysNoOtherTable) {
 
 TEST_F(TruncationOrderTest, PartitionLosesNoWriteAfterASurvivingOne) {
   for (size_t first = 0; first < 5; ++first) {
-    for (const size_t minority_offset : {0, 1}) {
-      for (const size_t majority_offset : {2, 3, 4}) {
-        simulation.partition_machines(cluster.get_machine((first + minority_offset) % 5),
-                                      cluster.get_machine((first + majority_offset) % 5));
+    const auto for_each_link = [&](auto function) {
+      for (const size_t minority_offset : {0, 1}) {
+        for (const size_t majority_offset : {2, 3, 4}) {
+          function(cluster.get_machine((first + minority_offset) % 5),
+                   cluster.get_machine((first + majority_offset) % 5));
+        }
       }
-    }
-    start_truncation((first + 2) % 5);
+    };
+    // The minority answers the check before the proposal, but cannot confirm the TRUNCATE.
+    for_each_link([&](auto& left, auto& right) { simulation.set_link_delay(left, right, 100ms); });
+    ASSERT_NO_FATAL_FAILURE(commit_truncation((first + 2) % 5));
+    for_each_link([&](auto& left, auto& right) { simulation.partition_machines(left, right); });
     insert_rows({0, 1, 2, 3, 4}, 101, 3s);
     simulation.heal_network();
     expect_suffix_of_rows();

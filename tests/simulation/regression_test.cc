@@ -156,9 +156,12 @@ TEST_F(RegressionTest, NodeThatLostASchemaChangeInARollbackFormsNoQuorumWithASta
   SimulatedMachine& rolled_back = cluster.get_machine(2);
   cluster.get_machine(0).pause_process();
   cluster.isolate_node(0);
-  simulation.run_for(10s);
   const SimulatedDisk::Snapshot old_disk = rolled_back.get_disk().take_snapshot();
-  ASSERT_OK(run_query(1, "ALTER TABLE simulation.changing WITH default_time_to_live = 0"));
+  // The change is committed and takes effect, although node 0 does not confirm it.
+  const Result<ByteBuffer> reply =
+      run_query(1, "ALTER TABLE simulation.changing WITH default_time_to_live = 0");
+  ASSERT_TRUE(!reply && reply.error().message.contains("is committed"));
+  simulation.run_for(2s);
   rolled_back.cut_power();
   rolled_back.get_disk().restore_snapshot(old_disk);
   // Node 1, which alone has the change, answers later than the write takes.

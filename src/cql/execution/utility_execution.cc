@@ -58,7 +58,7 @@ Result<> check_statement_age(MonotonicTime arrival_time, Duration max_age) {
 
 Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,
                              const std::string& keyspace, cluster::SchemaPrecondition precondition,
-                             Response& response) {
+                             std::optional<int64_t> client_timestamp, Response& response) {
   QualifiedName target = get_statement_target(statement, keyspace);
   if (target.name == kBatchLogTableName) {
     co_return make_invalid_error("the name {} is reserved", kBatchLogTableName);
@@ -68,9 +68,9 @@ Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement&
   if (std::holds_alternative<TruncateTable>(statement.change)) {
     response.error_context.operation = protocol::OperationKind::truncate;
   }
-  CO_ASSIGN_OR_RETURN(
-      SchemaStatementResult result,
-      co_await execute_schema_statement(services.cluster, statement, keyspace, precondition));
+  CO_ASSIGN_OR_RETURN(SchemaStatementResult result,
+                      co_await execute_schema_statement(services.cluster, statement, keyspace,
+                                                        precondition, client_timestamp));
   response.warnings = std::move(result.warnings);
   if (result.event) {
     protocol::append_schema_change_result(response.body, *result.event);
@@ -83,7 +83,8 @@ Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement&
 }  // namespace
 
 Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arrival,
-                               StatementPointer statement, Session& session, Response& response) {
+                               std::optional<int64_t> client_timestamp, StatementPointer statement,
+                               Session& session, Response& response) {
   const auto& plan = std::get<UtilityPlan>(statement->plan->body);
   response.body.clear();
   if (const auto* use = std::get_if<UseStatement>(&plan.statement)) {
@@ -118,7 +119,7 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
                                               response);
   }
   co_return co_await change_schema(services, std::get<SchemaStatement>(plan.statement),
-                                   plan.keyspace, precondition, response);
+                                   plan.keyspace, precondition, client_timestamp, response);
 }
 
 }  // namespace widecore::cql

@@ -11,6 +11,7 @@ namespace widecore::cql {
 // Errors: invalid_argument; those of execute_schema_statement().
 //         unavailable: a role or schema statement has waited too long since `arrival`.
 Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arrival,
-                               StatementPointer statement, Session& session, Response& response);
+                               std::optional<int64_t> client_timestamp, StatementPointer statement,
+                               Session& session, Response& response);
 
 }  // namespace widecore::cql

@@ -33,8 +33,8 @@ class RemovalBarrierTest : public testing::Test {
   static SchemaChange make_column_drop() {
     return AlterTable{.target = kTable, .dropped_columns = {"score"}, .is_conditional = true};
   }
-  static SchemaChange make_ttl_change() {
-    return AlterTable{.target = kTable, .options = {{"default_time_to_live", "5"}}};
+  static SchemaChange make_redefinition() {
+    return AlterTable{.target = kTable, .options = {{"read_repair", "NONE"}}};
   }
   TestNode& get_node(size_t index) { return cluster_->nodes[index]; }
   Result<> change_schema(const SchemaChange& change) {
@@ -271,7 +271,7 @@ TEST_F(RemovalBarrierTest, PowerLossRevertsNoSuccessfulChangeOnAMajority) {
       options.min_latency = options.max_latency = latency;
     }
   };
-  for (const SchemaChange& change : {make_ttl_change(), SchemaChange(make_keyspace("other"))}) {
+  for (const SchemaChange& change : {make_redefinition(), SchemaChange(make_keyspace("other"))}) {
     set_disk_latency(60ms);
     ASSERT_OK(change_schema(change));
     const Uuid version = get_node(0).get_metadata().get_schema().version;
@@ -291,7 +291,15 @@ TEST_F(RemovalBarrierTest, RedefinitionIsRefusedWhileAQuorumIsDown) {
   start_cluster(5);
   const std::vector<TestNode*> quorum = find_quorum();
   isolate_nodes(quorum);
-  expect_error(make_ttl_change(), ErrorCode::unavailable, *quorum[0]);
+  expect_error(make_redefinition(), ErrorCode::unavailable, *quorum[0]);
+  EXPECT_FALSE(is_table_held(get_node(0)));
+}
+
+TEST_F(RemovalBarrierTest, QuorumThatHasJustFailedLeavesNoTableHeld) {
+  start_cluster(5);
+  const std::vector<TestNode*> quorum = find_quorum();
+  for (TestNode* node : quorum) cluster_->simulation.isolate_machine(*node->machine);
+  expect_error(TruncateTable{kTable}, ErrorCode::unavailable, *quorum[0]);
   EXPECT_FALSE(is_table_held(get_node(0)));
 }
 
@@ -304,7 +312,7 @@ TEST_F(RemovalBarrierTest, RedefinitionIsRefusedWhileAQuorumOfAnEarlierPlacement
   isolate_nodes({&get_node(4), &get_node(5)});
   expect_timeout(make_column_drop(), get_node(4));
   expect_timeout(DropKeyspace{"other"}, get_node(4));
-  expect_error(make_ttl_change(), ErrorCode::unavailable, get_node(4));
+  expect_error(make_redefinition(), ErrorCode::unavailable, get_node(4));
   EXPECT_FALSE(is_table_held(get_node(0)));
 }
 
@@ -312,8 +320,10 @@ TEST_F(RemovalBarrierTest, TableIsHeldAcrossARestartUntilEveryQuorumHasItsRedefi
   start_cluster(7, make_keyspace("features", 1));
   const NodeId leader = cluster_->get_consensus_status(get_node(0)).leader.value();
   const TestNode& follower = get_node(get_node(6).get_id() == leader ? 5 : 6);
+  follower.machine->get_disk().get_options().write_error_probability = 1;
+  expect_timeout(make_redefinition(), follower);
   cluster_->simulation.isolate_machine(*follower.machine);
-  expect_timeout(make_ttl_change(), follower);
+  follower.machine->get_disk().get_options().write_error_probability = 0;
   restart_nodes({&get_node(0)});
   EXPECT_TRUE(is_table_held(get_node(0)));
   cluster_->simulation.run_for(10s);
@@ -353,7 +363,7 @@ TEST_F(RemovalBarrierTest, DropIsRefusedWhileANodeMayRunTheFirstRelease) {
   get_node(2).machine->cut_power();
   EXPECT_EQ(get_error_code(change_schema(DropTable{kTable})), ErrorCode::invalid_argument);
   EXPECT_EQ(get_error_code(change_schema(make_column_drop())), ErrorCode::invalid_argument);
-  EXPECT_OK(change_schema(make_ttl_change()));
+  EXPECT_OK(change_schema(make_redefinition()));
   restart_nodes({&get_node(2)});
   ASSERT_TRUE(cluster_->start_all_nodes());
   EXPECT_OK(change_schema(DropTable{kTable}));
