@@ -13,15 +13,22 @@ by itself and never answered Unprepared; [statement-ids.md](statement-ids.md) sa
 - Only a `PREPARE` that follows such an error counts. Node.js also prepares after a reconnection, and discards that response.
 - Node.js must prepare twice, because requests with the earlier types can follow its first `PREPARE` until the response arrives.
 - It repeats a batch with the earlier encoding. A value that still lacks a field is therefore refused, with a request to send it again.
-- After a `RENAME`, that batch or an application with the earlier name leaves the field undefined, which Node.js encodes differently from null. A connection that
-  knew the earlier name refuses that. Later connections cannot: omitting a field is legitimate.
-- scylla-driver gets the error only for a value that lacks a field. After a `RENAME`, its application may still use the earlier name, which the driver would then drop.
+- After a `RENAME`, that batch or an application with the earlier name leaves the field undefined, which Node.js encodes differently from null.
+  The type history counts renames, so every connection refuses that.
+- Both Python drivers encode every field that they know, so a shorter value is from an outdated statement, and is refused. scylla-driver first gets
+  Unprepared, loads the field, and repeats the same bytes. cassandra-driver never replaces its types.
+- A Python value from before a `RENAME` has a valid form. So the rename count is part of these drivers' statement ids.
 
-**Cost.** Two extra `PREPARE`s for each such statement on each Node.js connection. A Node.js batch that meets a new field fails once, and a running client must give a renamed field an explicit null. scylla-driver refuses
-a tuple without the new field at once, instead of after the next restart.
+Earlier releases count no renames, so a field cannot be renamed below feature level 3.
 
-**What remains.** scylla-driver repeats its first write after an `ADD` with the same bytes. cassandra-driver never
-replaces its types, and neither Python driver learns of a `RENAME`. An application that gave the new field and one that did not send identical requests, and the second must keep working,
-so no server can tell which to refuse. A Python application avoids this by preparing again.
+**Failed attempt.** The first fix accepted the shorter value, because an application without the new field sends the same bytes and should keep working.
+That kept the loss. It also remembered earlier names for each connection, and a new connection stored null.
 
-**Tests.** `MarkerRefreshTest.*`, and `tests/drivers/test_user_types.py`, where the first write of scylla-driver is an expected failure. The Node.js driver is now part of the drivers suite.
+**Cost.** Two extra `PREPARE`s for each such statement on each Node.js connection. A Node.js batch or a scylla-driver request that meets a new field fails once.
+Node.js must give a renamed field an explicit null. A Python application must prepare a statement that binds the type again after a `RENAME`, and with cassandra-driver
+after an `ADD`, even if it does not use the field.
+
+**Limit.** A Python driver with the current type encodes an absent attribute as null. An object that has the old name then gives the same bytes as one
+with an explicit null, as a misspelt name does, so no server can refuse it.
+
+**Tests.** `MarkerRefreshTest.*` and `tests/drivers/test_user_types.py`.

@@ -3,10 +3,8 @@
 #include <map>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
-#include "model/cql_type.h"
 #include "protocol/notation.h"
 
 namespace widecore::cql {
@@ -15,7 +13,7 @@ struct PreparedStatement;
 
 // Makes the client of one connection load the marker types of a statement again after ALTER TYPE.
 // A driver encodes an object by the field names that it knows, and drops its other properties. Some
-// drivers replace those names after an Unprepared error, and at no other time.
+// drivers replace those names after an Unprepared error, and at no other time; one never does.
 class MarkerRefresh {
  public:
   // `driver_name` is that of the STARTUP message.
@@ -28,16 +26,16 @@ class MarkerRefresh {
   void record_prepare(const PreparedStatement& statement);
 
  private:
-  enum class Driver : uint8_t { other, nodejs, scylla_python };
+  enum class Driver : uint8_t { other, nodejs, scylla_python, cassandra_python };
   struct Progress {
     uint64_t marker_digest = 0;
     uint8_t prepare_count = 0;  // Of those that followed an Unprepared error.
     bool is_prepare_requested = false;
-    // Of the markers, when this connection first used the statement.
-    std::vector<CqlType> initial_types;
   };
 
   bool is_tracked(const PreparedStatement& statement) const;
+  Result<> check_python_values(const PreparedStatement& statement,
+                               std::span<const protocol::Value> values);
   Progress& get_progress(const PreparedStatement& statement);
 
   Driver driver_ = Driver::other;

@@ -25,6 +25,8 @@ struct PreparedStatement {
   bool can_skip_metadata = false;
   // Identifies the marker types. It is 0 if all clients that have `id` have the current ones.
   uint64_t marker_digest = 0;
+  // The marker types, with an earlier name for each renamed field. Empty if none was renamed.
+  std::vector<CqlType> earlier_marker_types{};
 };
 
 using StatementPointer = std::shared_ptr<const PreparedStatement>;

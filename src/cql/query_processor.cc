@@ -36,12 +36,6 @@ std::unexpected<Error> make_unprepared_error(Session& session, Bytes id, Respons
                     format_hex(id));
 }
 
-// A client that needs exact ids may still have a stable one, from a node of an older version.
-bool is_executable(const StatementPointer& statement, const Session& session) {
-  return statement != nullptr && (session.statement_id_kind != StatementIdKind::exact ||
-                                  statement->id_kind == StatementIdKind::exact);
-}
-
 // See StatementIdKind::unchecked.
 Result<> check_superseded_id(StatementRegistry& statements, const Session& session, Bytes id) {
   const auto entry = session.superseding_ids.find(id);
@@ -200,7 +194,7 @@ Result<StatementPointer> QueryProcessor::find_executable_statement(Session& sess
                                                                    std::span<const Value> values,
                                                                    Response& response) {
   StatementPointer statement = statements_->find_statement(id);
-  if (is_executable(statement, session)) [[likely]] {
+  if (statement != nullptr && has_id_of_kind(*statement, session.statement_id_kind)) [[likely]] {
     Result<> status = session.marker_refresh.check_values(*statement, values);
     if (status) [[likely]]
       return statement;

@@ -31,7 +31,10 @@ enum class StatementIdKind : uint8_t {
   // Changes like `stable`, but its first half depends on the text alone. This is for drivers that
   // replace their metadata and keep the old id, so a PREPARE that would change the id is refused.
   pinned,
-  // Equals `stable`. This is for drivers that do not notice a changed id in a batch, and would
+  // Changes like `stable`, and when a field of a marker is renamed. This is for drivers that look
+  // up the fields of an object by the names that they know, and encode null for an absent one.
+  named,
+  // Equals `named`. This is for drivers that do not notice a changed id in a batch, and would
   // repeat it until their timeout, so a batch with a superseded id is refused as Invalid.
   unchecked,
 };

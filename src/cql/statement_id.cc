@@ -72,6 +72,49 @@ std::set<TypeHistory::Key> list_hint_only_types(const StatementPlan& plan, std::
   return keys;
 }
 
+bool covers_field_names(StatementIdKind kind) {
+  return kind == StatementIdKind::named || kind == StatementIdKind::unchecked;
+}
+
+// Returns nullptr if the user type `key` has never changed.
+const TypeVersion* find_current_version(const TypeHistory& history, const TypeHistory::Key& key) {
+  const ObjectHistory* object = history.find_object(key);
+  if (object == nullptr) return nullptr;
+  const auto column = object->columns.find(ObjectHistory::kUnnamedColumn);
+  if (column == object->columns.end()) return nullptr;
+  return &column->second.versions[column->second.current_index];
+}
+
+std::set<TypeHistory::Key> list_marker_user_types(const StatementPlan& plan) {
+  std::set<TypeHistory::Key> keys;
+  for (const BindMarker& marker : plan.markers) collect_user_types(marker.type, keys);
+  return keys;
+}
+
+uint32_t count_marker_renames(const StatementPlan& plan, const TypeHistory& history) {
+  uint32_t rename_count = 0;
+  for (const TypeHistory::Key& key : list_marker_user_types(plan)) {
+    if (const TypeVersion* version = find_current_version(history, key)) {
+      rename_count += version->rename_count;
+    }
+  }
+  return rename_count;
+}
+
+void assign_earlier_field_names(CqlType& type, const TypeHistory& history) {
+  for (CqlType& parameter : type.parameters) assign_earlier_field_names(parameter, history);
+  if (type.kind != TypeKind::user_type) return;
+  const TypeVersion* version =
+      find_current_version(history, {ObjectKind::user_type, type.keyspace, type.name});
+  if (version == nullptr || version->rename_count == 0) return;
+  for (const auto& [field, index] : version->field_indexes) {
+    const auto& [path, name] = field;
+    if (path.empty() && name != version->latest_type.field_names[index]) {
+      type.field_names[index] = name;
+    }
+  }
+}
+
 // One version of each type that a statement uses.
 struct VersionCombination {
   std::string encoding;  // Empty if all versions are 0.
@@ -97,8 +140,24 @@ void combine_versions(std::vector<VersionCombination>& combinations, const TypeH
   }
 }
 
+// Like combine_versions(), for `rename_count` and each lower count.
+void combine_rename_counts(std::vector<VersionCombination>& combinations, uint32_t rename_count,
+                           size_t max_count) {
+  const std::vector<VersionCombination> prefixes = std::exchange(combinations, {});
+  for (uint32_t offset = 0; offset <= rename_count; ++offset) {
+    const ByteBuffer suffix =
+        offset == rename_count ? ByteBuffer() : serialize(rename_count - offset);
+    for (const VersionCombination& prefix : prefixes) {
+      combinations.push_back(
+          {prefix.encoding + std::string(suffix.view()), prefix.has_current_types && offset == 0});
+      if (combinations.size() == max_count) return;
+    }
+  }
+}
+
 // The current versions come first.
-std::vector<VersionCombination> list_version_combinations(const StatementPlan& plan,
+std::vector<VersionCombination> list_version_combinations(StatementIdKind kind,
+                                                          const StatementPlan& plan,
                                                           std::string_view text,
                                                           const TypeHistory& history,
                                                           size_t max_count) {
@@ -106,7 +165,7 @@ std::vector<VersionCombination> list_version_combinations(const StatementPlan& p
   for (const auto& table : plan.tables) {
     keys.emplace(ObjectKind::table, table->keyspace, table->name);
   }
-  for (const BindMarker& marker : plan.markers) collect_user_types(marker.type, keys);
+  keys.merge(list_marker_user_types(plan));
   std::vector<VersionCombination> combinations(1);
   std::optional<std::set<std::string>> names;
   for (const TypeHistory::Key& key : keys) {
@@ -122,6 +181,9 @@ std::vector<VersionCombination> list_version_combinations(const StatementPlan& p
         combine_versions(combinations, key, name, column, max_count);
       }
     }
+  }
+  if (covers_field_names(kind)) {
+    combine_rename_counts(combinations, count_marker_renames(plan, history), max_count);
   }
   return combinations;
 }
@@ -143,8 +205,17 @@ std::string derive_id(StatementIdKind kind, const std::string& text_id, Bytes su
 StatementIdKind select_statement_id_kind(std::string_view driver_name) {
   const std::string name = absl::AsciiStrToLower(std::string(driver_name));
   if (name.contains("gocql")) return StatementIdKind::exact;
-  if (name.contains("python") && !name.contains("scylla")) return StatementIdKind::unchecked;
+  if (name.contains("python")) {
+    return name.contains("scylla") ? StatementIdKind::named : StatementIdKind::unchecked;
+  }
   return name.contains("node.js") ? StatementIdKind::pinned : StatementIdKind::stable;
+}
+
+bool has_id_of_kind(const PreparedStatement& statement, StatementIdKind kind) {
+  // Such a client may still have a stable id, from a node of an older version.
+  if (kind == StatementIdKind::exact) return statement.id_kind == StatementIdKind::exact;
+  return statement.earlier_marker_types.empty() || !covers_field_names(kind) ||
+         covers_field_names(statement.id_kind);
 }
 
 void record_unprepared_id(Session& session, Bytes id) {
@@ -177,7 +248,7 @@ std::string compute_statement_id(StatementIdKind kind, const StatementPlan& plan
   if (kind == StatementIdKind::exact) {
     protocol::append_prepared_result(suffix, describe_plan(plan, text_id));
   } else if (schema.type_history != nullptr) {
-    suffix.append(list_version_combinations(plan, text, *schema.type_history, 1)[0].encoding);
+    suffix.append(list_version_combinations(kind, plan, text, *schema.type_history, 1)[0].encoding);
   }
   return derive_id(kind, text_id, suffix);
 }
@@ -189,8 +260,9 @@ std::vector<AlternativeId> list_alternative_ids(const PreparedStatement& stateme
   if (statement.id_kind == StatementIdKind::exact || schema.type_history == nullptr) return {};
   const std::string text_id = compute_text_id(*statement.plan, text, session_keyspace);
   std::vector<AlternativeId> alternatives;
-  for (const auto& [encoding, has_current_types] : list_version_combinations(
-           *statement.plan, text, *schema.type_history, kMaxAlternativeIdCount)) {
+  for (const auto& [encoding, has_current_types] :
+       list_version_combinations(statement.id_kind, *statement.plan, text, *schema.type_history,
+                                 kMaxAlternativeIdCount)) {
     alternatives.push_back({derive_id(statement.id_kind, text_id, encoding), has_current_types});
   }
   // The schema may have changed during the compilation.
@@ -223,10 +295,8 @@ std::string select_prepared_id(Session& session, Bytes current_id,
 }
 
 uint64_t compute_marker_digest(const StatementPlan& plan, const Schema& schema) {
-  std::set<TypeHistory::Key> keys;
-  for (const BindMarker& marker : plan.markers) collect_user_types(marker.type, keys);
   ByteBuffer changed_types;
-  for (const TypeHistory::Key& key : keys) {
+  for (const TypeHistory::Key& key : list_marker_user_types(plan)) {
     if (schema.type_history != nullptr && schema.type_history->find_object(key) == nullptr)
       continue;
     const auto& [kind, keyspace, name] = key;
@@ -236,6 +306,17 @@ uint64_t compute_marker_digest(const StatementPlan& plan, const Schema& schema) 
   // A type can return to an earlier form, which the client has replaced meanwhile.
   for (const auto& table : plan.tables) serialize_into(changed_types, table->version);
   return compute_hash(changed_types) | 1;
+}
+
+std::vector<CqlType> list_earlier_marker_types(const StatementPlan& plan, const Schema& schema) {
+  if (schema.type_history == nullptr || count_marker_renames(plan, *schema.type_history) == 0) {
+    return {};
+  }
+  std::vector<CqlType> types;
+  for (const BindMarker& marker : plan.markers) {
+    assign_earlier_field_names(types.emplace_back(marker.type), *schema.type_history);
+  }
+  return types;
 }
 
 }  // namespace widecore::cql

@@ -15,6 +15,10 @@ namespace widecore::cql {
 // `driver_name` is that of the STARTUP message.
 StatementIdKind select_statement_id_kind(std::string_view driver_name);
 
+// Whether a client whose ids are of `kind` may have the id of `statement` only with the metadata
+// that such an id implies. A client of another kind may have prepared `statement`.
+bool has_id_of_kind(const PreparedStatement& statement, StatementIdKind kind);
+
 // Call before answering a request for `id` with Unprepared.
 void record_unprepared_id(Session& session, Bytes id);
 // Errors: invalid_argument: the client would use the metadata of `new_id` with an earlier id.
@@ -44,5 +48,7 @@ std::string select_prepared_id(Session& session, Bytes current_id,
 
 // See PreparedStatement::marker_digest.
 uint64_t compute_marker_digest(const StatementPlan& plan, const Schema& schema);
+// See PreparedStatement::earlier_marker_types.
+std::vector<CqlType> list_earlier_marker_types(const StatementPlan& plan, const Schema& schema);
 
 }  // namespace widecore::cql

@@ -56,6 +56,7 @@ Result<PreparedStatement> compile_with_id(std::string_view text, std::string_vie
   statement.summary = summarize_statement(text);
   statement.id = compute_statement_id(*id_kind, *statement.plan, text, keyspace, schema);
   statement.marker_digest = compute_marker_digest(*statement.plan, schema);
+  statement.earlier_marker_types = list_earlier_marker_types(*statement.plan, schema);
   if (needs_recompilation(statement, text) && schema.type_history != nullptr) {
     statement.text = text;
     statement.session_keyspace = keyspace;

@@ -9,6 +9,7 @@ bigint NUMBER TEXT    Executes TEXT with that 64-bit integer, and prints "ok".
 point NUMBER TEXT     Executes TEXT with a user type value whose first field, x, is NUMBER.
                       The Go, Python and Node.js programs also give that value to a field y.
 read COLUMN TEXT      Prints that column of the first row, or its field x, or "null".
+forget                Makes a Python program prepare its statements again, and prints "ok".
 """
 
 import subprocess

@@ -71,6 +71,11 @@ class RunningClients:
     def read_stored_values(self) -> list[tuple[object, ...]]:
         return select_rows(self.session, "SELECT score, position.x FROM t WHERE k = 1")
 
+    def prepare_python_statements_again(self) -> None:
+        """Their statements from before an ALTER TYPE would lose fields, and are refused."""
+        for name in ("scylla-driver", "cassandra-driver"):
+            assert self.programs[name].run_command("forget") == "ok"
+
     def check_statements_work(self) -> None:
         for name, program in self.programs.items():
             self._number += 1
@@ -140,6 +145,8 @@ def test_compatible_changes_keep_statements_working(
         ["TRUNCATE t"],
     ):
         clients.change_schema(*changes, prepares_again=prepares_again)
+        if "y bigint" in changes[0]:
+            clients.prepare_python_statements_again()
         clients.check_statements_work()
         if "y bigint" in changes[0]:
             # A Go program has no statement to prepare again, so it must learn of the field.
@@ -149,7 +156,10 @@ def test_compatible_changes_keep_statements_working(
     clients.session.execute("UPDATE t SET position = {x: 1, z: 2, w: 'w'} WHERE k = 1")
     for name, program in clients.programs.items():
         assert program.run_command(f"read position {READ_POINT}") == "1", name
+    clients.prepare_python_statements_again()
     list(clients.restart_nodes())
+    # The Node.js program gives its value to y, and would have to name z.
+    assert "renamed field z" in clients.programs.pop("nodejs").run_command(f"point 9 {WRITE_POINT}")
     clients.check_statements_work()
 
 

@@ -43,6 +43,10 @@ def run_statement(command: str, argument: str, text: str) -> str:
 for line in sys.stdin:
     try:
         words = line.strip().split(" ", 2)
+        if words == ["forget"]:
+            prepare_statement.cache_clear()
+            print("ok", flush=True)
+            continue
         print(write_and_read(int(line)) if len(words) == 1 else run_statement(*words), flush=True)
     except Exception as error:
         print(f"error {error!r}", flush=True)

@@ -245,16 +245,53 @@ TEST_F(MarkerRefreshTest, NodejsWritesOnlyAfterItHasLoadedTheCurrentType) {
   EXPECT_EQ(write_point(3, kUndefinedSize), ErrorCode::invalid_argument);
   connect_driver(kDriverName);
   expect_refresh();
-  EXPECT_EQ(write_point(3, kUndefinedSize), std::nullopt);
+  EXPECT_EQ(write_point(3, kUndefinedSize), ErrorCode::invalid_argument);
 }
 
-TEST_F(MarkerRefreshTest, ScyllaDriverGetsOneUnpreparedErrorForANewField) {
+TEST_F(MarkerRefreshTest, ScyllaDriverLoadsANewFieldAndCannotRepeatTheEarlierEncoding) {
   connect_driver("ScyllaDB Python Driver");
-  execute_statements({"ALTER TYPE point RENAME x TO w"});
-  EXPECT_EQ(write_point(2), std::nullopt);
   execute_statements({"ALTER TYPE point ADD z int"});
-  EXPECT_EQ(write_point(2), ErrorCode::unprepared);
-  EXPECT_EQ(write_point(2), std::nullopt);
+  for (int statement_index = 0; statement_index < 2; ++statement_index) {
+    EXPECT_EQ(write_point(2), ErrorCode::unprepared);
+    EXPECT_EQ(prepare_statement(kWritePoint).statement_id, id_);
+    EXPECT_EQ(write_point(2), ErrorCode::invalid_argument);
+    EXPECT_EQ(write_point(3), std::nullopt);
+  }
+}
+
+TEST_F(MarkerRefreshTest, CassandraDriverCannotWriteWithoutANewField) {
+  connect_driver("Apache Cassandra Python Driver");
+  execute_statements({"ALTER TYPE point ADD z int"});
+  EXPECT_EQ(write_point(2), ErrorCode::invalid_argument);
+  EXPECT_EQ(write_point(3), std::nullopt);
+}
+
+TEST_F(MarkerRefreshTest, RenameChangesTheIdOnlyForPythonDrivers) {
+  for (const std::string_view name : {"ScyllaDB Python Driver", "Apache Cassandra Python Driver"}) {
+    connect_driver(name);
+    const std::string old_id = id_;
+    connect_driver("Java Driver");
+    execute_statements({"ALTER TYPE point RENAME x TO w", "ALTER TYPE point RENAME w TO x"});
+    EXPECT_EQ(prepare_statement(kWritePoint).statement_id, id_);
+    EXPECT_EQ(write_point(2), std::nullopt);
+    connect_driver(name);
+    EXPECT_NE(id_, old_id);
+    EXPECT_EQ(write_point(2), std::nullopt);
+    id_ = old_id;
+    EXPECT_EQ(write_point(2), ErrorCode::unprepared);
+    EXPECT_NE(prepare_statement(kWritePoint).statement_id, old_id);
+  }
+}
+
+TEST_F(MarkerRefreshTest, BatchOfCassandraDriverEndsAfterARename) {
+  connect_driver("Apache Cassandra Python Driver");
+  protocol::BatchRequest batch;
+  const std::string id = prepare_statement(kWritePoints).statement_id;
+  batch.entries.push_back({true, id, {Value()}});
+  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  EXPECT_EQ(get_error_code(send_request(batch)), ErrorCode::unprepared);
+  prepare_statement(kWritePoints);
+  EXPECT_EQ(get_error_code(send_request(batch)), ErrorCode::invalid_argument);
 }
 
 TEST_F(StatementIdTest, ResultWithAUserTypeHasMetadata) {
@@ -316,6 +353,26 @@ TEST(TypeHistoryTest, EvictedNameGetsANewGeneration) {
   EXPECT_EQ(schema.type_history->objects.size(), TypeHistory::kMaxDroppedObjectCount);
   EXPECT_EQ(create_type("0")->generation, 1);
   EXPECT_EQ(create_type("1")->generation, 0);
+}
+
+TEST(SchemaCommandTest, DelayedProposalDiscardsNoDataOfALaterChange) {
+  cluster::MetadataState state{
+      .topology = std::make_shared<cluster::Topology>(cluster::Topology{.epoch = 1}),
+      .schema = std::make_shared<Schema>(Schema{.feature_level = kLatestFeatureLevel})};
+  const auto apply_change = [&](SchemaChange change, cluster::Epoch base_epoch) {
+    Random random(state.epoch);
+    const cluster::SchemaCommand command{generate_uuid(random), base_epoch, std::move(change)};
+    EXPECT_OK(
+        state.apply_entry({.index = state.epoch + 1, .command = cluster::encode_command(command)}));
+    return state.outcomes.back().error_code;
+  };
+  for (const std::string name : {"test", "other"}) apply_change(CreateKeyspace{name}, state.epoch);
+  const cluster::Epoch base_epoch = state.epoch;
+  apply_change(DropKeyspace{"test"}, state.epoch);
+  apply_change(CreateKeyspace{"test"}, state.epoch);
+  EXPECT_EQ(apply_change(DropKeyspace{"test"}, base_epoch), ErrorCode::not_ready);
+  EXPECT_EQ(apply_change(DropKeyspace{"other"}, base_epoch), std::nullopt);
+  EXPECT_EQ(apply_change(DropKeyspace{"test"}, state.epoch), std::nullopt);
 }
 
 TEST(TypeHistoryTest, DelayedStartCommandErasesNoHistory) {
