@@ -141,7 +141,6 @@ def test_first_release_refuses_a_drop_in_a_mixed_cluster(tmp_path: Path) -> None
         assert_promise(is_refused(old_session, "DROP TABLE records"), "the DROP was executed")
 
 
-@expect_failure("0.2.0 does not record the name of a dropped column")
 def test_column_dropped_before_the_upgrade_needs_all_replicas_to_be_added(tmp_path: Path) -> None:
     with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
         session = create_records_table(cluster.open_session(cluster.nodes[0]))
