@@ -31,7 +31,7 @@ nodes, and later jumps. A unit test showed that the hold then ended early. The m
 ## Cost
 
 A restored table keeps its tombstones and the keys of expired cells for at least one day. `purge_state` has format version 2.
-If half of the clocks or more are ahead during a restore, its hold is longer by their error.
+If half of the clocks or more are ahead during a restore, its hold is longer by their error, until a [reset](bug-hold-from-fast-clocks.md).
 
 ## Tests
 

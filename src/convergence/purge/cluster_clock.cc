@@ -24,13 +24,25 @@ struct ClockReading {
   Duration wall_time{};
   std::optional<Duration> confirmed_time;
   WIDECORE_FIELDS(wall_time, confirmed_time)
-
-  bool may_omit_step = false;  // `wall_time` is really the confirmed time.
 };
 
 struct ClockRequest {
   static constexpr rpc::Verb kVerb{99, rpc::Lane::control, SchedulingClass::system};
   using Response = ClockReading;
+
+  WIDECORE_FIELDS()
+};
+
+// The health query of 0.1.0 and 0.2.0, which is their only message that reports the wall clock.
+struct LegacyHealthQuery {
+  static constexpr rpc::Verb kVerb{240, rpc::Lane::control, SchedulingClass::system};
+  struct Response {
+    bool is_complete_replica = false;
+    std::vector<std::string> problems;
+    std::string version;
+    int64_t wall_microseconds = 0;
+    WIDECORE_FIELDS(is_complete_replica, problems, version, wall_microseconds)
+  };
 
   WIDECORE_FIELDS()
 };
@@ -55,18 +67,21 @@ std::vector<NodeId> select_peers(const cluster::ClusterService& cluster) {
 struct PeerOffsets {
   Duration wall{};
   std::optional<Duration> confirmed;
-  bool may_omit_step = false;
 };
 
-// A node of an earlier release reports only its confirmed time, in whole seconds.
+// A node of an earlier release reports its confirmed time in whole seconds, and not during a
+// topology change.
 Task<Result<ClockReading>> read_peer_clock(rpc::RpcService& rpc, rpc::Endpoint endpoint,
                                            MonotonicTime deadline) {
   const Result<ClockReading> reading = co_await rpc.call(endpoint, ClockRequest(), deadline);
   if (reading || rpc.get_peer(endpoint, rpc::Lane::control).get_protocol_version() >= 4)
     co_return reading;
-  CO_ASSIGN_OR_RETURN(const PurgeProbeResponse probe,
-                      co_await rpc.call(endpoint, PurgeProbeRequest(), deadline));
-  co_return ClockReading{probe.wall_time * 1s, probe.wall_time * 1s, /*may_omit_step=*/true};
+  const auto probe = co_await rpc.call(endpoint, PurgeProbeRequest(), deadline);
+  CO_ASSIGN_OR_RETURN(const LegacyHealthQuery::Response health,
+                      co_await rpc.call(endpoint, LegacyHealthQuery(), deadline));
+  ClockReading legacy_reading{health.wall_microseconds * 1us};
+  if (probe) legacy_reading.confirmed_time = probe->wall_time * 1s;
+  co_return legacy_reading;
 }
 
 Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
@@ -76,8 +91,7 @@ Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpo
   const MonotonicTime now = get_monotonic_time();
   // The response may have waited through a pause of this process.
   if (now > deadline) co_return make_error(ErrorCode::timeout, "the clock reading is outdated");
-  PeerOffsets offsets{.wall = reading.wall_time - now.time_since_epoch(),
-                      .may_omit_step = reading.may_omit_step};
+  PeerOffsets offsets{reading.wall_time - now.time_since_epoch()};
   if (reading.confirmed_time) offsets.confirmed = *reading.confirmed_time - now.time_since_epoch();
   co_return offsets;
 }
@@ -139,6 +153,20 @@ Task<> ClusterClock::reset_offsets() {
   co_await publish_estimate();
 }
 
+Task<> ClusterClock::measure_first_peer(NodeId peer) {
+  if (!estimate_.needs_peer_clock) co_return;
+  const Result<PeerOffsets> offsets =
+      co_await measure_peer(rpc_, cluster_.get_metadata()->get_node(peer).get_endpoint());
+  if (!offsets) co_return;
+  peer_offsets_[peer] = offsets->wall;
+  co_await publish_estimate();
+}
+
+Task<> ClusterClock::accept_missing_peers() {
+  needs_peer_clock_ = false;
+  return publish_estimate();
+}
+
 Task<> ClusterClock::run_measurement_loop() {
   const Duration interval = std::min(margin_ / 2, kMaxMeasurementInterval);
   bool are_all_measured = false;
@@ -160,26 +188,25 @@ Task<> ClusterClock::run_measurement_loop() {
 // A peer that does not answer keeps its last reading, so an isolated node still detects a step.
 Task<bool> ClusterClock::measure_peers() {
   const std::vector<NodeId> peers = select_peers(cluster_);
-  if (peers.empty()) agreed_offset_ = measure_wall_offset();
+  if (peers.empty()) {
+    agreed_offset_ = measure_wall_offset();
+    needs_peer_clock_ = false;
+  }
   std::vector<Task<Result<PeerOffsets>>> calls;
   calls.reserve(peers.size());
   for (const NodeId peer : peers) {
     calls.push_back(measure_peer(rpc_, cluster_.get_metadata()->get_node(peer).get_endpoint()));
   }
   const std::vector<Result<PeerOffsets>> outcomes = co_await when_all(std::move(calls));
-  std::erase_if(peer_offsets_,
-                [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
-  Duration slowest_offset = measure_wall_offset();
-  for (const Result<PeerOffsets>& outcome : outcomes) {
-    if (outcome && !outcome->may_omit_step)
-      slowest_offset = std::min(slowest_offset, outcome->wall);
+  // The selection changes while an isolated node marks its peers down.
+  if (peers.empty() || std::ranges::any_of(outcomes, &Result<PeerOffsets>::has_value)) {
+    std::erase_if(peer_offsets_,
+                  [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
   }
   std::optional<Duration> confirmed_offset;
   for (size_t index = 0; index < peers.size(); ++index) {
     if (!outcomes[index]) continue;
     peer_offsets_[peers[index]] = outcomes[index]->wall;
-    // Its clock may have been slow at its start, and be right now.
-    if (outcomes[index]->wall < slowest_offset - margin_) peer_offsets_.erase(peers[index]);
     confirmed_offset = std::max(confirmed_offset, outcomes[index]->confirmed);
   }
   const bool had_confirmed_time = std::exchange(has_confirmed_time_, true);
@@ -191,7 +218,7 @@ Task<bool> ClusterClock::measure_peers() {
     confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));
   }
   co_await publish_estimate();
-  co_return peer_offsets_.size() == peers.size();
+  co_return std::ranges::all_of(peers, [&](NodeId peer) { return peer_offsets_.contains(peer); });
 }
 
 ClockEstimate::Majority ClusterClock::compute_majority() {
@@ -221,10 +248,12 @@ Task<> ClusterClock::publish_estimate() {
       confirmed_clock_.get_state().confirmed_time - get_monotonic_time().time_since_epoch();
   estimate_ = {.margin = margin_};
   if (!peer_offsets_.empty()) {
+    needs_peer_clock_ = false;
     estimate_.majority = compute_majority();
     confirmed_offset = std::min(confirmed_offset, estimate_.majority->min_offset);
   }
   estimate_.confirmed_offset = confirmed_offset;
+  estimate_.needs_peer_clock = needs_peer_clock_;
   return publish_estimate_(estimate_);
 }
 

@@ -35,6 +35,10 @@ class ClusterClock {
   WallSeconds get_median_seconds();
   // Discards all readings, and trusts the present one of the local wall clock.
   Task<> reset_offsets();
+  // Call when `peer` has answered, so that writes need not wait for the next periodic measurement.
+  Task<> measure_first_peer(NodeId peer);
+  // Lets the node date writes although it has read no peer's clock.
+  Task<> accept_missing_peers();
 
  private:
   Task<> run_measurement_loop();
@@ -52,6 +56,7 @@ class ClusterClock {
   ConfirmedClock confirmed_clock_;
   // False while a node without an earlier run has not asked its peers.
   bool has_confirmed_time_ = false;
+  bool needs_peer_clock_ = true;
   bool is_saving_ = false;
   // The last reading of each wall clock, minus the local monotonic clock.
   Duration local_offset_{};

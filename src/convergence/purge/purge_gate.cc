@@ -86,6 +86,11 @@ Duration PurgeGate::get_clock_correction() const {
 }
 
 Result<> PurgeGate::check_local_clock() const {
+  if (needs_peer_clock()) [[unlikely]] {
+    return make_error(ErrorCode::not_ready,
+                      "this node dates no write until it has compared its clock with a peer's; see "
+                      "the admin command accept-data-loss");
+  }
   // The second reading rules out a pause of the process during the first.
   if (clock_estimate_.is_current_offset(measure_wall_offset()) ||
       clock_estimate_.is_current_offset(measure_wall_offset())) [[likely]]
@@ -94,6 +99,10 @@ Result<> PurgeGate::check_local_clock() const {
                     "the purge fence refuses writes that this node dates: its clock, at Unix time "
                     "{}, is not within purge_margin_s={} of a majority of the nodes",
                     get_wall_seconds(), clock_estimate_.margin / 1s);
+}
+
+bool PurgeGate::has_future_hold(const PurgeState& state) const {
+  return state.get_max_hold_time() > get_wall_seconds() + clock_estimate_.margin / 1s;
 }
 
 const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {

@@ -37,6 +37,9 @@ class PurgeGate final : public replication::PurgeHooks {
   WallSeconds get_max_creation_time() const override;
   Duration get_clock_correction() const override;
   Result<> check_local_clock() const override;
+  bool needs_peer_clock() const { return clock_estimate_.needs_peer_clock; }
+  // Whether `state` has a hold that is dated more than the margin ahead of the local clock.
+  bool has_future_hold(const PurgeState& state) const;
 
   // The MergeOptions::purge_before of a partition, after the table's gc_grace_seconds. It is valid
   // on every replica, so a repair or a read may use the value of one node for all.

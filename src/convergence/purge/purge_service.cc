@@ -256,7 +256,8 @@ Task<Result<bool>> PurgeService::reset_fences() {
   uint64_t epoch = 0;
   for (const NodeId node : nodes) {
     CO_ASSIGN_OR_RETURN(const PurgeState state, co_await fetch_state(node));
-    has_future_fence |= state.get_min_write_time() > get_wall_seconds();
+    has_future_fence |=
+        state.get_min_write_time() > get_wall_seconds() || cores_[0].gate->has_future_hold(state);
     epoch = std::max({epoch, state.get_reset().epoch, state.get_max_epoch(kMinToken, kMaxToken)});
   }
   if (!has_future_fence) co_return false;
@@ -361,7 +362,7 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
 Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateRequest request) {
   if (!cores_[0].gate->is_state_known()) co_return std::nullopt;
   if (!request.held_table_ids.empty()) {
-    PurgeState addition;
+    PurgeState addition(get_state().get_reset());
     for (const TableId id : request.held_table_ids)
       addition.raise_hold_time(id, clock_.get_median_seconds());
     CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));

@@ -103,10 +103,10 @@ class PurgeService {
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
   // The clock that bounds this node's fences and horizons.
   ClusterClock& get_clock() { return clock_; }
-  // Lowers the fences and horizons of all nodes to the present, and returns false if none was in
-  // the future. Only the operator knows whether the clocks are right now, or were right before.
-  // Errors: conflict: a node is not upgraded. Those of PurgeHooks::check_local_clock() and of a
-  // call.
+  // Lowers the fences, horizons and holds of all nodes to the present, and returns false if none
+  // was in the future. Only the operator knows whether the clocks are right now, or were right
+  // before. Errors: conflict: a node is not upgraded. Those of PurgeHooks::check_local_clock() and
+  // of a call.
   Task<Result<bool>> reset_fences();
 
  private:

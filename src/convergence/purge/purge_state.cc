@@ -28,6 +28,12 @@ WallSeconds PurgeState::get_purge_horizon(TableId table_id, Token token,
   return is_held ? 0 : horizon.get_table_horizon(table_id, gc_grace_seconds);
 }
 
+WallSeconds PurgeState::get_max_hold_time() const {
+  WallSeconds max_time = 0;
+  for (const auto& [table_id, time] : hold_times_) max_time = std::max(max_time, time);
+  return max_time;
+}
+
 uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
   uint64_t epoch = get_range_state(first).epoch;
   for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;
@@ -89,6 +95,9 @@ void PurgeState::apply_reset(const PurgeReset& reset) {
     state.min_replay_time = std::min(state.min_replay_time, reset.max_fence_time);
     state.horizon.time = std::min(state.horizon.time, reset.max_horizon_time);
   }
+  // The fence is one margin before the time of the reset, and the horizon two.
+  const int64_t reset_time = 2 * int64_t{reset.max_fence_time} - reset.max_horizon_time;
+  for (auto& [table_id, time] : hold_times_) time = std::min<int64_t>(time, reset_time);
 }
 
 void PurgeState::merge_from(const PurgeState& other) {

@@ -44,8 +44,8 @@ struct RangePurgeState {
   bool operator==(const RangePurgeState&) const = default;
 };
 
-// Lowers the times that rounds took from fast clocks. They are limited in every state of an earlier
-// reset when it is merged with a state of this one.
+// Lowers the times that rounds and holds took from fast clocks. They are limited in every state of
+// an earlier reset when it is merged with a state of this one.
 struct PurgeReset {
   // Above all earlier epochs. Client writes with an earlier one are refused, whatever their time.
   uint64_t epoch = 0;
@@ -71,6 +71,7 @@ class PurgeState {
   // PurgeHorizon::get_table_horizon() of the token's range, or 0 while the table has a hold.
   WallSeconds get_purge_horizon(TableId table_id, Token token, WallSeconds gc_grace_seconds) const;
   bool has_hold_time(TableId table_id) const { return hold_times_.contains(table_id); }
+  WallSeconds get_max_hold_time() const;
   // The greatest epoch of the tokens from `first` through `last`.
   uint64_t get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.

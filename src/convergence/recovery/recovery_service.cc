@@ -1,5 +1,7 @@
 #include "convergence/recovery/recovery_service.h"
 
+#include "convergence/purge/purge_service.h"
+
 namespace widecore::convergence {
 namespace {
 
@@ -49,6 +51,7 @@ Task<Result<size_t>> RecoveryService::accept_data_loss(bool includes_unverified_
   size_t unverified_count = 0;
   if (includes_unverified_ranges) {
     CO_ASSIGN_OR_RETURN(unverified_count, co_await verifier_.accept_missing_witnesses());
+    co_await context_.purge.get_clock().accept_missing_peers();
   }
   CO_ASSIGN_OR_RETURN(const size_t incomplete_count, co_await rebuilder_.accept_data_loss());
   co_return std::max(unverified_count, incomplete_count);

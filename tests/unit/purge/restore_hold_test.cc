@@ -43,5 +43,25 @@ TEST_F(RestoreHoldTest, FastClockOfOneReplicaDoesNotExtendAHold) {
   expect_hold_of_one_day();
 }
 
+TEST_F(RestoreHoldTest, ResetLowersAHoldFromFastClocks) {
+  const auto reset_fences = [&] {
+    return run_on_node(0, [](auto& services) { return services.purge->reset_fences(); }).value();
+  };
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  for (const Duration clock_error : {72h, 0h}) {
+    for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, clock_error);
+    simulation.run_for(3s);
+    hold_table();
+  }
+  EXPECT_TRUE(reset_fences());
+  EXPECT_FALSE(reset_fences());
+  expect_hold_of_one_day();
+  // The reset does not limit a later hold.
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  hold_table();
+  EXPECT_FALSE(reset_fences());
+  expect_hold_of_one_day();
+}
+
 }  // namespace
 }  // namespace widecore::replication

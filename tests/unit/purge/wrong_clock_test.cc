@@ -1,6 +1,7 @@
 // Clocks that are wrong by more than the purge margin, also across restarts.
 #include <gtest/gtest-spi.h>
 
+#include "convergence/recovery/recovery_service.h"
 #include "purge_fixture.h"
 #include "runtime/unix_time.h"
 #include "server/admin/health.h"
@@ -228,17 +229,44 @@ TEST_F(WrongClockTest, KnownIssueClocksThatStayFastForDaysExpireValues) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*values, ElementsAre("live")), "live");
 }
 
-TEST_F(WrongClockTest, KnownIssueNodeThatStartsIsolatedDatesWritesByASlowClock) {
+TEST_F(WrongClockTest, NodeThatStartsIsolatedDatesNoWrite) {
+  const std::string insert = fmt::format("{} USING TTL 1800", kInsert);
   simulation.isolate_machine(cluster.get_machine(1));
   restart_nodes({1}, -1h);
   simulation.run_for(30s);
-  ASSERT_OK(execute_query(1, fmt::format("{} USING TTL 1800", kInsert), ConsistencyLevel::one));
+  EXPECT_EQ(get_error_code(execute_query(1, insert, ConsistencyLevel::one)), ErrorCode::not_ready);
   simulation.heal_network();
   set_clock_error(1, 0s);
   simulation.run_for(1min);
-  const auto values = execute_query(0, "SELECT v FROM t WHERE k = 'a'", ConsistencyLevel::all);
-  ASSERT_OK(values);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*values, ElementsAre("live")), "live");
+  ASSERT_OK(execute_query(1, insert, ConsistencyLevel::one));
+  EXPECT_THAT(select_values("a"), ElementsAre("live"));
+}
+
+TEST_F(WrongClockTest, SoleReplicaThatStartsIsolatedDatesNoWrite) {
+  write_to_all(
+      "CREATE KEYSPACE sole WITH replication = {'class': 'SimpleStrategy', 'replication_factor': "
+      "1}");
+  write_to_all("CREATE TABLE sole.t (k int PRIMARY KEY, v text)");
+  simulation.run_for(3s);
+  simulation.isolate_machine(cluster.get_machine(1));
+  restart_nodes({1}, -1h);
+  simulation.run_for(30s);
+  const auto insert_row = [&](int key) {
+    return execute_query(
+        1, fmt::format("INSERT INTO sole.t (k, v) VALUES ({}, 'live') USING TTL 1800", key),
+        ConsistencyLevel::one);
+  };
+  for (int key = 0; key < 20; ++key) {
+    EXPECT_EQ(get_error_code(insert_row(key)), ErrorCode::not_ready);
+  }
+}
+
+TEST_F(WrongClockTest, OperatorLetsANodeThatStartsIsolatedDateWrites) {
+  simulation.isolate_machine(cluster.get_machine(1));
+  restart_nodes({1}, 0s);
+  ASSERT_OK(
+      run_on_node(1, [](CoreServices& services) { return services.recovery->accept_data_loss(); }));
+  EXPECT_OK(execute_query(1, kInsert, ConsistencyLevel::one));
 }
 
 TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {

@@ -1,0 +1,18 @@
+# A node that started isolated dated writes by a slow clock
+
+**Found by** a review of the [clock comparison](bug-write-from-wrong-clock.md).
+
+**Symptom.** A node restarted an hour slow and reached no peer. It acknowledged a write at `ONE` with a TTL of 30 minutes, which had expired once the clock was corrected.
+
+**Cause.** Without any peer's reading, the check of the local clock passed. In a cluster of more than five, an isolated node could also discard its last readings,
+because the selection of peers changes while it marks them down. That second path is from reading, and has no test.
+
+**Fix.** A member of a cluster dates no write until this process has read one peer's clock, or until `accept-data-loss`. The first witness that answers is measured at once, so
+a node that reports itself recovered does not wait for the periodic measurement. Old readings are discarded only when there is a new one.
+
+**Rejected.** Comparing with the saved time: a clock that resumes from it after an hour's outage equals a correct one after a quick restart. Refusing only
+in unverified ranges: a range with one replica is always verified.
+
+**Cost.** A node that restarts alone refuses writes at `ANY` and `ONE`, also to tables with one replica. `status` then says that its clock is not within the margin of a majority.
+
+**Tests.** `WrongClockTest.*StartsIsolated*`.
