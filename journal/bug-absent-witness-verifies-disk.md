@@ -16,8 +16,8 @@ That alone failed `test_quorum_moves_to_a_node_that_missed_writes`, in which one
 while the node is down takes over the last observed position from a running witness, after all of that witness's logged writes. And a node that
 stopped before the first table had no witnesses at all, so one that has run since before they shared a range counts too.
 
-The simulation then showed that a restarted cluster waited for a full node that had dropped writes. Its check of the position now counts. What
-it has dropped or could not observe is not covered, as before.
+The simulation then showed that a restarted cluster waited for a full node that had dropped writes. Those writes are now
+[copied from it](bug-incomplete-witness-verifies-disk.md).
 
 **Defects of that fix**, found before its release by an independent model that tested restarts, and by a review:
 
@@ -42,12 +42,12 @@ does. The same holds for a write that node 3 missed after its last observation, 
 A node that restarts alone cannot serve even at `ONE` for the same reason: its intact disk equals one from before a purge round, whose deleted rows
 would return. It now names what it waits for, and obeys `accept-data-loss`.
 
-**Open.** A disk without a replicated table has no range to wait for, so tables that it learns of later count as verified. In the simulator, two `QUORUM`
-reads missed a write as its holder returned. A fix would make such a node wait for every member; none was tried.
+**Open.** A rebuild waits for a dead replica even if three of five are intact. Copying from those three was tried and dropped. It finds every quorum write, but the absent replica's
+cursors still count its other writes as delivered to the rebuilt node, and no argument was found that tracked reads stay correct between its return and the repair.
 
 **Cost.** After all three replicas were down at once, two no longer serve without the third or the operator. A restart with a backlog beside a dead peer takes up to 1 s longer.
 The state file and two messages have
-further fields, which earlier versions skip. A witness of an earlier version still counts as continuous.
+further fields, which earlier versions skip.
 
 **Tests.** `WitnessTest.*`, of which `WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk` is run B and an expected failure. The simulation's
 `disk_rollback` now also restarts the old disk beside a peer that missed the last writes.

@@ -4,8 +4,10 @@ import signal
 from pathlib import Path
 
 import pytest
-from cassandra import InvalidRequest, Unavailable
+from cassandra import ConsistencyLevel, InvalidRequest, Unavailable
 from cassandra.cluster import Session
+from cassandra.protocol import IsBootstrappingErrorMessage
+from cassandra.query import SimpleStatement
 
 from faults.scenario import Scenario
 from harness.cluster import (
@@ -17,7 +19,7 @@ from harness.cluster import (
 )
 from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table, write_records
-from harness.releases import run_release_cluster
+from harness.releases import run_release_cluster, use_release
 
 SMALL_CLUSTER = ClusterOptions(3, 1, "128M")
 
@@ -79,17 +81,71 @@ def test_upgraded_nodes_take_the_time_from_old_peers(tmp_path: Path) -> None:
         wait_until(lambda: get_horizon_age() < 20, "the horizon is current")
 
 
-@pytest.mark.usefixtures("private_namespaces")
-def test_corrected_clocks_of_old_peers_stop_no_write(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    offset_path = tmp_path / "clock_offset"
-    offset_path.write_text("-3600\n")
+def set_clock_offset(offset_path: Path, seconds: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Processes that start later read the offset of their wall clock from `offset_path`."""
+    offset_path.write_text(f"{seconds:+}\n")
     [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset_path))
     monkeypatch.setenv("FAKETIME_CACHE_DURATION", "1")
     monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+
+@pytest.mark.usefixtures("private_namespaces")
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_old_peers_outvote_the_fast_clock_of_an_upgraded_node(
+    version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with run_release_cluster(version, tmp_path / "cluster", SMALL_CLUSTER) as cluster:
+        node = cluster.nodes[0]
+        session = cluster.open_session(node)
+        create_keyspace(session, "ks")
+        session.execute("CREATE TABLE t (k int PRIMARY KEY)")
+        cluster.close_sessions()
+        cluster.stop_node_safely(node)
+        with monkeypatch.context() as patch:
+            set_clock_offset(tmp_path / "clock_offset", 3600, patch)
+            cluster.start_node(node)
+        wait_until(
+            lambda: "not within purge_margin_s" in str(node.run_admin_command("status")),
+            "the clock is reported as wrong",
+        )
+        statement = SimpleStatement(
+            "INSERT INTO ks.t (k) VALUES (1)", consistency_level=ConsistencyLevel.ONE
+        )
+        with pytest.raises(IsBootstrappingErrorMessage, match="not within purge_margin_s"):
+            cluster.open_session(node).execute(statement)
+
+
+def test_old_witness_that_has_restarted_verifies_no_disk(tmp_path: Path) -> None:
+    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
+        upgraded_node, old_node, dead_node = cluster.nodes
+        create_records_table(cluster.open_session())
+        cluster.close_sessions()
+        cluster.stop_node_safely(dead_node)
+        upgrade_node(cluster, upgraded_node)
+        upgraded_node.wait_until_recovered()
+        for node in (upgraded_node, old_node):
+            node.kill_process()
+        with use_release("0.2.0"):
+            cluster.start_node(old_node)
+        cluster.start_node(upgraded_node)
+        # The old node serves once it has heard the upgraded one.
+        old_node.wait_until_recovered()
+        wait_until(
+            lambda: "accept-data-loss" in str(upgraded_node.run_admin_command("status")),
+            "the upgraded node waits for the dead one",
+        )
+        cluster.start_node(dead_node)
+        upgraded_node.wait_until_recovered()
+
+
+@pytest.mark.usefixtures("private_namespaces")
+def test_corrected_clocks_of_old_peers_stop_no_write(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    offset_path = tmp_path / "clock_offset"
+    set_clock_offset(offset_path, -3600, monkeypatch)
     with run_release_cluster("0.2.0", tmp_path / "cluster", SMALL_CLUSTER) as cluster:
         node = cluster.nodes[0]
         session = cluster.open_session(node)

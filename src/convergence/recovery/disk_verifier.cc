@@ -1,5 +1,7 @@
 #include "convergence/recovery/disk_verifier.h"
 
+#include <ranges>
+
 #include "base/logging.h"
 #include "cluster/suspension.h"
 #include "convergence/purge/purge_service.h"
@@ -19,7 +21,6 @@ constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kPeerStartTimeout = 5s;
 
 // A witness that reports a failure of its own disk has checked the local one, and counts as down.
-// A ReplayWaitRequest fails with disk_full only after the replay of the witness's log.
 bool is_disk_failure(const Error& error) {
   return error.code == ErrorCode::replica_failure || error.code == ErrorCode::disk_full;
 }
@@ -56,12 +57,18 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
   Result<FenceResponse> outcome = co_await context_.call_node(peer, FenceRequest{}, kFenceTimeout);
   context_.unreachable_peers.erase(peer);
   if (!outcome && is_link_failure(outcome.error())) context_.unreachable_peers.insert(peer);
-  CO_ASSIGN_OR_RETURN(const FenceResponse response, std::move(outcome));
+  CO_ASSIGN_OR_RETURN(FenceResponse response, std::move(outcome));
+  // An earlier release reports its boot only in an observation, which fails if its disk is full.
+  if (!response.position && !fenced_peers_.contains(peer)) {
+    const auto position = co_await context_.call_node(peer, ObservationRequest{}, kFenceTimeout);
+    if (!position && is_link_failure(position.error())) co_return std::unexpected(position.error());
+    if (position) response.position = *position;
+  }
   const RecoveryState& initial_state = context_.initial_state;
   const bool was_absent = initial_state.has_active_witness(peer, {});
-  // An earlier version does not tell whether it has restarted.
-  if (!response.position || (response.is_new_neighbor && !was_absent) ||
-      initial_state.has_active_witness(peer, response.position->get_observation_run())) {
+  if ((response.is_new_neighbor && !was_absent) ||
+      (response.position &&
+       initial_state.has_active_witness(peer, response.position->get_observation_run()))) {
     continuous_peers_.insert({peer, {}});
   }
   for (const InheritedObservation& observation : response.inherited_observations) {
@@ -80,36 +87,81 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
                          response.epoch);
   }
   context_.is_schema_confirmed = true;
-  co_return co_await compare_purge_state(peer, response.purge_state);
+  CO_RETURN_IF_ERROR(co_await compare_purge_state(peer, response.purge_state));
+  co_await context_.purge.get_clock().measure_first_peer(peer);
+  co_return Result<>();
 }
 
 Task<> DiskVerifier::run_verification() {
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     if (co_await query_witnesses()) {
-      wait_reason_ = describe_missing_replicas();
-      TableSpans unverified = compute_unverified_spans(heard_peers_);
-      if (accepts_missing_witnesses_ && !std::exchange(unverified, {}).is_empty()) {
-        log_warning("serving without a complete verification: {}", wait_reason_);
-      }
-      if (unverified != context_.unverified) {
-        // Once this node serves, the operator may stop another.
-        co_await handover_
-            .request_handovers(list_replica_neighbors(*context_.get_metadata()), heard_peers_)
-            .wait_until(get_monotonic_time() + kHandoverWaitTimeout);
-        context_.unverified = std::move(unverified);
-        co_await publish_progress();
-      }
-      if (!first_round_completion_.is_set() && !context_.unverified.is_empty()) {
-        log_info(
-            "replicated ranges are not served until another replica has verified this disk: {}",
-            wait_reason_);
+      co_await update_restrictions();
+      if (!first_round_completion_.is_set()) {
+        if (!context_.unverified.is_empty()) {
+          log_info(
+              "replicated ranges are not served until another replica has verified this disk: {}",
+              wait_reason_);
+        }
+        spawn(confirm_schema());
       }
       first_round_completion_.set();
-      if (context_.unverified.is_empty()) break;
+      if (context_.unverified.is_empty()) {
+        completion_.set();
+      } else {
+        completion_.reset();
+      }
+      if (context_.is_disk_verified() && !context_.first_unknown_table_id) break;
     }
     co_await sleep_for(delay);
   }
-  completion_.set();
+}
+
+// Call right after query_witnesses() has returned true.
+Task<> DiskVerifier::update_restrictions() {
+  const auto metadata = context_.get_metadata();
+  wait_reason_ = describe_missing_replicas();
+  TableSpans unverified = compute_unverified_spans(heard_peers_);
+  if (accepts_missing_witnesses_ && !std::exchange(unverified, {}).is_empty()) {
+    log_warning("serving without a complete verification: {}", wait_reason_);
+  }
+  std::optional<TableId> first_unknown_table_id;
+  if (!is_schema_complete()) first_unknown_table_id = metadata->get_schema().next_table_id;
+  const std::set<NodeId> failed_sources = std::exchange(failed_pull_sources_, {});
+  if (unverified == context_.unverified && failed_sources.empty() &&
+      first_unknown_table_id == context_.first_unknown_table_id) {
+    co_return;
+  }
+  // Once this node serves, the operator may stop another.
+  co_await handover_.request_handovers(list_replica_neighbors(*metadata), heard_peers_)
+      .wait_until(get_monotonic_time() + kHandoverWaitTimeout);
+  context_.unverified = std::move(unverified);
+  context_.first_unknown_table_id = first_unknown_table_id;
+  for (const NodeId peer : failed_sources) context_.pending_pull_sources.erase(peer);
+  co_await publish_progress();
+}
+
+// Any member that has not been heard may share a later table with this node, and be the only one
+// that knows of a rollback.
+bool DiskVerifier::is_schema_complete() const {
+  const auto metadata = context_.get_metadata();
+  const auto is_heard = [&](const cluster::NodeInfo& node) {
+    return !node.is_participant() || node.id == metadata->get_local_node_id() ||
+           heard_peers_.contains(node.id);
+  };
+  return has_committed_schema_ || accepts_missing_witnesses_ || is_rollback_harmless() ||
+         std::ranges::any_of(std::views::keys(continuous_peers_),
+                             [&](NodeId peer) { return heard_peers_.contains(peer); }) ||
+         std::ranges::all_of(metadata->get_nodes(), is_heard);
+}
+
+Task<> DiskVerifier::confirm_schema() {
+  while (!has_committed_schema_ &&
+         (context_.first_unknown_table_id || !context_.is_disk_verified())) {
+    if (!is_schema_complete()) {
+      has_committed_schema_ = (co_await context_.get_cluster().catch_up_with_log()).has_value();
+    }
+    co_await sleep_for(kMaxRetryDelay);
+  }
 }
 
 // If the save fails, the next start only waits for more witnesses.
@@ -155,8 +207,6 @@ Task<bool> DiskVerifier::query_witnesses() {
     const Result<> outcome = co_await request;
     if (outcome) {
       succeeded_peers.insert(peer);
-    } else if (outcome.error().code == ErrorCode::disk_full && fenced_peers_.contains(peer)) {
-      failed_disk_peers_.insert(peer);
     } else if (is_reachable(peer, outcome.error())) {
       // Without a fence, only that time ends the writes that the previous process acknowledged.
       if (is_link_failure(outcome.error()) &&
@@ -173,7 +223,9 @@ Task<bool> DiskVerifier::query_witnesses() {
     requests.spawn(record_outcome(peer, request_fence(peer), fenced_peers_));
   }
   co_await requests.wait();
-  if (TableSpans spans = compute_unverified_spans(fenced_peers_); spans != context_.unwitnessed) {
+  if (TableSpans spans = compute_unverified_spans(fenced_peers_);
+      spans != context_.unwitnessed || (is_complete && spans != context_.unchecked)) {
+    if (is_complete) context_.unchecked = spans;
     context_.unwitnessed = std::move(spans);
     co_await context_.publish_restrictions();
   }
@@ -204,7 +256,8 @@ Task<Result<>> DiskVerifier::request_replay(NodeId peer) {
 }
 
 Task<> DiskVerifier::handle_replay_response(NodeId peer, ReplayWaitResponse response) {
-  if (response.needs_pull && context_.pending_pull_sources.insert(peer).second) {
+  if (!response.needs_pull) co_return;
+  if (context_.pending_pull_sources.insert(peer).second || failed_pull_sources_.erase(peer) != 0) {
     co_await context_.publish_restrictions();
     spawn(pull_dropped_writes(peer));
   }
@@ -242,30 +295,26 @@ Task<Result<>> DiskVerifier::request_relays(NodeId source) {
   co_return Result<>();
 }
 
-// Like every witness, one that is down is waited for only if the others do not suffice. A witness
+// If the pull fails, `peer` no longer counts as heard, so the other witnesses must suffice. One
 // that has just answered may not be marked up yet, so the first attempts do not depend on that.
 Task<> DiskVerifier::pull_dropped_writes(NodeId peer) {
   log_info("reads wait for a copy of the writes that {} has dropped from its backlog",
            context_.format_node(peer));
   const auto pull = [peer](const RecoveryCore& core) { return core.repair->pull_from_peer(peer); };
   const MonotonicTime first_attempts_end = get_monotonic_time() + kPeerStartTimeout;
-  const auto is_required = [&] {
-    return continuous_peers_.empty() && !accepts_missing_witnesses_ && !is_rollback_harmless() &&
-           context_.get_metadata()->get_node(peer).is_participant();
-  };
-  while (context_.get_cluster().is_node_up(peer) || get_monotonic_time() < first_attempts_end ||
-         is_required()) {
+  while (context_.get_cluster().is_node_up(peer) || get_monotonic_time() < first_attempts_end) {
     if (co_await context_.purge.learn_from_peer(peer) &&
         std::ranges::all_of(co_await context_.run_on_cores(pull),
                             &Result<RepairSummary>::has_value)) {
-      break;
+      context_.pending_pull_sources.erase(peer);
+      co_return co_await context_.publish_restrictions();
     }
     const auto response = co_await context_.call_node(peer, ReplayWaitRequest{}, kFenceTimeout);
     if (!response && is_disk_failure(response.error())) break;
     co_await sleep_for(kMaxRetryDelay);
   }
-  context_.pending_pull_sources.erase(peer);
-  co_await context_.publish_restrictions();
+  heard_peers_.erase(peer);
+  failed_pull_sources_.insert(peer);
 }
 
 // Without neighbors, any peer can tell whether the local schema lacks tables.
@@ -310,9 +359,6 @@ bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
   if (!is_in_handover) {
     for (const NodeId peer : part.gaining_replicas) std::erase(holders, peer);
   }
-  const auto has_checked_disk = [&](NodeId peer) {
-    return is_heard(peer) || failed_disk_peers_.contains(peer);
-  };
   const auto is_holder = [&](NodeId peer) { return std::ranges::count(holders, peer) != 0; };
   const auto is_continuous = [&](const auto& entry) {
     const auto& [peer, predecessors] = entry;
@@ -321,13 +367,13 @@ bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
   const bool was_verified = !previously_unverified_.overlaps_span(part.table_id, part.span);
   if (is_rollback_harmless() ||
       (was_verified && std::ranges::any_of(continuous_peers_, is_continuous)) ||
-      std::ranges::all_of(holders, has_checked_disk)) {
+      std::ranges::all_of(holders, is_heard)) {
     return true;
   }
   const auto metadata = context_.get_metadata();
   return !is_in_handover &&
          cluster::intersects_quorums_of(metadata->get_topology(), *part.placement, part.span.last,
-                                        metadata->get_local_node_id(), has_checked_disk);
+                                        metadata->get_local_node_id(), is_heard);
 }
 
 TableSpans DiskVerifier::compute_unverified_spans(const std::set<NodeId>& witnesses) const {

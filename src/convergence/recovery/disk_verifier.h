@@ -29,6 +29,10 @@ class DiskVerifier {
 
  private:
   Task<> run_verification();
+  Task<> update_restrictions();
+  // Whether the local schema has every table that an earlier process can have written to.
+  bool is_schema_complete() const;
+  Task<> confirm_schema();
   // Returns false if a reachable witness has not been heard yet.
   Task<bool> query_witnesses();
   Task<Result<>> request_replay(NodeId peer);
@@ -58,8 +62,10 @@ class DiskVerifier {
   // nodes that have handed it over.
   std::set<std::pair<NodeId, std::set<NodeId>>> continuous_peers_;
   TableSpans previously_unverified_;  // `continuous_peers_` does not apply to these spans.
-  // They have checked the disk and replayed their log, but are too full to serve a pull.
-  std::set<NodeId> failed_disk_peers_;
+  // They stay in RecoveryContext::pending_pull_sources until the spans that they had verified are
+  // restricted again.
+  std::set<NodeId> failed_pull_sources_;
+  bool has_committed_schema_ = false;  // This process has caught up with the metadata log.
   bool accepts_missing_witnesses_ = false;
   std::string wait_reason_ = "the witnesses have not answered yet";
   Event first_round_completion_;

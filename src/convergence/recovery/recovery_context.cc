@@ -19,6 +19,7 @@ RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
       purge(purge_service),
       state_path_(std::move(state_path)) {
   unverified.add_tables_from(0);
+  unchecked.add_tables_from(0);
 }
 
 Task<Result<>> RecoveryContext::load_state() {
@@ -69,9 +70,15 @@ Task<> RecoveryContext::publish_restrictions() {
   std::vector<Restrictions> restrictions(cores.size(), {.unverified = unverified,
                                                         .lost = released,
                                                         .missed_purge_rounds = missed_purge_rounds,
-                                                        .unwitnessed = unwitnessed});
+                                                        .unwitnessed = unwitnessed,
+                                                        .unchecked = unchecked});
   for (Restrictions& core_restrictions : restrictions) {
     if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
+    if (!first_unknown_table_id) continue;
+    for (TableSpans* spans : {&core_restrictions.unverified, &core_restrictions.unwitnessed,
+                              &core_restrictions.unchecked}) {
+      spans->add_tables_from(*first_unknown_table_id);
+    }
   }
   for (const Loss& loss : state.losses) {
     restrictions[loss.core].lost.add_span(loss.table_id, loss.span);
@@ -131,7 +138,7 @@ Task<DiskPosition> RecoveryContext::capture_position() {
 }
 
 void RecoveryContext::record_active_witnesses() {
-  if (unverified.has_whole_tables() || !pending_pull_sources.empty()) {
+  if (unverified.has_whole_tables() || first_unknown_table_id || !pending_pull_sources.empty()) {
     auto witnesses = initial_state.active_witnesses.value_or(std::map<NodeId, ObservationRun>());
     for (const auto& [peer, run] : active_witnesses) {
       if (run == ObservationRun()) witnesses[peer] = run;

@@ -97,6 +97,12 @@ class RecoveryContext {
   // The spans that stay unverified even when the witnesses that have answered complete their
   // replay.
   TableSpans unwitnessed;
+  // `unwitnessed` as of the last time that every reachable witness had answered a fence. The other
+  // spans may lack a replay, but hold no purged row unless they are damaged, so they serve pulls.
+  TableSpans unchecked;
+  // Set while the local schema may lack tables that an earlier process has written to. The tables
+  // from this id on are restricted, although `unverified` may be empty.
+  std::optional<TableId> first_unknown_table_id;
   // Witnesses that cannot replay what this node may have acknowledged last. Until it has pulled
   // from them it serves no reads, but it does serve pulls, so that two such nodes do not deadlock.
   std::set<NodeId> pending_pull_sources;

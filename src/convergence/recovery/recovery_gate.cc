@@ -23,6 +23,7 @@ bool TableSpans::overlaps_span(TableId table_id, TokenSpan span) const {
 
 RecoveryGate::RecoveryGate(const PurgeGate& purge_gate) : purge_gate_(purge_gate) {
   restrictions_.unverified.add_tables_from(0);
+  restrictions_.unchecked.add_tables_from(0);
 }
 
 bool RecoveryGate::can_serve_reads(TableId table_id, Token first, Token last) const {
@@ -32,7 +33,10 @@ bool RecoveryGate::can_serve_reads(TableId table_id, Token first, Token last) co
 }
 
 bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) const {
-  if (restrictions_.unverified.overlaps_span(table_id, {first, last})) return false;
+  if (restrictions_.unverified.overlaps_span(table_id, {first, last}) &&
+      restrictions_.unchecked.overlaps_span(table_id, {first, last})) {
+    return false;
+  }
   return !restrictions_.damaged.overlaps_span(table_id, {first, last}) ||
          (purge_gate_.is_state_known() && !purge_gate_.get_state().has_fenced_range(first, last) &&
           !restrictions_.missed_purge_rounds.overlaps_span(table_id, {first, last}));

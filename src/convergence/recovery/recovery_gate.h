@@ -41,6 +41,7 @@ struct Restrictions {
   TableSpans damaged;  // A subset of `lost`: see Loss::is_damaged.
   TableSpans missed_purge_rounds;
   TableSpans unwitnessed;  // See RecoveryContext::unwitnessed.
+  TableSpans unchecked;    // See RecoveryContext::unchecked.
 
   bool operator==(const Restrictions&) const = default;
 };

@@ -26,6 +26,15 @@ constexpr Duration kDeliveryWaitTimeout = 5s;
 constexpr Duration kCoreCountReportTimeout = 5s;
 constexpr Duration kReplayPollPeriod = 5ms;
 
+bool has_unchecked_span(const RecoveryContext& context, NodeId peer) {
+  return std::ranges::any_of(list_replicated_spans(*context.get_metadata()),
+                             [&](const ReplicatedSpan& part) {
+                               return std::ranges::count(part.other_replicas, peer) != 0 &&
+                                      context.unverified.overlaps_span(part.table_id, part.span) &&
+                                      context.unchecked.overlaps_span(part.table_id, part.span);
+                             });
+}
+
 }  // namespace
 
 void Witness::register_startup_handler() {
@@ -317,9 +326,9 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
   CO_RETURN_IF_ERROR(co_await wait_for_restart_replay(request.node, deadline));
   const bool needs_pull =
       co_await holds_on_any_core(&replication::CatchUpService::has_dropped_writes, request.node);
-  // Pulls need a verified disk, and the verification needs space for a replay.
-  if (needs_pull && !context_.unverified.is_empty() &&
-      (context_.has_save_error() || co_await is_disk_full())) {
+  // Pulls need a checked disk, and the check needs space to save its result.
+  if (needs_pull && (context_.has_save_error() || co_await is_disk_full()) &&
+      has_unchecked_span(context_, request.node)) {
     co_return make_error(ErrorCode::disk_full,
                          "the disk refuses writes, and has not been verified");
   }

@@ -37,7 +37,9 @@ std::vector<InheritedObservation> WitnessHandover::list_inherited_observations(N
 
 void WitnessHandover::record_initial_neighbors(const std::set<NodeId>& neighbors) {
   const std::shared_ptr<RunState> run = get_run_state();
-  if (!run->initial_neighbors && context_.is_disk_verified()) run->initial_neighbors = neighbors;
+  if (!run->initial_neighbors && context_.is_disk_verified() && !context_.first_unknown_table_id) {
+    run->initial_neighbors = neighbors;
+  }
 }
 
 bool WitnessHandover::is_new_neighbor(NodeId peer) {

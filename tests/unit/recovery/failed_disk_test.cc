@@ -117,6 +117,23 @@ TEST_F(FailedDiskTest, FullNodeThatDroppedItsBacklogDoesNotStopARestartOfTheClus
   EXPECT_OK(write_key(1, "late"));
 }
 
+TEST_F(FailedDiskTest, WritesThatAFullNodeDroppedAreCopiedAfterARestartOfTheCluster) {
+  // As if node 1 had acknowledged it after the last observation, and lost it in a rollback.
+  write_to_store(0, "only copy", row_);
+  fill_disk();
+  ASSERT_OK(write_key(1, "missed"));
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  for (const char* directory : {"/data/core0", "/data/core1"}) {
+    machines_[0]->get_disk().corrupt_byte(get_cursor_path(directory), 14);
+  }
+  restart_node(0);
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(1));
+  EXPECT_TRUE(is_recovering(0));
+  EXPECT_EQ(read_from_store(1, "only copy"), row_);
+}
+
 TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
   write_to_store(0, "only copy", row_);
   machines_[1]->cut_power();

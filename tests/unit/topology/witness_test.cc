@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "replication/catch_up/cursor_file.h"
 #include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
@@ -162,6 +163,28 @@ TEST_F(WitnessTest, WitnessWhoseLogStallsBeforeItsReplayCountsInNoQuorum) {
   simulation_.run_for(30s);
   EXPECT_FALSE(has_recovered(kRestarted));
   EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.1:7000 cannot replay"));
+}
+
+TEST_F(WitnessTest, WitnessThatDiesBeforeItsDroppedWritesAreCopiedVerifiesNoDisk) {
+  // The holder drops its backlog, and is then the only continuous witness.
+  machines_[kHolder]->cut_power();
+  machines_[kHolder]->get_disk().corrupt_byte(get_cursor_path("/data/core0"), 14);
+  start_node(kHolder);
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(kHolder); }, 40s));
+  disable_mark_repair(kHolder);
+  simulation_.run_for(5s);
+  machines_[kRestarted]->cut_power();
+  pause_node(kThird);
+  // As if the restarted node had acknowledged it after the last observation, and lost it.
+  write_to_store(kHolder, "0", make_partition(0, 2));
+  start_node(kRestarted);
+  const auto is_pulling = [&] {
+    return is_serving(kRestarted) &&
+           !first_cores_[kRestarted]->recovery->get_context().pending_pull_sources.empty();
+  };
+  ASSERT_TRUE(simulation_.run_until(is_pulling, 40s));
+  machines_[kHolder]->cut_power();
+  expect_wait_for_holder();
 }
 
 TEST_F(WitnessTest, KeyspaceWithTwoReplicasDoesNotStopRestartsBesideADeadNode) {
@@ -482,8 +505,6 @@ TEST_F(NewWitnessTest, WitnessThatHasRunSinceItFirstSharedARangeVerifiesTheDisk)
   wait_for_recovery(kRestarted);
 }
 
-// A known issue. When the holder returns, QUORUM reads miss the write from the arrival of the
-// schema until the holder's first observation.
 TEST_F(NewWitnessTest, DiskFromBeforeTheFirstTableLeavesLaterTablesUnverified) {
   start_cluster({1, 1, 1});
   ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
@@ -495,11 +516,25 @@ TEST_F(NewWitnessTest, DiskFromBeforeTheFirstTableLeavesLaterTablesUnverified) {
   simulation_.run_for(3s);
   for (const size_t index : {kHolder, kRestarted}) machines_[index]->cut_power();
   machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
-  for (const size_t index : {kRestarted, kThird}) restart_node(index);
+  for (const size_t index : {kRestarted, kThird, kRestarted, kThird}) restart_node(index);
   simulation_.run_for(20s);
-  const bool is_unverified =
-      first_cores_[kRestarted]->recovery->get_context().unverified.overlaps_span(table_id_, {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unverified), "is_unverified");
+  for (const size_t index : {kRestarted, kThird}) {
+    EXPECT_FALSE(first_cores_[index]->coordinator->get_recovery_hooks().can_serve_reads(
+        table_id_, kMinToken, kMaxToken));
+  }
+  start_node(kHolder);
+  for (const size_t index : {kRestarted, kThird}) {
+    ASSERT_TRUE(simulation_.run_until(
+        [&] { return get_metadata(index)->get_schema().find_table("ks", "rows") != nullptr; },
+        1min));
+    Result<std::string> partition = read_partition(index, 0, ConsistencyLevel::quorum);
+    for (int retry_count = 0; !partition && retry_count < 1000; ++retry_count) {
+      simulation_.run_for(20ms);
+      partition = read_partition(index, 0, ConsistencyLevel::quorum);
+    }
+    ASSERT_OK(partition);
+    EXPECT_TRUE(*partition == make_partition(0, 1));
+  }
 }
 
 // A witness is up, but exchanges no data until the metadata log has committed a change.
