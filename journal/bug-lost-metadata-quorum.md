@@ -34,7 +34,7 @@ The last two need feature level 3.
 
 **What remains.** A value identifies the fields of a user type by index, and clients see the indexes, so none can be skipped: after a lost `ALTER TYPE ADD`, the next field can return the
 lost one's values (`QuorumRecoveryTest.NextFieldGetsTheIndexOfALostOne`). A returning majority serves until it reaches a recovered node, because until then it has the same input as after
-its own restart. Two sides that have each run the command keep serving apart.
+its own restart (`FiveVoterForkTest.LostMajorityServesUntilItReachesARecoveredNode`). Two sides that have each run the command keep serving apart.
 
 **Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `FiveVoterForkTest.DivergedMajorityStopsAfterARecovery`,
 `FiveVoterForkTest.RecoveryOnARemovedNodeStopsNoMember`, `MetadataForkTest.RecoveryStopsNoNodeOfAnotherCluster`, `test_survivor_of_two_lost_disks_recovers_the_quorum`.

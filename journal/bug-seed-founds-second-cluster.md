@@ -23,7 +23,10 @@ An independent model that tested recovery then showed the same at the former add
 seeds must now also be a member's address, or an address that a seed's name has resolved to only since the member started. Inviting the node whenever some member is down was rejected, because
 any outage would reopen the bug. An empty sole seed at a new address without `host_id` then founded a second cluster if all members had started with that address as their seed.
 While a member is down, such a node now neither joins nor founds, and `status` names the choices. The cost: a new cluster at a moved seed's former address needs `accept-data-loss`
-if it starts during an outage in the old one. A new cluster of the same name at the address of a member that is the sole seed still joins, because that is how a lost disk is replaced.
+if it starts during an outage in the old one.
 
-**Tests.** `MovedSoleSeedTest.*`, `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.
+A new cluster of the same name at the address of the sole seed joined the old one. With an unknown `host_id`, the node now waits likewise, and with `replace_address` it never founds a cluster.
+Without either it still joins: it has the same disk, settings and input as that seed after a lost disk.
+
+**Tests.** `MovedSoleSeedTest.*`, `EmptySoleSeedTest.*`, `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.
 For the regression: `TakeoverTest.NewClusterFormsAtTheAddressOfAStoppedMember`, `TakeoverTest.NewClusterFormsAtTheFormerAddressOfAMovedSeed`, `ReusedAddressTest.RemovedSoleSeedFoundsANewCluster`.

@@ -11,7 +11,8 @@ writes at `ALL`. The intact member was refused as a copy, and either its rows or
 elsewhere, after which it joins as a new member, or for `accept-data-loss`, which those ranges needed anyway.
 
 Requiring `host_id` for every takeover was rejected, because the documented replacement of a disk would stop working. With other replicas, a mistaken
-takeover is the loss of one disk, which the guarantees cover.
+takeover is the loss of one disk, which the guarantees cover. No node can detect the mistake: the new node has the same disk, settings and address as the member after a lost disk,
+and the stopped member sends nothing in either run.
 
 **Cost.** Without `host_id`, a node with an unreplicated table rebuilds its other tables only after that command.
 

@@ -57,7 +57,6 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
   while (!progress_.is_takeover_forced()) {
     const bool has_claimed = owns_identity();
     CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
-    if (probe.has_predecessor_drained) break;
     if (has_data) probe.confirming_nodes.insert(lost_nodes.begin(), lost_nodes.end());
     const std::set<NodeId> missing_nodes =
         co_await list_missing_nodes(has_data, probe.confirming_nodes);
@@ -133,7 +132,6 @@ Task<Result<AddressTracker::ProbeResult>> AddressTracker::probe_for_other_proces
           options_.directory);
     }
     if (response) probe.peers.push_back(*peer);
-    probe.has_predecessor_drained |= response && response->has_probed_node_drained;
     const NodeInfo* member = replica_.get_topology().find_node_by_address(peer->address);
     if (response && response->is_confirmation && member != nullptr) {
       probe.confirming_nodes.insert(member->id);
@@ -237,10 +235,8 @@ Task<Result<AddressResponse>> AddressTracker::answer_request(rpc::Endpoint sourc
   co_await replica_.merge_address_claims(std::move(request.claims));
   const bool is_running =
       request.probed_node && co_await is_running_elsewhere(*request.probed_node, source.address);
-  co_return AddressResponse{
-      replica_.get_epoch(), replica_.get_address_claims().list_claims(), is_running,
-      owns_identity() && replica_.has_saved_address_claims(),
-      request.probed_node && failure_detector_.has_announced_stop(*request.probed_node)};
+  co_return AddressResponse{replica_.get_epoch(), replica_.get_address_claims().list_claims(),
+                            is_running, owns_identity() && replica_.has_saved_address_claims()};
 }
 
 Task<bool> AddressTracker::is_running_elsewhere(NodeId id, SocketAddress address) {

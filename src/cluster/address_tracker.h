@@ -32,7 +32,7 @@ class AddressTracker {
   // Errors: invalid_configuration: another process runs as this node, or a member is too old.
   Task<Result<>> claim_identity();
   // Like claim_identity(), but waits until so many nodes have saved the claim that the earlier
-  // process of this node can complete no quorum, unless that process has announced its stop. If
+  // process of this node can complete no quorum, even if it has restarted after a drain. If
   // this one `has_data`, it waits for none of `lost_nodes`, which may need its vote to be
   // succeeded.
   Task<Result<>> fence_predecessor(bool has_data, const std::set<NodeId>& lost_nodes);
@@ -56,7 +56,6 @@ class AddressTracker {
   struct ProbeResult {
     std::vector<rpc::Endpoint> peers;   // The processes that have answered.
     std::set<NodeId> confirming_nodes;  // See AddressResponse::is_confirmation.
-    bool has_predecessor_drained = false;
   };
 
   Task<Result<ProbeResult>> probe_for_other_process();

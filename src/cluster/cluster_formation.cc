@@ -93,7 +93,7 @@ Task<ClusterFormation::Recognition> ClusterFormation::recognize_requester(
     return topology.find_node_by_address(seed) != nullptr ||
            std::ranges::count(options_.seeds, seed) == 0;
   });
-  if (has_current_seed) co_return Recognition::known;
+  if (has_current_seed) co_return request.host_id ? Recognition::ambiguous : Recognition::known;
   const bool is_member_down = std::ranges::any_of(topology.nodes, [this](const NodeInfo& node) {
     return node.is_participant() && !is_node_up_(node.id);
   });
@@ -146,14 +146,16 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
         "this node has data, but {} has no metadata, and no member has answered; to found a new "
         "cluster, empty the data directory",
         options_.directory));
+  } else if (is_replacement()) {
+    report_wait("no member has answered; to found a new cluster, unset replace_address");
   } else if (identity_.is_founding) {
     co_return std::optional(make_initial_state(local_node));
   } else if (identity_.cluster_id || !is_lowest_seed()) {
     report_wait("no other seed is a member yet");
   } else if (ambiguous_contact_ && !progress_.is_takeover_forced()) {
     progress_.report_takeover_wait(fmt::format(
-        "this node has no data, and is a seed of {}, whose cluster has a member that is down; to "
-        "become that member, set host_id; to join as a new one, add that address to seeds; to "
+        "this node has no data, and is a seed of {}, whose cluster does not know it; to become a "
+        "dead member, set host_id to its id; to join as a new one, add that address to seeds; to "
         "found another cluster, run accept-data-loss on this node",
         format_socket_address(*ambiguous_contact_)));
   } else if (seeds_.size() <= 1 && get_monotonic_time() < start_time_ + options_.founding_delay) {
@@ -182,9 +184,9 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
       if (is_refusal(error.error())) co_return error;
       discovery.unreachable_seed_error = error.error();
     } else if (response->cluster_id) {
-      // A node with data founds no cluster, so the admission decides whether it is a member.
+      // A replacement or a node with data founds no cluster, so the admission decides.
       if (!request.seeds.empty() && response->cluster_id != identity_.cluster_id &&
-          !options_.has_stored_data &&
+          !options_.has_stored_data && !is_replacement() &&
           !response->is_requester_known.value_or(request.seeds.size() == 1)) {
         if (response->may_succeed_member) ambiguous_contact_ = seeds[index];
         continue;
@@ -209,7 +211,7 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
 
 Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
     const NodeInfo& local_node, std::vector<SocketAddress> voters) {
-  const JoinRequest request{
+  JoinRequest request{
       .node = local_node,
       .replaced_address = options_.replaced_host_id ? SocketAddress() : options_.replaced_address,
       .supports_vectors = true,
@@ -221,10 +223,13 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
       .is_takeover_forced = progress_.is_takeover_forced()};
   Error error;
   for (const SocketAddress& voter : voters) {
+    request.needs_relay = has_unreachable_voter_;
     Result<MetadataState> state = co_await transport_.call({voter}, request, kJoinTimeout);
     if (state) co_return std::optional(std::move(*state));
     error = std::move(state.error());
     if (is_refusal(error)) co_return std::unexpected(std::move(error));
+    has_unreachable_voter_ |=
+        error.code == ErrorCode::connection_failed || error.code == ErrorCode::timeout;
     // Only the leader answers so.
     if (error.code == ErrorCode::conflict || error.code == ErrorCode::already_exists) break;
   }

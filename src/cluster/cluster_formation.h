@@ -57,6 +57,7 @@ class ClusterFormation {
   // Does nothing if the node already has a cluster id.
   Task<Result<>> record_cluster_id(Uuid cluster_id, bool is_founding);
   bool is_lowest_seed() const;
+  bool is_replacement() const { return options_.replaced_address || options_.replaced_host_id; }
   void report_wait(std::string_view reason);
 
   const ClusterOptions& options_;
@@ -73,6 +74,7 @@ class ClusterFormation {
   std::set<SocketAddress> contacts_;  // The nodes that have connected to this one.
   // A contact that has answered with DiscoveryResponse::may_succeed_member.
   std::optional<SocketAddress> ambiguous_contact_;
+  bool has_unreachable_voter_ = false;
 };
 
 }  // namespace widecore::cluster

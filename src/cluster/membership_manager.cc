@@ -12,6 +12,7 @@ namespace widecore::cluster {
 namespace {
 
 constexpr size_t kMaxNodeCount = std::numeric_limits<NodeId>::max();
+constexpr Duration kRelayTimeout = 5s;
 // A check of the voters takes time in proportion to the number of nodes.
 constexpr Duration kVoterCheckPeriodPerNode = 1ms;
 // Every node fetches the tokens of all nodes after they are replaced.
@@ -198,11 +199,18 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
     return replica_.get_topology().find_node_by_incarnation(node.incarnation) != nullptr;
   };
   // The requester needs the quorum, which must not wait for the member that it succeeds.
+  // After a refusal, that member may still return.
   const Topology& topology = replica_.get_topology();
   const NodeInfo* member = topology.find_node_by_incarnation(node.incarnation);
+  const Result<> admission = member != nullptr ? Result<>() : check_admissible(request);
+  const bool is_refused = !admission && admission.error().code == ErrorCode::invalid_configuration;
   if (member == nullptr) member = find_predecessor(topology, request);
   for (const NodeInfo* lost_node : {member, find_replaced_node(topology, request)}) {
-    if (lost_node != nullptr) raft_.get_witnesses().mark_node_lost(lost_node->id);
+    if (lost_node != nullptr && !is_refused) raft_.get_witnesses().mark_node_lost(lost_node->id);
+  }
+  if (const NodeInfo* leader = topology.find_node_by_incarnation(raft_.get_server().get_leader());
+      std::exchange(request.needs_relay, false) && leader != nullptr) {
+    co_return co_await transport_.call(leader->get_endpoint(), request, kRelayTimeout);
   }
   CO_RETURN_IF_ERROR(co_await raft_.confirm_read());
   if (is_member()) co_return replica_.get_state();

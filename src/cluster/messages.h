@@ -188,8 +188,10 @@ struct JoinRequest {
   std::optional<uint32_t> ignore_msb{};
   bool has_stored_data = false;    // See ClusterOptions::has_stored_data.
   bool is_takeover_forced = true;  // See StartProgress. Older versions cannot be told to force it.
+  bool needs_relay = false;        // A follower forwards the request to its leader.
   WIDECORE_FIELDS(node, replaced_address, supports_vectors, has_configured_host_id,
-                  replaced_host_id, feature_level, ignore_msb, has_stored_data, is_takeover_forced)
+                  replaced_host_id, feature_level, ignore_msb, has_stored_data, is_takeover_forced,
+                  needs_relay)
 };
 
 struct AddressResponse {
@@ -198,8 +200,7 @@ struct AddressResponse {
   bool is_probed_node_running = false;
   // The responder is the member that `claims` have at its address, and a restart keeps `claims`.
   bool is_confirmation = true;
-  bool has_probed_node_drained = false;  // See FailureDetector::has_announced_stop().
-  WIDECORE_FIELDS(epoch, claims, is_probed_node_running, is_confirmation, has_probed_node_drained)
+  WIDECORE_FIELDS(epoch, claims, is_probed_node_running, is_confirmation)
 };
 
 // To any member, also anonymously. It answers when all its cores have the claims of both sides.

@@ -83,7 +83,7 @@ class MovableCluster(LocalCluster):
         wait_until(is_ready, f"node {node.number} is ready")
 
     def end_takeover_wait(self, node: Node) -> None:
-        """For a launched node that has moved after a crash, and cannot tell that it is no copy."""
+        """For a launched node that has moved, and cannot tell that it is no copy."""
         wait_until(lambda: "could form a quorum" in node.read_log(), f"node {node.number} waits")
         assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] == 0
 
@@ -230,7 +230,9 @@ def test_node_moves_without_the_metadata_quorum(cluster: MovableCluster) -> None
     cluster.stop_node_safely(cluster.nodes[4])
     for node in cluster.nodes[1:4]:
         node.kill_process()
-    cluster.start_nodes(cluster.set_address(4, 6))
+    cluster.launch_node(cluster.set_address(4, 6))
+    cluster.end_takeover_wait(cluster.nodes[4])
+    cluster.wait_until_ready(cluster.nodes[4])
     session = cluster.open_session(cluster.nodes[0])
     for text in ("INSERT INTO ks.records (key) VALUES (1)", "SELECT key FROM ks.records"):
         rows = session.execute(SimpleStatement(text, consistency_level=ConsistencyLevel.TWO))

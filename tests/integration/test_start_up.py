@@ -113,6 +113,15 @@ def test_unresolvable_seed_prevents_founding_but_not_joining(tmp_path: Path) -> 
                 process.kill()
 
 
+def test_removal_without_a_node_is_refused(single_node: LocalCluster) -> None:
+    command = [str(BINARY), "admin", "--host", single_node.nodes[0].address, "remove-node"]
+    result = subprocess.run(
+        [*command, "--node", ""], capture_output=True, text=True, check=False, timeout=60
+    )
+    assert result.returncode != 0
+    assert "names no node" in result.stderr
+
+
 def test_node_of_another_cluster_is_refused(single_node: LocalCluster) -> None:
     flags = ["--cluster-name=other", f"--data-directory={single_node.directory}/other"]
     command = make_second_node_command(single_node, *flags)

@@ -119,7 +119,8 @@ Task<> TopologyService::wait_for_cleanup() {
 }
 
 // Other refusals are left to the metadata log, which decides them on the newest state.
-Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange& change) const {
+Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange& change,
+                                                   const std::set<NodeId>& starting_nodes) const {
   const auto metadata = context_.get_metadata();
   const auto* decommission = std::get_if<cluster::DecommissionNode>(&change);
   const Result<cluster::MetadataVersion> version = cluster::apply_topology_change(
@@ -129,6 +130,7 @@ Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange
   cluster::Topology topology = *version->topology;
   topology.suspensions.clear();
   for (const cluster::NodeInfo& node : topology.nodes) {
+    if (starting_nodes.contains(node.id)) continue;
     if (!context_.get_cluster().is_node_up(node.id)) topology.suspensions.try_emplace(node.id);
   }
   RETURN_IF_ERROR(cluster::check_ranges_can_move(topology, *version->schema));
@@ -136,27 +138,35 @@ Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange
 }
 
 // A node that has moved counts as down while it waits for `lost_nodes`, whose removal may need it.
+// It keeps waiting if the removal would be refused even with it.
 Task<> TopologyService::release_starting_nodes(std::vector<NodeId> lost_nodes) {
   const auto metadata = context_.get_metadata();
   const auto is_up = [this](NodeId id) { return context_.get_cluster().is_node_up(id); };
   cluster::Transport transport(context_.rpc);
   transport.set_cluster_id(metadata->get_topology().cluster_id);
-  const auto release_node = [&](const cluster::NodeInfo& node) -> Task<> {
-    const MonotonicTime deadline = get_monotonic_time() + kNodeStartTimeout;
-    if (!co_await transport.call(node.get_endpoint(), cluster::LostNodesRequest{lost_nodes},
-                                 kLostNodesRequestTimeout)) {
-      co_return;
-    }
-    while (!is_up(node.id) && get_monotonic_time() < deadline) {
-      co_await sleep_for(kRetryDelay);
-    }
+  const auto send_request = [&](NodeId id, std::vector<NodeId> nodes) {
+    return transport.call(metadata->get_node(id).get_endpoint(),
+                          cluster::LostNodesRequest{std::move(nodes)}, kLostNodesRequestTimeout);
   };
-  WaitGroup releases;
+  std::set<NodeId> starting_nodes;
+  const auto probe_node = [&](NodeId id) -> Task<> {
+    if (co_await send_request(id, {})) starting_nodes.insert(id);
+  };
+  WaitGroup probes;
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
     if (node.is_participant() && !is_up(node.id) && std::ranges::count(lost_nodes, node.id) == 0) {
-      releases.spawn(release_node(node));
+      probes.spawn(probe_node(node.id));
     }
   }
+  co_await probes.wait();
+  if (!check_live_nodes_suffice(cluster::RemoveNodes{lost_nodes}, starting_nodes)) co_return;
+  const auto release_node = [&](NodeId id) -> Task<> {
+    const MonotonicTime deadline = get_monotonic_time() + kNodeStartTimeout;
+    if (!co_await send_request(id, lost_nodes)) co_return;
+    while (!is_up(id) && get_monotonic_time() < deadline) co_await sleep_for(kRetryDelay);
+  };
+  WaitGroup releases;
+  for (const NodeId id : starting_nodes) releases.spawn(release_node(id));
   co_await releases.wait();
 }
 

@@ -46,7 +46,8 @@ class TopologyService {
   Task<Result<>> resume_local_node();
   Task<> wait_for_cleanup();
   Task<> release_starting_nodes(std::vector<NodeId> lost_nodes);
-  Result<> check_live_nodes_suffice(const cluster::TopologyChange& change) const;
+  Result<> check_live_nodes_suffice(const cluster::TopologyChange& change,
+                                    const std::set<NodeId>& starting_nodes = {}) const;
 
   RecoveryContext& context_;
   const Duration read_timeout_;

@@ -71,6 +71,7 @@ Task<Result<Json>> execute_remove_node(AdminCall& call) {
   CO_ASSIGN_OR_RETURN(std::vector<NodeId> nodes,
                       parse_dead_nodes(*call.node.get_services().cluster, call.arguments.at("node"),
                                        "run decommission on it instead"));
+  if (nodes.empty()) co_return make_error(ErrorCode::invalid_argument, "--node names no node");
   co_return co_await execute_change(call, cluster::RemoveNodes{std::move(nodes)});
 }
 

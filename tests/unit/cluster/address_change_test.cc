@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/start_progress.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -123,14 +124,25 @@ TEST_F(AddressChangeTest, CopyWaitsForAPeerThatFormsAQuorumWithTheOriginal) {
   EXPECT_OK(cluster.change_schema(copy, make_table("majority", "users")));
 }
 
-TEST_F(AddressChangeTest, DrainedNodeMovesBesideADeadOne) {
-  cluster.nodes[0].machine->cut_power();
+// Node 1 has seen the drain, but not the restart of the original beside node 0.
+TEST_F(AddressChangeTest, CopyOfADrainedNodeWaitsForAnUnreachablePeer) {
+  TestNode& copy = cluster.add_node();
   cluster.simulation.run_task(*node.machine,
                               [&] { return node.services[0]->announce_liveness(Liveness::down); });
-  move_node(node);
+  node.machine->kill_process();
+  copy.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
+  for (const TestNode* other : {&copy, &cluster.nodes[1]}) {
+    cluster.simulation.partition_machines(*node.machine, *other->machine);
+    cluster.simulation.partition_machines(*cluster.nodes[0].machine, *other->machine);
+  }
   TestCluster::start_node(node);
-  ASSERT_OK(cluster.wait_for_start(node));
-  EXPECT_OK(cluster.change_schema(node, make_keyspace("features")));
+  TestCluster::start_node(copy);
+  cluster.simulation.run_for(20s);
+  ASSERT_TRUE(node.is_serving());
+  ASSERT_FALSE(copy.start_result);
+  node.machine->cut_power();
+  ASSERT_TRUE(copy.services[0]->get_start_progress().force_takeover());
+  EXPECT_OK(cluster.wait_for_start(copy));
 }
 
 TEST_F(AddressChangeTest, RemovalOfADeadNodeEndsTheWaitOfAMovedVoter) {

@@ -175,6 +175,19 @@ TEST_F(MetadataForkTest, RefusedRemovalReleasesNoRolledBackVoter) {
   expect_one_log_with_keyspace("acknowledged");
 }
 
+TEST_F(MetadataForkTest, RefusedReplacementReleasesNoRolledBackVoter) {
+  nodes[2].machine->cut_power();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  restart_nodes({1, 2});
+  TestNode& replacement = cluster.add_node();
+  replacement.options.replaced_address = nodes[0].get_address();
+  replacement.options.rack = "other";
+  TestCluster::start_node(replacement);
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+}
+
 // A known issue.
 TEST_F(MetadataForkTest, RollbackAfterAnUnobservedReturnLosesAChange) {
   roll_back_after_unobserved_return();
@@ -395,6 +408,21 @@ TEST_F(FiveVoterForkTest, AtMostOneOfTwoConcurrentRecoveriesSucceeds) {
   ASSERT_LE(success_count, 1);
   EXPECT_EQ(recover_quorum(3, lost_nodes).has_value(), success_count == 0);
   expect_one_log_with_keyspace("first");
+}
+
+// A known issue: the majority has the same input as after a restart beside two dead nodes.
+TEST_F(FiveVoterForkTest, LostMajorityServesUntilItReachesARecoveredNode) {
+  const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id(), nodes[2].get_id()};
+  for (const size_t index : {0, 1, 2}) {
+    nodes[index].machine->cut_power();
+    for (const size_t other : {3, 4}) {
+      cluster.simulation.partition_machines(*nodes[index].machine, *nodes[other].machine);
+    }
+  }
+  ASSERT_OK(recover_quorum(3, lost_nodes));
+  for (const size_t index : {0, 1, 2}) TestCluster::start_node(nodes[index]);
+  cluster.simulation.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes[0].is_serving()), "is_serving");
 }
 
 TEST_F(FiveVoterForkTest, RecoveryOnARemovedNodeStopsNoMember) {

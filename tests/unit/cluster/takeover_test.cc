@@ -197,6 +197,53 @@ TEST_F(MovedSoleSeedTest, FoundsAClusterOnCommand) {
   EXPECT_EQ(nodes[3].get_metadata().get_nodes().size(), 1);
 }
 
+class EmptySoleSeedTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
+    start_with_table(cluster, 3);
+    old_host_id = seed_node.get_metadata().get_local_node().host_id;
+    seed_node.machine->cut_power();
+    seed_node.machine->get_disk().wipe_contents();
+    seed_node.options.host_id = parse_uuid("00000000-0000-4000-8000-000000000001");
+    cluster.simulation.run_for(10s);
+  }
+
+  TestCluster cluster{1, 3};
+  TestNode& seed_node = cluster.nodes[0];
+  Uuid old_host_id;
+};
+
+TEST_F(EmptySoleSeedTest, NewClusterWithOtherHostIdsDoesNotJoinTheOldOne) {
+  ASSERT_NO_FATAL_FAILURE(expect_start_to_wait(cluster, seed_node, "found another cluster"));
+  ASSERT_TRUE(seed_node.services[0]->get_start_progress().force_takeover());
+  ASSERT_OK(cluster.wait_for_start(seed_node));
+  EXPECT_EQ(seed_node.get_metadata().get_nodes().size(), 1);
+  EXPECT_EQ(cluster.nodes[1].get_metadata().get_nodes().size(), 3);
+}
+
+TEST_F(EmptySoleSeedTest, ReplacementFoundsNoCluster) {
+  seed_node.options.replaced_host_id = old_host_id;
+  cluster.simulation.isolate_machine(*seed_node.machine);
+  ASSERT_NO_FATAL_FAILURE(expect_start_to_wait(cluster, seed_node, "replace_address"));
+  cluster.simulation.heal_network();
+  ASSERT_OK(cluster.wait_for_start(seed_node));
+  EXPECT_EQ(seed_node.get_metadata().get_nodes().size(), 4);
+}
+
+TEST(TakeoverTest, NodeWithoutALinkToTheLeaderIsAdmitted) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  cluster.simulation.run_for(5s);
+  const TestNode& leader =
+      cluster.get_node_by_id(*cluster.get_consensus_status(cluster.nodes[0]).leader);
+  TestNode& new_node = cluster.add_node();
+  cluster.simulation.partition_machines(*leader.machine, *new_node.machine);
+  TestCluster::start_node(new_node);
+  ASSERT_OK(cluster.wait_for_start(new_node));
+  EXPECT_EQ(leader.get_metadata().get_nodes().size(), 4);
+}
+
 TEST(TakeoverTest, EmptyNodeWithoutSeedsRejoinsByItsHostId) {
   TestCluster cluster(1, 4, 1);
   start_with_table(cluster, 3);

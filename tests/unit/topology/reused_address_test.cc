@@ -37,5 +37,20 @@ TEST_F(ReusedAddressTest, RemovalReleasesAMovedNodeThatWaitsForTheDeadOne) {
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
 }
 
+TEST_F(ReusedAddressTest, RefusedRemovalReleasesNoMovedNode) {
+  start_cluster({1, 1, 1, 1, 1});
+  write_all_keys(1);
+  simulation_.run_for(10s);
+  const NodeId dead_id = get_node_id(4);
+  for (const size_t index : {1, 2, 3, 4}) stop_node(index);
+  simulation_.swap_addresses(*machines_[3], simulation_.add_machine());
+  start_node(3);
+  simulation_.run_for(20s);
+  ASSERT_FALSE(execute_change(0, cluster::RemoveNodes{{dead_id}}));
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(30s);
+  EXPECT_FALSE(is_serving(3));
+}
+
 }  // namespace
 }  // namespace widecore::replication
