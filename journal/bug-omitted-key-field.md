@@ -23,6 +23,9 @@ and a token bound of a scan uses the legacy key if that has rows.
 normalized key, and appeared in scans. The read that finds no legacy rows returns their dead data, so the write now omits what that hides.
 Copying the tombstones instead would have added old ones behind the purge fence.
 
+**Many tombstones.** A read that ended at its byte limit counted as having found rows. After about 12,000 row deletions, which go to both keys, writes therefore went to the legacy key too,
+even in a new cluster, and scans returned rows twice. An independent model that tested drivers found this. The read now continues to the first live row, so such a write costs a read of the partition's tombstones.
+
 **Batches.** A deletion goes to both keys, which made a logged batch on one partition use the batch log. One of its two mutations contains the other,
 so it is now written first and the other afterwards, without the log. Reading first and omitting the legacy deletion was rejected: the read can miss rows, and so can precede a restore.
 

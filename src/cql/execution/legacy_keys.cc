@@ -57,9 +57,22 @@ bool is_deletion(const ModificationPlan& plan) {
          std::ranges::all_of(plan.regular_operations, deletes_column);
 }
 
-bool may_have_rows(const ReadResult& result, WallSeconds now) {
-  const CellCursor static_cells(parse_partition(result.partition).header.static_cells);
-  return result.live_row_count != 0 || result.has_more || static_cells.has_live_cell(now);
+Task<Result<bool>> check_has_rows(PartitionKey key, const ReadResult& first_result, WallSeconds now,
+                                  ReadFunction read_partition) {
+  const CellCursor static_cells(parse_partition(first_result.partition).header.static_cells);
+  if (static_cells.has_live_cell(now)) co_return true;
+  const ReadResult* result = &first_result;
+  ReadResult later_result;
+  while (result->live_row_count == 0) {
+    ByteBuffer ranges;
+    if (!result->has_more || !intersect_ranges({}, {.start = result->resume_position}, ranges)) {
+      co_return false;
+    }
+    const ReadCommand command{.key = key, .slice = {.ranges = ranges, .row_limit = 1}, .now = now};
+    CO_ASSIGN_OR_RETURN(later_result, co_await read_partition(command));
+    result = &later_result;
+  }
+  co_return true;
 }
 
 ByteBuffer remove_hidden_items(Bytes mutation, Bytes dead_partition, WallSeconds now) {
@@ -70,7 +83,8 @@ ByteBuffer remove_hidden_items(Bytes mutation, Bytes dead_partition, WallSeconds
 
 Task<Result<TokenRange>> resolve_token_range(TableId table_id, const Restrictions& restrictions,
                                              const BoundValues& values, EvaluationContext context,
-                                             ScanFunction scan_partitions) {
+                                             ScanFunction scan_partitions,
+                                             ReadFunction read_partition) {
   EvaluationContext legacy_context = context;
   legacy_context.bound_values = values.get_legacy_values();
   ScanCommand command{.table_id = table_id, .row_limit = 1, .now = get_statement_time(context)};
@@ -81,10 +95,13 @@ Task<Result<TokenRange>> resolve_token_range(TableId table_id, const Restriction
     if (legacy_token.empty()) co_return make_invalid_error("invalid empty value for token");
     command.first_token = command.last_token = decode_integer(legacy_token);
     CO_ASSIGN_OR_RETURN(const ScanResult scan, co_await scan_partitions(command));
-    const bool has_rows =
-        std::ranges::any_of(scan.partitions, [&](const ScannedPartition& partition) {
-          return may_have_rows(partition.result, command.now);
-        });
+    bool has_rows = false;
+    for (const ScannedPartition& partition : scan.partitions) {
+      const PartitionKey key{table_id, partition.token, partition.key};
+      CO_ASSIGN_OR_RETURN(
+          has_rows, co_await check_has_rows(key, partition.result, command.now, read_partition));
+      if (has_rows) break;
+    }
     const Restrictions one_bound{.token_bounds = {bound}};
     CO_ASSIGN_OR_RETURN(const TokenRange part,
                         evaluate_token_range(one_bound, has_rows ? legacy_context : context));

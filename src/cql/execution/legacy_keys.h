@@ -26,17 +26,22 @@ Result<LegacyKeys> evaluate_legacy_keys(const Restrictions& restrictions,
                                         EvaluationContext context);
 
 bool is_deletion(const ModificationPlan& plan);
-// `result` starts at the beginning of its partition. A live static cell counts as a row.
-bool may_have_rows(const ReadResult& result, WallSeconds now);
+
+using ReadFunction = std::function<Task<Result<ReadResult>>(const ReadCommand&)>;
+// `first_result` starts at the beginning of the partition `key`, whose rest is read if needed. A
+// live static cell counts as a row. Errors: those of `read_partition`.
+Task<Result<bool>> check_has_rows(PartitionKey key, const ReadResult& first_result, WallSeconds now,
+                                  ReadFunction read_partition);
 // Returns `mutation` without the values and row markers that the deletions and the expired items of
 // `dead_partition` hide. That has no live item at `now`.
 ByteBuffer remove_hidden_items(Bytes mutation, Bytes dead_partition, WallSeconds now);
 
 using ScanFunction = std::function<Task<Result<ScanResult>>(const ScanCommand&)>;
 // As evaluate_token_range(), but a bound has the token of a legacy key if that has rows.
-// `values` must have legacy values. Errors: also those of `scan_partitions`.
+// `values` must have legacy values. Errors: also those of the two functions.
 Task<Result<TokenRange>> resolve_token_range(TableId table_id, const Restrictions& restrictions,
                                              const BoundValues& values, EvaluationContext context,
-                                             ScanFunction scan_partitions);
+                                             ScanFunction scan_partitions,
+                                             ReadFunction read_partition);
 
 }  // namespace widecore::cql

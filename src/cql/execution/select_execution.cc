@@ -197,10 +197,13 @@ bool SelectExecution::may_have_legacy_bounds() const {
 }
 
 Task<Result<>> SelectExecution::resolve_legacy_bounds() {
-  CO_ASSIGN_OR_RETURN(token_range_,
-                      co_await resolve_token_range(
-                          plan_.table->table_id, plan_.restrictions, bound_values_, context_,
-                          std::bind_front(&SelectExecution::scan_partitions, this)));
+  const auto read_remainder = [this](const ReadCommand& read_command) {
+    return services_.coordinator.read(*replica_map, read_command, options);
+  };
+  CO_ASSIGN_OR_RETURN(
+      token_range_, co_await resolve_token_range(
+                        plan_.table->table_id, plan_.restrictions, bound_values_, context_,
+                        std::bind_front(&SelectExecution::scan_partitions, this), read_remainder));
   if (paging_state_ && !token_range_.contains(compute_token(paging_state_->partition_key))) {
     co_return make_paging_state_error();
   }

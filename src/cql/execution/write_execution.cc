@@ -88,16 +88,18 @@ class WriteSet {
                         Bytes partition);
   // Merges the result into `partition`.
   Task<Result<>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
-                                  ByteBuffer& partition);
-  Task<Result<ReadResult>> read_first_row(const ReplicaMap& replica_map, PartitionKey key);
+                                  replication::RequestOptions options, ByteBuffer& partition);
+  // Returns nothing if the partition has rows, and otherwise at least its dead data in `ranges`.
+  Task<Result<std::optional<ByteBuffer>>> read_dead_partition(const ReplicaMap& replica_map,
+                                                              PartitionKey key, Bytes ranges);
 
   struct WriteTargets {
     BytesList keys;
     ByteBuffer dead_legacy_partition;  // If the write does not go there for its lack of rows.
   };
-  // Returns the partitions that a write to `key` changes.
+  // Returns the partitions that a write to `ranges` of `key` changes.
   Task<Result<WriteTargets>> select_targets(const ModificationPlan& plan,
-                                            const ReplicaMap& replica_map, Bytes key,
+                                            const ReplicaMap& replica_map, Bytes key, Bytes ranges,
                                             const LegacyKeys& legacy_keys);
 
   replication::RequestOptions get_request_options() const {
@@ -196,12 +198,14 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   CO_ASSIGN_OR_RETURN(const LegacyKeys legacy_keys,
                       evaluate_legacy_keys(plan.restrictions, keys, bound_values_, context_));
   for (const Bytes key : keys) {
-    CO_ASSIGN_OR_RETURN(const WriteTargets targets,
-                        co_await select_targets(plan, replica_map, key, legacy_keys));
+    CO_ASSIGN_OR_RETURN(
+        const WriteTargets targets,
+        co_await select_targets(plan, replica_map, key, command.slice.ranges, legacy_keys));
     ByteBuffer current;
     for (size_t index = 0; plan.needs_current_lists && index < targets.keys.size(); ++index) {
       command.key = make_partition_key(plan, targets.keys[index]);
-      CO_RETURN_IF_ERROR(co_await read_whole_slice(replica_map, command, current));
+      CO_RETURN_IF_ERROR(
+          co_await read_whole_slice(replica_map, command, get_request_options(), current));
     }
     CO_ASSIGN_OR_RETURN(Bytes partition,
                         modification.encode_partition(mutations_.get_remaining_bytes(), current));
@@ -218,43 +222,56 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   co_return Result<>();
 }
 
-Task<Result<ReadResult>> WriteSet::read_first_row(const ReplicaMap& replica_map, PartitionKey key) {
-  const ReadCommand command{
-      .key = key, .slice = {.row_limit = 1}, .now = get_statement_time(context_)};
+Task<Result<std::optional<ByteBuffer>>> WriteSet::read_dead_partition(const ReplicaMap& replica_map,
+                                                                      PartitionKey key,
+                                                                      Bytes ranges) {
+  ReadCommand command{.key = key, .slice = {.row_limit = 1}, .now = get_statement_time(context_)};
   replication::RequestOptions options = get_request_options();
   if (options.consistency == ConsistencyLevel::any) options.consistency = ConsistencyLevel::one;
-  co_return co_await services_.coordinator.read(replica_map, command, options);
+  const auto read = [&](const ReadCommand& part) {
+    return services_.coordinator.read(replica_map, part, options);
+  };
+  CO_ASSIGN_OR_RETURN(ReadResult result, co_await read(command));
+  CO_ASSIGN_OR_RETURN(const bool has_rows, co_await check_has_rows(key, result, command.now, read));
+  if (has_rows) co_return std::nullopt;
+  if (result.has_more) {
+    result.partition.clear();
+    command.slice = {.ranges = ranges};
+    CO_RETURN_IF_ERROR(co_await read_whole_slice(replica_map, command, options, result.partition));
+  }
+  co_return std::move(result.partition);
 }
 
 Task<Result<WriteSet::WriteTargets>> WriteSet::select_targets(const ModificationPlan& plan,
                                                               const ReplicaMap& replica_map,
-                                                              Bytes key,
+                                                              Bytes key, Bytes ranges,
                                                               const LegacyKeys& legacy_keys) {
   const auto entry = legacy_keys.find(key);
   if (entry == legacy_keys.end()) co_return WriteTargets{{key}};
   const Bytes legacy_key = entry->second;
   // A read can miss rows, and a delayed write can go to either key.
   if (is_deletion(plan)) co_return WriteTargets{{key, legacy_key}};
-  const WallSeconds now = get_statement_time(context_);
   // A coordinator of an earlier version reads only the legacy key.
   if (get_feature_level() >= kNormalizedKeyFeatureLevel) {
-    CO_ASSIGN_OR_RETURN(ReadResult legacy,
-                        co_await read_first_row(replica_map, make_partition_key(plan, legacy_key)));
-    if (!may_have_rows(legacy, now)) co_return WriteTargets{{key}, std::move(legacy.partition)};
+    CO_ASSIGN_OR_RETURN(
+        auto dead_legacy,
+        co_await read_dead_partition(replica_map, make_partition_key(plan, legacy_key), ranges));
+    if (dead_legacy) co_return WriteTargets{{key}, std::move(*dead_legacy)};
   }
-  CO_ASSIGN_OR_RETURN(const ReadResult normalized,
-                      co_await read_first_row(replica_map, make_partition_key(plan, key)));
-  co_return WriteTargets{may_have_rows(normalized, now) ? BytesList{key, legacy_key}
-                                                        : BytesList{legacy_key}};
+  CO_ASSIGN_OR_RETURN(
+      const auto dead_normalized,
+      co_await read_dead_partition(replica_map, make_partition_key(plan, key), ranges));
+  co_return WriteTargets{dead_normalized ? BytesList{legacy_key} : BytesList{key, legacy_key}};
 }
 
 Task<Result<>> WriteSet::read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
+                                          replication::RequestOptions options,
                                           ByteBuffer& partition) {
   const Bytes ranges = command.slice.ranges;
   ByteBuffer unread_ranges;
   while (partition.size() <= services_.options.max_write_bytes) {
-    CO_ASSIGN_OR_RETURN(const ReadResult result, co_await services_.coordinator.read(
-                                                     replica_map, command, get_request_options()));
+    CO_ASSIGN_OR_RETURN(const ReadResult result,
+                        co_await services_.coordinator.read(replica_map, command, options));
     const ByteBuffer previous = std::exchange(partition, {});
     merge_partitions(std::array{previous.view(), result.partition.view()}, partition);
     unread_ranges.clear();

@@ -25,6 +25,12 @@ class LegacyKeyTest : public QueryTest {
   void execute_with_key(std::string_view text) {
     EXPECT_OK(send_query(text, {.values = {Value(bound_key_)}})) << text;
   }
+  // The tombstones precede the rows with c >= 0, and exceed the byte limit of one read.
+  void delete_many_rows() {
+    for (int index = 1; index <= 15'000; ++index) {
+      execute_with_key(fmt::format("DELETE FROM t WHERE k = ? AND c = -{}", index));
+    }
+  }
   std::string select_with_key(std::string_view text) {
     return select_rows(text, {Value(bound_key_)});
   }
@@ -134,6 +140,17 @@ TEST_F(LegacyKeyTest, DeletionOfAnEarlierReleaseCoversOnlyOlderItems) {
   EXPECT_EQ(select_rows("SELECT c, v, l FROM t"), "1 6 null; 2 null [2]");
 }
 
+TEST_F(LegacyKeyTest, ManyTombstonesDoNotCountAsLegacyRows) {
+  execute_statements({"DELETE FROM source USING TIMESTAMP 5 WHERE k = (null, 1) AND c = 2"});
+  copy_partition("source", normalized_key_, "t", bound_key_);
+  delete_many_rows();
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 1)");
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 2, 2) USING TIMESTAMP 4");
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "1");
+  execute_statements({"DELETE FROM t WHERE k = (null, 1) AND c = 1"});
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "");
+}
+
 // Other partitions lie between the two tokens of the key.
 class LegacyTokenTest : public LegacyKeyTest {
  protected:
@@ -159,6 +176,12 @@ TEST_F(LegacyTokenTest, BoundIsTheTokenOfTheStoredRows) {
   expect_bounds_at_stored_token();
   execute_with_key("DELETE FROM t WHERE k = ?");
   execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 10)");
+  expect_bounds_at_stored_token();
+}
+
+TEST_F(LegacyTokenTest, ManyTombstonesDoNotMoveTheBound) {
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 10)");
+  delete_many_rows();
   expect_bounds_at_stored_token();
 }
 
