@@ -625,7 +625,9 @@ StoreStatistics Store::get_statistics() const {
       .cache_bytes = components_.cache.get_memory_bytes(),
       .cached_partition_count = components_.cache.get_partition_count(),
       .is_disk_full = components_.disk_space_error || components_.log.has_spare_error(),
-      .has_flush_error = components_.flusher.get_error().has_value()};
+      .has_flush_error = components_.flusher.get_error().has_value(),
+      .has_log_error = components_.log.has_spare_error() &&
+                       components_.log.get_spare_error()->code != ErrorCode::disk_full};
   for (const auto& [table_id, version] : components_.tree->get_tables()) {
     statistics.sstable_bytes += version->get_size();
     statistics.lost_span_count += version->lost_spans.size();

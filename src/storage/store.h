@@ -38,10 +38,11 @@ struct StoreStatistics {
   uint64_t lost_span_count = 0;
   bool is_disk_full = false;  // Writes are refused.
   bool has_flush_error = false;
+  bool has_log_error = false;  // `is_disk_full` is set because of another I/O error.
   WIDECORE_FIELDS(write_count, rejected_write_count, log_sync_count, cache_hit_count,
                   cache_miss_count, shared_miss_count, flush_count, log_bytes, sstable_bytes,
                   sstable_count, memtable_bytes, cache_bytes, cached_partition_count,
-                  lost_span_count, is_disk_full, has_flush_error)
+                  lost_span_count, is_disk_full, has_flush_error, has_log_error)
 };
 
 // The data of one core: commit log, memtables, row cache and SSTables, for all tables.

@@ -8,7 +8,6 @@ import pytest
 from faults.injection import IS_IN_USER_NAMESPACE, fill_filesystem, mount_small_filesystem
 from faults.scenario import Scenario
 from harness.cluster import ClusterOptions, Node, wait_until
-from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table, find_wrong_keys, write_records
 from harness.releases import run_release_cluster
 
@@ -87,16 +86,23 @@ def test_full_node_restarts_and_takes_part_in_schema_changes(
 
 
 @pytest.mark.usefixtures("private_namespaces")
-@expect_failure("version 0.1.0 has no reserves for its state files")
 def test_full_directory_of_the_first_release_starts(tmp_path: Path) -> None:
     options = ClusterOptions(1, 1, memory_per_core="128M")
     with run_release_cluster("0.1.0", tmp_path, options) as cluster:
         [node] = cluster.nodes
+        write_records(
+            create_records_table(cluster.open_session(), replication_factor=1), range(100)
+        )
+        cluster.close_sessions()
         node.kill_process()
-        directory = node.data_directory
-        with mount_small_filesystem(directory, 1 << 28), fill_filesystem(directory):
-            try:
-                cluster.start_node(node)
-            except AssertionError as error:
-                assert_promise("No space left on device" not in str(error), str(error))
-                raise
+        with (
+            mount_small_filesystem(node.data_directory, 1 << 28),
+            fill_filesystem(node.data_directory) as allocate_free_space,
+        ):
+            cluster.start_node(node)
+            node.kill_process()
+            allocate_free_space()
+            cluster.start_node(node)
+            session = cluster.open_session()
+            session.set_keyspace("ks")
+            assert find_wrong_keys(session, range(100)) == []

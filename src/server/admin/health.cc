@@ -62,7 +62,10 @@ Task<NodeHealth> assess_local_health(Node& node) {
   const std::vector<storage::StoreStatistics> stores =
       co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
   const Result<DiskSpace> space = co_await get_disk_space(node.get_configuration().data_directory);
-  if (std::ranges::any_of(stores, &storage::StoreStatistics::is_disk_full)) {
+  if (std::ranges::any_of(stores, &storage::StoreStatistics::has_log_error)) {
+    health.problems.emplace_back("refuses writes, because it cannot write its commit log");
+    health.is_complete_replica = false;
+  } else if (std::ranges::any_of(stores, &storage::StoreStatistics::is_disk_full)) {
     health.problems.emplace_back("refuses writes, because its disk is full");
     health.is_complete_replica = false;
   } else if (std::ranges::any_of(stores, &storage::StoreStatistics::has_flush_error)) {

@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "runtime/cross_core.h"
-#include "runtime/process.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/scheduling/disk_budget.h"
 
@@ -16,6 +15,8 @@ constexpr uint64_t kSeekPointSpacingBytes = 128_KiB;
 constexpr size_t kMaxSeekPointCount = 1024;
 constexpr size_t kMaxBatchCapacity = 256_KiB;
 constexpr size_t kMaxUnusedBatchCount = 2;
+// The free space that a node needs at its start, for its state files and their reserves.
+constexpr size_t kStateFileBytes = 1_MiB;
 constexpr Duration kSegmentRetryDelay = 500ms;
 // A flushed segment that stays retained for this long is part of a replica's backlog.
 constexpr Duration kRepackDelay = 5s;
@@ -128,6 +129,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   }
   if (options_.is_retired) co_return {};
 
+  if (!co_await check_free_space(0)) CO_RETURN_IF_ERROR(co_await release_unused_space(segments));
   for (LogSegment& segment : segments) {
     if (has_loss && segment.file.is_open()) {
       const Result<> reformatted = co_await reformat_damaged_sectors(segment);
@@ -148,6 +150,32 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   spawn(SchedulingClass::flush, maintain_spare_segments());
   spawn(SchedulingClass::flush, remove_obsolete_segments());
   spawn(SchedulingClass::catch_up, repack_retained_segments());
+  co_return {};
+}
+
+// Fails unless `size_bytes` are available besides the space for the state files.
+Task<Result<>> CommitLog::check_free_space(uint64_t size_bytes) const {
+  size_bytes += std::min(kStateFileBytes, options_.segment_bytes);
+  const Result<DiskSpace> space = co_await get_disk_space(options_.directory);
+  // Some filesystems report no size.
+  if (!space || space->total_bytes == 0 || space->available_bytes >= size_bytes) co_return {};
+  co_return make_error(ErrorCode::disk_full, "{}: less than {} bytes are available",
+                       options_.directory, size_bytes);
+}
+
+// A state file without a reserve, as in a directory of version 0.1.0, needs free space.
+Task<Result<>> CommitLog::release_unused_space(std::span<LogSegment> segments) {
+  has_released_space_ = true;
+  for (LogSegment& segment : segments) {
+    if (segment.first_sequence != 0 && &segment != &segments.back()) continue;
+    const uint64_t size_bytes =
+        segment.first_sequence == 0 ? kDiskAlignment : align_up(append_offset_, kDiskAlignment);
+    if (size_bytes >= segment.size_bytes) continue;
+    const Result<> truncated =
+        co_await truncate_log_segment(options_.directory, segment, size_bytes);
+    // A filesystem that copies on write may need space for that.
+    if (!truncated && truncated.error().code != ErrorCode::disk_full) co_return truncated;
+  }
   co_return {};
 }
 
@@ -248,17 +276,14 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   co_return &batch;
 }
 
-// An overwrite needs space if a copy of the file shares its blocks.
+// Each attempt writes all sectors again, so its success does not rely on a failed sync. They hold
+// no earlier batch. An overwrite needs space if a copy of the file shares its blocks.
 Task<> CommitLog::write_batch(LogSegment& segment, Bytes sectors) {
   for (bool is_retry = false;; is_retry = true) {
     Result<> written = co_await segment.file.write_synced_at(append_offset_, sectors);
     if (written) {
       if (is_retry && !spare_segments_.empty()) spare_error_.reset();
       co_return;
-    }
-    if (written.error().code != ErrorCode::disk_full) {
-      log_error("stopping, because a commit log write failed: {}", written.error().message);
-      co_await exit_process(EXIT_FAILURE);
     }
     refuse_records(std::move(written.error()));
     co_await sleep_for(kSegmentRetryDelay);
@@ -457,9 +482,17 @@ uint64_t CommitLog::get_disk_bytes() const {
   return bytes;
 }
 
+Task<Result<LogSegment>> CommitLog::create_spare_segment() {
+  // All cores may create a segment at once, and must not take the released space back.
+  if (has_released_space_) {
+    CO_RETURN_IF_ERROR(co_await check_free_space(get_core_count() * options_.segment_bytes));
+    has_released_space_ = false;
+  }
+  co_return co_await create_log_segment(options_.directory, options_.segment_bytes);
+}
+
 Task<> CommitLog::add_spare_segment() {
-  Result<LogSegment> segment =
-      co_await create_log_segment(options_.directory, options_.segment_bytes);
+  Result<LogSegment> segment = co_await create_spare_segment();
   if (segment) {
     spare_segments_.push_back(std::move(*segment));
     spare_error_.reset();
@@ -506,7 +539,11 @@ Task<> CommitLog::maintain_spare_segments() {
 // other requests of the disk, so they are freed slowly unless space is short.
 Task<> CommitLog::remove_obsolete_segments() {
   while (true) {
-    while (obsolete_segments_.empty()) co_await spares_changed_.wait();
+    // Recovery reports a log without any segment as lost.
+    while (obsolete_segments_.empty() ||
+           obsolete_segments_.size() + segments_.size() + spare_segments_.size() == 1) {
+      co_await spares_changed_.wait();
+    }
     LogSegment segment = std::move(obsolete_segments_.front());
     obsolete_segments_.pop_front();
     const uint64_t size_bytes = segment.size_bytes;

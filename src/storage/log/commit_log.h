@@ -72,8 +72,8 @@ class CommitLog {
                                  absl::FunctionRef<Task<>(const LogBatch&)> replay_batch,
                                  LossRecorder record_loss);
 
-  // Queues a record. Errors: overloaded, and the error of segment creation while there is no spare
-  // segment.
+  // Queues a record. Errors: overloaded, the error of a write that is being repeated, and that of
+  // segment creation while there is no spare segment.
   Result<LogSequence> append_record(const Mutation& mutation, Bytes origin,
                                     QueuedBatch::Completion completion);
   // If true, no record is refused as `overloaded`. That does not depend on its size, so that small
@@ -91,7 +91,7 @@ class CommitLog {
   ConditionVariable& get_queue_progress() { return queue_progress_; }
 
   // One task calls these three in a loop. commit_batch() returns the oldest batch when it is
-  // durable, waits while the disk is full, and ends the process if the write fails otherwise.
+  // durable. It repeats a failed write, and further records are refused meanwhile.
   ConditionVariable::Awaiter wait_for_records() { return has_records_.wait(); }
   bool has_full_batch() const { return queue_.size() > 1; }
   Task<const QueuedBatch*> commit_batch();
@@ -132,6 +132,8 @@ class CommitLog {
   size_t get_padded_size(size_t batch_size) const {
     return align_up(get_log_sectors_size(batch_size), options_.alignment);
   }
+  Task<Result<>> check_free_space(uint64_t size_bytes) const;
+  Task<Result<>> release_unused_space(std::span<LogSegment> segments);
   Task<Result<>> check_segment_files(std::span<const LogSegment> segments,
                                      LossRecorder record_loss);
   Task<Result<>> check_tail(LogSegment& segment, uint64_t offset, LogSequence min_sequence,
@@ -146,6 +148,7 @@ class CommitLog {
   void retire_segment(LogSegment segment);
   Task<> switch_segment(LogSequence first_sequence, size_t min_size_bytes);
   Task<LogSegment> create_large_segment(size_t size_bytes);
+  Task<Result<LogSegment>> create_spare_segment();
   Task<> add_spare_segment();
   Task<bool> recycle_obsolete_segment();
   Task<> maintain_spare_segments();
@@ -179,6 +182,7 @@ class CommitLog {
   std::set<std::string> erased_paths_;         // Of the segments that are marked for erasure.
   ConditionVariable spares_changed_;
   std::optional<Error> spare_error_;
+  bool has_released_space_ = false;
 
   Histogram& sync_latency_;
   Counter& written_bytes_;

@@ -63,6 +63,12 @@ std::string get_marker_path(std::string_view directory, const LogSegment& segmen
   return fmt::format("{}/{:016x}-{}{}", directory, segment.id, segment.size_bytes, kMarkerSuffix);
 }
 
+Task<Result<>> remove_marker(const std::string& directory, const LogSegment& segment) {
+  Result<> removed = co_await remove_file(get_marker_path(directory, segment));
+  if (!removed && removed.error().code != ErrorCode::not_found) co_return removed;
+  co_return co_await sync_directory(directory);
+}
+
 Task<Result<>> append_batch(LogSegment& segment, const LogBatch& batch) {
   if (batch.record_count == 0) co_return {};
   ByteBuffer contents;
@@ -200,10 +206,18 @@ Task<Result<std::vector<LogSegment>>> list_log_segments(std::string directory) {
 }
 
 Task<Result<>> remove_log_segment(std::string directory, const LogSegment& segment) {
-  const Result<> removed = co_await remove_file(get_marker_path(directory, segment));
-  if (!removed && removed.error().code != ErrorCode::not_found) co_return removed;
-  CO_RETURN_IF_ERROR(co_await sync_directory(directory));
+  CO_RETURN_IF_ERROR(co_await remove_marker(directory, segment));
   co_return co_await remove_file(segment.path);
+}
+
+Task<Result<>> truncate_log_segment(std::string directory, LogSegment& segment,
+                                    uint64_t size_bytes) {
+  CO_RETURN_IF_ERROR(co_await remove_marker(directory, segment));
+  CO_RETURN_IF_ERROR(co_await segment.file.truncate_to(size_bytes));
+  segment.size_bytes = size_bytes;
+  CO_RETURN_IF_ERROR(co_await segment.file.sync_data());
+  CO_RETURN_IF_ERROR(co_await create_log_marker(directory, segment));
+  co_return co_await sync_directory(directory);
 }
 
 Task<Result<>> remove_incomplete_log_segments(std::string directory) {

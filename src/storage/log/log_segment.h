@@ -70,6 +70,9 @@ Task<Result<LogSegment>> repack_log_segment(std::string directory, const LogSegm
 // Returns the segments of `directory`, closed, in ascending order of first_sequence.
 Task<Result<std::vector<LogSegment>>> list_log_segments(std::string directory);
 Task<Result<>> remove_log_segment(std::string directory, const LogSegment& segment);
+// Durably shortens the open `segment`, which must have no batch beyond `size_bytes`.
+Task<Result<>> truncate_log_segment(std::string directory, LogSegment& segment,
+                                    uint64_t size_bytes);
 // Removes the files that a crash during create_log_segment() left.
 Task<Result<>> remove_incomplete_log_segments(std::string directory);
 

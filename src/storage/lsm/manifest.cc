@@ -14,7 +14,15 @@ constexpr uint32_t kFormatVersion = 1;
 struct DecodedCopy {
   uint64_t sequence_number = 0;
   ManifestContents contents;
+  AlignedBuffer encoded;
 };
+
+AlignedBuffer pad_copy(Bytes encoded) {
+  AlignedBuffer padded(align_up(encoded.size(), kDiskAlignment));
+  std::memcpy(padded.data(), encoded.data(), encoded.size());
+  std::memset(padded.data() + encoded.size(), 0, padded.size() - encoded.size());
+  return padded;
+}
 
 AlignedBuffer encode_copy(uint64_t sequence_number, const ManifestContents& contents) {
   const ByteBuffer body = serialize(contents);
@@ -24,10 +32,7 @@ AlignedBuffer encode_copy(uint64_t sequence_number, const ManifestContents& cont
   append_little_endian<uint32_t>(encoded, body.size());
   encoded.append(body);
   append_little_endian(encoded, compute_crc32c(encoded));
-  AlignedBuffer padded(align_up(encoded.size(), kDiskAlignment));
-  std::memcpy(padded.data(), encoded.data(), encoded.size());
-  std::memset(padded.data() + encoded.size(), 0, padded.size() - encoded.size());
-  return padded;
+  return pad_copy(encoded);
 }
 
 Task<Result<DecodedCopy>> read_copy(std::string path) {
@@ -50,7 +55,8 @@ Task<Result<DecodedCopy>> read_copy(std::string path) {
                          kFormatVersion);
   }
   CO_ASSIGN_OR_RETURN(auto contents, deserialize<ManifestContents>(body));
-  co_return DecodedCopy{sequence_number, std::move(contents)};
+  co_return DecodedCopy{sequence_number, std::move(contents),
+                        pad_copy(stored.view().substr(0, checked.size() + sizeof(uint32_t)))};
 }
 
 }  // namespace
@@ -116,8 +122,10 @@ Task<Result<ManifestContents>> Manifest::recover_contents(
   // After a killed process, what was read may not be durable yet.
   CO_RETURN_IF_ERROR(co_await copies_[1 - first_copy_index_].sync_data());
   CO_RETURN_IF_ERROR(co_await sync_directory(directory_));
-  const Result<> stored = co_await store_contents(recovered.contents);
-  // A copy on write needs space. Equal copies prove that the write of the first one was synced.
+  // A copy on write or a hole needs space. Equal copies prove that the write of the first one was
+  // synced. They are written unchanged, so that they stay equal after a partial write.
+  const Result<> stored = co_await (are_copies_equal ? write_copies(recovered.encoded.view())
+                                                     : store_contents(recovered.contents));
   if (!stored && !(are_copies_equal && stored.error().code == ErrorCode::disk_full)) {
     co_return std::unexpected(stored.error());
   }
@@ -127,8 +135,12 @@ Task<Result<ManifestContents>> Manifest::recover_contents(
 Task<Result<>> Manifest::store_contents(const ManifestContents& contents) {
   co_await yield_if_needed();
   const AlignedBuffer encoded = encode_copy(++sequence_number_, contents);
+  co_return co_await write_copies(encoded.view());
+}
+
+Task<Result<>> Manifest::write_copies(Bytes encoded) {
   for (size_t count = 0; count < copies_.size(); ++count) {
-    CO_RETURN_IF_ERROR(co_await copies_[first_copy_index_].write_synced_at(0, encoded.view()));
+    CO_RETURN_IF_ERROR(co_await copies_[first_copy_index_].write_synced_at(0, encoded));
     first_copy_index_ = 1 - first_copy_index_;
   }
   co_return {};

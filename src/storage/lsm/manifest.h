@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -33,7 +34,9 @@ ManifestTable describe_table(TableId table_id, const TableVersion& version);
 struct ManifestContents {
   std::string checkpoint;
   std::vector<ManifestTable> tables;
-  WIDECORE_FIELDS(checkpoint, tables)
+  std::map<uint64_t, uint64_t>
+      deleted_bytes_by_file;  // Each GarbageEstimate::deleted_bytes above 0.
+  WIDECORE_FIELDS(checkpoint, tables, deleted_bytes_by_file)
 };
 
 // The durable list of a core's SSTables. It has two copies, which are overwritten in place one
@@ -57,6 +60,7 @@ class Manifest {
 
  private:
   std::string get_path(size_t copy_index) const;
+  Task<Result<>> write_copies(Bytes encoded);
 
   const std::string directory_;
   std::array<File, 2> copies_;

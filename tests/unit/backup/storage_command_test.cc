@@ -42,15 +42,19 @@ TEST_F(StorageCommandTest, NoStopIsSafeBesideAReplicaWhoseFlushFails) {
   EXPECT_THAT(get_command_error(1, "check-safe-to-stop"), testing::HasSubstr("keyspace ks"));
 }
 
-// A known issue: the process exits instead of refusing writes and serving reads.
 TEST_F(StorageCommandTest, NodeKeepsRunningAfterAFailedLogWrite) {
   create_table(1);
   // A fault while a spare segment is being prepared only makes the log refuse writes.
   simulation_.run_for(5s);
   disk_.get_options().write_error_probability = 1;
   ASSERT_FALSE(send_query("DELETE FROM ks.t WHERE k = 0"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster_.get_machine(0).get_exit_status(), EXIT_FAILURE),
-                          "get_exit_status");
+  ASSERT_TRUE(cluster_.get_machine(0).is_running());
+  EXPECT_THAT(run_command(1, "status").value().dump(),
+              testing::HasSubstr("cannot write its commit log"));
+  EXPECT_OK(send_query("SELECT * FROM ks.t WHERE k = 1"));
+  disk_.get_options().write_error_probability = 0;
+  simulation_.run_for(5s);
+  EXPECT_OK(send_query("DELETE FROM ks.t WHERE k = 0"));
 }
 
 TEST_F(StorageCommandTest, ErasureMergesTheSnapshotOfALaterTruncate) {

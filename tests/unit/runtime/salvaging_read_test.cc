@@ -1,5 +1,7 @@
 #include "runtime/salvaging_read.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "runtime/synchronization.h"
 #include "support/coroutine_test.h"
 
@@ -50,6 +52,20 @@ TEST(SalvagingReadTest, WholeFileLosesABadSectorButNothingOnAFailingDisk) {
   EXPECT_EQ(contents->view(), std::string(8, '\0'));
   disk.get_options().read_error_probability = 1;
   EXPECT_EQ(get_error_code(read_state()), ErrorCode::io_error);
+}
+
+TEST(SalvagingReadTest, KnownIssueDirectoryWithoutAReadableSectorCountsAsAFailingDisk) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  SimulatedDisk& disk = machine.get_disk();
+  disk.write_file("/data/log/segment", "contents");
+  for (const std::string_view path : {"/data/state/first", "/data/state/second"}) {
+    disk.write_file(path, "contents");
+    disk.make_sector_unreadable(path, 0);
+  }
+  const Result<ByteBuffer> contents =
+      simulation.run_task(machine, [] { return read_whole_file("/data/state/first"); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(contents), "Input/output error");
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/checksum.h"
 #include "storage/log/log_cursor.h"
@@ -294,18 +293,32 @@ TEST_F(CommitLogTest, ConcurrentWritesShareOneSyncAndAreInvisibleBeforeIt) {
   EXPECT_THAT(find_missing_records(50), testing::IsEmpty());
 }
 
-TEST_F(CommitLogTest, FailedSyncStopsProcessWithoutAcknowledgement) {
-  simulation_.run_for(100ms);
-  disk_.get_options().write_error_probability = 1;
-  const ByteBuffer row = encode_row(0, 0);
-  bool is_completed = false;
-  machine_.spawn_task([&]() -> Task<> {
-    static_cast<void>(co_await store_->apply_mutation({make_key("key"), row}));
-    is_completed = true;
-  });
-  simulation_.run_for(1s);
-  EXPECT_EQ(machine_.get_exit_status(), EXIT_FAILURE);
-  EXPECT_FALSE(is_completed);
+TEST_F(CommitLogTest, FailedWriteIsAcknowledgedAndVisibleOnlyAfterItsDurableRepetition) {
+  const ByteBuffer row = encode_row(0, 0, 10_KiB);
+  for (int index = 0; index < 20; ++index) {
+    simulation_.run_for(1s);
+    DiskOptions& options = disk_.get_options();
+    double& error_probability =
+        index % 2 == 0 ? options.write_error_probability : options.sync_error_probability;
+    error_probability = 1;
+    const std::string key_bytes = get_key_bytes(index);
+    std::optional<Result<>> outcome;
+    machine_.spawn_task(
+        [&]() -> Task<> { outcome = co_await store_->apply_mutation({make_key(key_bytes), row}); });
+    simulation_.run_for(3s);
+    ASSERT_TRUE(machine_.is_running());
+    EXPECT_FALSE(outcome.has_value());
+    EXPECT_EQ(count_rows(make_key(key_bytes)), 0);
+    EXPECT_EQ(get_error_code(write_partition(make_key("refused"), row)), ErrorCode::io_error);
+
+    error_probability = 0;
+    ASSERT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 5s));
+    EXPECT_OK(*outcome);
+    machine_.cut_power();
+    ASSERT_OK(reopen_store());
+    EXPECT_EQ(count_rows(make_key(key_bytes)), 1);
+    EXPECT_EQ(count_rows(make_key("refused")), 0);
+  }
 }
 
 // If recovery fails to sync the batch of an interrupted write, no later sync makes it durable.
@@ -586,14 +599,32 @@ TEST_F(CommitLogTest, FullCopyOnWriteDiskRefusesWritesUntilItHasSpace) {
   EXPECT_THAT(find_missing_records(6), testing::IsEmpty());
 }
 
-TEST_F(CommitLogTest, KnownIssueUnreadableFirstSectorsOfAllSegmentsPreventTheStart) {
+TEST_F(CommitLogTest, StartOnAFullDiskReleasesSpaceAndKeepsAllRecords) {
+  for (int record_count = 0; record_count < 9; record_count += 3) {
+    simulation_.run_for(1s);
+    const uint64_t capacity_bytes = disk_.get_options().capacity_bytes = disk_.get_used_bytes();
+    ASSERT_OK(reopen_store());
+    simulation_.run_for(3s);
+    EXPECT_LE(disk_.get_used_bytes() + 32_KiB, capacity_bytes);
+    EXPECT_THAT(disk_.list_files("/data/log"), testing::Not(testing::IsEmpty()));
+    EXPECT_THAT(find_missing_records(record_count), testing::IsEmpty());
+    disk_.get_options().capacity_bytes = DiskOptions().capacity_bytes;
+    simulation_.run_for(3s);
+    write_records(record_count, record_count + 3);
+  }
+  ASSERT_OK(reopen_store());
+  EXPECT_FALSE(store_->has_lost_data());
+  EXPECT_THAT(find_missing_records(9), testing::IsEmpty());
+}
+
+TEST_F(CommitLogTest, UnreadableFirstSectorsOfAllSegmentsAreReportedAsALoss) {
   write_records(0, 3);
   simulation_.run_for(1s);
   for (const std::string& path : disk_.list_files("/data/log")) {
     if (path.ends_with(".log")) disk_.make_sector_unreadable(path, 0);
   }
-  const Result<> opened = reopen_store();
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(opened), "Input/output error");
+  ASSERT_OK(reopen_store());
+  EXPECT_TRUE(store_->has_lost_data());
 }
 
 }  // namespace
