@@ -277,15 +277,21 @@ def test_compaction_of_a_row_grown_by_appends(start_cluster: StartCluster) -> No
     assert_memory_promise(cluster.nodes[0])
 
 
+def test_row_near_the_stored_size_limit_is_readable(start_cluster: StartCluster) -> None:
+    session = grow_row(start_cluster(OPTIONS), 126)
+    [(elements,)] = session.execute("SELECT v FROM t WHERE k = 0", timeout=120)
+    assert [len(element) for element in elements] == [2**20] * 126
+
+
 @expect_failure("a result has whole rows of limited size, and appends do not check that size")
 def test_row_grown_by_appends_is_readable(start_cluster: StartCluster) -> None:
-    session = grow_row(start_cluster(OPTIONS), 65)
+    session = grow_row(start_cluster(OPTIONS), 128)
     try:
         [(elements,)] = session.execute("SELECT v FROM t WHERE k = 0", timeout=120)
     except InvalidRequest as error:
-        assert_promise("exceeds the limit" not in str(error), str(error))
+        assert_promise(str(127 * 2**20) not in str(error), str(error))
         raise
-    assert len(elements) == 65
+    assert len(elements) == 128
 
 
 def test_many_selectors_of_a_large_value(start_cluster: StartCluster) -> None:

@@ -12,6 +12,10 @@
 namespace widecore::cql {
 namespace {
 
+// Bounds a row of a result. The length prefixes of a collection can exceed its stored overhead, and
+// the rest of the page must fit a frame of 256 MiB too.
+constexpr size_t kMaxRowBytes = kMaxResultBytes / 2 * 3;
+
 // With its length, a token, a timestamp or any other result of fixed size is at most this large.
 constexpr size_t kMaxFixedSelectorBytes = 32;
 // About a time slice. See cql/value/work_limit.h.

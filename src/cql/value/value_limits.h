@@ -8,8 +8,7 @@
 
 namespace widecore::cql {
 
-// Bounds a row of a result.
-constexpr size_t kMaxRowBytes = 64_MiB;
+constexpr size_t kMaxComputedBytesLimit = 64_MiB;
 // No memory budget makes get_max_computed_bytes() smaller.
 constexpr size_t kMinComputedBytesLimit = 4_MiB;
 
@@ -18,8 +17,8 @@ constexpr size_t kMinComputedBytesLimit = 4_MiB;
 inline size_t get_max_computed_bytes() {
   constexpr size_t kBudgetDivisor = 32;
   const size_t budget_bytes = get_heap_budget_per_core();
-  if (budget_bytes == 0) return kMaxRowBytes;
-  return std::clamp(budget_bytes / kBudgetDivisor, kMinComputedBytesLimit, kMaxRowBytes);
+  if (budget_bytes == 0) return kMaxComputedBytesLimit;
+  return std::clamp(budget_bytes / kBudgetDivisor, kMinComputedBytesLimit, kMaxComputedBytesLimit);
 }
 
 // Errors: invalid_argument: `size_bytes` exceeds get_max_computed_bytes().
