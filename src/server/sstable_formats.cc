@@ -19,8 +19,9 @@ std::optional<storage::SSTableFormat> SSTableFormatSelector::operator()(TableId 
     }
   }
   const auto table = compressions_.find(table_id);
-  return storage::SSTableFormat{
-      3, table == compressions_.end() ? Compression::automatic : table->second};
+  return storage::SSTableFormat{schema.feature_level < 3 ? 3U : 4U, table == compressions_.end()
+                                                                        ? Compression::automatic
+                                                                        : table->second};
 }
 
 }  // namespace widecore::server

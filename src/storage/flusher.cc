@@ -7,6 +7,18 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 
+uint64_t measure_covered_blocks(const SSTableIndex& index, const LargePartition& partition,
+                                BlockSpan blocks, Tombstone tombstone) {
+  if (index.is_covered(partition, tombstone)) return index.estimate_uncompressed_size(blocks);
+  uint64_t size_bytes = 0;
+  for (BlockIndex block = blocks.first; block < blocks.end; ++block) {
+    if (index.is_block_covered(partition, block, tombstone)) {
+      size_bytes += index.estimate_uncompressed_size({block, block + 1});
+    }
+  }
+  return size_bytes;
+}
+
 // Compaction frees the row blocks within a newer tombstone, even if it cannot purge that yet.
 void record_deleted_blocks(const LsmTree& tree, const PartitionKey& key, PositionRange range,
                            Tombstone tombstone) {
@@ -17,13 +29,30 @@ void record_deleted_blocks(const LsmTree& tree, const PartitionKey& key, Positio
     if (file == nullptr) continue;
     const SSTableIndex& index = file->sstable->get_index();
     const LargePartition* large = index.find_large_partition(key.token, key.bytes);
-    if (large == nullptr || !index.is_covered(*large, tombstone)) continue;
+    if (large == nullptr) continue;
     BlockSpan blocks{index.find_row_block(*large, range.start, false),
                      index.find_row_block(*large, range.end, true)};
     blocks.first += index.get_position_range(*large, blocks.first).start != range.start;
     blocks.end += index.get_position_range(*large, blocks.end).end == range.end;
     if (blocks.first < blocks.end) {
-      file->sstable->get_garbage().deleted_bytes += index.estimate_uncompressed_size(blocks);
+      file->sstable->get_garbage().deleted_bytes +=
+          measure_covered_blocks(index, *large, blocks, tombstone);
+    }
+  }
+}
+
+// Assumes that the row has the mean size, and is in the largest run that may have it.
+void record_deleted_row(const LsmTree& tree, const PartitionKey& key, Tombstone tombstone) {
+  if (!tombstone) [[likely]]
+    return;
+  for (const auto& run : tree.get_snapshot(key.table_id)->runs) {
+    const RunFile* file = run->find_file(key.token);
+    if (file == nullptr) continue;
+    const SSTableIndex& index = file->sstable->get_index();
+    if (index.row_count != 0 && tombstone.covers(index.purge_statistics.min_timestamp) &&
+        index.filter.may_contain(key.token)) {
+      file->sstable->get_garbage().deleted_bytes += index.get_uncompressed_size() / index.row_count;
+      return;
     }
   }
 }
@@ -32,7 +61,10 @@ void record_deletions(const LsmTree& tree, const PartitionKey& key, const Partit
   record_deleted_blocks(tree, key, {}, data.header.tombstone);
   Bytes start = kMinPosition;
   for (EntryCursor entry(data.entries); entry.is_valid(); entry.advance()) {
-    if (entry.is_row()) continue;
+    if (entry.is_row()) {
+      record_deleted_row(tree, key, entry.get_row().tombstone);
+      continue;
+    }
     record_deleted_blocks(tree, key, {start, entry.get_position()}, entry.get_range_tombstone());
     start = entry.get_position();
   }

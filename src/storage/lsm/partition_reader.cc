@@ -21,7 +21,7 @@ constexpr uint64_t kMaxConcurrentReadSize = 32_MiB;
 constexpr Duration kLargeReadTimeout = 5s;
 // Bounds the index entries that one grouped prefetch examines.
 constexpr size_t kMaxPrefetchBlockCount = 128;
-// Bounds the index entries that one find_dead_range() examines in each run.
+// Bounds the index entries that one find_consecutive_blocks() examines.
 constexpr BlockIndex kMaxDeadBlockCount = 8192;
 
 // Returns the first block after `block` that may hold the start of a group.
@@ -258,14 +258,29 @@ Result<> PartitionReader::omit_deleted_blocks(PositionRange needed, DeletedRange
   return {};
 }
 
+// Data with the timestamp of the tombstone may be what holds it.
+Tombstone PartitionReader::get_earlier_tombstone() const {
+  Tombstone tombstone = deletion_->tombstone;
+  if (tombstone) --tombstone.timestamp;
+  return tombstone;
+}
+
 bool PartitionReader::is_deleted_at_boundary(const Source& source) const {
-  if (!deletion_ || !source.large) return false;
-  // A version with the timestamp of the tombstone may be the one that holds it.
-  Tombstone earlier_tombstone = deletion_->tombstone;
-  if (!earlier_tombstone) return false;
-  --earlier_tombstone.timestamp;
-  return deletion_->range.includes_boundary(boundary_, slice_.is_reversed) &&
-         source.sstable->get_index().is_covered(*source.large, earlier_tombstone);
+  return deletion_ && source.large &&
+         deletion_->range.includes_boundary(boundary_, slice_.is_reversed) &&
+         source.sstable->get_index().is_block_covered(*source.large, source.current_block,
+                                                      get_earlier_tombstone());
+}
+
+// Returns the deleted positions of the consecutive covered blocks from the current block on.
+PositionRange PartitionReader::find_deleted_blocks(const Source& source) const {
+  const SSTableIndex& index = source.sstable->get_index();
+  const Tombstone tombstone = get_earlier_tombstone();
+  const PositionRange range = deletion_->range.get_view();
+  if (index.is_covered(*source.large, tombstone)) return range;
+  return intersect_range(range, find_consecutive_blocks(source, [&](BlockIndex block) {
+                           return index.is_block_covered(*source.large, block, tombstone);
+                         }));
 }
 
 bool PartitionReader::is_block_dead(const Source& source, BlockIndex block) const {
@@ -273,13 +288,19 @@ bool PartitionReader::is_block_dead(const Source& source, BlockIndex block) cons
          source.sstable->get_index().is_dead_before(*source.large, block, dead_horizon_);
 }
 
-// Returns the positions of the consecutive dead blocks from the current block of `source` on.
 PositionRange PartitionReader::find_dead_blocks(const Source& source) const {
+  return find_consecutive_blocks(source,
+                                 [&](BlockIndex block) { return is_block_dead(source, block); });
+}
+
+// Returns the positions of the current block of `source`, and of the included blocks that follow.
+PositionRange PartitionReader::find_consecutive_blocks(
+    const Source& source, absl::FunctionRef<bool(BlockIndex)> is_included) const {
   const SSTableIndex& index = source.sstable->get_index();
   BlockIndex last = source.current_block;
   for (BlockIndex count = 1; count < kMaxDeadBlockCount; ++count) {
     const BlockIndex next = slice_.is_reversed ? last - 1 : last + 1;
-    if (!source.large->row_blocks.contains_block(next) || !is_block_dead(source, next)) break;
+    if (!source.large->row_blocks.contains_block(next) || !is_included(next)) break;
     last = next;
   }
   const auto [low, high] = std::minmax(source.current_block, last);
@@ -431,12 +452,12 @@ Task<Result<BlockVersions>> PartitionReader::read_block_versions(PositionRange n
   bool is_loaded = true;
   for (Source& source : sources_) {
     if (!source.large) continue;
-    if (is_deleted_at_boundary(source)) [[unlikely]] {
-      range = intersect_range(range, deletion_->range.get_view());
-      continue;
-    }
     const SSTableIndex& index = source.sstable->get_index();
     source.current_block = index.find_row_block(*source.large, boundary_, slice_.is_reversed);
+    if (is_deleted_at_boundary(source)) [[unlikely]] {
+      range = intersect_range(range, find_deleted_blocks(source));
+      continue;
+    }
     range = intersect_range(range, index.get_position_range(*source.large, source.current_block));
     is_loaded = is_loaded && find_extent(source) != nullptr;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "model/partition_format.h"
 #include "model/read_command.h"
@@ -125,7 +126,11 @@ class PartitionReader {
   void merge_source_headers();
   void plan_row_reads(const Source& source, PositionRange unread, bool omits_dead_blocks);
   const Extent* find_extent(const Source& source) const;
+  Tombstone get_earlier_tombstone() const;
   bool is_deleted_at_boundary(const Source& source) const;
+  PositionRange find_deleted_blocks(const Source& source) const;
+  PositionRange find_consecutive_blocks(const Source& source,
+                                        absl::FunctionRef<bool(BlockIndex)> is_included) const;
   bool is_block_dead(const Source& source, BlockIndex block) const;
   PositionRange find_dead_blocks(const Source& source) const;
   Task<Result<>> load_current_blocks(bool omits_dead_blocks = false);

@@ -9,8 +9,27 @@ ManifestContents describe_tables(const TableMap& tables, std::string checkpoint)
   ManifestContents contents{.checkpoint = std::move(checkpoint)};
   for (const auto& [table_id, version] : tables) {
     contents.tables.push_back(describe_table(table_id, *version));
+    for (const auto& run : version->runs) {
+      for (const RunFile& file : run->files) {
+        if (const uint64_t size_bytes = file.sstable->get_garbage().deleted_bytes) {
+          contents.deleted_bytes_by_file[file.sstable->get_descriptor().file_number] = size_bytes;
+        }
+      }
+    }
   }
   return contents;
+}
+
+void restore_deleted_bytes(const TableVersion& version, const ManifestContents& contents) {
+  for (const auto& run : version.runs) {
+    for (const RunFile& file : run->files) {
+      const auto entry =
+          contents.deleted_bytes_by_file.find(file.sstable->get_descriptor().file_number);
+      if (entry != contents.deleted_bytes_by_file.end()) {
+        file.sstable->get_garbage().deleted_bytes = entry->second;
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -35,6 +54,7 @@ Task<Result<>> VersionSet::recover_tables(bool was_created,
   std::set<uint64_t> used_numbers;
   for (const ManifestTable& table : contents.tables) {
     CO_RETURN_IF_ERROR(co_await recover_table(table, used_numbers));
+    restore_deleted_bytes(*tables_.at(table.id), contents);
   }
   // Unusable files stay reserved until the next start, when the manifest no longer names them.
   co_return co_await context_.file_pool.recover_free_files(used_numbers);

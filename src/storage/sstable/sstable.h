@@ -103,14 +103,14 @@ inline Record consume_record(Bytes& records) {
   return record;
 }
 
-// Compaction's estimate of an SSTable's purgeable bytes. It is not stored.
+// Compaction's estimate of an SSTable's purgeable bytes. The manifest stores `deleted_bytes`.
 struct GarbageEstimate {
   uint64_t bytes = 0;
   // What the step that wrote the SSTable could not purge. It does not count until `retry_time`.
   uint64_t residual_bytes = 0;
   MonotonicTime retry_time;
   bool must_be_rewritten = false;  // By the next requested compaction, even without garbage.
-  uint64_t deleted_bytes = 0;      // Of the row blocks that tombstones of later flushes cover.
+  uint64_t deleted_bytes = 0;      // Of the rows that tombstones of later flushes cover.
 };
 
 // An immutable file of the partitions of one table, in (token, key) order.

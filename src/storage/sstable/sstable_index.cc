@@ -29,6 +29,7 @@ void visit_arrays(Index& index, Visitor visit_array) {
   visit_array(index.purge_statistics.column_sizes);
   visit_array(index.max_timestamps);
   visit_array(index.max_purge_times);
+  if (index.format_version >= 4) visit_array(index.block_max_timestamps);
 }
 
 template <typename T>
@@ -89,6 +90,9 @@ bool is_consistent(const SSTableIndex& index) {
   if (index.compression > Compression::zstd) return false;
   if (index.format_version != 1 && (index.max_timestamps.size() != index.large_partitions.size() ||
                                     index.max_purge_times.size() != index.string_ends.size())) {
+    return false;
+  }
+  if (index.format_version >= 4 && index.block_max_timestamps.size() != index.string_ends.size()) {
     return false;
   }
   return std::ranges::all_of(index.large_partitions, [&](const LargePartition& partition) {
@@ -228,6 +232,7 @@ absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) con
     append_little_endian(header, std::to_underlying(compression));
     append_little_endian(header, saved_size);
   }
+  if (format_version >= 4) append_little_endian(header, row_count);
   absl::InlinedVector<Bytes, 8> parts(1);
   visit_arrays(*this, [&](const auto& array) {
     append_little_endian<uint32_t>(header, array.size());
@@ -259,6 +264,7 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
     index.compression = static_cast<Compression>(reader.read_little_endian<uint32_t>());
     index.saved_size = reader.read_little_endian<uint64_t>();
   }
+  if (index.format_version >= 4) index.row_count = reader.read_little_endian<uint64_t>();
   ByteReader counts = reader;
   visit_arrays(index, [&](auto&) { reader.read_little_endian<uint32_t>(); });
   visit_arrays(index, [&](auto& array) {

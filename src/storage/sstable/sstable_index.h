@@ -44,7 +44,7 @@ struct LargePartition {
 
 struct SSTableIndex {
   static constexpr int kFlagBits = 8;
-  static constexpr uint32_t kLatestFormatVersion = 3;
+  static constexpr uint32_t kLatestFormatVersion = 4;
 
   uint32_t format_version = kLatestFormatVersion;
   TableId table_id = 0;
@@ -54,6 +54,7 @@ struct SSTableIndex {
   // The table's setting when the file was written, even if no block was worth compressing.
   Compression compression = Compression::none;
   uint64_t saved_size = 0;  // How much larger `data_size` would be without compression.
+  uint64_t row_count = 0;   // 0 before format version 4.
   BloomFilter filter;
   // Not stored. The token span is cut into equal slots, and this has, for each slot and for the
   // end, the first block that starts in or after it. A lookup thus searches about one cache line.
@@ -65,8 +66,9 @@ struct SSTableIndex {
   std::vector<char> string_bytes;
   PurgeStatistics purge_statistics;
   // These are empty in format version 1. They have the ItemBounds of the row blocks.
-  std::vector<Timestamp> max_timestamps;     // One for each large partition.
-  std::vector<WallSeconds> max_purge_times;  // One for each string, and thus for each row block.
+  std::vector<Timestamp> max_timestamps;        // One for each large partition.
+  std::vector<WallSeconds> max_purge_times;     // One for each string, and thus for each row block.
+  std::vector<Timestamp> block_max_timestamps;  // The same, but empty before format version 4.
 
   BlockIndex get_block_count() const { return first_tokens.size(); }
   // `block` may equal get_block_count().
@@ -108,6 +110,14 @@ struct SSTableIndex {
   bool is_covered(const LargePartition& partition, Tombstone tombstone) const {
     return !max_timestamps.empty() && tombstone &&
            tombstone.covers(max_timestamps[&partition - large_partitions.data()]);
+  }
+  // The same for one row block.
+  bool is_block_covered(const LargePartition& partition, BlockIndex block,
+                        Tombstone tombstone) const {
+    if (block_max_timestamps.empty()) return is_covered(partition, tombstone);
+    return tombstone &&
+           tombstone.covers(
+               block_max_timestamps[partition.key_string + (block - partition.row_blocks.first)]);
   }
   // Whether all of the row block is known to have expired, or been deleted, before `time`.
   bool is_dead_before(const LargePartition& partition, BlockIndex block, WallSeconds time) const {

@@ -51,6 +51,12 @@ Task<> grow_if_nearly_full(std::vector<T>& array) {
   }
 }
 
+uint64_t count_rows(Bytes entries) {
+  uint64_t row_count = 0;
+  for (EntryCursor entry(entries); entry.is_valid(); entry.advance()) row_count += entry.is_row();
+  return row_count;
+}
+
 }  // namespace
 
 struct SSTableWriter::Output {
@@ -109,9 +115,13 @@ void SSTableWriter::add_block(Bytes entries, PositionRange range) {
   const bool may_use_range = !context_.file_pool.is_recycling_suspended();
   // A block of a suitable size is copied as it is, unless that would leave a tiny block before it.
   const size_t pending_size = partition_.pending.size();
-  if (may_use_range && partition_.is_large && entries.size() >= row_block_size_ / 2 &&
-      entries.size() <= row_block_size_ * 3 / 2 &&
-      (pending_size == 0 || pending_size >= row_block_size_ / 4)) {
+  const bool has_suitable_size = partition_.is_large && entries.size() >= row_block_size_ / 2 &&
+                                 entries.size() <= row_block_size_ * 3 / 2 &&
+                                 (pending_size == 0 || pending_size >= row_block_size_ / 4);
+  // Splitting would only copy it twice.
+  const bool is_one_large_row = entries.size() > kMaxCompressedPayloadSize &&
+                                EntryCursor(entries).get_bytes().size() == entries.size();
+  if (may_use_range && (has_suitable_size || is_one_large_row)) {
     split_pending(range.start, 0);
     add_row_block(entries, range.start);
     partition_.pending_start = range.end;
@@ -155,6 +165,11 @@ void SSTableWriter::split_pending(Bytes end, size_t max_kept_size) {
   }
 }
 
+ItemBounds SSTableWriter::record_statistics(const PartitionView& data) {
+  if (index_.format_version >= 4) index_.row_count += count_rows(data.entries);
+  return purge_statistics_.add_data(data);
+}
+
 void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
   if (partition_.is_large) {
     index_.append_string(start);
@@ -170,9 +185,10 @@ void SSTableWriter::add_row_block(Bytes entries, Bytes start) {
                                        .has_header = partition_.has_header});
     index_.max_timestamps.push_back(kMissingTimestamp);
   }
-  const ItemBounds bounds = purge_statistics_.add_data({.entries = entries});
+  const ItemBounds bounds = record_statistics({.entries = entries});
   index_.max_timestamps.back() = std::max(index_.max_timestamps.back(), bounds.max_timestamp);
   index_.max_purge_times.push_back(bounds.max_purge_time);
+  if (index_.format_version >= 4) index_.block_max_timestamps.push_back(bounds.max_timestamp);
   open_block(partition_.key.token, kIsRowBlock, entries.size());
   append_payload(entries);
   close_block();
@@ -201,8 +217,8 @@ void SSTableWriter::add_record(const PartitionKey& key, Bytes header, Bytes entr
   } else if (key.token != index_.last_token) {
     index_.offsets_and_flags.back() |= kHasSeveralTokens;
   }
-  purge_statistics_.add_data(parse_partition(header));
-  if (!entries.empty()) purge_statistics_.add_data({.entries = entries});
+  record_statistics(parse_partition(header));
+  if (!entries.empty()) record_statistics({.entries = entries});
   append_payload(record_prefix_);
   append_payload(header);
   append_payload(entries);
@@ -321,6 +337,7 @@ Task<Result<>> SSTableWriter::write_buffered() {
     co_await grow_if_nearly_full(index_.string_ends);
     co_await grow_if_nearly_full(index_.string_bytes);
     co_await grow_if_nearly_full(index_.max_purge_times);
+    co_await grow_if_nearly_full(index_.block_max_timestamps);
   }
   if (!output_->pooled.file.is_open()) {
     CO_ASSIGN_OR_RETURN(output_->pooled,
@@ -362,6 +379,7 @@ Task<Result<>> SSTableWriter::append_index() {
   co_await set_capacity(index_.string_bytes, index_.string_bytes.size());
   index_.max_timestamps.shrink_to_fit();
   co_await set_capacity(index_.max_purge_times, index_.max_purge_times.size());
+  co_await set_capacity(index_.block_max_timestamps, index_.block_max_timestamps.size());
   if (index_.format_version == 1) index_.convert_to_version_1();
 
   start_checksum();

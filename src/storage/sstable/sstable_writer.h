@@ -71,6 +71,7 @@ class SSTableWriter {
   };
 
   void add_record(const PartitionKey& key, Bytes header, Bytes entries, bool is_large);
+  ItemBounds record_statistics(const PartitionView& data);
   void add_row_block(Bytes entries, Bytes start);
   void split_pending(Bytes end, size_t max_kept_size);
   void select_format(TableId table_id);

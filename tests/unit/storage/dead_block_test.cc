@@ -23,7 +23,8 @@ class DeadBlockModelTest : public StoreFixture, public testing::WithParamInterfa
       context.get_cleanup_rule = [](TableId, Token) { return CleanupRule{kHorizon}; };
       context.select_format = [this](TableId) {
         if (random_.draw_bool(0.1)) return SSTableFormat();
-        return SSTableFormat{3, static_cast<Compression>(random_.draw_below(4))};
+        return SSTableFormat{SSTableIndex::kLatestFormatVersion,
+                             static_cast<Compression>(random_.draw_below(4))};
       };
       // Compaction then drops expired values, and purges nothing.
       if (GetParam() % 3 == 0) store_->set_purge_horizon([](TableId, Token) { return 0; });

@@ -29,9 +29,12 @@ class DeletedRangeTest : public StoreFixture {
   void SetUp() override {
     options_.memory_bytes = 16_MiB;
     ASSERT_OK(reopen_store());
-    run_task([&] {
-      store_->get_tree().get_context().select_format = [](TableId) { return SSTableFormat{3}; };
-    });
+    select_format_version(SSTableIndex::kLatestFormatVersion);
+  }
+  void select_format_version(uint32_t version) {
+    store_->get_tree().get_context().select_format = [version](TableId) {
+      return SSTableFormat{version};
+    };
   }
   void store_rows(size_t value_size) {
     for (uint16_t index = 0; index < kRowCount; ++index) {
@@ -110,8 +113,9 @@ TEST_F(DeletedRangeTest, ReadDuringWritesReturnsOneStateOfThePartition) {
 }
 
 TEST_F(DeletedRangeTest, ReadOfDeletedRowsFailsInsteadOfBlockingWrites) {
+  select_format_version(3);
   store_rows(8_KiB);
-  // The last rows are newer than the tombstone, so no block can be skipped.
+  // The last rows are newer than the tombstone, so no block of that version can be skipped.
   ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 3, kRowCount - 3)));
   disk_.get_options().min_latency = disk_.get_options().max_latency = 10ms;
   std::optional<Result<>> outcome;
@@ -154,25 +158,47 @@ TEST_F(DeletedRangeTest, RequestedCompactionPurgesATombstoneThatNoSampleFinds) {
   EXPECT_EQ(run_task([&] { return store_->scan_partitions(command); })->partitions.size(), 2);
 }
 
-TEST_F(DeletedRangeTest, KnownIssueReadPassesDeletedRowsBesideNewerOnes) {
+TEST_F(DeletedRangeTest, ReadSkipsDeletedRowsBesideNewerOnes) {
   store_rows(4_KiB);
   ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 3, kRowCount - 3)));
   const uint64_t initial_count = count_disk_reads();
   EXPECT_EQ(count_rows(key_), 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_disk_reads() - initial_count, 4), "count_disk_reads");
+  EXPECT_LE(count_disk_reads() - initial_count, 4);
 }
 
-TEST_F(DeletedRangeTest, KnownIssueRestartForgetsTheSizeOfDeletedRows) {
+TEST_F(DeletedRangeTest, ReadFindsNewerRowsAmongTheSkippedOnes) {
+  for (const uint16_t index : {1000, 2000}) {
+    ASSERT_OK(write_partition(key_, encode_changes({{.position = make_row_position(0, index),
+                                                     .liveness = {kRowCount + 2},
+                                                     .value = "new"}})));
+  }
+  store_rows(4_KiB);
+  ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount, kRowCount + 1)));
+  for (const bool is_flushed : {false, true}) {
+    if (is_flushed) ASSERT_OK(flush_memtables());
+    for (const bool is_reversed : {false, true}) {
+      const uint64_t initial_count = count_disk_reads();
+      const ReadCommand command{
+          .key = key_, .slice = {.is_reversed = is_reversed}, .bypass_cache = true};
+      ReadResult result;
+      ASSERT_OK(run_task([&] { return store_->read_partition(command, result); }));
+      EXPECT_EQ(result.live_row_count, 2);
+      EXPECT_LE(count_disk_reads() - initial_count, 6);
+    }
+  }
+}
+
+TEST_F(DeletedRangeTest, RestartKeepsTheSizeOfDeletedRows) {
   store_rows(4_KiB);
   ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount, kRowCount + 1)));
   ASSERT_OK(flush_memtables());
   ASSERT_OK(reopen_store());
   run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 0; }); });
   simulation_.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_statistics().sstable_bytes, 2_MiB), "sstable_bytes");
+  EXPECT_LT(get_statistics().sstable_bytes, 2_MiB);
 }
 
-TEST_F(DeletedRangeTest, KnownIssueRowDeletionsStartNoCompaction) {
+TEST_F(DeletedRangeTest, RowDeletionsStartACompaction) {
   store_rows(4_KiB);
   run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 100; }); });
   for (uint16_t index = 300; index < kRowCount; ++index) {
@@ -183,17 +209,17 @@ TEST_F(DeletedRangeTest, KnownIssueRowDeletionsStartNoCompaction) {
   ASSERT_OK(flush_memtables());
   simulation_.run_for(20s);
   EXPECT_EQ(count_rows(key_), 300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_statistics().sstable_bytes, 2_MiB), "sstable_bytes");
+  EXPECT_LT(get_statistics().sstable_bytes, 2_MiB);
 }
 
-TEST_F(DeletedRangeTest, KnownIssueRangeDeletionBesideANewerRowStartsNoCompaction) {
+TEST_F(DeletedRangeTest, RangeDeletionBesideANewerRowStartsACompaction) {
   store_rows(4_KiB);
   run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 100; }); });
   ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 300, kRowCount - 1)));
   ASSERT_OK(flush_memtables());
   simulation_.run_for(20s);
   EXPECT_EQ(count_rows(key_), 300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_statistics().sstable_bytes, 2_MiB), "sstable_bytes");
+  EXPECT_LT(get_statistics().sstable_bytes, 2_MiB);
 }
 
 TEST_F(DeletedRangeTest, KnownIssueFewExpiredValuesStayOnDisk) {

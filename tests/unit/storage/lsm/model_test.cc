@@ -17,7 +17,8 @@ class LsmModelTest : public LsmTest, public testing::WithParamInterface<uint64_t
     options_.max_run_count = random_.draw_bool(0.5) ? 8 : 48;
     if (GetParam() < kFirstCompressedSeed) return;
     select_format_ = [this](TableId) {
-      return SSTableFormat{3, static_cast<Compression>(random_.draw_below(4))};
+      return SSTableFormat{SSTableIndex::kLatestFormatVersion,
+                           static_cast<Compression>(random_.draw_below(4))};
     };
   }
 
