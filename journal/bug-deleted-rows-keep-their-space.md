@@ -9,10 +9,9 @@ free space.
 
 **Fix.** A flush adds the row blocks that its tombstones cover to the garbage of their SSTables. The output of a compaction grows in steps.
 
-**Cost.** A flush passes over its entries once more. The count is not stored, so a restart forgets deletions that have not yet started a
-compaction.
+SSTable version 4 has the timestamps of each block, for a range deletion beside newer rows, and a row count, from which a deleted row gets the mean size. The manifest
+keeps the sum over a restart.
 
-**Open.** Row deletions are not counted, nor is a range deletion in an SSTable that has newer data of the partition. The index has neither the size of a row nor the timestamps of a block,
-and an estimate that is too high would rewrite tables without freeing space.
+**Cost.** A flush passes over its entries once more. Deletions of absent rows count too, so a table is rewritten in vain after deletions of a tenth of its row count.
 
-**Tests.** `DeletedRangeTest.CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers`. `DeletedRangeTest.KnownIssue*NoCompaction` are expected failures.
+**Tests.** `DeletedRangeTest.CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers`. `DeletedRangeTest.*ACompaction`, `DeletedRangeTest.RestartKeepsTheSizeOfDeletedRows`.

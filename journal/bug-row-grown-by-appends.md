@@ -6,6 +6,9 @@
 
 **Cause.** A write does not read its row, and the row is the unit of every merge, block and result.
 
+**Partial fix.** A result row was limited to 64 MiB, half of a stored one. Rows up to the stored limit of 127 MiB are now returned (`test_row_near_the_stored_size_limit_is_readable`).
+The SSTable writer makes two fewer copies of a large row. Neither removes the limit or bounds the memory.
+
 **Why a check of writes cannot fix it.** Two nodes that cannot reach each other each accept appends at `ONE` of two thirds of the limit. Neither can tell this run from one in which the
 other got nothing, where it must accept them. After healing, the row exceeds the limit. At `QUORUM`, each of the three pairs of replicas can likewise accept half of the limit.
 

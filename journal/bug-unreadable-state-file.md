@@ -10,6 +10,8 @@ never became ready.
 **Fix.** `read_whole_file` does so too. A reserve file is no evidence that the disk works, because its blocks are unwritten; a directory
 without another file uses one below it.
 
-**Cost.** None. If the first sectors of all files of a directory are unreadable, that still counts as a failing disk, and the start fails.
+The evidence was at first only the first sector of another file, so the start failed if all of those were unreadable. It is now any sector that is not all zeros.
 
-**Tests.** `SalvagingReadTest.WholeFileLosesABadSectorButNothingOnAFailingDisk`.
+**Cost.** None. If no written sector of a directory is readable, that still counts as a failing disk, and the start fails: another directory may be on another disk.
+
+**Tests.** `SalvagingReadTest.WholeFileLosesABadSectorButNothingOnAFailingDisk`, `CommitLogTest.UnreadableFirstSectorsOfAllSegmentsAreReportedAsALoss`.
