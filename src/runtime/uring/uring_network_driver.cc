@@ -153,6 +153,7 @@ class UringStream final : public SocketStream {
 
   // FIONREAD would omit the bytes of completions that have not been handled yet.
   ArrivedInput get_arrived_input() const override {
+    if (is_shut_down_) return {get_delivered_offset()};
     tcp_info info{};
     socklen_t size = sizeof(info);
     getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size);

@@ -45,6 +45,18 @@ TEST_P(SocketTest, SlowReaderBlocksTheWriterAndReceivesEveryByte) {
   });
 }
 
+TEST_P(SocketTest, ClosedSocketReportsItsArrivedInput) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    client.get_output().append("abc");
+    CO_ASSERT_TRUE(co_await server.wait_for_input(3));
+    server.close();
+    // Meanwhile the server's pending receive ends, which releases its descriptor.
+    EXPECT_FALSE(co_await client.wait_for_input(1));
+    co_await sleep_for(1ms);
+    EXPECT_EQ(server.get_arrived_input().end_offset, 3U);
+  });
+}
+
 Task<> keep_core_busy() {
   const MonotonicTime end = get_monotonic_time() + 100ms;
   while (get_monotonic_time() < end) co_await yield_now();
