@@ -205,6 +205,10 @@ Task<Result<std::monostate>> TransitionParticipant::complete_step(StageRequest r
   }
   const std::shared_ptr<Work> work = work_;
   if (co_await work->completion.wait_for(kResponseDelay)) co_return std::monostate();
+  if (!work->activity_error.empty() && work->activity_error != work->last_error) {
+    co_return make_error(ErrorCode::not_ready, "{} (last failure: {})", work->last_error,
+                         work->activity_error);
+  }
   co_return make_error(ErrorCode::not_ready, "{}",
                        work->last_error.empty() ? "the node is working" : work->last_error);
 }
@@ -311,11 +315,14 @@ Task<Result<>> TransitionParticipant::hand_over_ranges(Metadata metadata) {
 
 Task<Result<>> TransitionParticipant::run_activity(
     std::string description, std::function<Task<Result<>>(const RecoveryCore&)> activity) {
-  work_->last_error = description;
+  const std::shared_ptr<Work> work = work_;
+  work->last_error = description;
   for (const Result<>& result : co_await context_.run_on_cores(std::cref(activity))) {
     if (result) continue;
-    co_return make_error(result.error().code, "{}: {}", description, result.error().message);
+    work->activity_error = fmt::format("{}: {}", description, result.error().message);
+    co_return make_error(result.error().code, "{}", work->activity_error);
   }
+  if (work->activity_error.starts_with(description + ": ")) work->activity_error.clear();
   co_return Result<>();
 }
 

@@ -39,6 +39,8 @@ class TransitionParticipant {
     cluster::Epoch stage_epoch = 0;
     Event completion;
     std::string last_error;
+    // Stays in the status while a retry repeats the activities that precede the failed one.
+    std::string activity_error;
   };
 
   Task<Result<>> pass_barrier(cluster::Epoch stage_epoch);

@@ -125,6 +125,15 @@ TEST_F(MembershipTest, IsolatedNodeCannotUseItsOutdatedPlacement) {
 TEST_F(MembershipTest, WritesThatASuspendedNodeReplaysReachTheNewReplicas) {
   start_with_data(5);
   const NodeId suspended_id = get_node_id(3);
+  // The roles of nodes 0 to 2 follow from the placement of a key that nodes 3 and 4 share.
+  std::string moved_key;
+  for (int key = 0; key < kKeyCount && moved_key.empty(); ++key) {
+    const std::string key_bytes = std::to_string(key);
+    if (is_replica(3, key_bytes) && is_replica(4, key_bytes)) moved_key = key_bytes;
+  }
+  ASSERT_FALSE(moved_key.empty());
+  size_t old_replica = 0;
+  while (!is_replica(old_replica, moved_key)) ++old_replica;
   simulation_.isolate_machine(*machines_[3]);
   for (int key = 0; key < kKeyCount; ++key) {
     if (!is_replica(3, std::to_string(key))) continue;
@@ -133,17 +142,21 @@ TEST_F(MembershipTest, WritesThatASuspendedNodeReplaysReachTheNewReplicas) {
   simulation_.run_for(10s);
   ASSERT_OK(execute_change(4, cluster::DecommissionNode{get_node_id(4)}));
   simulation_.run_for(20s);
+  size_t new_replica = 0;
+  while (new_replica == old_replica || !is_replica(new_replica, moved_key)) ++new_replica;
+  ASSERT_LT(new_replica, 3);
   simulation_.heal_network();
-  simulation_.partition_machines(*machines_[2], *machines_[3]);
+  simulation_.partition_machines(*machines_[new_replica], *machines_[3]);
   ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_active(suspended_id); }, 1min));
   simulation_.run_for(30s);
   int shared_key_count = 0;
   for (int key = 0; key < kKeyCount; ++key) {
     const std::string key_bytes = std::to_string(key);
-    if (!is_replica(2, key_bytes) || read_from_store(0, key_bytes) != make_partition(key, 2))
+    if (!is_replica(new_replica, key_bytes) ||
+        read_from_store(old_replica, key_bytes) != make_partition(key, 2))
       continue;
     ++shared_key_count;
-    ASSERT_TRUE(read_from_store(2, key_bytes) == make_partition(key, 2)) << "key " << key;
+    ASSERT_TRUE(read_from_store(new_replica, key_bytes) == make_partition(key, 2)) << "key " << key;
   }
   EXPECT_GT(shared_key_count, 0);
 }
