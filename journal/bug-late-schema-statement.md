@@ -37,3 +37,6 @@ one fast clock would otherwise block all other clients.
 
 **Open.** Without a client timestamp, a delayed statement equals a new one byte for byte. With a clock that is fast by the delay, it equals a new one from a correct clock.
 `DelayedTruncationTest.StillDiscardsLaterWrites*` are expected failures.
+
+**Further open cases.** An independent model that tested schema changes showed two more. A statement that is under 2 s old is not compared,
+and only the last 256 outcomes are searched for its repetition. Keeping the greatest evicted client timestamp might close the second; that is untried.

@@ -52,6 +52,7 @@ std::string encode_sample_index() {
   index.append_string("boundary");
   index.max_timestamps = {1000};
   index.max_purge_times = {100, 200};
+  index.block_max_timestamps = {900, 1000};
   ByteBuffer header;
   std::string encoded;
   for (const Bytes part : index.encode_parts(header)) encoded += part;

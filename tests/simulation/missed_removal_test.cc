@@ -354,15 +354,15 @@ class DelayedTruncationTest : public MissedRemovalTest {
         .message;
   }
   // Returns the count of the rows that are written after the repetition, and survive.
-  size_t repeat_delayed_truncation(std::optional<Duration> clock_error) {
+  size_t repeat_delayed_truncation(std::optional<Duration> clock_error, Duration delay = 4s) {
     client.spawn_task([&]() -> Task<> {
       Result<Socket> socket = co_await connect_to({cluster.get_machine(0).get_address(), 9042}, {});
-      simulation.set_link_delay(client, cluster.get_machine(0), 4s);
+      simulation.set_link_delay(client, cluster.get_machine(0), delay);
       protocol::append_startup_frame(socket->get_output(), 1, {});
       socket->get_output().append(make_truncation_frame(clock_error));
       std::ignore = co_await socket->wait_for_input(1, kNoDeadline);
     });
-    simulation.run_for(3s);
+    simulation.run_for(delay - 1s);
     EXPECT_OK(truncate_table(clock_error));
     EXPECT_OK(execute_query(1, kInsertRow));
     return count_rows_after_healing(kSelectRow);
@@ -387,6 +387,12 @@ TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithoutAClientTimestamp) {
 // An expected failure: see journal/bug-late-schema-statement.md.
 TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithAFastClientClock) {
   const size_t row_count = repeat_delayed_truncation(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
+}
+
+// An expected failure: see journal/bug-late-schema-statement.md.
+TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesAfterAShortDelay) {
+  const size_t row_count = repeat_delayed_truncation(0s, 1500ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
 }
 

@@ -69,30 +69,42 @@ struct PeerOffsets {
   std::optional<Duration> confirmed;
 };
 
+template <typename Request>
+Task<Result<typename Request::Response>> call_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
+  const MonotonicTime deadline = get_monotonic_time() + kCallTimeout;
+  auto response = co_await rpc.call(endpoint, Request(), deadline);
+  // The response may have waited through a pause of this process.
+  if (get_monotonic_time() <= deadline) co_return response;
+  co_return make_error(ErrorCode::timeout, "the clock reading is outdated");
+}
+
+Duration subtract_monotonic_time(Duration time) {
+  return time - get_monotonic_time().time_since_epoch();
+}
+
 // A node of an earlier release reports its confirmed time in whole seconds, and not during a
 // topology change.
-Task<Result<ClockReading>> read_peer_clock(rpc::RpcService& rpc, rpc::Endpoint endpoint,
-                                           MonotonicTime deadline) {
-  const Result<ClockReading> reading = co_await rpc.call(endpoint, ClockRequest(), deadline);
-  if (reading || rpc.get_peer(endpoint, rpc::Lane::control).get_protocol_version() >= 4)
-    co_return reading;
-  const auto probe = co_await rpc.call(endpoint, PurgeProbeRequest(), deadline);
-  CO_ASSIGN_OR_RETURN(const LegacyHealthQuery::Response health,
-                      co_await rpc.call(endpoint, LegacyHealthQuery(), deadline));
-  ClockReading legacy_reading{health.wall_microseconds * 1us};
-  if (probe) legacy_reading.confirmed_time = probe->wall_time * 1s;
-  co_return legacy_reading;
+Task<Result<PeerOffsets>> measure_legacy_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
+  PeerOffsets offsets;
+  const auto probe = co_await call_peer<PurgeProbeRequest>(rpc, endpoint);
+  if (probe) offsets.confirmed = subtract_monotonic_time(probe->wall_time * 1s);
+  CO_ASSIGN_OR_RETURN(const auto health, co_await call_peer<LegacyHealthQuery>(rpc, endpoint));
+  offsets.wall = subtract_monotonic_time(health.wall_microseconds * 1us);
+  co_return offsets;
 }
 
 Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
-  const MonotonicTime deadline = get_monotonic_time() + kCallTimeout;
-  CO_ASSIGN_OR_RETURN(const ClockReading reading,
-                      co_await read_peer_clock(rpc, endpoint, deadline));
-  const MonotonicTime now = get_monotonic_time();
-  // The response may have waited through a pause of this process.
-  if (now > deadline) co_return make_error(ErrorCode::timeout, "the clock reading is outdated");
-  PeerOffsets offsets{reading.wall_time - now.time_since_epoch()};
-  if (reading.confirmed_time) offsets.confirmed = *reading.confirmed_time - now.time_since_epoch();
+  const Result<ClockReading> reading = co_await call_peer<ClockRequest>(rpc, endpoint);
+  if (!reading) {
+    const auto version = rpc.get_peer(endpoint, rpc::Lane::control).get_protocol_version();
+    if (version >= 4 || reading.error().code == ErrorCode::timeout) {
+      co_return std::unexpected(reading.error());
+    }
+    co_return co_await measure_legacy_peer(rpc, endpoint);
+  }
+  PeerOffsets offsets{subtract_monotonic_time(reading->wall_time)};
+  if (reading->confirmed_time)
+    offsets.confirmed = subtract_monotonic_time(*reading->confirmed_time);
   co_return offsets;
 }
 

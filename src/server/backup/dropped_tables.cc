@@ -20,7 +20,7 @@
 namespace widecore::server {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCDROPPD", 3};
+constexpr RecordFormat kStateFormat{"WCDROPPD", 4};
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
 

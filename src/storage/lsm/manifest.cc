@@ -9,7 +9,7 @@ namespace widecore::storage {
 namespace {
 
 constexpr Bytes kMagic = "WCMANIFS";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;  // Each version only appends members.
 
 struct DecodedCopy {
   uint64_t sequence_number = 0;
@@ -49,9 +49,9 @@ Task<Result<DecodedCopy>> read_copy(std::string path) {
       magic != kMagic) {
     co_return make_error(ErrorCode::corruption, "{}: truncated, or checksum mismatch", path);
   }
-  if (version != kFormatVersion) {
+  if (version == 0 || version > kFormatVersion) {
     co_return make_error(ErrorCode::unsupported_version,
-                         "{}: format version is {}, but this build reads version {}", path, version,
+                         "{}: format version is {}, but this build reads 1 to {}", path, version,
                          kFormatVersion);
   }
   CO_ASSIGN_OR_RETURN(auto contents, deserialize<ManifestContents>(body));
