@@ -13,6 +13,11 @@
 
 The earlier pulls are safe because a source need not be complete. It must only hold no purged row, and the check compares the purge states. Reads still wait for the replay.
 
+**A defect of that fix**, found by the simulation before its release. After all three nodes restarted, two waited for a full one that had dropped writes and could not even use the
+reserve of its state file. It refused every observation because it could not save that its boot was witnessed, so its disk stayed unchecked and served no pull. It now answers without
+that save unless it has a total loss. The start has already saved the boot, and the next start keeps it, so a witness that knows it reports no rollback.
+Test: `FailedDiskTest.DroppedWritesAreCopiedFromAFullNodeThatCannotSaveItsState`.
+
 **Open.** A witness of an earlier release does not count its pauses, so one that was paused while the disk was written still counts as continuous. That ends with its upgrade.
 Counting no such witness would stop every restart beside a dead node during an upgrade.
 

@@ -477,6 +477,8 @@ void DiskVerifier::retain_witnessed_boots(const Uuid& host_id, uint64_t last_boo
 }
 
 // The witness forgets its evidence once it has the response, so the loss is saved first.
+// Without a loss the save may fail: the start has saved the boot, and peers may need a pull from
+// this disk, which must be checked for that even if it is full.
 Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source,
                                                             ObservationRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
@@ -493,7 +495,8 @@ Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source
   if (!witnessed || witnessed->boot_id != context_.state.boots.back().boot_id) {
     retain_witnessed_boots(source.host_id, witnessed ? witnessed->boot_id : 0);
     context_.state.is_last_boot_witnessed = true;
-    CO_RETURN_IF_ERROR(co_await commit_losses());
+    const Result<> committed = co_await commit_losses();
+    if (context_.has_total_loss()) CO_RETURN_IF_ERROR(committed);
   }
   co_return co_await context_.capture_position();
 }

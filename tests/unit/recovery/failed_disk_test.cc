@@ -11,6 +11,11 @@ namespace {
 
 using server::CoreServices;
 
+Task<Result<>> unblock_state_file(CoreServices&) {
+  CO_RETURN_IF_ERROR(co_await remove_directory_tree("/data/recovery_state.tmp"));
+  co_return co_await sync_directory("/data");
+}
+
 // Node 0 founded the cluster, so it leads the metadata log when its disk fails.
 class FailedDiskTest : public RepairFixture {
  protected:
@@ -73,6 +78,25 @@ class FailedDiskTest : public RepairFixture {
     EXPECT_NE(get_metadata(0)->get_schema().find_table("ks", "rows")->table_id, table_id_);
   }
 
+  void check_dropped_writes_are_copied(bool can_save_state) {
+    // As if node 1 had acknowledged it after the last observation, and lost it in a rollback.
+    write_to_store(0, "only copy", row_);
+    fill_disk();
+    ASSERT_OK(write_key(1, "missed"));
+    for (SimulatedMachine* machine : machines_) machine->cut_power();
+    for (const char* directory : {"/data/core0", "/data/core1"}) {
+      machines_[0]->get_disk().corrupt_byte(get_cursor_path(directory), 14);
+    }
+    restart_node(0);
+    // A directory in place of the temporary file fails every save after that of the start.
+    if (!can_save_state) machines_[0]->get_disk().write_file("/data/recovery_state.tmp/file", "");
+    for (const size_t index : {1, 2}) start_node(index);
+    simulation_.run_for(10s);
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery(1));
+    EXPECT_TRUE(is_recovering(0));
+    EXPECT_EQ(read_from_store(1, "only copy"), row_);
+  }
+
   const std::string row_{storage::encode_changes({{.position = storage::make_row_position(0, 0),
                                                    .liveness = {1},
                                                    .value = std::string(100, 'v')}})
@@ -118,20 +142,18 @@ TEST_F(FailedDiskTest, FullNodeThatDroppedItsBacklogDoesNotStopARestartOfTheClus
 }
 
 TEST_F(FailedDiskTest, WritesThatAFullNodeDroppedAreCopiedAfterARestartOfTheCluster) {
-  // As if node 1 had acknowledged it after the last observation, and lost it in a rollback.
-  write_to_store(0, "only copy", row_);
-  fill_disk();
-  ASSERT_OK(write_key(1, "missed"));
-  for (SimulatedMachine* machine : machines_) machine->cut_power();
-  for (const char* directory : {"/data/core0", "/data/core1"}) {
-    machines_[0]->get_disk().corrupt_byte(get_cursor_path(directory), 14);
-  }
+  check_dropped_writes_are_copied(/*can_save_state=*/true);
+}
+
+TEST_F(FailedDiskTest, DroppedWritesAreCopiedFromAFullNodeThatCannotSaveItsState) {
+  ASSERT_NO_FATAL_FAILURE(check_dropped_writes_are_copied(/*can_save_state=*/false));
+  // The witnesses know a boot that was not saved as witnessed, which must not count as a rollback.
+  get_disk_options().capacity_bytes = 1_GiB;
+  ASSERT_OK(run_on_node(0, 0, unblock_state_file));
+  machines_[0]->cut_power();
   restart_node(0);
-  for (const size_t index : {1, 2}) start_node(index);
-  simulation_.run_for(10s);
-  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(1));
-  EXPECT_TRUE(is_recovering(0));
-  EXPECT_EQ(read_from_store(1, "only copy"), row_);
+  wait_for_recovery(0);
+  EXPECT_EQ(read_metric(0, "widecore_recovery_disk_losses_total"), 0);
 }
 
 TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
@@ -152,10 +174,7 @@ TEST_F(FailedDiskTest, WitnessThatCannotSaveStillReplaysAfterItsOwnRestart) {
   machines_[0]->get_disk().write_file("/data/recovery_state.tmp/file", "");
   ASSERT_OK(write_key(0, "key"));
   simulation_.run_for(5s);
-  ASSERT_OK(run_on_node(0, 0, [](CoreServices&) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await remove_directory_tree("/data/recovery_state.tmp"));
-    co_return co_await sync_directory("/data");
-  }));
+  ASSERT_OK(run_on_node(0, 0, unblock_state_file));
   machines_[0]->cut_power();
   machines_[1]->cut_power();
   machines_[1]->get_disk().restore_snapshot(snapshot);
