@@ -117,6 +117,16 @@ bool intersects_quorums_of(const Topology& topology, const ReplicaMap& placement
                              });
 }
 
+// Half of the replicas of each datacenter are also half of all.
+bool intersects_all_quorums(const Topology& topology, const ReplicaMap& placement, Token token,
+                            absl::FunctionRef<bool(NodeId)> has_data) {
+  return std::ranges::all_of(placement.get_replicas(token), [&](NodeId id) {
+    const std::vector<NodeId> group =
+        list_nearby_replicas(topology, placement, token, topology.nodes[id]);
+    return 2 * std::ranges::count_if(group, has_data) >= std::ssize(group);
+  });
+}
+
 Result<> check_range_can_move(const Topology& topology, const ReplicaMap& placement, Token token) {
   for (const NodeId id : placement.list_joint_replicas(token)) {
     const NodeInfo& node = topology.nodes[id];

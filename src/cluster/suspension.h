@@ -12,6 +12,10 @@ namespace widecore::cluster {
 // dead or have the data counts as covered, since no wait could bring more of its writes back.
 bool intersects_quorums_of(const Topology& topology, const ReplicaMap& placement, Token token,
                            NodeId absent, absl::FunctionRef<bool(NodeId)> has_data);
+// Tells whether every quorum of `token`, in each datacenter and in total, includes a replica for
+// which `has_data` holds. No datacenter is exempt, so another replica may discard its copy.
+bool intersects_all_quorums(const Topology& topology, const ReplicaMap& placement, Token token,
+                            absl::FunctionRef<bool(NodeId)> has_data);
 
 // Tells whether the range of `token` can move while the suspended nodes of `topology` are absent.
 // `placement` is a current placement that has a next one.

@@ -372,8 +372,10 @@ Task<Result<>> RangeRebuilder::discard_gained_spans(std::vector<Job>& jobs) {
 
 Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {
   const std::vector<NodeId> intact_sources = list_intact_sources(job);
-  // Every quorum includes an intact source.
-  if (job.range.is_gained || 2 * intact_sources.size() >= job.range.current_replica_count) {
+  const auto is_intact = [&](NodeId id) { return std::ranges::count(intact_sources, id) != 0; };
+  if (job.range.is_gained ||
+      cluster::intersects_all_quorums(context_.get_metadata()->get_topology(), *job.range.placement,
+                                      job.loss.span.last, is_intact)) {
     CO_RETURN_IF_ERROR(co_await discard_span(job.loss));
     co_return true;
   }

@@ -529,6 +529,40 @@ TEST_F(RecoveryTest, DamagedReplicasWithADroppedBacklogProceedIfAnIntactOneHasTh
   for (const size_t index : {0, 1}) EXPECT_EQ(read_from_store(index, "key"), row_);
 }
 
+// The parameter is the number of replicas in the first of two datacenters, out of four.
+class DatacenterRecoveryTest : public RecoveryTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  void SetUp() override {
+    locations_.resize(GetParam(), {"east", "rack1"});
+    locations_.resize(4, {"west", "rack1"});
+    replication_ = {
+        ReplicationStrategy::network_topology, 0, {{"east", GetParam()}, {"west", 4 - GetParam()}}};
+    start_cluster({1, 1, 1, 1});
+  }
+};
+
+TEST_P(DatacenterRecoveryTest, DamagedReplicasKeepTheLastCopiesOfALocalQuorum) {
+  ASSERT_OK(synchronize_ring(0));
+  const std::vector<NodeId> intact_node_ids = {get_node_id(2), get_node_id(3)};
+  for (const size_t index : {2, 3}) machines_[index]->cut_power();
+  for (const size_t index : {0, 1}) {
+    write_to_store(index, "key", row_);
+    for (const NodeId id : intact_node_ids) mark_third_node_for_repair(index, id);
+  }
+  for (const size_t index : {0, 1}) {
+    machines_[index]->cut_power();
+    machines_[index]->get_disk().corrupt_byte("/data/recovery_state", 14);
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  restart_node(3);
+  simulation_.run_for(5s);
+  EXPECT_FALSE(can_serve_key("key"));
+  EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
+  for (const size_t index : {0, 1}) EXPECT_EQ(read_from_store(index, "key"), row_);
+}
+
+INSTANTIATE_TEST_SUITE_P(EastReplicaCounts, DatacenterRecoveryTest, testing::Values(1, 2));
+
 TEST_F(RecoveryTest, DamagedReplicasWithTheLastCopiesOfARowWaitForTheOperator) {
   ASSERT_OK(synchronize_ring(0));
   const NodeId third_node_id = get_node_id(2);
