@@ -6,10 +6,8 @@
 
 **Cause.** The median clock dates a hold, and hold times could only grow.
 
-**Fix.** `reset-purge-fence` also lowers future holds to the present. The restore was before the reset, so its hold still lasts long enough.
+**Fix.** `reset-purge-fence` also lowers future holds to the present. The restore was before the reset, so its hold still lasts long enough. `status` reports a future hold and names the command.
 
 **Rejected.** Lowering it automatically. "Fast, then right" and "right, then slow" are the same run for every node, and in the second the hold would end early.
 
-**Open.** `status` does not report such a hold.
-
-**Test.** `RestoreHoldTest.ResetLowersAHoldFromFastClocks`.
+**Tests.** `RestoreHoldTest.ResetLowersAHoldFromFastClocks`, `WrongClockTest.StatusReportsAHoldFromFastClocks`.

@@ -13,6 +13,6 @@ a node that reports itself recovered does not wait for the periodic measurement.
 **Rejected.** Comparing with the saved time: a clock that resumes from it after an hour's outage equals a correct one after a quick restart. Refusing only
 in unverified ranges: a range with one replica is always verified.
 
-**Cost.** A node that restarts alone refuses writes at `ANY` and `ONE`, also to tables with one replica. `status` then says that its clock is not within the margin of a majority.
+**Cost.** A node that restarts alone refuses writes at `ANY` and `ONE`, also to tables with one replica. `status` then says that it waits for a peer's clock.
 
 **Tests.** `WrongClockTest.*StartsIsolated*`.

@@ -88,7 +88,11 @@ Task<NodeHealth> assess_local_health(Node& node) {
     }
   }
   const convergence::PurgeGate& purge_gate = *node.get_services().purge_gate;
-  if (!purge_gate.check_local_clock()) {
+  if (purge_gate.needs_peer_clock()) {
+    health.problems.emplace_back(
+        "coordinates no writes until it has compared its clock with a peer's; if no peer will "
+        "return, run accept-data-loss");
+  } else if (!purge_gate.check_local_clock()) {
     health.problems.emplace_back(
         "coordinates no writes, because its clock is not within purge_margin_s of a majority of "
         "the nodes");
@@ -100,6 +104,10 @@ Task<NodeHealth> assess_local_health(Node& node) {
                     "clocks, or if they are right, run reset-purge-fence",
                     lead));
     health.is_complete_replica = false;
+  } else if (purge_gate.has_future_hold(purge_gate.get_state())) {
+    health.problems.emplace_back(
+        "delays the purging of a restored table, because its purge hold is dated in the future; "
+        "correct the clocks, or if they are right, run reset-purge-fence");
   }
   std::ranges::move(cluster.list_problems(), std::back_inserter(health.problems));
   health.wall_microseconds = get_wall_microseconds();

@@ -235,11 +235,23 @@ TEST_F(WrongClockTest, NodeThatStartsIsolatedDatesNoWrite) {
   restart_nodes({1}, -1h);
   simulation.run_for(30s);
   EXPECT_EQ(get_error_code(execute_query(1, insert, ConsistencyLevel::one)), ErrorCode::not_ready);
+  EXPECT_THAT(list_problems(1), Contains(HasSubstr("compared its clock with a peer's")));
   simulation.heal_network();
   set_clock_error(1, 0s);
   simulation.run_for(1min);
   ASSERT_OK(execute_query(1, insert, ConsistencyLevel::one));
   EXPECT_THAT(select_values("a"), ElementsAre("live"));
+}
+
+TEST_F(WrongClockTest, StatusReportsAHoldFromFastClocks) {
+  const TableId table_id = make_key("a").table_id;
+  step_all_clocks(72h);
+  ASSERT_OK(run_on_node(
+      0, [&](CoreServices& services) { return services.purge->hold_tables({table_id}); }));
+  step_all_clocks(0s);
+  EXPECT_THAT(list_problems(0), Contains(HasSubstr("purge hold is dated in the future")));
+  ASSERT_OK(reset_fences());
+  EXPECT_THAT(list_problems(0), IsEmpty());
 }
 
 TEST_F(WrongClockTest, SoleReplicaThatStartsIsolatedDatesNoWrite) {
