@@ -1,14 +1,25 @@
 """After `admin erase-deleted-data`, no file has the values that were deleted."""
 
 import os
+import shutil
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from cassandra.concurrent import execute_concurrent_with_args
 
-from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+from harness.cluster import (
+    ClusterOptions,
+    LocalCluster,
+    Node,
+    create_keyspace,
+    run_widecore,
+    select_rows,
+    wait_until,
+)
 from harness.known_issues import assert_promise, expect_failure
 
 SECRET = b"value-of-the-erased-user"
@@ -79,8 +90,11 @@ def test_erasure_leaves_no_deleted_value_and_loses_nothing(
     assert select_rows(session, "SELECT count(*) FROM ks.users") == [(expected_count,)]
 
 
+@pytest.mark.parametrize(
+    "deletion", ["DELETE FROM users WHERE id = 0", "ALTER TABLE users DROP value"]
+)
 def test_erasure_covers_the_snapshot_of_a_later_truncate(
-    start_cluster: Callable[[ClusterOptions], LocalCluster],
+    start_cluster: Callable[[ClusterOptions], LocalCluster], deletion: str
 ) -> None:
     cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1))
     [node] = cluster.nodes
@@ -89,11 +103,92 @@ def test_erasure_covers_the_snapshot_of_a_later_truncate(
     session.execute("CREATE TABLE users (id int PRIMARY KEY, value blob) WITH compression = {}")
     session.execute(f"INSERT INTO users (id, value) VALUES (0, 0x{SECRET.hex()})")
     node.run_admin_command("flush")
-    session.execute("DELETE FROM users WHERE id = 0")
+    session.execute(deletion)
     session.execute("TRUNCATE users")
     node.wait_for_snapshots(1)
     node.run_admin_command("erase-deleted-data")
     assert find_files_with_secret(cluster) == []
+
+
+def test_erasure_reports_a_snapshot_with_a_corrupt_manifest(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE users (id int PRIMARY KEY)")
+    session.execute("INSERT INTO users (id) VALUES (0)")
+    session.execute("TRUNCATE users")
+    [name] = node.wait_for_snapshots(1)
+    snapshots = node.data_directory / "snapshots"
+    shutil.copytree(snapshots / name, snapshots / "copy")
+    (snapshots / "copy" / "manifest").write_bytes(b"corrupt")
+    result = run_widecore("admin", "--host", node.address, "erase-deleted-data", check=False)
+    assert result.returncode != 0 and "copy may still hold deleted values" in result.stderr
+    node.run_admin_command("delete-snapshot", "--name=copy")
+    node.run_admin_command("erase-deleted-data")
+
+
+@expect_failure("a new core count replays unflushed writes that were already delivered")
+def test_new_core_count_of_a_peer_returns_no_erased_value(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(cores_per_node=1))
+    first, second, third = cluster.nodes
+    session = cluster.open_session(third)
+    create_keyspace(session, "ks")
+    session.execute("CREATE TABLE users (id int PRIMARY KEY, value blob)")
+    session.execute(f"INSERT INTO users (id, value) VALUES (0, 0x{SECRET.hex()})")
+    session.execute("DELETE FROM users WHERE id = 0")
+
+    def erase_node(node: Node) -> None:
+        wait_until(
+            lambda: (
+                not any(
+                    peer.sum_metric("widecore_catch_up_pending_records") for peer in cluster.nodes
+                )
+            ),
+            "no replica is catching up",
+        )
+        node.run_admin_command("erase-deleted-data")
+
+    erase_node(first)
+    for node, core_count in ((first, 1), (second, 2)):
+        cluster.stop_node_safely(node)
+        cluster.start_node(node, f"--cores-per-node={core_count}")
+        node.wait_until_recovered()
+    erase_node(second)
+    erase_node(third)
+    paths = find_files_with_secret(cluster)
+    assert_promise(not paths, f"the deleted value is in {paths}")
+
+
+@expect_failure("an automatic snapshot keeps its tombstones")
+def test_erasure_removes_a_purged_key_from_a_later_snapshot(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1, settings={"purge_margin_s": 3}))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    # Purge rounds need a table.
+    session.execute("CREATE TABLE other (id int PRIMARY KEY)")
+    session.execute("CREATE TABLE users (id blob PRIMARY KEY) WITH gc_grace_seconds = 0")
+    session.execute(f"DELETE FROM users WHERE id = 0x{SECRET.hex()}")
+    deletion_time = time.time()
+    session.execute("TRUNCATE users")
+    node.wait_for_snapshots(1)
+    wait_until(
+        lambda: (
+            time.time() - node.sum_metric("widecore_purge_horizon_age_seconds") > deletion_time + 1
+        ),
+        "the horizon has passed the deletion",
+    )
+    node.run_admin_command("erase-deleted-data")
+    paths = find_files_with_secret(cluster)
+    assert all("snapshots" in path.parts for path in paths)
+    assert_promise(not paths, f"the purged key is in {paths}")
 
 
 @expect_failure("a tombstone contains its key until it is purged")

@@ -7,9 +7,7 @@
 #include "runtime/unix_time.h"
 
 namespace widecore::convergence {
-namespace {
 
-// Returns null if there are none.
 std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSchema& table) {
   if (table.next_column_id <= table.columns.size()) return nullptr;
   std::vector<bool> is_present(table.next_column_id);
@@ -20,8 +18,6 @@ std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSch
   }
   return ids;
 }
-
-}  // namespace
 
 // The type history starts once every node has confirmed that it can record it.
 bool are_all_nodes_upgraded(const Schema& schema) { return schema.type_history != nullptr; }

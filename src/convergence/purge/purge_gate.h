@@ -12,9 +12,13 @@
 
 namespace widecore {
 struct Schema;
-}
+struct TableSchema;
+}  // namespace widecore
 
 namespace widecore::convergence {
+
+// The value of CleanupRule::dropped_columns.
+std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSchema& table);
 
 // False while a node may run version 0.1.0.
 bool are_all_nodes_upgraded(const Schema& schema);

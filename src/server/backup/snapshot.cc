@@ -271,9 +271,18 @@ Task<Result<MergedArchive>> merge_archive(const Snapshot& snapshot, size_t archi
                       co_await SnapshotFile<SnapshotRecord>::create(snapshot, archive_index));
   SnapshotRecord record{archive.id};
   size_t record_bytes = 0;
+  // Tombstones stay, because another node's snapshot may hold the rows that they cover.
+  CleanupRule rule;
+  for (const auto& table : list_tables(snapshot.manifest.schema)) {
+    if (table->table_id == archive.id)
+      rule.dropped_columns = convergence::list_dropped_columns(*table);
+  }
   const auto add_partition = [&](PartitionKey key, Bytes partition) -> Task<Result<>> {
-    record.partitions.push_back({key.token, std::string(key.bytes), ByteBuffer(partition)});
-    record_bytes += sizeof(Token) + key.bytes.size() + partition.size();
+    ByteBuffer data = rule.dropped_columns ? clean_partition(parse_partition(partition), rule)
+                                           : ByteBuffer(partition);
+    if (parse_partition(data).is_empty()) co_return Result<>();
+    record_bytes += sizeof(Token) + key.bytes.size() + data.size();
+    record.partitions.push_back({key.token, std::string(key.bytes), std::move(data)});
     if (record_bytes < kRecordBytes) co_return Result<>();
     record_bytes = 0;
     co_return co_await file.append_record(std::exchange(record, {archive.id}));
@@ -325,6 +334,29 @@ Task<Result<>> replace_archives(Snapshot snapshot) {
   manifest.archives.clear();
   CO_RETURN_IF_ERROR(co_await sync_directory(snapshot.directory));
   co_return co_await write_snapshot_manifest(snapshot);
+}
+
+// Fails if a directory that could not be loaded as a snapshot has SSTables.
+Task<Result<>> check_unreadable_snapshots(const std::string& data_directory) {
+  const std::string root = get_snapshots_directory(data_directory);
+  const auto entries = co_await list_directory(root);
+  if (!entries && entries.error().code == ErrorCode::not_found) co_return Result<>();
+  CO_RETURN_IF_ERROR(entries);
+  const auto is_sstable = [](const DirectoryEntry& file) { return file.name.ends_with(".sst"); };
+  for (const DirectoryEntry& entry : *entries) {
+    // Other names, such as lost+found, are not those of snapshots.
+    const Result<std::string> directory = get_snapshot_directory(data_directory, entry.name);
+    if (!entry.is_directory || !directory) continue;
+    CO_ASSIGN_OR_RETURN(const auto files, co_await list_directory(*directory));
+    if (std::ranges::none_of(files, is_sstable)) continue;
+    const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, entry.name);
+    if (snapshot) continue;
+    co_return make_error(snapshot.error().code,
+                         "snapshot {} may still hold deleted values: {}; the admin command "
+                         "delete-snapshot removes it",
+                         *directory, snapshot.error().message);
+  }
+  co_return Result<>();
 }
 
 // A snapshot by command may have any name, but does not start in the last microsecond of a second.
@@ -455,7 +487,7 @@ Task<Result<>> merge_linked_snapshots(Node& node) {
     co_return make_error(result.error().code, "snapshot {} may still hold deleted values: {}",
                          snapshot.directory, result.error().message);
   }
-  co_return Result<>();
+  co_return co_await check_unreadable_snapshots(node.get_configuration().data_directory);
 }
 
 }  // namespace widecore::server

@@ -1,0 +1,28 @@
+# erase-deleted-data left values in automatic snapshots, and a replay returned others
+
+## How it showed
+
+An independent model that tested the operator's tools found these after successful erasures on all nodes:
+
+1. The values of a column that was dropped before a `TRUNCATE`, in the automatic snapshot.
+2. The keys of partitions that were deleted before a `TRUNCATE`, in that snapshot, after the purge.
+3. Deleted values in the log of an erased and restarted node, after a peer had restarted with another `cores` before its own erasure.
+
+It also suspected that a snapshot with an unreadable manifest is skipped, which a test confirmed.
+
+## Cause
+
+The merge of a snapshot applied neither dropped columns nor a horizon, and saw only snapshots that could be loaded. A new core count copies
+all unflushed records into new logs, whose cursors start at the first record, so delivered writes are replayed.
+
+## Fix
+
+The merge omits dropped columns. The command fails, and names the directory, if an unreadable snapshot has SSTables.
+
+The second and third cases are open. A tombstone must stay in a snapshot, because that of a lagging node may hold the rows that it covers.
+The third needs delivery cursors that carry over to the new logs, which was not attempted. The manual gives the steps for both.
+
+## Tests
+
+In `test_erasure.py`: `test_erasure_covers_the_snapshot_of_a_later_truncate` and `test_erasure_reports_a_snapshot_with_a_corrupt_manifest`. Expected failures:
+`test_erasure_removes_a_purged_key_from_a_later_snapshot` and `test_new_core_count_of_a_peer_returns_no_erased_value`.
