@@ -36,7 +36,8 @@ Task<Result<Json>> describe_coverage(Node& node, const TableList& tables) {
                          {"partial_ranges", describe_ranges(coverage.partial_ranges)},
                          {"missing_nodes", coverage.missing_nodes},
                          {"damaged_nodes", coverage.damaged_nodes},
-                         {"partial_columns", coverage.partial_columns}});
+                         {"partial_columns", coverage.partial_columns},
+                         {"outdated_snapshots", coverage.outdated_snapshots}});
     }
   }
   co_return Json{{"is_complete", is_complete},
@@ -85,6 +86,12 @@ std::string format_table_coverage(const Json& entry) {
         "  It has every QUORUM write before {}, but may lack writes of lower "
         "consistency levels.\n",
         time);
+  }
+  if (const Json outdated = entry.value("outdated_snapshots", Json::array()); !outdated.empty()) {
+    text += format_names("  These snapshots may lack deletions that others had purged", outdated) +
+            "    Deleted rows or elements of overwritten collections may have returned. Unless the "
+            "table had no deletions or overwrites, TRUNCATE it, and restore only the other "
+            "snapshots, or another backup.\n";
   }
   return text + format_ranges("Missing token ranges", entry.at("missing_ranges")) +
          format_ranges("Token ranges from too few replicas, which may lack QUORUM writes",

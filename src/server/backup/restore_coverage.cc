@@ -1,5 +1,7 @@
 #include "server/backup/restore_coverage.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
 #include <set>
@@ -133,11 +135,61 @@ std::vector<std::string> list_partial_columns(const std::map<NodeId, Contributio
   return {names.begin(), names.end()};
 }
 
+// Whether `snapshot` may lack a tombstone of `span` that is dated `time` or later.
+bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time) {
+  const auto grace = snapshot.origin->gc_grace_seconds.find(snapshot.table->source_id);
+  if (grace == snapshot.origin->gc_grace_seconds.end()) return false;
+  const std::vector<ReplicatedRange>& ranges = snapshot.placement->ranges;
+  for (auto range = std::ranges::lower_bound(ranges, span.first, {},
+                                             [](const auto& each) { return each.span.last; });
+       range != ranges.end() && range->span.first <= span.last; ++range) {
+    if (range->final_horizon > time + grace->second) return true;
+  }
+  return false;
+}
+
+// A caught-up snapshot of the backup lacks only deletions from after `backup_microseconds`, which a
+// restore need not have. But the overwrite of a multi-cell value is a deletion and new cells, which
+// without it would merge with the earlier value.
+Task<std::vector<std::string>> list_outdated_snapshots(
+    const std::vector<Contribution>& contributions, const std::map<NodeId, Contribution>& backup,
+    int64_t backup_microseconds, const TableSchema& target) {
+  std::set<std::string> descriptions;
+  for (const Contribution& snapshot : contributions) {
+    const SnapshotOrigin& origin = *snapshot.origin;
+    const bool needs_later_deletions =
+        origin.start_microseconds < backup_microseconds ||
+        std::ranges::any_of(
+            snapshot.table->source_columns,
+            [&](const auto& entry) {
+              const ColumnSchema* column = target.find_column(entry.second.name);
+              return entry.second.is_restored && column != nullptr && column->type.is_multi_cell();
+            });
+    for (const ReplicatedRange& range : snapshot.placement->ranges) {
+      co_await yield_if_needed();
+      if (range.is_caught_up && !needs_later_deletions) continue;
+      const int64_t time = range.delivered_time.value_or(origin.start_microseconds / 1'000'000);
+      const auto lacks_tombstones = [&](const auto& entry) {
+        const SnapshotOrigin& other = *entry.second.origin;
+        return (other.node_id != origin.node_id ||
+                other.start_microseconds != origin.start_microseconds) &&
+               may_have_purged(entry.second, range.span, time);
+      };
+      if (std::ranges::none_of(backup, lacks_tombstones)) continue;
+      descriptions.insert(fmt::format("'{}' of {}", origin.name,
+                                      format_ip_address(origin.node_addresses.at(origin.node_id))));
+      break;
+    }
+  }
+  co_return std::vector(descriptions.begin(), descriptions.end());
+}
+
 Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributions,
                                            const TableSchema& target) {
   std::ranges::sort(contributions, {},
                     [](const auto& each) { return each.origin->start_microseconds; });
   const Contribution latest = contributions.back();
+  const std::vector<Contribution> all_contributions = contributions;
   erase_other_backups(contributions, latest.origin->name);
   erase_earlier_backups(contributions);
   std::map<NodeId, Contribution> restored;
@@ -167,7 +219,11 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
   std::ranges::sort(coverage.missing_nodes);
   std::ranges::sort(coverage.damaged_nodes);
   coverage.partial_columns = list_partial_columns(restored, target);
-  if (!coverage.partial_columns.empty()) coverage.state = State::incomplete;
+  coverage.outdated_snapshots = co_await list_outdated_snapshots(
+      all_contributions, restored, coverage.backup_microseconds, target);
+  if (!coverage.partial_columns.empty() || !coverage.outdated_snapshots.empty()) {
+    coverage.state = State::incomplete;
+  }
   const HoldersByFirstToken parts = co_await divide_ring(restored);
   for (auto part = parts.begin(); part != parts.end(); ++part) {
     const auto next = std::next(part);

@@ -10,7 +10,7 @@ namespace widecore::server {
 struct RestoreCoverage {
   enum class State : uint8_t {
     unknown,     // The snapshots have format version 1, which records no ranges.
-    incomplete,  // There are missing or partial ranges, or partial columns.
+    incomplete,  // There are missing or partial ranges, partial columns or outdated snapshots.
     quorum,      // Every write that a majority of its replicas had is restored.
     complete,    // Every range is restored from intact snapshots of all of its replicas.
   };
@@ -23,6 +23,8 @@ struct RestoreCoverage {
   std::vector<std::string> damaged_nodes;  // Those whose snapshot is restored, but not intact.
   // Restored from some snapshots, although they were dropped before others were taken.
   std::vector<std::string> partial_columns;
+  // Restored snapshots that may hold data whose deletion was purged before another one read it.
+  std::vector<std::string> outdated_snapshots;
   std::string backup_name;
   // The state refers to the writes before this time, at which the first snapshot started.
   int64_t backup_microseconds = 0;

@@ -15,7 +15,7 @@ namespace {
 
 using Receipts = std::vector<RestoreReceipt>;
 
-constexpr RecordFormat kFormat{"WCRESTOR", 2};
+constexpr RecordFormat kFormat{"WCRESTOR", 3};
 constexpr Duration kQueryTimeout = 10s;
 
 struct ReceiptQuery {

@@ -9,6 +9,7 @@
 #include "runtime/unix_time.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/snapshot_format.h"
+#include "server/backup/snapshot_horizons.h"
 #include "server/node.h"
 #include "storage/store.h"
 #include "storage/table_archive.h"
@@ -405,9 +406,11 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
     CO_ASSIGN_OR_RETURN(base, co_await attach_base(node, *request.base_name, origin, manifest));
   }
 
+  co_await record_delivered_times(node, origin);
   ProgressCounter progress(request.report_progress);
   Result<> result = co_await write_content_files(node, snapshot, base ? &*base : nullptr,
                                                  LostSpanPolicy::fail, progress);
+  record_final_horizons(node, manifest.schema, origin);
   if (result) result = co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema);
   if (result) result = co_await write_snapshot_manifest(snapshot);
   CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/cluster_metadata.h"
+#include "model/cell.h"
 #include "storage/sstable/token_span.h"
 
 namespace widecore::server {
@@ -12,7 +13,14 @@ namespace widecore::server {
 struct ReplicatedRange {
   storage::TokenSpan span;
   std::vector<NodeId> replicas;
-  WIDECORE_FIELDS(span, replicas)
+  // The following are set from manifest version 5 on, in snapshots by command.
+  // Whether the snapshot has every write that any replica had at its start.
+  bool is_caught_up = false;
+  // The snapshot includes the effect of every deletion that is dated before this time.
+  std::optional<WallSeconds> delivered_time;
+  // It may lack the tombstones from over gc_grace_seconds before this time.
+  WallSeconds final_horizon = 0;
+  WIDECORE_FIELDS(span, replicas, is_caught_up, delivered_time, final_horizon)
 };
 
 struct KeyspacePlacement {
@@ -34,8 +42,9 @@ struct SnapshotOrigin {
   NameMap<KeyspacePlacement> placements;  // By keyspace.
   // Where the node had lost data of a dropped table, which recovery neither copies nor discards.
   std::vector<storage::TokenSpan> lost_spans;
+  std::map<TableId, WallSeconds> gc_grace_seconds;  // Set with ReplicatedRange::final_horizon.
   WIDECORE_FIELDS(name, cluster_id, node_id, start_microseconds, is_intact, node_addresses,
-                  placements, lost_spans)
+                  placements, lost_spans, gc_grace_seconds)
 
   uint64_t compute_snapshot_id() const;
   // Whether the node's rows of `token` belong in no backup: it was no replica, so it did not get
