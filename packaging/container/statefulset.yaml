@@ -3,9 +3,11 @@
 # It needs an image with the Debian package, seccomp.json as widecore.json in the seccomp directory
 # of each kubelet, and:
 #   kubectl create secret generic widecore --from-file=password --from-file=secret
+# It has no TLS, so `widecore admin` needs --password-file and --allow-plaintext-password.
 #
 # A pod gets a new IP address at each start, and is known by its host id: see docs/addresses.md.
-# At its first start it exits, and is restarted, until the names of all seeds resolve.
+# At its first start it exits, and is restarted, until the names of all seeds resolve or a seed
+# has a cluster.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: widecore}

@@ -20,7 +20,7 @@ from audit.schedules import SCHEDULES
 from audit.statements import execute_statement
 from faults.history import Outcome
 from faults.injection import block_links, enter_private_namespaces, kill_nodes, list_links_between
-from harness.cluster import BINARY, ClusterOptions, LocalCluster, wait_until
+from harness.cluster import BINARY, ClusterOptions, LocalCluster, Node, wait_until
 
 CORES_PER_NODE = 2
 # Longer than any TTL of the recorder, and than the batch log needs to complete a batch.
@@ -106,9 +106,19 @@ def wait_for_catch_up(context: Context) -> None:
     )
 
 
+def read_isolated_replicas(context: Context, nodes: list[Node]) -> None:
+    replicas = context.members + context.remote_nodes
+    with block_links(list_links_between(replicas, replicas)):
+        context.run_recorder("read-replica", nodes)
+
+
 def rebuild_corrupt_blocks(context: Context) -> None:
     """A node that finds one only while it is isolated must refuse to read it."""
     numbers = {node.number for node in context.corrupted_nodes}
+    intact_nodes = [node for node in context.members if node.number not in numbers]
+    if numbers and intact_nodes:  # They must converge without an operator's command.
+        wait_for_catch_up(context)
+        read_isolated_replicas(context, intact_nodes)
     for node in context.members:
         if node.number in numbers:
             retry_admin_command(node, "scrub")
@@ -155,9 +165,7 @@ def run_audit(arguments: argparse.Namespace, first_cpu_index: int = 0) -> int:
         rebuild_corrupt_blocks(context)
         wait_for_catch_up(context)
         print(time.strftime("%T"), "catch-up has ended", flush=True)
-        replicas = context.members + context.remote_nodes
-        with block_links(list_links_between(replicas, replicas)):
-            context.run_recorder("read-replica", replicas)
+        read_isolated_replicas(context, context.members + context.remote_nodes)
         if arguments.backup:
             read_restored_backup(context, backup_time_us)
     finally:

@@ -8,8 +8,9 @@ KEY                   Writes ten rows, reads them in pages, and prints them.
 bigint NUMBER TEXT    Executes TEXT with that 64-bit integer, and prints "ok".
 point NUMBER TEXT     Executes TEXT with a user type value whose first field, x, is NUMBER.
                       The Go, Python and Node.js programs also give that value to a field y.
+                      The Node.js program also gives it to new_y, as a rename of y requires.
 read COLUMN TEXT      Prints that column of the first row, or its field x, or "null".
-forget                Makes a Python program prepare its statements again, and prints "ok".
+forget TEXT           Makes a Python program prepare TEXT again, and prints "ok".
 """
 
 import subprocess

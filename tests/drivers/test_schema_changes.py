@@ -72,9 +72,9 @@ class RunningClients:
         return select_rows(self.session, "SELECT score, position.x FROM t WHERE k = 1")
 
     def prepare_python_statements_again(self) -> None:
-        """Their statements from before an ALTER TYPE would lose fields, and are refused."""
+        """After ALTER TYPE, only the statement that binds the type is refused."""
         for name in ("scylla-driver", "cassandra-driver"):
-            assert self.programs[name].run_command("forget") == "ok"
+            assert self.programs[name].run_command(f"forget {WRITE_POINT}") == "ok"
 
     def check_statements_work(self) -> None:
         for name, program in self.programs.items():
@@ -152,14 +152,12 @@ def test_compatible_changes_keep_statements_working(
             # A Go program has no statement to prepare again, so it must learn of the field.
             assert clients.programs["gocql"].run_command(f"point 9 {WRITE_POINT}") == "ok"
             assert select_rows(clients.session, "SELECT position.y FROM t") == [(9,)]
-    clients.change_schema("ALTER TYPE point RENAME y TO z", "ALTER TYPE point ADD w text")
-    clients.session.execute("UPDATE t SET position = {x: 1, z: 2, w: 'w'} WHERE k = 1")
+    clients.change_schema("ALTER TYPE point RENAME y TO new_y", "ALTER TYPE point ADD w text")
+    clients.session.execute("UPDATE t SET position = {x: 1, new_y: 2, w: 'w'} WHERE k = 1")
     for name, program in clients.programs.items():
         assert program.run_command(f"read position {READ_POINT}") == "1", name
     clients.prepare_python_statements_again()
     list(clients.restart_nodes())
-    # The Node.js program gives its value to y, and would have to name z.
-    assert "renamed field z" in clients.programs.pop("nodejs").run_command(f"point 9 {WRITE_POINT}")
     clients.check_statements_work()
 
 

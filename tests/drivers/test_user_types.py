@@ -40,7 +40,7 @@ def test_running_client_writes_a_new_field(
         if name != "nodejs" and (name, change) != ("scylla-driver", ADD_FIELD):
             message = "prepare the statement again" if change == ADD_FIELD else "ID mismatch"
             assert message in client.run_command(f"{command} 1 {WRITE_POINT}")
-            assert client.run_command("forget") == "ok"
+            assert client.run_command(f"forget {WRITE_POINT}") == "ok"
         elif (name, command) != ("nodejs", "point"):
             assert "send the request again" in client.run_command(f"{command} 1 {WRITE_POINT}")
         assert select_rows(schema_session, "SELECT position.x FROM t") == [(0,)]

@@ -195,7 +195,9 @@ def test_copy_adds_no_marker_to_an_updated_row(session: Session, tmp_path: Path)
     check_both_tables(session, expected_rows=[])
 
 
-@pytest.mark.parametrize(("ttl", "updated_tables"), [(0, ["old"]), (86400, ["old", "new"])])
+@pytest.mark.parametrize(
+    ("ttl", "updated_tables"), [(0, ["old"]), (0, ["old", "new"]), (86400, ["old", "new"])]
+)
 def test_second_copy_keeps_the_row_marker_after_an_update(
     session: Session, tmp_path: Path, ttl: int, updated_tables: list[str]
 ) -> None:

@@ -22,6 +22,7 @@ from harness.frames import (
 )
 
 PROTOCOL_ERROR = 0x000A
+OVERLOADED_ERROR = 0x1001
 INVALID_ERROR = 0x2200
 UNPREPARED_ERROR = 0x2500
 LOCAL_QUERY = "SELECT key FROM system.local"
@@ -145,10 +146,13 @@ def test_unknown_statement_id_is_reported_as_unprepared(address: str) -> None:
         assert response.body.endswith(statement_id)
 
 
-def test_pipelined_requests_are_all_answered_without_shedding(
-    start_cluster: Callable[[ClusterOptions], LocalCluster],
+@pytest.mark.parametrize("has_shedding", [False, True])
+def test_pipelined_requests_are_all_answered(
+    start_cluster: Callable[[ClusterOptions], LocalCluster], has_shedding: bool
 ) -> None:
-    options = ClusterOptions(node_count=1, settings={"max_queue_delay_ms": 0})
+    options = ClusterOptions(
+        node_count=1, settings={} if has_shedding else {"max_queue_delay_ms": 0}
+    )
     address = start_cluster(options).nodes[0].address
     streams = range(20_000)
     requests = b"".join(
@@ -160,7 +164,9 @@ def test_pipelined_requests_are_all_answered_without_shedding(
         sender.start()
         responses = [connection.read_frame() for _ in streams]
         sender.join()
-    assert {response.opcode for response in responses} == {Opcode.RESULT}
+    errors = [response for response in responses if response.opcode != Opcode.RESULT]
+    assert has_shedding or not errors
+    assert {error.get_error_code() for error in errors} <= {OVERLOADED_ERROR}
     assert sorted(response.stream for response in responses) == list(streams)
 
 

@@ -39,6 +39,13 @@ TEST_F(SupersededNodeTest, IsolatedOriginalMissesAWriteAtAll) {
   cluster.start_node(0);
   simulation.run_for(30s);
   ASSERT_OK(execute_query(copy, "INSERT INTO simulation.t (id) VALUES (1)", ConsistencyLevel::all));
+  for (const size_t node : {0, 1, 2}) {
+    Result<ByteBuffer> member_reply =
+        execute_query(cluster.get_machine(node), "SELECT id FROM simulation.t WHERE id = 1",
+                      ConsistencyLevel::one);
+    ASSERT_OK(member_reply);
+    EXPECT_EQ(client::ResultSet::decode(std::move(*member_reply))->get_row_count(), 1U) << node;
+  }
   Result<ByteBuffer> reply =
       execute_query(original, "SELECT id FROM simulation.t WHERE id = 1", ConsistencyLevel::one);
   const bool is_row_missing =

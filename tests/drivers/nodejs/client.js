@@ -26,7 +26,7 @@ async function runStatement(command, argument, text) {
     return String(value?.x ?? value);
   }
   const number = Number(argument);
-  const params = [command === 'bigint' ? number : { x: number, y: number }];
+  const params = [command === 'bigint' ? number : { x: number, y: number, new_y: number }];
   await (command === 'batch' ? client.batch([{ query: text, params }]) : client.execute(text, params));
   return 'ok';
 }

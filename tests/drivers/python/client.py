@@ -1,6 +1,5 @@
 """The commands of client_program.py, for both scylla-driver and cassandra-driver."""
 
-import functools
 import sys
 from types import SimpleNamespace
 
@@ -9,11 +8,13 @@ from cassandra.cluster import Cluster
 from cassandra.query import PreparedStatement
 
 session = Cluster([sys.argv[1]]).connect("drivers", wait_for_all_pools=True)
+statements: dict[str, PreparedStatement] = {}
 
 
-@functools.cache
 def prepare_statement(text: str) -> PreparedStatement:
-    statement = session.prepare(text)
+    if text in statements:
+        return statements[text]
+    statement = statements[text] = session.prepare(text)
     statement.consistency_level = ConsistencyLevel.QUORUM
     statement.fetch_size = 3
     return statement
@@ -43,8 +44,8 @@ def run_statement(command: str, argument: str, text: str) -> str:
 for line in sys.stdin:
     try:
         words = line.strip().split(" ", 2)
-        if words == ["forget"]:
-            prepare_statement.cache_clear()
+        if words[0] == "forget":
+            del statements[" ".join(words[1:])]
             print("ok", flush=True)
             continue
         print(write_and_read(int(line)) if len(words) == 1 else run_statement(*words), flush=True)

@@ -26,7 +26,6 @@ class DiskClone {
       if (random_.draw_bool(0.5)) simulation_.partition_machines(original, copy);
       return expect_refusal(copy);
     }
-    faults_.get_history().begin_superseded_copy(get_time());
     RETURN_IF_ERROR(take_over(copy));
     faults_.get_history().end_superseded_copy(get_time());
     if (!is_member_ready()) return {};
@@ -104,9 +103,16 @@ class DiskClone {
       if (peer != node_) peers.push_back(&cluster_.get_machine(peer));
     }
     for (const SimulatedMachine* peer : peers) simulation_.partition_machines(original, *peer);
-    if (is_paused) original.pause_process();
+    // A paused original answers no read, so reads that end during its pause have no exemption.
+    const MonotonicTime isolation_time = get_time();
+    if (is_paused) {
+      original.pause_process();
+    } else {
+      faults_.get_history().begin_superseded_copy(isolation_time);
+    }
     RETURN_IF_ERROR(start_as_member(copy, original));
     send_requests(original, draw_duration(random_, 1ms, kMaxStep));
+    if (is_paused) faults_.get_history().begin_superseded_copy(isolation_time);
     // The original first reaches one node, with which it would be a quorum of three replicas.
     original.resume_process();
     for (size_t count = peers.size(); count > 0; --count) {

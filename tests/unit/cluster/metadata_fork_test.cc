@@ -175,6 +175,27 @@ TEST_F(MetadataForkTest, RefusedRemovalReleasesNoRolledBackVoter) {
   expect_one_log_with_keyspace("acknowledged");
 }
 
+// A known issue: the running change needs the quorum of the voters that wait.
+TEST_F(MetadataForkTest, KnownIssueRemovalThatConflictsReleasesARolledBackVoter) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
+  ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("first", 3)));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
+  ASSERT_OK(cluster.change_schema(
+      nodes[0], AlterKeyspace{"first", ReplicationSettings{.replication_factor = 2}}));
+  while (nodes[0].get_metadata().get_topology().is_moving_data()) {
+    const Epoch stage_epoch = nodes[0].get_metadata().get_topology().transition->stage_epoch;
+    ASSERT_OK(change_topology(0, AdvanceTransition{stage_epoch}));
+  }
+  cluster.simulation.run_for(5s);
+  ASSERT_TRUE(nodes[2].get_metadata().get_topology().transition);
+  nodes[2].machine->cut_power();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  restart_nodes({1, 2});
+  ASSERT_EQ(get_error_code(change_topology(2, removal)), ErrorCode::conflict);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+}
+
 TEST_F(MetadataForkTest, RefusedReplacementReleasesNoRolledBackVoter) {
   nodes[2].machine->cut_power();
   commit_and_roll_back();

@@ -364,9 +364,17 @@ TEST_F(RemovalBarrierTest, DropIsRefusedWhileANodeMayRunTheFirstRelease) {
   EXPECT_EQ(get_error_code(change_schema(DropTable{kTable})), ErrorCode::invalid_argument);
   EXPECT_EQ(get_error_code(change_schema(make_column_drop())), ErrorCode::invalid_argument);
   EXPECT_OK(change_schema(make_redefinition()));
+  const QualifiedName type_name{kTable.keyspace, "point"};
+  ASSERT_OK(change_schema(CreateType{type_name, {{"x", CqlType{TypeKind::bigint}}}}));
+  const AlterType rename{.target = type_name, .renamed_fields = {{"x", "y"}}};
+  EXPECT_EQ(get_error_code(change_schema(rename)), ErrorCode::invalid_argument);
   restart_nodes({&get_node(2)});
   ASSERT_TRUE(cluster_->start_all_nodes());
   EXPECT_OK(change_schema(DropTable{kTable}));
+  ASSERT_TRUE(cluster_->wait_until(
+      [&] { return get_node(0).get_metadata().get_schema().feature_level == kLatestFeatureLevel; },
+      30s));
+  EXPECT_OK(change_schema(rename));
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // The duration of a restore's hold of the purge, when the confirmed time lags or a clock is wrong.
+#include <gtest/gtest-spi.h>
+
 #include "purge_fixture.h"
 
 namespace widecore::replication {
@@ -41,6 +43,19 @@ TEST_F(RestoreHoldTest, FastClockOfOneReplicaDoesNotExtendAHold) {
   simulation.run_for(3s);
   hold_table();
   expect_hold_of_one_day();
+}
+
+// A known issue: only reset-purge-fence lowers a hold.
+TEST_F(RestoreHoldTest, KnownIssueFastClocksExtendAHold) {
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, 72h);
+  simulation.run_for(3s);
+  hold_table();
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, 0h);
+  simulation.run_for(3s);
+  const size_t purged_count = count_purged_replicas_after(25h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(purged_count, kNodeCount), "purged_count");
+  EXPECT_EQ(count_purged_replicas_after(72h), kNodeCount);
 }
 
 TEST_F(RestoreHoldTest, ResetLowersAHoldFromFastClocks) {

@@ -194,6 +194,25 @@ TEST_F(WriteArrivalTest, PipelinedWritesWithoutTimestampsKeepTheirOrder) {
   }
 }
 
+// A known issue: list elements take their positions in the order of execution.
+TEST_F(WriteArrivalTest, KnownIssuePipelinedListAppendsAreReordered) {
+  write_to_all("CREATE TABLE lists (k int PRIMARY KEY, l list<int>)");
+  run_on_client([&] {
+    for (const std::string& text :
+         {"UPDATE ks.lists SET l = l + [1] WHERE k = 0" + std::string(5_KiB, ' '),
+          std::string("UPDATE ks.lists SET l = l + [2] WHERE k = 0")}) {
+      protocol::append_request_frame(
+          socket_.get_output(), kWriteStream,
+          protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+    }
+  });
+  ASSERT_OK(receive_write_result());
+  ASSERT_OK(receive_write_result());
+  const auto values = execute_query(0, "SELECT to_json(l) FROM lists", ConsistencyLevel::all);
+  ASSERT_OK(values);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*values, ElementsAre("[1, 2]")), "[2, 1]");
+}
+
 // A known issue: no node can tell this from a write that was sent when the window opened.
 TEST_F(WriteArrivalTest, WriteWithoutATimestampBehindAFullWindowBeatsALaterWrite) {
   block_connection(WaitLocation::client);

@@ -204,6 +204,41 @@ TEST_F(NodeTest, LongQueueIsRejectedAsOverloadedAndLaterRequestsSucceed) {
   EXPECT_EQ(read_metric("widecore_cql_shed_requests_total"), rejected_count);
 }
 
+TEST_F(NodeTest, FloodOfAStatementWithoutAnEarlierResponseIsBoundedAndAnswered) {
+  constexpr int kRequestCount = 4000;
+  start_nodes(2);
+  Socket socket;
+  run_client([&]() -> Task<> {
+    socket = co_await open_connection();
+    co_await create_table(socket);
+    machines_[1]->pause_process();
+    for (int key = 0; key < kRequestCount; ++key) {
+      send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
+    }
+    co_await sleep_for(100ms);
+  });
+  EXPECT_THAT(read_metric("widecore_cql_requests_in_flight"),
+              testing::AllOf(testing::Gt(0), testing::Le(256)));
+  machines_[1]->resume_process();
+  int success_count = 0;
+  run_client([&]() -> Task<> {
+    for (int count = 0; count < kRequestCount; ++count) {
+      const Frame frame = (co_await read_frame(socket)).value();
+      if (frame.header.opcode == Opcode::result) {
+        ++success_count;
+      } else {
+        EXPECT_EQ(protocol::decode_error(frame.body).code, ErrorCode::overloaded);
+      }
+    }
+    send_query(socket, "SELECT k FROM ks.t");
+    const Frame rows = (co_await read_frame(socket)).value();
+    EXPECT_EQ(protocol::decode_rows_result(rows.body).value().row_count, success_count);
+    socket = {};
+  });
+  EXPECT_THAT(success_count, testing::AllOf(testing::Gt(0), testing::Lt(1000)));
+  EXPECT_EQ(read_metric("widecore_cql_shed_requests_total"), kRequestCount - success_count);
+}
+
 TEST_F(NodeTest, ClientThatReadsSlowlyIsNoOverload) {
   constexpr int kRequestCount = 5000;
   start_nodes(1);
@@ -558,6 +593,22 @@ TEST_F(NodeTest, RegisteredClientLearnsOfAPeerStoppingAndStarting) {
       EXPECT_EQ(protocol::decode_event((co_await read_frame(socket)).value().body).value(),
                 protocol::ServerEvent(expected));
     }
+  });
+}
+
+TEST_F(NodeTest, RegisteredClientLearnsOfAnAnnouncedStopOfTheOnlyPeer) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    protocol::append_register_frame(socket.get_output(), 0, {.status_changes = true});
+    EXPECT_EQ((co_await read_frame(socket)).value().header.opcode, Opcode::ready);
+    machines_[1]->send_termination_signal();
+    const protocol::NodeChange expected{protocol::NodeChangeType::down,
+                                        std::string(machines_[1]->get_address().view()),
+                                        Configuration().cql_port};
+    EXPECT_EQ(protocol::decode_event((co_await read_frame(socket)).value().body).value(),
+              protocol::ServerEvent(expected));
   });
 }
 

@@ -23,7 +23,7 @@ class DeadBlockModelTest : public StoreFixture, public testing::WithParamInterfa
       context.get_cleanup_rule = [](TableId, Token) { return CleanupRule{kHorizon}; };
       context.select_format = [this](TableId) {
         if (random_.draw_bool(0.1)) return SSTableFormat();
-        return SSTableFormat{SSTableIndex::kLatestFormatVersion,
+        return SSTableFormat{random_.draw_bool(0.5) ? 3 : SSTableIndex::kLatestFormatVersion,
                              static_cast<Compression>(random_.draw_below(4))};
       };
       // Compaction then drops expired values, and purges nothing.

@@ -50,7 +50,19 @@ class DeletedRangeTest : public StoreFixture {
   SimulatedDisk& disk_ = machine_.get_disk();
 };
 
-TEST_F(DeletedRangeTest, ReadSkipsTheBlocksThatATombstoneCovers) {
+class DeletedRangeFormatTest : public DeletedRangeTest,
+                               public testing::WithParamInterface<uint32_t> {
+ protected:
+  void SetUp() override {
+    DeletedRangeTest::SetUp();
+    select_format_version(GetParam());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Versions, DeletedRangeFormatTest,
+                         testing::Range<uint32_t>(3, SSTableIndex::kLatestFormatVersion + 1));
+
+TEST_P(DeletedRangeFormatTest, ReadSkipsTheBlocksThatATombstoneCovers) {
   store_rows(4_KiB);
   ASSERT_OK(write_partition(key_, encode_deletion(2, kRowCount - 3, kRowCount + 1)));
   for (const bool is_flushed : {false, true}) {
@@ -69,7 +81,7 @@ TEST_F(DeletedRangeTest, ReadSkipsTheBlocksThatATombstoneCovers) {
   }
 }
 
-TEST_F(DeletedRangeTest, ReadDuringWritesReturnsOneStateOfThePartition) {
+TEST_P(DeletedRangeFormatTest, ReadDuringWritesReturnsOneStateOfThePartition) {
   store_rows(200);
   ReadResult result;
   const ReadCommand whole_read{.key = key_, .byte_limit = 64_MiB, .bypass_cache = true};
@@ -131,7 +143,7 @@ TEST_F(DeletedRangeTest, ReadOfDeletedRowsFailsInsteadOfBlockingWrites) {
   EXPECT_EQ(count_rows(key_), 3);
 }
 
-TEST_F(DeletedRangeTest, CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers) {
+TEST_P(DeletedRangeFormatTest, CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers) {
   store_rows(4_KiB);
   run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 0; }); });
   ASSERT_OK(write_partition(key_, encode_deletion(0, kRowCount - 300, kRowCount + 1)));

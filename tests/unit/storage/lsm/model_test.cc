@@ -17,7 +17,7 @@ class LsmModelTest : public LsmTest, public testing::WithParamInterface<uint64_t
     options_.max_run_count = random_.draw_bool(0.5) ? 8 : 48;
     if (GetParam() < kFirstCompressedSeed) return;
     select_format_ = [this](TableId) {
-      return SSTableFormat{SSTableIndex::kLatestFormatVersion,
+      return SSTableFormat{random_.draw_bool(0.5) ? 3 : SSTableIndex::kLatestFormatVersion,
                            static_cast<Compression>(random_.draw_below(4))};
     };
   }
