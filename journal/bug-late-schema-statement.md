@@ -40,3 +40,4 @@ one fast clock would otherwise block all other clients.
 
 **Further open cases.** An independent model that tested schema changes showed two more. A statement that is under 2 s old is not compared,
 and only the last 256 outcomes are searched for its repetition. Keeping the greatest evicted client timestamp might close the second; that is untried.
+It also showed a cost: the age includes the queue at the node, and the comparison ignores which column is dropped, so about half of 300 concurrent column drops were refused.

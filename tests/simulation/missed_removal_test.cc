@@ -396,6 +396,22 @@ TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesAfterAShortDelay) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
 }
 
+// An expected failure: see journal/bug-late-schema-statement.md.
+TEST_F(DelayedTruncationTest, DropOfAnotherColumnStillRefusesAQueuedDrop) {
+  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.u (id int PRIMARY KEY, a int, b int)"));
+  const auto send_statement = [&](std::string_view text, Duration age) {
+    const auto send_request = [&] {
+      protocol::QueryRequest request{text, {}};
+      request.parameters.default_timestamp = get_wall_microseconds() - to_microseconds(age);
+      return send_direct_request(cluster.get_machine(1).get_address(), make_frame(request), 20s);
+    };
+    return simulation.run_task(client, send_request).message;
+  };
+  ASSERT_OK(send_statement("ALTER TABLE simulation.u DROP a", 0s));
+  const bool is_applied = send_statement("ALTER TABLE simulation.u DROP b", 5s).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied), "is_applied");
+}
+
 TEST_F(DelayedTruncationTest, ConcurrentStatementsAllSucceed) {
   std::vector<DirectReply> replies;
   for (size_t index = 0; index < 12; ++index) {
