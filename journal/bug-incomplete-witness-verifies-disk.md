@@ -15,7 +15,8 @@ The earlier pulls are safe because a source need not be complete. It must only h
 
 **A defect of that fix**, found by the simulation before its release. After all three nodes restarted, two waited for a full one that had dropped writes and could not even use the
 reserve of its state file. It refused every observation because it could not save that its boot was witnessed, so its disk stayed unchecked and served no pull. It now answers without
-that save unless it has a total loss. The start has already saved the boot, and the next start keeps it, so a witness that knows it reports no rollback.
+that save unless it has a total loss. If it restarts before any save succeeds, it drops that boot and records a needless total loss; while it cannot save that loss, the wait remains.
+Keeping the boot was tried, and the simulation showed that it hides a rollback: a copy of the disk from before the save of a loss passed as intact.
 Test: `FailedDiskTest.DroppedWritesAreCopiedFromAFullNodeThatCannotSaveItsState`.
 
 **Open.** A witness of an earlier release does not count its pauses, so one that was paused while the disk was written still counts as continuous. That ends with its upgrade.

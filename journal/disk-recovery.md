@@ -25,7 +25,7 @@ all tables, which would have destroyed single-replica tables because of a bad bl
 
 **Found by an independent check.** The boot history is bounded, and a position from before it was trusted. A
 rolled-back node in a crash loop therefore became undetectable after 32 restarts. Such a position now counts as a
-loss, and the boots that witnesses know [are kept](bug-false-loss-after-many-restarts.md). The same check lost all rows by damaging every replica:
+loss, and boots that no witness has seen are not kept. The same check lost all rows by damaging every replica:
 each discarded its data and then copied from the others. A discard now needs enough intact sources.
 
 **Found by the simulation.** A damaged layout file kept the node from starting. Catch-up used the metadata

@@ -477,8 +477,8 @@ void DiskVerifier::retain_witnessed_boots(const Uuid& host_id, uint64_t last_boo
 }
 
 // The witness forgets its evidence once it has the response, so the loss is saved first.
-// Without a loss the save may fail: the start has saved the boot, and peers may need a pull from
-// this disk, which must be checked for that even if it is full.
+// Without a loss the save may fail: peers may need a pull from this disk, which must be checked for
+// that even if it is full. If no later save succeeds, the next start counts as a rollback.
 Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source,
                                                             ObservationRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));

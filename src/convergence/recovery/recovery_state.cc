@@ -30,9 +30,7 @@ void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positio
   if (!boots.empty()) boots.back().log_positions = log_positions;
   if (!active_witnesses && !boots.empty()) verified_boot_id = boots.back().boot_id;
   const uint64_t boot_number = boots.empty() ? 1 : boots.back().boot_number + 1;
-  if (!std::exchange(is_last_boot_witnessed, false) && boots_by_witness.empty() && !boots.empty()) {
-    boots.pop_back();
-  }
+  if (!std::exchange(is_last_boot_witnessed, false) && !boots.empty()) boots.pop_back();
   boots.push_back({boot_id, boot_number, log_positions});
   if (boots.size() > kMaxBootCount) {
     std::set<uint64_t> known_ids;

@@ -84,8 +84,8 @@ struct RecoveryState {
   std::map<NodeId, DiskPosition> witnessed_positions;
   // The last Transition::plan_epoch whose gained ranges were added to `losses`.
   uint64_t copying_plan_epoch = 0;
-  // False until a witness is told of the last boot. A full disk may fail to save that, so such a
-  // boot is dropped only while `boots_by_witness` is empty and protects none from a crash loop.
+  // False until a witness is told of the last boot. Such a boot is not kept, so that a crash loop
+  // does not evict the boots that witnesses know.
   bool is_last_boot_witnessed = true;
   // Counts the times that gained ranges were added to `losses`. Their files bypass the commit log,
   // so its positions would not reveal a disk from before a gain.
