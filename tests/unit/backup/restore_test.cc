@@ -227,6 +227,8 @@ TEST_F(RestoreTest, DefaultNamesFormOneBackupIfSomeAreEqual) {
 
 TEST_F(RestoreTest, EarlierBackupOfTheSameNameDoesNotCompleteATable) {
   create_table(1);
+  // A purge between the two backups would make the earlier one outdated.
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 864000"});
   take_backup();
   restore_backup();
   run_on_all_nodes("delete-snapshot", {{"name", "backup"}});
