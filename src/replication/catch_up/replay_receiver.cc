@@ -9,7 +9,8 @@
 namespace widecore::replication {
 namespace {
 
-constexpr Duration kCompactionPollInterval = 500ms;
+// Shorter than the effect of LocalReplica::mark_behind().
+constexpr Duration kMarkRenewalInterval = 500ms;
 // In multiples of the replay's duration. A longer compaction backlog has another cause.
 constexpr int kMaxCompactionWaitFactor = 10;
 
@@ -50,8 +51,14 @@ class ReplayReceiver {
   Task<> pace_large_backlog(const ReplayRequest& request) {
     const size_t missing_bytes = count_missing_bytes(request);
     if (missing_bytes == 0) co_return;
+    // The limits below can delay a batch for longer than one mark lasts.
+    Timer mark_timer([&] {
+      context_.local_replica.mark_behind();
+      mark_timer.arm_after(kMarkRenewalInterval);
+    });
     if (2 * missing_bytes > request.writes.size()) {
       context_.local_replica.mark_behind();
+      mark_timer.arm_after(kMarkRenewalInterval);
       last_large_batch_time_ = get_cached_time();
       if (!is_awaiting_compaction_) spawn(extend_forwarding_until_compacted());
     }
@@ -104,7 +111,7 @@ class ReplayReceiver {
            get_cached_time() - last_large_batch_time_ <=
                kMaxCompactionWaitFactor * (last_large_batch_time_ - start_time)) {
       context_.local_replica.mark_behind();
-      co_await sleep_for(kCompactionPollInterval);
+      co_await sleep_for(kMarkRenewalInterval);
     }
     is_awaiting_compaction_ = false;
   }

@@ -187,6 +187,26 @@ TEST_F(DegradedReplicaTest, ReturningReplicaStaysBehindUntilItHasCompactedTheRep
   EXPECT_EQ(cluster.read_metric(2, kIsBehind), 0);
 }
 
+class SlowReplayTest : public DegradedReplicaTest {
+ protected:
+  SlowReplayTest() : DegradedReplicaTest({.max_replay_bytes_per_second = 16_KiB}) {}
+};
+
+TEST_F(SlowReplayTest, ReplicaStaysBehindWhileTheRateLimitDelaysItsBatches) {
+  const auto is_behind = [&] { return cluster.read_metric(2, "widecore_catch_up_is_behind") == 1; };
+  cut_off_third_node();
+  EXPECT_THAT(write_keys(5000), testing::IsEmpty());
+  cluster.simulation.heal_network();
+  while (cluster.read_metric(0, kReplayedWrites) == 0) cluster.simulation.run_for(10ms);
+  for (int step = 0; step < 200; ++step) {
+    ASSERT_TRUE(is_behind()) << "step " << step;
+    cluster.simulation.run_for(100ms);
+  }
+  while (cluster.read_metric(0, kReplayedWrites) < 5000) cluster.simulation.run_for(1s);
+  cluster.simulation.run_for(5s);
+  EXPECT_FALSE(is_behind());
+}
+
 // It has no lookups meanwhile, so its merges alone would use only spare capacity.
 TEST_F(DegradedReplicaTest, ReturningReplicaCompactsTheReplayOnABusyDisk) {
   cut_off_third_node();
