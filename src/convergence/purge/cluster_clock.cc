@@ -11,8 +11,10 @@ namespace widecore::convergence {
 namespace {
 
 constexpr RecordFormat kStateFormat{"WCCLOCKS", 1};
-// With the local clock, these outvote two wrong ones.
-constexpr size_t kMaxPeerCount = 4;
+// A larger cluster is sampled.
+constexpr size_t kMaxPeerCount = 48;
+// With fewer readings, a peer that is down and has never answered is asked at each step check.
+constexpr size_t kMinReadingCount = 4;
 // This also bounds the error of a reading.
 constexpr Duration kCallTimeout = 500ms;
 constexpr Duration kStepCheckInterval = 1s;
@@ -47,18 +49,24 @@ struct LegacyHealthQuery {
   WIDECORE_FIELDS()
 };
 
-// Returns the nodes that follow the local one by id, with those that are up first.
+// Returns all other members, or a sample that prefers those that are up. Nodes with adjacent ids
+// often share a rack and a time server, so the sample is spread evenly over the ids.
 std::vector<NodeId> select_peers(const cluster::ClusterService& cluster) {
   const cluster::ClusterMetadata& metadata = *cluster.get_metadata();
   const size_t node_count = metadata.get_nodes().size();
-  std::vector<NodeId> peers;
+  std::vector<NodeId> candidates;
   for (const bool is_up : {true, false}) {
-    for (size_t distance = 1; distance < node_count && peers.size() < kMaxPeerCount; ++distance) {
+    for (size_t distance = 1; distance < node_count && (is_up || candidates.size() < kMaxPeerCount);
+         ++distance) {
       const auto node = static_cast<NodeId>((metadata.get_local_node_id() + distance) % node_count);
       if (metadata.get_node(node).is_participant() && cluster.is_node_up(node) == is_up) {
-        peers.push_back(node);
+        candidates.push_back(node);
       }
     }
+  }
+  std::vector<NodeId> peers(std::min(candidates.size(), kMaxPeerCount));
+  for (size_t index = 0; index < peers.size(); ++index) {
+    peers[index] = candidates[index * candidates.size() / peers.size()];
   }
   return peers;
 }
@@ -230,7 +238,10 @@ Task<bool> ClusterClock::measure_peers() {
     confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));
   }
   co_await publish_estimate();
-  co_return std::ranges::all_of(peers, [&](NodeId peer) { return peer_offsets_.contains(peer); });
+  co_return std::ranges::all_of(peers, [&](NodeId peer) {
+    return peer_offsets_.contains(peer) ||
+           (!cluster_.is_node_up(peer) && peer_offsets_.size() >= kMinReadingCount);
+  });
 }
 
 ClockEstimate::Majority ClusterClock::compute_majority() {

@@ -12,7 +12,7 @@
 
 namespace widecore::convergence {
 
-// Compares the node's wall clock with those of a few peers and with the time of its last run, as
+// Compares the node's wall clock with those of its peers and with the time of its last run, as
 // docs/purging.md describes. One instance per node, used on core 0 only.
 class ClusterClock {
  public:
@@ -42,7 +42,7 @@ class ClusterClock {
 
  private:
   Task<> run_measurement_loop();
-  // Returns false if one of the peers has never answered.
+  // Returns false if one of the peers has never answered, and should be asked again soon.
   Task<bool> measure_peers();
   ClockEstimate::Majority compute_majority();
   Task<> publish_estimate();

@@ -281,6 +281,34 @@ TEST_F(WrongClockTest, OperatorLetsANodeThatStartsIsolatedDateWrites) {
   EXPECT_OK(execute_query(1, kInsert, ConsistencyLevel::one));
 }
 
+TEST(ClockMajorityTest, MinorityWithConsecutiveIdsOutvotesNoNode) {
+  constexpr size_t kNodeCount = 7;
+  Simulation simulation{1};
+  const simulation::Settings settings{.core_counts = {1, 1, 1, 1, 1, 1, 1},
+                                      .storage_memory_percent = 10,
+                                      .max_disk_latency = 400us,
+                                      .request_timeout = 1s};
+  simulation::TestCluster cluster{simulation, settings};
+  cluster.start_all_nodes();
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(node); }, 5min));
+  }
+  simulation.run_for(5s);
+  const auto has_correct_clock = [&](size_t node) {
+    return cluster.get_first_core(node).cluster->get_metadata()->get_local_node_id() >= 3;
+  };
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    if (!has_correct_clock(node)) cluster.get_machine(node).set_clock_skew(-1h);
+  }
+  simulation.run_for(35s);
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    const Result<> outcome = simulation.run_task(cluster.get_machine(node), [&] {
+      return cluster.get_first_core(node).purge_gate->check_local_clock();
+    });
+    EXPECT_EQ(outcome.has_value(), has_correct_clock(node)) << node;
+  }
+}
+
 TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
   convergence::PurgeState old_state;
   old_state.raise_min_write_time(900);
