@@ -22,9 +22,10 @@ const NodeInfo* find_stored_member(const StoredNodeState& stored, const SocketAd
   return member != topology.nodes.end() ? &*member : topology.find_node_by_address(address);
 }
 
-bool is_invalid(const MetadataState& state, const TopologyChange& change) {
-  const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
-  return !version && version.error().code == ErrorCode::invalid_argument;
+// The errors of apply_topology_change() and check_proposal() for a removal.
+bool is_removal_refusal(const Error& error) {
+  return error.code == ErrorCode::conflict || error.code == ErrorCode::invalid_argument ||
+         error.code == ErrorCode::invalid_configuration;
 }
 
 }  // namespace
@@ -167,22 +168,45 @@ Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, Epoch epo
   co_return co_await member_->replica.fetch_and_publish(source, epoch, deadline);
 }
 
-// Voters that have restarted or moved may be waiting for the nodes to remove. An invalid removal
-// must not end that wait, because those nodes stay members.
-Task<Result<>> ClusterController::change_topology(const TopologyChange& change) {
-  if (const auto* removal = std::get_if<RemoveNodes>(&change);
-      removal != nullptr && !is_invalid(member_->replica.get_state(), change)) {
-    WaitGroup calls;
-    const ConsensusStatus status = get_consensus_status();
-    for (const NodeId voter : status.voters) {
-      if (std::ranges::count(removal->nodes, voter) != 0) continue;
-      calls.spawn(transport_.call(member_->replica.get_topology().nodes[voter].get_endpoint(),
-                                  LostNodesRequest{removal->nodes},
-                                  options_.failure_detector.probe_timeout));
-    }
-    co_await calls.wait();
+Task<std::vector<Result<std::monostate>>> ClusterController::call_remaining_voters(
+    const RemoveNodes& removal, LostNodesRequest request) {
+  std::vector<Task<Result<std::monostate>>> calls;
+  for (const NodeId voter : member_->replica.get_state().list_voter_nodes()) {
+    if (std::ranges::count(removal.nodes, voter) != 0) continue;
+    calls.push_back(transport_.call(member_->replica.get_topology().nodes[voter].get_endpoint(),
+                                    request, RaftDriver::kRequestTimeout));
   }
-  co_return co_await member_->log_client.change_topology(change);
+  co_return co_await when_all(std::move(calls));
+}
+
+// Any of the voters that answer may be elected, so each checks the removal against its whole log.
+Task<Result<>> ClusterController::check_removal(const RemoveNodes& removal) {
+  size_t answer_count = 0;
+  for (const auto& answer : co_await call_remaining_voters(removal, {.checked_removal = removal})) {
+    if (!answer && is_removal_refusal(answer.error())) co_return std::unexpected(answer.error());
+    // An older version has no handler, and answers not_ready.
+    answer_count += answer || answer.error().code == ErrorCode::not_ready;
+  }
+  const size_t voter_count = member_->replica.get_state().voters.size();
+  if (answer_count > voter_count / 2) co_return Result<>();
+  co_return make_error(ErrorCode::unavailable, "only {} of the {} voters answer", answer_count,
+                       voter_count);
+}
+
+// Voters that have restarted or moved may be waiting for the nodes to remove. A removal that will
+// be refused must not end that wait, because those nodes stay members.
+Task<Result<>> ClusterController::change_topology(const TopologyChange& change) {
+  const auto* removal = std::get_if<RemoveNodes>(&change);
+  if (removal == nullptr) co_return co_await member_->log_client.change_topology(change);
+  const Result<> check = co_await check_removal(*removal);
+  if (check) co_await call_remaining_voters(*removal, {removal->nodes});
+  // A voter's log may be outdated, so a leader decides even after a failed check.
+  const Result<> outcome = co_await member_->log_client.change_topology(change);
+  if (outcome || check || outcome.error().code != ErrorCode::unavailable) co_return outcome;
+  co_return make_error(
+      check.error().code,
+      "{}, and {}; if the nodes will not return, run recover-metadata-quorum first",
+      check.error().message, outcome.error().message);
 }
 
 Task<Result<>> ClusterController::recover_metadata_quorum(std::set<NodeId> lost_nodes) {

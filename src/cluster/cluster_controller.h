@@ -23,6 +23,7 @@ class ClusterController {
   // See the functions of ClusterService with these names.
   StartProgress& get_start_progress() { return start_progress_; }
   Task<Result<>> change_topology(const TopologyChange& change);
+  Task<Result<>> check_removal(const RemoveNodes& removal);
   Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);
   std::vector<std::string> list_problems() const;
 
@@ -55,6 +56,8 @@ class ClusterController {
   // See AddressTracker::fence_predecessor(). `identity` is the one that is saved.
   Task<Result<>> take_over_identity(NodeIdentity identity);
   Task<Result<>> announce_start();
+  Task<std::vector<Result<std::monostate>>> call_remaining_voters(const RemoveNodes& removal,
+                                                                  LostNodesRequest request);
   bool has_all_voters() const;
   Task<> wait_for_voters();
 

@@ -226,10 +226,11 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
     request.needs_relay = has_unreachable_voter_;
     Result<MetadataState> state = co_await transport_.call({voter}, request, kJoinTimeout);
     if (state) co_return std::optional(std::move(*state));
-    error = std::move(state.error());
-    if (is_refusal(error)) co_return std::unexpected(std::move(error));
-    has_unreachable_voter_ |=
-        error.code == ErrorCode::connection_failed || error.code == ErrorCode::timeout;
+    if (is_refusal(state.error())) co_return std::unexpected(std::move(state.error()));
+    const bool is_unreachable = state.error().code == ErrorCode::connection_failed ||
+                                state.error().code == ErrorCode::timeout;
+    has_unreachable_voter_ |= is_unreachable;
+    if (!is_unreachable || error.message.empty()) error = std::move(state.error());
     // Only the leader answers so.
     if (error.code == ErrorCode::conflict || error.code == ErrorCode::already_exists) break;
   }

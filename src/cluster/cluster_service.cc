@@ -123,6 +123,10 @@ std::vector<std::string> ClusterService::list_problems() const {
   return owned_controller_->list_problems();
 }
 
+Task<Result<>> ClusterService::check_removal(RemoveNodes removal) {
+  co_return co_await run_on_controller_core([&] { return controller_->check_removal(removal); });
+}
+
 Task<Result<>> ClusterService::recover_metadata_quorum(std::set<NodeId> lost_nodes) {
   co_return co_await run_on_controller_core(
       [&] { return controller_->recover_metadata_quorum(lost_nodes); });

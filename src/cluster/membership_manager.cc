@@ -135,8 +135,8 @@ void MembershipManager::start() {
   spawn(SchedulingClass::system, run_voter_loop());
 }
 
-Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
-  const MetadataState& state = replica_.get_state();
+Result<> MembershipManager::check_admissible(const JoinRequest& request,
+                                             const MetadataState& state) const {
   NodeInfo node = request.node;
   const std::string address = format_socket_address(node.address);
   const auto refuse_node = [&](std::string_view reason) {
@@ -193,26 +193,45 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request) const {
   return version ? Result<>() : refuse_node(version.error().message);
 }
 
+// The requester needs the quorum, which must not wait for the member that it succeeds. After a
+// refusal, that member may still return.
+Task<Result<>> MembershipManager::mark_succeeded_nodes_lost(const JoinRequest& request) {
+  CO_ASSIGN_OR_RETURN(const MetadataState state, raft_.compute_log_end_state());
+  const NodeInfo* member = state.topology->find_node_by_incarnation(request.node.incarnation);
+  if (member == nullptr) {
+    CO_RETURN_IF_ERROR(check_admissible(request, state));
+    CO_RETURN_IF_ERROR(co_await check_takeover_by_address(request));
+    member = find_predecessor(*state.topology, request);
+  }
+  for (const NodeInfo* lost_node : {member, find_replaced_node(*state.topology, request)}) {
+    if (lost_node != nullptr) raft_.get_witnesses().mark_node_lost(lost_node->id);
+  }
+  co_return Result<>();
+}
+
 Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   const NodeInfo& node = request.node;
   const auto is_member = [&] {
     return replica_.get_topology().find_node_by_incarnation(node.incarnation) != nullptr;
   };
-  // The requester needs the quorum, which must not wait for the member that it succeeds.
-  // After a refusal, that member may still return.
+  const Result<> precheck = co_await mark_succeeded_nodes_lost(request);
   const Topology& topology = replica_.get_topology();
-  const NodeInfo* member = topology.find_node_by_incarnation(node.incarnation);
-  const Result<> admission = member != nullptr ? Result<>() : check_admissible(request);
-  const bool is_refused = !admission && admission.error().code == ErrorCode::invalid_configuration;
-  if (member == nullptr) member = find_predecessor(topology, request);
-  for (const NodeInfo* lost_node : {member, find_replaced_node(topology, request)}) {
-    if (lost_node != nullptr && !is_refused) raft_.get_witnesses().mark_node_lost(lost_node->id);
-  }
   if (const NodeInfo* leader = topology.find_node_by_incarnation(raft_.get_server().get_leader());
       std::exchange(request.needs_relay, false) && leader != nullptr) {
     co_return co_await transport_.call(leader->get_endpoint(), request, kRelayTimeout);
   }
-  CO_RETURN_IF_ERROR(co_await raft_.confirm_read());
+  if (const Result<> read = co_await raft_.confirm_read(); !read) {
+    if (precheck) co_return std::unexpected(read.error());
+    // The operator's answer to already_exists also ends this voter's wait for the member.
+    if (precheck.error().code == ErrorCode::already_exists &&
+        !raft_.get_witnesses().get_awaited_nodes().empty()) {
+      co_return std::unexpected(precheck.error());
+    }
+    // The local log may be outdated, so its refusal is not final.
+    co_return make_error(read.error().code, "{}; by the log of voter {}, {}", read.error().message,
+                         format_socket_address(transport_.get_local_address()),
+                         precheck.error().message);
+  }
   if (is_member()) co_return replica_.get_state();
   if (const NodeInfo* predecessor = find_predecessor(replica_.get_topology(), request)) {
     co_await fetch_address_claims(predecessor->id);
@@ -221,7 +240,7 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   }
   CO_RETURN_IF_ERROR(co_await check_takeover_by_address(request));
   if (is_member()) co_return replica_.get_state();
-  CO_RETURN_IF_ERROR(check_admissible(request));
+  CO_RETURN_IF_ERROR(check_admissible(request, replica_.get_state()));
   waiting_nodes_[node.address] = request;
   const Semaphore::Permit permit = co_await admission_mutex_.acquire();
   if (!is_member()) CO_RETURN_IF_ERROR(co_await admit_waiting_nodes());
@@ -265,7 +284,7 @@ Task<Result<>> MembershipManager::admit_waiting_nodes() {
   std::vector<JoinRequest> nodes;
   for (auto& [address, request] : std::exchange(waiting_nodes_, {})) {
     co_await yield_if_needed();
-    if (!check_admissible(request)) continue;
+    if (!check_admissible(request, replica_.get_state())) continue;
     log_info("admitting node {}", format_socket_address(address));
     nodes.push_back(std::move(request));
   }

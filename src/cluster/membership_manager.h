@@ -26,7 +26,8 @@ class MembershipManager {
 
  private:
   Task<Result<MetadataState>> admit_node(JoinRequest request);
-  Result<> check_admissible(const JoinRequest& request) const;
+  Result<> check_admissible(const JoinRequest& request, const MetadataState& state) const;
+  Task<Result<>> mark_succeeded_nodes_lost(const JoinRequest& request);
   Task<Result<>> check_takeover_by_address(const JoinRequest& request) const;
   Task<> fetch_address_claims(NodeId predecessor);
   Task<Result<>> admit_waiting_nodes();

@@ -66,13 +66,15 @@ struct WitnessRequest {
   WIDECORE_FIELDS(server)
 };
 
-// To voters and starting nodes: an operator has declared that these nodes will not return.
+// To voters and starting nodes: an operator has declared that `nodes` will not return.
+// Errors: those with which the receiver's log would refuse `checked_removal`.
 struct LostNodesRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(23);
   using Response = std::monostate;
 
   std::vector<NodeId> nodes;
-  WIDECORE_FIELDS(nodes)
+  std::optional<RemoveNodes> checked_removal{};  // Older versions ignore it.
+  WIDECORE_FIELDS(nodes, checked_removal)
 };
 
 struct RaftPauseResponse {

@@ -30,7 +30,33 @@ RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_pe
       transport_(transport),
       storage_(storage),
       replica_(replica),
-      failure_detector_(failure_detector) {}
+      failure_detector_(failure_detector) {
+  // A node that has moved needs this handler before start().
+  transport_.register_call_handler<LostNodesRequest>(
+      [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
+        if (request.checked_removal) CO_RETURN_IF_ERROR(check_removal(*request.checked_removal));
+        for (const NodeId node : request.nodes) witnesses_.mark_node_lost(node);
+        co_return std::monostate();
+      });
+}
+
+Result<MetadataState> RaftDriver::compute_log_end_state() const {
+  MetadataState state = replica_.get_state();
+  if (record_.state.snapshot.index > state.epoch) {
+    ASSIGN_OR_RETURN(state, deserialize<MetadataState>(record_.state.snapshot.data));
+  }
+  for (const raft::LogEntry& entry : record_.state.entries) {
+    if (entry.index == state.epoch + 1) RETURN_IF_ERROR(state.apply_entry(entry));
+  }
+  return state;
+}
+
+Result<> RaftDriver::check_removal(const RemoveNodes& removal) const {
+  ASSIGN_OR_RETURN(const MetadataState state, compute_log_end_state());
+  ASSIGN_OR_RETURN(const MetadataVersion version,
+                   state.evaluate_change(TopologyChange(removal), state.epoch + 1));
+  return check_proposal({state.schema, state.topology}, version);
+}
 
 void RaftDriver::start(bool is_incarnation_new) {
   is_incarnation_new_ = is_incarnation_new;

@@ -32,6 +32,8 @@ class RaftDriver {
   // Whether the local Raft state has been verified, and the topology has its id.
   bool is_verified() const { return is_active_ && is_registered(); }
   RaftWitnesses& get_witnesses() { return witnesses_; }
+  // The state that follows if this server is elected, and commits all entries of its log.
+  Result<MetadataState> compute_log_end_state() const;
   // Completes after the next tick, message, proposal or output.
   ConditionVariable::Awaiter wait_for_activity() { return activity_.wait(); }
 
@@ -54,6 +56,7 @@ class RaftDriver {
  private:
   static constexpr uint64_t kMaxLogEntryCount = 32;
 
+  Result<> check_removal(const RemoveNodes& removal) const;
   Task<> run_tick_loop();
   // Asks the voters that are up and have not answered yet.
   Task<bool> is_record_outdated();

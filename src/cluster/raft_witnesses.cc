@@ -17,13 +17,7 @@ constexpr int kLeaderExpiryTickCount = 40;
 
 RaftWitnesses::RaftWitnesses(Transport& transport, MetadataReplica& replica,
                              const FailureDetector& failure_detector)
-    : transport_(transport), replica_(replica), failure_detector_(failure_detector) {
-  transport_.register_call_handler<LostNodesRequest>(
-      [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
-        for (const NodeId node : request.nodes) mark_node_lost(node);
-        co_return std::monostate();
-      });
-}
+    : transport_(transport), replica_(replica), failure_detector_(failure_detector) {}
 
 Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
   std::set<NodeId> asked_nodes;

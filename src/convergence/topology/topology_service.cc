@@ -159,7 +159,10 @@ Task<> TopologyService::release_starting_nodes(std::vector<NodeId> lost_nodes) {
     }
   }
   co_await probes.wait();
-  if (!check_live_nodes_suffice(cluster::RemoveNodes{lost_nodes}, starting_nodes)) co_return;
+  if (!check_live_nodes_suffice(cluster::RemoveNodes{lost_nodes}, starting_nodes) ||
+      !co_await context_.get_cluster().check_removal({lost_nodes})) {
+    co_return;
+  }
   const auto release_node = [&](NodeId id) -> Task<> {
     const MonotonicTime deadline = get_monotonic_time() + kNodeStartTimeout;
     if (!co_await send_request(id, lost_nodes)) co_return;

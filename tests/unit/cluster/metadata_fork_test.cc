@@ -170,30 +170,106 @@ TEST_F(MetadataForkTest, RefusedRemovalReleasesNoRolledBackVoter) {
   commit_and_roll_back();
   nodes[0].machine->cut_power();
   restart_nodes({1, 2});
-  EXPECT_FALSE(change_topology(2, removal));
+  const Result<> outcome = change_topology(2, removal);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("keyspace first"));
   EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
   expect_one_log_with_keyspace("acknowledged");
 }
 
-// A known issue: the running change needs the quorum of the voters that wait.
-TEST_F(MetadataForkTest, KnownIssueRemovalThatConflictsReleasesARolledBackVoter) {
-  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
-  ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("first", 3)));
-  ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
-  ASSERT_OK(cluster.change_schema(
-      nodes[0], AlterKeyspace{"first", ReplicationSettings{.replication_factor = 2}}));
-  while (nodes[0].get_metadata().get_topology().is_moving_data()) {
-    const Epoch stage_epoch = nodes[0].get_metadata().get_topology().transition->stage_epoch;
-    ASSERT_OK(change_topology(0, AdvanceTransition{stage_epoch}));
+// Node 0 is down during the cleanup of a transition. Node 1 is rolled back, and waits for it.
+class CleanupForkTest : public MetadataForkTest {
+ protected:
+  void SetUp() override {
+    MetadataForkTest::SetUp();
+    removal = {{nodes[0].get_id()}};
+    ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("first", 3)));
+    ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
+    ASSERT_OK(cluster.change_schema(
+        nodes[0], AlterKeyspace{"first", ReplicationSettings{.replication_factor = 2}}));
+    while (nodes[0].get_metadata().get_topology().is_moving_data()) {
+      const Epoch stage_epoch = nodes[0].get_metadata().get_topology().transition->stage_epoch;
+      ASSERT_OK(change_topology(0, AdvanceTransition{stage_epoch}));
+    }
+    cluster.simulation.run_for(5s);
+    ASSERT_TRUE(nodes[2].get_metadata().get_topology().transition);
+    nodes[2].machine->cut_power();
+    commit_and_roll_back();
+    nodes[0].machine->cut_power();
+    restart_nodes({1, 2});
   }
-  cluster.simulation.run_for(5s);
-  ASSERT_TRUE(nodes[2].get_metadata().get_topology().transition);
+
+  RemoveNodes removal;
+};
+
+TEST_F(CleanupForkTest, RemovalThatConflictsReleasesNoRolledBackVoter) {
+  ASSERT_EQ(get_error_code(change_topology(2, removal)), ErrorCode::conflict);
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(CleanupForkTest, ReplacementThatConflictsReleasesNoRolledBackVoter) {
+  TestNode& replacement = cluster.add_node();
+  replacement.options.replaced_address = nodes[0].get_address();
+  replacement.options.rack = "other";
+  TestCluster::start_node(replacement);
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+}
+
+TEST_F(CleanupForkTest, RecoveryEndsTheWaitAfterARemovalThatConflicts) {
+  const Result<> outcome = change_topology(2, removal);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("run recover-metadata-quorum"));
+  ASSERT_OK(recover_quorum(2, {removal.nodes[0]}));
+  EXPECT_OK(create_keyspace(1, "recovered"));
+}
+
+// The table forbids the removal. It is only in the log of node 1, which has not seen its commit.
+TEST_F(MetadataForkTest, RemovalThatAnUnappliedEntryForbidsReleasesNoVoter) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
+  ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
+  ASSERT_OK(create_keyspace(0, "first"));
+  cluster.simulation.run_for(1s);
+  nodes[2].machine->cut_power();
+  // The barrier returns after 100 ms, and the acknowledgement of the entry after 200 ms.
+  cluster.simulation.set_link_delay(*nodes[1].machine, *nodes[0].machine, 100ms);
+  nodes[0].machine->spawn_task([&]() -> Task<> {
+    std::ignore = co_await nodes[0].services[0]->change_schema(make_table("first", "users"));
+  });
+  cluster.simulation.run_for(170ms);
+  for (const size_t index : {0, 1}) nodes[index].machine->cut_power();
+  restart_nodes({1, 2});
+  ASSERT_EQ(nodes[1].get_metadata().get_schema().find_table("first", "users"), nullptr);
+  ASSERT_EQ(get_error_code(change_topology(2, removal)), ErrorCode::invalid_argument);
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+}
+
+TEST_F(MetadataForkTest, RemovalWithoutAMajorityReleasesNoRolledBackVoter) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
   nodes[2].machine->cut_power();
   commit_and_roll_back();
   nodes[0].machine->cut_power();
+  restart_nodes({1});
+  ASSERT_EQ(get_error_code(change_topology(1, removal)), ErrorCode::unavailable);
+  restart_nodes({2});
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(MetadataForkTest, NewNodeAtTheAddressOfASoleReplicaReleasesNoRolledBackVoter) {
+  ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("first", 1)));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
+  nodes[2].machine->cut_power();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  nodes[0].machine->get_disk().wipe_contents();
   restart_nodes({1, 2});
-  ASSERT_EQ(get_error_code(change_topology(2, removal)), ErrorCode::conflict);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+  TestCluster::start_node(nodes[0]);
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  ASSERT_TRUE(nodes[0].services[0]->get_start_progress().force_takeover());
+  EXPECT_OK(cluster.wait_for_start(nodes[0]));
 }
 
 TEST_F(MetadataForkTest, RefusedReplacementReleasesNoRolledBackVoter) {
@@ -207,6 +283,8 @@ TEST_F(MetadataForkTest, RefusedReplacementReleasesNoRolledBackVoter) {
   TestCluster::start_node(replacement);
   cluster.simulation.run_for(20s);
   EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  EXPECT_THAT(replacement.services[0]->get_start_progress().get_wait_reason(),
+              HasSubstr("in another datacenter or rack"));
 }
 
 // A known issue.
