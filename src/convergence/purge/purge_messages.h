@@ -12,7 +12,9 @@ struct PurgeProbeResponse {
   uint64_t process_id = 0;  // Random, and new in each run of the server.
   WallSeconds wall_time = 0;
   uint64_t max_epoch = 0;  // Of the requested tokens.
-  WIDECORE_FIELDS(process_id, wall_time, max_epoch)
+  // The announcements of batch replays that the process has received. An earlier release has none.
+  uint64_t batch_replay_count = 0;
+  WIDECORE_FIELDS(process_id, wall_time, max_epoch, batch_replay_count)
 };
 
 struct PurgeProbeRequest {
@@ -37,7 +39,10 @@ struct PurgeRaiseRequest {
   Token last_token = 0;
   WallSeconds min_write_time = 0;
   RangePurgeState range_state;
-  WIDECORE_FIELDS(process_id, topology_epoch, first_token, last_token, min_write_time, range_state)
+  // If it is not that of the receiver, a range_state with a min_replay_time is refused.
+  std::optional<uint64_t> batch_replay_count;
+  WIDECORE_FIELDS(process_id, topology_epoch, first_token, last_token, min_write_time, range_state,
+                  batch_replay_count)
 };
 
 struct PurgeStateRequest {
@@ -48,7 +53,10 @@ struct PurgeStateRequest {
   // The receiver first starts a durable hold of these tables. An earlier release ignores them,
   // which its response shows.
   std::vector<TableId> held_table_ids;
-  WIDECORE_FIELDS(held_table_ids)
+  // If set, no round that has already probed the receiver raises its min_replay_time or horizon
+  // beyond those of the response. An earlier release ignores it.
+  bool announces_batch_replay = false;
+  WIDECORE_FIELDS(held_table_ids, announces_batch_replay)
 };
 
 // It is answered when the reset is durable and in force on all cores. Running rounds then fail.

@@ -166,27 +166,46 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
   // A settling may have failed during the repair.
   round.min_replay_time = std::min(round.min_replay_time, settled_.time);
-  state.min_copy_epoch = state.epoch;
-  state.min_replay_time = round.min_replay_time;
-  state.fenced_table_id_limit = round.metadata->get_schema().next_table_id;
+  Result<> status = co_await raise_fence_and_horizon(round, state.epoch);
+  if (!status && status.error().code == ErrorCode::conflict && round.min_replay_time != 0) {
+    // After the announcement of a batch replay, the round ends as after a failed settling.
+    round.min_replay_time = 0;
+    round.settled_table_id_limit = 0;
+    const Error refusal = std::move(status.error());
+    status = co_await raise_fence_and_horizon(round, state.epoch);
+    if (status) {
+      failed_settle_count_.increment();
+      log_info("the purge horizon is held back: {}", refusal.message);
+    }
+  }
+  if (status) completed_rounds_.increment();
+  co_return status;
+}
+
+Task<Result<>> PurgeService::raise_fence_and_horizon(const PurgeRound& round, uint64_t epoch) {
+  const TableId next_table_id = round.metadata->get_schema().next_table_id;
+  RangePurgeState state{.epoch = epoch,
+                        .min_copy_epoch = epoch,
+                        .min_replay_time = round.min_replay_time,
+                        .fenced_table_id_limit = next_table_id};
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
   // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
-  state.horizon = {
-      subtract_saturating(round.min_replay_time, options_.margin),
-      std::min(round.metadata->get_schema().next_table_id, round.settled_table_id_limit)};
-  CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
-  completed_rounds_.increment();
-  co_return Result<>();
+  state.horizon = {subtract_saturating(round.min_replay_time, options_.margin),
+                   std::min(next_table_id, round.settled_table_id_limit)};
+  co_return co_await raise_replicas(round, state);
 }
 
 Task<PurgeHorizon> PurgeService::settle_batches(WallSeconds time) {
   const uint64_t attempt_count = settle_attempt_count_;
+  const uint64_t change_count = probe_change_count_;
   const Semaphore::Permit lock = co_await settle_mutex_.acquire();
   const TableId table_id_limit = get_metadata()->get_schema().next_table_id;
-  // Concurrent rounds share one attempt.
-  if (settle_batches_ && settled_ < PurgeHorizon{time, table_id_limit} &&
-      attempt_count == settle_attempt_count_) {
+  // Concurrent rounds share one attempt, unless it began before a replay that their probes count.
+  if (settle_batches_ &&
+      (settled_change_count_ < change_count ||
+       (settled_ < PurgeHorizon{time, table_id_limit} && attempt_count == settle_attempt_count_))) {
+    settled_change_count_ = probe_change_count_;
     const uint64_t process_id = process_id_;
     if (const Result<WallSeconds> settled_time = co_await settle_batches_(time)) {
       if (process_id == process_id_) settled_ = std::max(settled_, {*settled_time, table_id_limit});
@@ -210,10 +229,6 @@ Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, Wal
     }
   }
   CO_ASSIGN_OR_RETURN(const Probes probes, co_await probe_nodes(std::move(nodes), {}));
-  for (const auto& [node, probe] : probes) {
-    fenced_process_count_ +=
-        std::exchange(fenced_process_ids_[node], probe.process_id) != probe.process_id;
-  }
   time = std::min(time, choose_fence_time(probes));
   CO_RETURN_IF_ERROR(
       co_await raise_nodes(probes, {.topology_epoch = topology_epoch, .min_write_time = time}));
@@ -281,33 +296,37 @@ Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
   co_return range_state;
 }
 
-Task<Result<PurgeState>> PurgeService::fetch_fences_after(WallSeconds time,
-                                                          std::span<const Token> tokens) {
-  PurgeState merged_state;
-  if (cores_[0].gate->is_state_known() && get_state().get_min_write_time() <= time) {
-    co_return merged_state;
-  }
+// A round that probed a replica earlier is refused by it. One that probes it later settles again,
+// and so finds the record.
+Task<Result<std::vector<ReportedRangeState>>> PurgeService::announce_batch_replay(
+    std::span<const Token> tokens) {
   const auto metadata = get_metadata();
+  PurgeState merged_state;
   std::map<NodeId, bool> has_answered;
+  std::vector<ReportedRangeState> reports;
   for (const Token token : tokens) {
+    ReportedRangeState& report = reports.emplace_back();
     bool has_state = false;
     for (const NodeId node : list_replicas(*metadata, metadata->get_schema(), token)) {
       const auto [entry, is_new] = has_answered.emplace(node, false);
       if (is_new && cores_[0].cluster->is_node_up(node)) {
-        if (const Result<PurgeState> state = co_await fetch_state(node)) {
+        if (const Result<PurgeState> state =
+                co_await fetch_state(node, {.announces_batch_replay = true})) {
           merged_state.merge_from(*state);
           entry->second = true;
         }
       }
       has_state |= entry->second;
+      report.has_all_replicas &= entry->second;
     }
     if (!has_state) {
       co_return make_error(ErrorCode::unavailable,
                            "no replica of token {} has supplied its purge state", token);
     }
+    report.state = merged_state.get_range_state(token);
     co_await yield_if_needed();
   }
-  co_return merged_state;
+  co_return reports;
 }
 
 Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
@@ -315,9 +334,8 @@ Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
   co_return co_await merge_state(std::move(state));
 }
 
-Task<Result<PurgeState>> PurgeService::fetch_state(NodeId node) {
-  CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state,
-                      co_await call_node(node, PurgeStateRequest()));
+Task<Result<PurgeState>> PurgeService::fetch_state(NodeId node, PurgeStateRequest request) {
+  CO_ASSIGN_OR_RETURN(std::optional<PurgeState> state, co_await call_node(node, request));
   if (!state || !cores_[0].gate->is_state_known()) {
     co_return make_error(ErrorCode::not_ready, "node {} or this node is recovering its purge state",
                          node);
@@ -341,7 +359,8 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
   }
   co_return PurgeProbeResponse{
       process_id_, clock_.get_seconds(),
-      cores_[0].gate->get_range_purge_epoch(request.first_token, request.last_token)};
+      cores_[0].gate->get_range_purge_epoch(request.first_token, request.last_token),
+      batch_replay_count_};
 }
 
 Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
@@ -352,6 +371,11 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
   if (request.topology_epoch != get_metadata()->get_topology().epoch) {
     co_return make_error(ErrorCode::conflict, "the topology changed during the purge round");
   }
+  if (request.range_state.min_replay_time != 0 &&
+      request.batch_replay_count.value_or(batch_replay_count_) != batch_replay_count_) {
+    co_return make_error(ErrorCode::conflict,
+                         "the replay of a logged batch began during the purge round");
+  }
   PurgeState addition(get_state().get_reset());
   addition.raise_min_write_time(request.min_write_time);
   addition.raise_range_state(request.first_token, request.last_token, request.range_state);
@@ -361,7 +385,9 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
 
 Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateRequest request) {
   if (!cores_[0].gate->is_state_known()) co_return std::nullopt;
-  if (!request.held_table_ids.empty()) {
+  batch_replay_count_ += request.announces_batch_replay;
+  // The merge also waits for the raises that were accepted before an announcement.
+  if (!request.held_table_ids.empty() || request.announces_batch_replay) {
     PurgeState addition(get_state().get_reset());
     for (const TableId id : request.held_table_ids)
       addition.raise_hold_time(id, clock_.get_median_seconds());
@@ -387,6 +413,8 @@ Task<Result<PurgeService::Probes>> PurgeService::probe_nodes(std::set<NodeId> no
   auto node = nodes.begin();
   for (auto& outcome : co_await when_all(std::move(calls))) {
     CO_ASSIGN_OR_RETURN(probes[*node], std::move(outcome));
+    const std::pair counts(probes[*node].process_id, probes[*node].batch_replay_count);
+    probe_change_count_ += std::exchange(last_probes_[*node], counts) != counts;
     ++node;
   }
   co_return probes;
@@ -410,6 +438,7 @@ Task<Result<>> PurgeService::raise_nodes(const Probes& probes, PurgeRaiseRequest
   calls.reserve(probes.size());
   for (const auto& [node, probe] : probes) {
     request.process_id = probe.process_id;
+    request.batch_replay_count = probe.batch_replay_count;
     calls.push_back(call_node(node, request));
   }
   for (auto& outcome : co_await when_all(std::move(calls))) CO_RETURN_IF_ERROR(outcome);

@@ -44,6 +44,12 @@ struct PurgeRound {
   std::map<NodeId, PurgeProbeResponse> probes;
 };
 
+// The greatest state of one token among the replicas that have answered.
+struct ReportedRangeState {
+  RangePurgeState state;
+  bool has_all_replicas = true;
+};
+
 // Advances the purge horizon of token ranges, and takes part in the rounds of other nodes, as
 // docs/purging.md describes. One instance per node, used on core 0 only. Rounds may overlap, fail
 // at any step, and be repeated.
@@ -80,8 +86,9 @@ class PurgeService {
   //         Those of a call.
   Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
                                          cluster::Epoch topology_epoch);
-  // Counts the processes that fence_writes() has met. Each may have started with another disk.
-  uint64_t get_fenced_process_count() const { return fenced_process_count_; }
+  // Counts the new processes, which may have another disk, and the announcements of batch replays
+  // that this node's probes have found. After either, a settling must read the batch logs whole.
+  uint64_t get_probe_change_count() const { return probe_change_count_; }
   // Prepares writes of data that may have died before the horizon, and must still hide older data
   // that is written later. It starts a hold of the tables on all of their replicas, and returns 0.
   // If a replica's release has no holds, it returns a time that is past by the clocks of all of
@@ -90,10 +97,12 @@ class PurgeService {
   Task<Result<WallSeconds>> hold_tables(std::vector<TableId> table_ids);
   // Returns the greatest state that a replica has of `token`. Errors: as learn_from_peer().
   Task<Result<RangePurgeState>> fetch_range_state(Token token);
-  // Merges the states of those replicas of `tokens` that answer. Returns an empty state if this
-  // node accepts writes of `time`: on a replica of a batch log, no round has then passed `time`.
-  // Errors: unavailable, if no replica of some token answers.
-  Task<Result<PurgeState>> fetch_fences_after(WallSeconds time, std::span<const Token> tokens);
+  // Call this before the replay of a batch that a settling may have missed, once a quorum has its
+  // record. Returns the state of each of `tokens`. While the record exists, no round that has not
+  // yet raised min_replay_time past the batch on the answering replicas does so, or raises a
+  // horizon. Errors: unavailable, if no replica of some token answers.
+  Task<Result<std::vector<ReportedRangeState>>> announce_batch_replay(
+      std::span<const Token> tokens);
 
   // Durably merges the state of `node` into this node's. A node that has lost data of a range, or
   // is new to it, calls this for each source before it pulls the range. If has_fenced_range() then
@@ -125,13 +134,15 @@ class PurgeService {
   Task<Result<Probes>> probe_replicas(const PurgeRound& round);
   // The time before which the probed nodes may refuse client writes.
   WallSeconds choose_fence_time(const Probes& probes);
-  // Sets the request's process_id for each node.
+  // Sets the request's process_id and batch_replay_count for each node.
   Task<Result<>> raise_nodes(const Probes& probes, PurgeRaiseRequest request);
   Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
+  // The last two steps of a round.
+  Task<Result<>> raise_fence_and_horizon(const PurgeRound& round, uint64_t epoch);
   // Returns the latest time, up to `time`, before which all logged batches are known to be settled,
   // and the limit of the table ids that existed then. Both are 0 after a failure.
   Task<PurgeHorizon> settle_batches(WallSeconds time);
-  Task<Result<PurgeState>> fetch_state(NodeId node);
+  Task<Result<PurgeState>> fetch_state(NodeId node, PurgeStateRequest request = {});
   Task<Result<>> merge_state(PurgeState addition);
   Task<> recover_state();
   Task<> learn_reset();
@@ -149,8 +160,11 @@ class PurgeService {
   Semaphore settle_mutex_{1};
   uint64_t settle_attempt_count_ = 0;
   PurgeHorizon settled_;
-  std::map<NodeId, uint64_t> fenced_process_ids_;
-  uint64_t fenced_process_count_ = 0;
+  uint64_t settled_change_count_ = 0;  // probe_change_count_ at the start of the last settling.
+  // By node: the process_id and batch_replay_count of its last probe.
+  std::map<NodeId, std::pair<uint64_t, uint64_t>> last_probes_;
+  uint64_t probe_change_count_ = 0;
+  uint64_t batch_replay_count_ = 0;
   Counter& failed_settle_count_ = register_counter(
       "widecore_purge_batch_delays_total",
       "Times that the purge horizon was held back because a logged batch might be unfinished.");

@@ -245,37 +245,62 @@ Task<Result<>> BatchLog::delete_record(Record record) {
 bool BatchLog::may_resurrect_rows(const convergence::RangePurgeState& state,
                                   const TableSchema& table, WallSeconds creation_time,
                                   TableId log_table_id) const {
-  // In an upgraded cluster, no further round passes the batch.
-  const bool has_only_earlier_purges =
-      convergence::are_all_nodes_upgraded(cluster_.get_metadata()->get_schema()) &&
-      (log_table_id >= state.horizon.table_id_limit ||
-       (int64_t{creation_time} - state.horizon.time) * 1s >= purge_margin_);
-  return !has_only_earlier_purges &&
-         int64_t{state.min_replay_time} - creation_time > table.options.gc_grace_seconds;
+  int64_t passed_time = state.min_replay_time;
+  // In an upgraded cluster, no further round passes the batch, so only the horizon counts.
+  if (convergence::are_all_nodes_upgraded(cluster_.get_metadata()->get_schema())) {
+    if (log_table_id >= state.horizon.table_id_limit) return false;
+    const int64_t margin_seconds = std::chrono::ceil<std::chrono::seconds>(purge_margin_).count();
+    passed_time = std::min(passed_time, state.horizon.time + margin_seconds);
+  }
+  return passed_time - creation_time > table.options.gc_grace_seconds;
 }
 
-// A round completes every batch that has begun before it passes it. It cannot read a record that is
-// only in a superseded copy of a data directory, and that copy may return. No part of such a batch
-// has been applied, because its record never reached a quorum.
-Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, TableId log_table_id) {
+// A settling misses a record that has not reached a quorum, and is only on a disk that it cannot
+// read. No part of such a batch has been applied. Before any is, the rounds that rely on that
+// settling are stopped, so a batch that has begun never becomes obsolete.
+Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, const RowKey& row,
+                                               Bytes record) {
   const auto metadata = cluster_.get_metadata();
   if (!convergence::are_all_nodes_upgraded(metadata->get_schema())) co_return false;
+  if (unfinished_replays_.contains(row.position)) co_return false;
+  // If a quorum still accepts the record, no settling has passed it, and each later one finds it.
+  replication::RequestOptions options = make_background_options();
+  options.creation_time = batch.creation_time;
+  const Result<> stored = co_await write_row(row, record, options);
+  if (stored) co_return false;
+  if (stored.error().code == ErrorCode::timeout || stored.error().code == ErrorCode::overloaded) {
+    co_return std::unexpected(stored.error());
+  }
+
   std::vector<Token> tokens;
-  tokens.reserve(batch.mutations.size());
-  for (const StoredMutation& stored : batch.mutations) tokens.push_back(compute_token(stored.key));
-  CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await run_on_core(0, [&] {
-                        return purge_->fetch_fences_after(batch.creation_time, tokens);
-                      }));
+  std::vector<std::shared_ptr<const TableSchema>> tables;
+  for (const StoredMutation& mutation : batch.mutations) {
+    auto table = metadata->get_schema().find_table(mutation.keyspace, mutation.table);
+    if (mutation.table_id >= metadata->get_schema().next_table_id) {
+      co_return make_error(ErrorCode::not_ready, "table id {} is not known yet", mutation.table_id);
+    }
+    if (table == nullptr || table->table_id != mutation.table_id) continue;
+    tokens.push_back(compute_token(mutation.key));
+    tables.push_back(std::move(table));
+  }
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<convergence::ReportedRangeState> reports,
+      co_await run_on_core(0, [&] { return purge_->announce_batch_replay(tokens); }));
+  Result<bool> is_obsolete = false;
   for (size_t index = 0; index < tokens.size(); ++index) {
-    const StoredMutation& stored = batch.mutations[index];
-    const auto table = metadata->get_schema().find_table(stored.keyspace, stored.table);
-    if (table != nullptr && table->table_id == stored.table_id &&
-        may_resurrect_rows(state.get_range_state(tokens[index]), *table, batch.creation_time,
-                           log_table_id)) {
+    const auto& [state, has_all_replicas] = reports[index];
+    if (may_resurrect_rows(state, *tables[index], batch.creation_time, row.table_id))
       co_return true;
+    // The round that has raised this fence may have raised the horizon of the other replicas.
+    if (!has_all_replicas && int64_t{state.min_replay_time} - batch.creation_time >
+                                 tables[index]->options.gc_grace_seconds) {
+      is_obsolete = make_error(ErrorCode::unavailable,
+                               "the replay of the batch of time {} needs the purge state of all "
+                               "replicas of token {}",
+                               batch.creation_time, tokens[index]);
     }
   }
-  co_return false;
+  co_return is_obsolete;
 }
 
 Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
@@ -348,9 +373,8 @@ Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey
   co_return status;
 }
 
-Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch,
-                                      ConsistencyLevel read_consistency) {
-  CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(encoded_batch));
+Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, ConsistencyLevel read_consistency) {
+  CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(cell.value));
   // No part is applied before the record is as durable as the batch's own level requires. A local
   // quorum may be one disk, whose loss would leave the batch partial.
   if (read_consistency == ConsistencyLevel::local_quorum &&
@@ -358,7 +382,13 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Bytes encoded_batch,
     co_return make_error(ErrorCode::unavailable, "the replay of the batch of time {} needs QUORUM",
                          batch.creation_time);
   }
-  CO_ASSIGN_OR_RETURN(const bool is_obsolete, co_await is_batch_obsolete(batch, row.table_id));
+  RowKey read_row = row;
+  if (read_consistency == ConsistencyLevel::local_quorum) {
+    read_row.write_consistency = read_consistency;
+  }
+  CO_ASSIGN_OR_RETURN(
+      const bool is_obsolete,
+      co_await is_batch_obsolete(batch, read_row, encode_row(row.position, {&cell, 1}, {})));
   if (is_obsolete) {
     log_warning("discarding a logged batch of time {} in keyspace {}: a purge round has passed it",
                 batch.creation_time, row.keyspace);
@@ -389,7 +419,7 @@ Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map
       Cell cell;
       if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
       row.position = entry.get_position();
-      const Result<> outcome = co_await replay_batch(row, cell.value, read_consistency);
+      const Result<> outcome = co_await replay_batch(row, cell, read_consistency);
       if (!outcome) status = outcome;
     }
     if (!result.has_more) co_return status;
@@ -471,9 +501,10 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
     co_await yield_if_needed();
   }
   CO_ASSIGN_OR_RETURN(time, co_await purge_->fence_writes(std::move(nodes), time, topology_epoch));
-  // A restarted replica may have another disk, with records that no settling has read.
-  const uint64_t process_count = purge_->get_fenced_process_count();
-  if (std::exchange(fenced_process_count_, process_count) != process_count) settled_times_.clear();
+  // A record that no settling has read may have appeared. After a topology change, the replicas
+  // that know of its replay may no longer be probed.
+  const std::pair changes(purge_->get_probe_change_count(), topology_epoch);
+  if (std::exchange(settled_changes_, changes) != changes) settled_times_.clear();
 
   std::map<TableId, WallSeconds> settled_times;
   for (const auto& table : tables) {

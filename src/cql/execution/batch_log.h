@@ -92,13 +92,14 @@ class BatchLog {
   Task<Result<WallSeconds>> settle_batches(WallSeconds time);
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
                                ConsistencyLevel read_consistency);
-  Task<Result<>> replay_batch(RowKey row, Bytes encoded_batch, ConsistencyLevel read_consistency);
+  Task<Result<>> replay_batch(RowKey row, Cell cell, ConsistencyLevel read_consistency);
   // Whether a range with `state` may have purged tombstones of `table` that are newer than a batch
   // of `creation_time` in the log `log_table_id`.
   bool may_resurrect_rows(const convergence::RangePurgeState& state, const TableSchema& table,
                           WallSeconds creation_time, TableId log_table_id) const;
-  // Whether a mutation of `batch` may resurrect rows, so that none must be replayed.
-  Task<Result<bool>> is_batch_obsolete(const StoredBatch& batch, TableId log_table_id);
+  // Whether a mutation of `batch` may resurrect rows, so that none must be replayed. `record` is
+  // the encoded `row`, which the replicas of its write_consistency already have.
+  Task<Result<bool>> is_batch_obsolete(const StoredBatch& batch, const RowKey& row, Bytes record);
   Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
                                  TableId log_table_id, ConsistencyLevel consistency);
   // Succeeds once a quorum has each mutation.
@@ -111,7 +112,8 @@ class BatchLog {
   convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
   // By batch log table: the last result of settle_batches().
   std::map<TableId, WallSeconds> settled_times_;
-  uint64_t fenced_process_count_ = 0;  // That of `purge_` at the time.
+  // PurgeService::get_probe_change_count() and the topology epoch at that time.
+  std::pair<uint64_t, uint64_t> settled_changes_;
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
   // By row position: the progress of each mutation of a batch whose replay has failed.

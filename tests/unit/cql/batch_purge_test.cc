@@ -353,11 +353,9 @@ TEST_F(BatchPurgeTest, FailedSettlingHoldsBackTheRoundsInProgress) {
   EXPECT_EQ(count_partial_batches(), 0);
 }
 
-// A known issue.
 TEST_F(BatchPurgeTest, DiskThatReturnsBetweenTwoSettlingsLeavesNoPartialBatch) {
   run_rounds_across_disk_return(1h);
-  const int partial_batch_count = count_partial_batches();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(partial_batch_count, 0), "partial_batch_count");
+  EXPECT_EQ(count_partial_batches(), 0);
 }
 
 // A known issue.
