@@ -40,7 +40,7 @@ Task<std::optional<ByteBuffer>> merge_covering_tombstones(
   // The rows beyond `byte_limit` still differ in the next repair.
   const ReadCommand command{.key = key,
                             .slice = {.ranges = ranges},
-                            .byte_limit = replication::get_atomic_repair_limit(store),
+                            .byte_limit = replication::kMaxAtomicRepairBytes,
                             .bypass_cache = true};
   ReadResult result;
   if (!co_await store.read_partition(command, result, storage::LostSpanPolicy::fail)) {

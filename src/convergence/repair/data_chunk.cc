@@ -81,7 +81,7 @@ class ChunkLoader {
   // Replaces `result` with the whole partition at the cursor, unless that is too large.
   Task<Result<>> complete_partition(ReadResult& result) {
     const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
-                              .byte_limit = replication::get_atomic_repair_limit(store_),
+                              .byte_limit = replication::kMaxAtomicRepairBytes,
                               .bypass_cache = true};
     if (result.partition.size() > std::max<size_t>(command.byte_limit, row_part_bytes_))
       co_return {};

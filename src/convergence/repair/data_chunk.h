@@ -70,7 +70,7 @@ struct DataChunk {
 };
 
 // Reads the data within `bounds`, until it has about `byte_limit` bytes. It cuts only a partition
-// above get_atomic_repair_limit(), and omits what lies below the purge horizon, in which replicas
+// above kMaxAtomicRepairBytes, and omits what lies below the purge horizon, in which replicas
 // may differ. It cuts a row above `row_part_bytes` at a cell boundary: see row_parts.h.
 // Errors: those of Store::scan_partitions().
 Task<Result<DataChunk>> load_chunk(storage::Store& store,

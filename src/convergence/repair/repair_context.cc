@@ -142,6 +142,11 @@ Task<> RepairContext::add_covering_tombstones(TableId table_id, ChunkData& data)
 
 Task<Result<>> RepairContext::store_data(TableId table_id, const ChunkData& data,
                                          replication::MutationStamp stamp) const {
+  if (cluster.get_metadata() == nullptr) {
+    co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
+  }
+  const size_t size_limit =
+      replication::get_atomic_repair_limit(store, cluster.get_metadata()->get_schema());
   Result<> outcome;
   WaitGroup writes;
   const auto store_mutation = [&](Mutation mutation) -> Task<> {
@@ -152,7 +157,7 @@ Task<Result<>> RepairContext::store_data(TableId table_id, const ChunkData& data
   std::vector<ByteBuffer> parts;
   for (const ChunkPartition& partition : data) {
     const PartitionKey key{table_id, partition.token, partition.key};
-    if (partition.data.size() <= replication::get_atomic_repair_limit(store)) {
+    if (partition.data.size() <= size_limit) {
       writes.spawn(store_mutation({key, partition.data}));
     } else {
       for (ByteBuffer& part : replication::split_partition(partition.data, kTargetMutationBytes)) {

@@ -230,7 +230,6 @@ Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
           ? context_.coordinator.get_recovery_hooks().can_serve_reads(
                 job_.table_id, job_.span.first, job_.span.last)
           : !job_.has_all_replicas || std::ranges::any_of(step.differences, is_cut);
-  const size_t size_limit = replication::get_atomic_repair_limit(context_.store);
   std::vector<Task<Result<>>> deliveries;
   for (size_t index = 0; index < destinations.size(); ++index) {
     ChunkData data;
@@ -238,7 +237,8 @@ Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
       data.push_back(copy_partition(partition));
       const auto add_partition_from = [&](const ChunkData& source) {
         const auto parts = find_partition(source, partition);
-        if (parts.size() == 1 && &parts[0] != &partition && parts[0].data.size() <= size_limit) {
+        if (parts.size() == 1 && &parts[0] != &partition &&
+            parts[0].data.size() <= replication::kMaxAtomicRepairBytes) {
           data.push_back(copy_partition(parts[0]));
         }
       };

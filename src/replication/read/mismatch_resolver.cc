@@ -255,7 +255,7 @@ Task<std::optional<ReadResult>> MismatchResolver::read_agreeing_replicas(
 
 Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconciled) {
   const ReadCommand command{.key = command_.key,
-                            .byte_limit = get_atomic_repair_limit(repairer_.store_),
+                            .byte_limit = kMaxAtomicRepairBytes,
                             .now = command_.now,
                             .bypass_cache = command_.bypass_cache};
   CO_ASSIGN_OR_RETURN(ReplicaResults results,
@@ -336,7 +336,8 @@ Task<Result<>> MismatchResolver::repair_replicas(Bytes required, const ReplicaRe
   }
   repairer_.budget_.record_bytes(required.size(), get_cached_time());
   Result<> written;
-  if (required.size() <= get_atomic_repair_limit(repairer_.store_)) {
+  if (required.size() <=
+      get_atomic_repair_limit(repairer_.store_, repairer_.cluster_.get_metadata()->get_schema())) {
     written = co_await write_repair(repair_plan, {&required, 1});
     // A replica of an earlier release with smaller log segments may have refused it.
     if (!written && required.size() > kRepairPartBytes &&

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
 #include "convergence/repair/repair_service.h"
 #include "model/partition_format.h"
 #include "storage/log/log_cursor.h"
@@ -111,7 +113,7 @@ storage::Change make_row(int row, Timestamp timestamp, std::string value) {
 class LargePartitionRepairTest : public RepairFixture {
  protected:
   // Repairs one batch of `row_count` rows of 10 KiB.
-  void expect_split_batch(int row_count) {
+  void repair_batch(int row_count) {
     start_cluster({1, 1, 1});
     std::vector<storage::Change> batch(row_count);
     for (int row = 0; row < std::ssize(batch); ++row)
@@ -119,22 +121,40 @@ class LargePartitionRepairTest : public RepairFixture {
     write_to_store(0, "key", storage::encode_changes(batch));
     ASSERT_OK(synchronize_ring(0));
     ASSERT_EQ(read_from_store(1, "key"), read_from_store(0, "key"));
-    int mutation_count = 0;
+  }
+  int count_distinct_mutations() {
+    // Node 2 passes its mutations on, so node 1 may log each of them twice.
+    std::set<std::string> mutations;
     run_on_node(1, 0, [&](CoreServices& node) {
       return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
-        mutation_count += record.mutation.key.bytes == "key";
+        if (record.mutation.key.bytes == "key") mutations.emplace(record.mutation.partition);
       });
     });
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(mutation_count, 1), "mutation_count");
+    return static_cast<int>(mutations.size());
   }
 };
 
 // A known issue: a repair copies a partition above 256 KiB in several mutations.
-TEST_F(LargePartitionRepairTest, RepairSplitsABatch) { expect_split_batch(40); }
+TEST_F(LargePartitionRepairTest, RepairSplitsABatch) {
+  repair_batch(40);
+  const int mutation_count = count_distinct_mutations();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mutation_count, 1), "mutation_count");
+}
 
-// A known issue: half a commit log segment is a further limit, which is lower on these nodes.
-TEST_F(LargePartitionRepairTest, RepairWithLittleMemorySplitsASmallerBatch) {
-  expect_split_batch(15);
+// The batch exceeds half a commit log segment of these nodes.
+TEST_F(LargePartitionRepairTest, RepairWithLittleMemoryKeepsASmallerBatchWhole) {
+  repair_batch(15);
+  EXPECT_EQ(count_distinct_mutations(), 1);
+}
+
+TEST_F(LargePartitionRepairTest, RepairKeepsABatchAboveTheSegmentSizeWhole) {
+  configuration_.storage_memory_percent /= 2;
+  repair_batch(25);
+  run_on_node(1, 0, [&](CoreServices& node) {
+    EXPECT_LT(node.store->get_max_record_size(), 250_KiB);
+    // The records may have been flushed. The second is the copy from node 2.
+    EXPECT_LE(node.store->get_durable_sequence(), 2);
+  });
 }
 
 // The parameter is the index of the node that leads the repair.
