@@ -94,4 +94,4 @@ Such a record never reached a quorum, so nothing of its batch is applied. These 
 | Check the fences of all mutations first, and drop the batch if one would be discarded (chosen) | No new message. One replica of each range must answer, and none is asked unless the local write fence is past the batch. |
 
 `RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere` finds 342 rows of partial batches without the check, and none with it.
-A round that missed the record may still raise a fence between the check and the last mutation; see [bug-batch-on-returning-disk.md](bug-batch-on-returning-disk.md).
+The check also [stops the rounds](bug-batch-on-returning-disk.md) that missed the record.
