@@ -10,7 +10,7 @@ namespace widecore::cluster {
 namespace {
 
 // The first version whose nodes can read all that an upgraded cluster writes, by feature level.
-constexpr std::array<uint16_t, kLatestFeatureLevel + 1> kMinProtocolVersions = {2, 3, 4, 5};
+constexpr std::array<uint16_t, kLatestFeatureLevel + 1> kMinProtocolVersions = {2, 3, 4, 5, 6};
 
 // Runs `function` on core 0 in the class of the cluster module's own tasks.
 template <typename Function>

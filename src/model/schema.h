@@ -109,8 +109,8 @@ struct KeyspaceSchema {
 
 // Level 1 has SSTable format 3, placeholders in read results, and cell boundaries in repair.
 // Level 2 has the requests, log entries and file formats that came with protocol version 4.
-// Level 3 has those of protocol version 5.
-inline constexpr uint16_t kLatestFeatureLevel = 3;
+// Levels 3 and 4 have those of protocol versions 5 and 6.
+inline constexpr uint16_t kLatestFeatureLevel = 4;
 
 // All user keyspaces. The system keyspaces are in cql/system and are not part of it.
 struct Schema {
