@@ -23,21 +23,33 @@ Test: `MissedRemovalTest.SchemaStatementsThatWaitForEachOtherAreNotLate`.
 
 **Cause.** A node cannot measure the time before a statement's arrival. The same held for a proposal on its way to the leader.
 
-**Fix.** From feature level 3, each of the last 256 outcomes in the metadata state has its target and its client timestamp.
+**Fix.** The metadata state has a `CreationIndex`: the client timestamp of the statement that created each keyspace, table and added column, or last truncated a table.
+It is an appended field that only proposers read, so it needs no feature level.
 
-- A `DROP` or `TRUNCATE` whose client timestamp is over 2 s old is refused if a statement with the same or a later timestamp has changed its target.
-- A proposal that discards data is rejected if its target has changed since the proposer's check. A proposer that still waits checks and proposes again.
+- A `DROP` or `TRUNCATE` is refused if a statement with the same timestamp, or one up to an hour later, created what it would discard. The timestamps of one client are ordered
+  whatever its clock error is. A timestamp within 1 s of its arrival is not compared with those in the future, so a fast clock blocks no correct one.
+- It is also refused if its client has closed the connection. That needs no timestamp.
+- A `TRUNCATE` that would be refused, or has no timestamp, succeeds without an entry if a barrier proves that another was committed after its arrival.
+- From feature level 3, a proposal that discards data is rejected if its target has changed since the proposer's check. A proposer that still waits checks and proposes again.
 
-Refusing every old timestamp was rejected: a client with a slow clock could never drop anything. Recorded timestamps are capped at the node's time, because
-one fast clock would otherwise block all other clients.
+**Failed attempt.** The first fix searched the last 256 outcomes, only for a statement over 2 s old, and capped the recorded timestamps at the node's time.
+An independent model that tested schema changes showed a loss for each of the three limits. That fix also ignored the column, and refused about half of 300 concurrent column drops.
 
-**Cost.** A client whose clock is over 2 s slow cannot drop or truncate what another client has changed within that error. Concurrent statements for one target take further proposals.
+| Rejected | Reason |
+|---|---|
+| Refusing every old timestamp | A client with a slow clock could never drop anything |
+| Keeping the greatest evicted timestamp | Changes of other tables would block a slow clock, and one fast clock would hide all other evictions |
+| Success without an effect for every overtaken `TRUNCATE` | A client with a slow clock would keep rows that it wrote before the statement |
+
+**Cost.** A client with a slow clock cannot drop or truncate what another client has created within that error. A `TRUNCATE` takes one more barrier.
+One that another client's overtakes before that barrier equals a delayed one, and is refused: on a loaded machine with a development build, 3 of 300 from 8 threads,
+and none of 200 from 2 threads or of 300 at once. None of 300 concurrent column drops was refused.
 
 **Tests.** `DelayedTruncationTest.*` and `SchemaCommandTest.DelayedProposalDiscardsNoDataOfALaterChange`.
 
-**Open.** Without a client timestamp, a delayed statement equals a new one byte for byte. With a clock that is fast by the delay, it equals a new one from a correct clock.
-`DelayedTruncationTest.StillDiscardsLaterWrites*` are expected failures.
+**Open.** No node can tell these pairs of runs apart, and in the second run of each, the statement must succeed. `DelayedTruncationTest.StillDiscardsLaterWrites*` are expected failures.
 
-**Further open cases.** An independent model that tested schema changes showed two more. A statement that is under 2 s old is not compared,
-and only the last 256 outcomes are searched for its repetition. Keeping the greatest evicted client timestamp might close the second; that is untried.
-It also showed a cost: the age includes the queue at the node, and the comparison ignores which column is dropped, so about half of 300 concurrent column drops were refused.
+| The delayed statement | Has the same bytes and arrival time as |
+|---|---|
+| Has no timestamp, and its connection stays open | A new one on a connection that was idle. Drivers spread successive statements over such connections |
+| Is from a clock that is fast by the delay, give or take 1 s, and arrives before the time on its repetition | A new one from a correct clock, after a statement of another client with a fast clock |

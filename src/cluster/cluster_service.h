@@ -9,6 +9,7 @@
 #include "cluster/cluster_metadata.h"
 #include "cluster/cluster_options.h"
 #include "cluster/node_status.h"
+#include "cluster/statement_order.h"
 #include "cluster/topology_change.h"
 #include "runtime/synchronization.h"
 #include "runtime/task.h"
@@ -82,10 +83,10 @@ class ClusterService {
   // Errors: those of `precondition` and of apply_schema_change(), unchanged.
   //         invalid_configuration: see apply_schema_change() in cluster/topology_change.h.
   //         unavailable: nothing was applied: no metadata quorum, too few replicas, or a DROP or
-  //         TRUNCATE whose `client_timestamp` shows that a later statement has overtaken it.
+  //         TRUNCATE whose `origin` shows that a later statement has overtaken it.
   //         timeout: the change may or may not be applied, or too few replicas confirmed a removal.
   Task<Result<>> change_schema(SchemaChange change, SchemaPrecondition precondition = {},
-                               std::optional<int64_t> client_timestamp = {});
+                               StatementOrigin origin = {});
 
   // Whether this core has a TableChange::redefinition of the table, but some quorum may still
   // accept the old definition. No request for the table may start meanwhile.

@@ -1,37 +1,32 @@
 #include "cluster/log_client.h"
 
 #include "model/schema_size.h"
-#include "runtime/unix_time.h"
 
 namespace widecore::cluster {
 namespace {
 
 constexpr Duration kLeaderRetryDelay = 50ms;
 constexpr Duration kUpgradeCheckInterval = 1s;
-// A statement whose client timestamp is more recent is not compared with those of other clients.
-constexpr Duration kMaxUncheckedStatementAge = 2s;
+// Longer than a schema statement may wait at a node.
+constexpr Duration kBarrierRetention = 20s;
 
 std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
   return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
 }
 
-// The client of a delayed DROP or TRUNCATE may have repeated it and written data. The timestamps of
-// one client are ordered whatever its clock error is.
+// The client of a delayed DROP or TRUNCATE may have repeated it and written data.
 Result<> check_statement_order(const MetadataState& state, const SchemaChange& change,
-                               std::optional<int64_t> client_timestamp) {
-  if (!client_timestamp ||
-      *client_timestamp >= get_wall_microseconds() - to_microseconds(kMaxUncheckedStatementAge)) {
+                               StatementOrigin origin) {
+  if (!origin.client_timestamp ||
+      !state.creations.is_superseded(change, *origin.client_timestamp, origin.arrival_time) ||
+      !state.evaluate_change(change, state.epoch + 1)) {
     return {};
   }
-  const bool is_superseded = std::ranges::any_of(state.outcomes, [&](const ChangeOutcome& other) {
-    return other.client_timestamp >= client_timestamp && other.is_discarded_by(change);
-  });
-  if (!is_superseded || !state.evaluate_change(change, state.epoch + 1)) return {};
   return make_error(ErrorCode::unavailable,
                     "a schema statement with the same or a later client timestamp than {} has "
-                    "changed the same object, so this one was not applied; it was delayed or "
-                    "repeated, or the client's clock is slow",
-                    *client_timestamp);
+                    "created or truncated the same object, so this one was not applied; it was "
+                    "delayed or repeated, or the clocks of the clients differ",
+                    *origin.client_timestamp);
 }
 
 }  // namespace
@@ -91,7 +86,8 @@ void LogClient::start() {
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change,
                                         const SchemaPrecondition& precondition,
-                                        std::optional<int64_t> client_timestamp) {
+                                        StatementOrigin origin) {
+  origin.arrival_time = std::min(origin.arrival_time, get_monotonic_time());
   co_await try_start_type_history(get_monotonic_time() + RaftDriver::kRequestTimeout);
   if (defines_type_kind(change, TypeKind::vector)) {
     CO_RETURN_IF_ERROR(co_await check_vector_support());
@@ -101,9 +97,10 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change,
     CO_RETURN_IF_ERROR(co_await removal_barrier_.check_replicas_are_up(truncation->target));
   }
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_ASSIGN_OR_RETURN(
-      const ChangeOutcome outcome,
-      co_await decide_schema_change(change, precondition, client_timestamp, deadline));
+  // This barrier does not wait for `change_mutex_`, so it shows which entries are concurrent.
+  if (truncation != nullptr) CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
+                      co_await decide_schema_change(change, precondition, origin, deadline));
   const uint64_t change_count = replica_.get_state().schema->change_count;
   co_await failure_detector_.wait_for_schema_agreement(
       change_count, get_monotonic_time() + options_.schema_agreement_timeout);
@@ -294,23 +291,48 @@ Task<Result<>> LogClient::check_vector_support() {
 }
 
 Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
-  return call_leader(BarrierRequest{}, deadline);
+  const MonotonicTime start_time = get_monotonic_time();
+  CO_RETURN_IF_ERROR(co_await call_leader(BarrierRequest{}, deadline));
+  MonotonicTime& latest_start_time =
+      barrier_start_times_.try_emplace(replica_.get_epoch(), start_time).first->second;
+  latest_start_time = std::max(latest_start_time, start_time);
+  while (barrier_start_times_.begin()->second + kBarrierRetention < start_time) {
+    barrier_start_times_.erase(barrier_start_times_.begin());
+  }
+  co_return Result<>();
+}
+
+bool LogClient::is_committed_after(Epoch epoch, MonotonicTime time) const {
+  return std::ranges::any_of(barrier_start_times_, [&](const auto& barrier) {
+    return barrier.first < epoch && barrier.second >= time;
+  });
 }
 
 // It waits for replicas without `change_mutex_`, so that other changes proceed.
 Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& change,
                                                             const SchemaPrecondition& precondition,
-                                                            std::optional<int64_t> client_timestamp,
+                                                            StatementOrigin origin,
                                                             MonotonicTime deadline) {
+  const auto* truncation = std::get_if<TruncateTable>(&change);
+  bool is_redundant = false;
   const ProposalCheck check = [&]() -> Task<Result<>> {
     if (precondition) CO_RETURN_IF_ERROR(precondition(*replica_.get_state().schema));
     CO_RETURN_IF_ERROR(check_schema_growth(*replica_.get_state().schema, change));
-    CO_RETURN_IF_ERROR(check_statement_order(replica_.get_state(), change, client_timestamp));
+    const MetadataState& state = replica_.get_state();
+    const Result<> order = check_statement_order(state, change, origin);
+    // A TRUNCATE takes effect together with one that was committed after its arrival. One with a
+    // later timestamp is proposed nevertheless, because it may be the repetition of a delayed one.
+    is_redundant = truncation != nullptr && (!order || !origin.client_timestamp) &&
+                   is_committed_after(state.creations.get_contents_epoch(truncation->target),
+                                      origin.arrival_time);
+    if (is_redundant) co_return make_error(ErrorCode::already_exists, "redundant TRUNCATE");
+    CO_RETURN_IF_ERROR(order);
     co_return co_await removal_barrier_.check_change(change);
   };
   while (true) {
     Result<ChangeOutcome> outcome =
-        co_await decide_or_extend<AlterKeyspace>(change, deadline, check, client_timestamp);
+        co_await decide_or_extend<AlterKeyspace>(change, deadline, check, origin.client_timestamp);
+    if (is_redundant) co_return ChangeOutcome{.epoch = replica_.get_epoch()};
     if (outcome && outcome->error_code == ErrorCode::not_ready) {
       outcome = std::unexpected(outcome->get_result().error());
     }
@@ -343,8 +365,6 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   if (!checked) {
     co_return ChangeOutcome{{}, state.epoch, checked.error().code, checked.error().message};
   }
-  // A fast clock must not make the statements of other clients look delayed.
-  if (client_timestamp) client_timestamp = std::min(*client_timestamp, get_wall_microseconds());
   const ChangeCommand<Change> command{generate_uuid(get_random()), base_epoch, change,
                                       client_timestamp};
   const ProposalRequest request{.command = encode_command(command)};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -26,7 +27,7 @@ class LogClient {
 
   // See ClusterService.
   Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition,
-                               std::optional<int64_t> client_timestamp);
+                               StatementOrigin origin);
   Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> catch_up_with_log();
 
@@ -57,10 +58,11 @@ class LogClient {
   // Errors: invalid_argument: a node may run a version that cannot interpret a vector type.
   Task<Result<>> check_vector_support();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
+  // Whether a barrier has shown that the entry `epoch` was not committed yet at `time`.
+  bool is_committed_after(Epoch epoch, MonotonicTime time) const;
   Task<Result<ChangeOutcome>> decide_schema_change(const SchemaChange& change,
                                                    const SchemaPrecondition& precondition,
-                                                   std::optional<int64_t> client_timestamp,
-                                                   MonotonicTime deadline);
+                                                   StatementOrigin origin, MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline,
                                             ProposalCheck check = {},
@@ -82,6 +84,8 @@ class LogClient {
   CorePublisher& publisher_;
   RemovalBarrier removal_barrier_{transport_, replica_, failure_detector_};
   std::optional<rpc::Endpoint> last_leader_;
+  // By the local epoch at its end, the start of the latest barrier.
+  std::map<Epoch, MonotonicTime> barrier_start_times_;
   // With one change at a time from each node, an outcome is rarely evicted before it is read.
   Semaphore change_mutex_{1};
 };

@@ -40,6 +40,10 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
   if (command.base_epoch < state.evicted_epoch || state.find_outcome(command.request_id)) return;
   ChangeOutcome outcome{command.request_id, state.epoch};
   if (Result<MetadataVersion> version = evaluate_command(state, command, outcome)) {
+    if constexpr (std::is_same_v<Change, SchemaChange>) {
+      state.creations.record_change(*state.schema, command.change,
+                                    {state.epoch, command.client_timestamp});
+    }
     state.schema = std::move(version->schema);
     state.topology = std::move(version->topology);
   } else {

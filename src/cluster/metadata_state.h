@@ -5,6 +5,7 @@
 #include <set>
 #include <variant>
 
+#include "cluster/statement_order.h"
 #include "cluster/topology_change.h"
 #include "raft/types.h"
 #include "rpc/log_history.h"
@@ -18,7 +19,7 @@ struct ChangeCommand {
   Uuid request_id;
   Epoch base_epoch = 0;  // Before every copy of this command.
   Change change;
-  // Of the client's request, in Unix microseconds. It is only copied to the outcome.
+  // Of the client's request, in Unix microseconds. It does not affect the outcome.
   std::optional<int64_t> client_timestamp{};
   WIDECORE_FIELDS(request_id, base_epoch, change, client_timestamp)
 };
@@ -64,7 +65,7 @@ struct ChangeOutcome {
   std::string error_message;
   // Only a schema change that was applied at feature level 3 or higher has these.
   std::optional<QualifiedName> target{};
-  std::optional<int64_t> client_timestamp{};
+  std::optional<int64_t> client_timestamp{};  // Only earlier versions read it.
   WIDECORE_FIELDS(request_id, epoch, error_code, error_message, target, client_timestamp)
 
   Result<> get_result() const;
@@ -88,8 +89,9 @@ struct MetadataState {
   // Empty below feature level 2, because older versions do not record it.
   rpc::LogHistory history{};
   uint64_t leader_nonce = 0;  // Of the last entry, or 0 if that is empty.
+  CreationIndex creations{};
   WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch, file_owner, history,
-                  leader_nonce)
+                  leader_nonce, creations)
 
   // Starts `history` at `epoch`. Its first hash covers the table ids, to expose an earlier fork.
   void start_history();

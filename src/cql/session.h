@@ -73,6 +73,8 @@ struct Session {
   std::map<std::string, std::string, std::less<>> superseding_ids{};
   MarkerRefresh marker_refresh{};
   ClientClock client_clock;
+  // Core 0 reads it before it proposes a schema change, so access it through std::atomic_ref.
+  bool has_input_ended = false;
 };
 
 // The output of one request.

@@ -3,6 +3,7 @@
 
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
+#include "cluster/metadata_state.h"
 #include "cql/query_processor.h"
 #include "protocol/handshake.h"
 #include "runtime/unix_time.h"
@@ -335,37 +336,54 @@ TEST_F(MissedRemovalTest, DropThatWaitedAtAPausedNodeIsRefused) {
 
 class DelayedTruncationTest : public MissedRemovalTest {
  protected:
+  static constexpr std::string_view kTruncation = "TRUNCATE simulation.t";
+
   // Has a client timestamp if `clock_error` is set. Call on the client's machine.
-  static ByteBuffer make_truncation_frame(std::optional<Duration> clock_error) {
-    protocol::QueryRequest request{"TRUNCATE simulation.t", {}};
+  static ByteBuffer make_dated_frame(std::string_view text, std::optional<Duration> clock_error) {
+    protocol::QueryRequest request{text, {}};
     if (clock_error) {
       request.parameters.default_timestamp =
           get_wall_microseconds() + to_microseconds(*clock_error);
     }
     return make_frame(request);
   }
-  Result<ByteBuffer> truncate_table(std::optional<Duration> clock_error) {
-    return simulation
-        .run_task(client,
-                  [&] {
-                    return send_direct_request(cluster.get_machine(1).get_address(),
-                                               make_truncation_frame(clock_error), 20s);
-                  })
-        .message;
+  static ByteBuffer make_truncation_frame(std::optional<Duration> clock_error) {
+    return make_dated_frame(kTruncation, clock_error);
   }
-  // Returns the count of the rows that are written after the repetition, and survive.
-  size_t repeat_delayed_truncation(std::optional<Duration> clock_error, Duration delay = 4s) {
-    client.spawn_task([&]() -> Task<> {
+  Result<ByteBuffer> execute_dated_query(std::string_view text,
+                                         std::optional<Duration> clock_error) {
+    const auto send_request = [&] {
+      return send_direct_request(cluster.get_machine(1).get_address(),
+                                 make_dated_frame(text, clock_error), 20s);
+    };
+    return simulation.run_task(client, send_request).message;
+  }
+  // `text` reaches node 0 after `delay`.
+  void send_delayed_statement(std::string_view text, std::optional<Duration> clock_error,
+                              Duration delay, bool closes_connection = false) {
+    client.spawn_task([=, this]() -> Task<> {
       Result<Socket> socket = co_await connect_to({cluster.get_machine(0).get_address(), 9042}, {});
-      simulation.set_link_delay(client, cluster.get_machine(0), delay);
       protocol::append_startup_frame(socket->get_output(), 1, {});
-      socket->get_output().append(make_truncation_frame(clock_error));
-      std::ignore = co_await socket->wait_for_input(1, kNoDeadline);
+      EXPECT_TRUE(co_await socket->wait_for_input(protocol::kFrameHeaderSize, kNoDeadline));
+      socket->consume_input(protocol::kFrameHeaderSize);
+      simulation.set_link_delay(client, cluster.get_machine(0), delay);
+      socket->get_output().append(make_dated_frame(text, clock_error));
+      std::ignore = co_await socket->wait_for_input(
+          1, closes_connection ? get_monotonic_time() + 100us : kNoDeadline);
     });
-    simulation.run_for(delay - 1s);
-    EXPECT_OK(truncate_table(clock_error));
+    simulation.run_for(std::min<Duration>(delay - 1s, 3s));
+  }
+  // Returns the count of the rows that are written after `statements`, and survive.
+  size_t write_after_statements(std::initializer_list<std::string_view> statements,
+                                std::optional<Duration> clock_error) {
+    for (const std::string_view text : statements)
+      EXPECT_OK(execute_dated_query(text, clock_error));
     EXPECT_OK(execute_query(1, kInsertRow));
     return count_rows_after_healing(kSelectRow);
+  }
+  size_t repeat_delayed_truncation(std::optional<Duration> clock_error, Duration delay = 4s) {
+    send_delayed_statement(kTruncation, clock_error, delay);
+    return write_after_statements({kTruncation}, clock_error);
   }
 };
 
@@ -375,7 +393,55 @@ TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsRepetition) {
 
 TEST_F(DelayedTruncationTest, SlowClientClockRefusesOnlyTheDelayedStatement) {
   EXPECT_EQ(repeat_delayed_truncation(-1h), 1U);
-  EXPECT_OK(truncate_table(-1h));
+  EXPECT_OK(execute_dated_query(kTruncation, -1h));
+}
+
+TEST_F(DelayedTruncationTest, FastClientClockRefusesOnlyTheDelayedStatement) {
+  EXPECT_EQ(repeat_delayed_truncation(1min), 1U);
+  EXPECT_OK(execute_dated_query(kTruncation, 0s));
+  EXPECT_OK(execute_dated_query(kTruncation, 1min));
+}
+
+TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterAShortDelay) {
+  EXPECT_EQ(repeat_delayed_truncation(0s, 1500ms), 1U);
+}
+
+TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterTheEvictionOfItsRepetition) {
+  const Duration arrival_time = simulation.get_elapsed_time() + 30s;
+  send_delayed_statement(kTruncation, 0s, 30s);
+  ASSERT_OK(execute_dated_query(kTruncation, 0s));
+  ASSERT_OK(execute_query(1, kInsertRow));
+  for (size_t index = 0; index < cluster::MetadataState::kMaxOutcomeCount; ++index) {
+    ASSERT_OK(execute_query(1, fmt::format("CREATE TYPE simulation.u{} (a int)", index)));
+  }
+  ASSERT_LT(simulation.get_elapsed_time(), arrival_time);
+  simulation.run_for(arrival_time + 2s - simulation.get_elapsed_time());
+  EXPECT_EQ(count_rows(1, kSelectRow), 1U);
+}
+
+TEST_F(DelayedTruncationTest, DropsNoTableOrColumnThatWasCreatedAgain) {
+  for (const auto [drop, creation] :
+       {std::pair<std::string_view, std::string_view>("DROP TABLE simulation.t", kCreateTable),
+        {"ALTER TABLE simulation.t DROP value", "ALTER TABLE simulation.t ADD value int"}}) {
+    send_delayed_statement(drop, 0s, 1500ms);
+    EXPECT_EQ(write_after_statements({drop, creation}, 0s), 1U);
+    simulation.heal_network();
+  }
+}
+
+TEST_F(DelayedTruncationTest, DropsNoKeyspaceThatWasCreatedAgain) {
+  const std::string_view creation =
+      "CREATE KEYSPACE other WITH replication = "
+      "{'class': 'SimpleStrategy', 'replication_factor': 3}";
+  ASSERT_OK(execute_dated_query(creation, 0s));
+  send_delayed_statement("DROP KEYSPACE other", 0s, 1500ms);
+  write_after_statements({"DROP KEYSPACE other", creation}, 0s);
+  EXPECT_OK(execute_dated_query("DROP KEYSPACE other", 0s));
+}
+
+TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsClientClosedTheConnection) {
+  send_delayed_statement(kTruncation, std::nullopt, 4s, /*closes_connection=*/true);
+  EXPECT_EQ(write_after_statements({kTruncation}, std::nullopt), 1U);
 }
 
 // An expected failure: see journal/bug-late-schema-statement.md.
@@ -385,31 +451,41 @@ TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithoutAClientTimestamp) {
 }
 
 // An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithAFastClientClock) {
-  const size_t row_count = repeat_delayed_truncation(1min);
+TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithAClockThatIsFastByTheDelay) {
+  const size_t row_count = repeat_delayed_truncation(4s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
 }
 
-// An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesAfterAShortDelay) {
-  const size_t row_count = repeat_delayed_truncation(0s, 1500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
-}
-
-// An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedTruncationTest, DropOfAnotherColumnStillRefusesAQueuedDrop) {
+TEST_F(DelayedTruncationTest, ChangeOfAnotherColumnRefusesNoQueuedDrop) {
   ASSERT_OK(execute_query(1, "CREATE TABLE simulation.u (id int PRIMARY KEY, a int, b int)"));
-  const auto send_statement = [&](std::string_view text, Duration age) {
-    const auto send_request = [&] {
-      protocol::QueryRequest request{text, {}};
-      request.parameters.default_timestamp = get_wall_microseconds() - to_microseconds(age);
-      return send_direct_request(cluster.get_machine(1).get_address(), make_frame(request), 20s);
-    };
-    return simulation.run_task(client, send_request).message;
-  };
-  ASSERT_OK(send_statement("ALTER TABLE simulation.u DROP a", 0s));
-  const bool is_applied = send_statement("ALTER TABLE simulation.u DROP b", 5s).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied), "is_applied");
+  ASSERT_OK(execute_dated_query("ALTER TABLE simulation.u DROP a", 0s));
+  ASSERT_OK(execute_dated_query("ALTER TABLE simulation.u ADD c int", 0s));
+  EXPECT_OK(execute_dated_query("ALTER TABLE simulation.u DROP b", -5s));
+}
+
+// The statements are queued for over 2 s, and the first has the latest timestamp.
+TEST_F(DelayedTruncationTest, QueuedTruncationsAllSucceedAndDiscardEarlierWrites) {
+  ASSERT_OK(execute_query(1, kInsertRow));
+  for (const size_t node : {0, 1, 2}) {
+    simulation.set_link_delay(cluster.get_machine(node), cluster.get_machine((node + 1) % 3), 25ms);
+  }
+  const std::vector<DirectReply> replies = simulation.run_task(client, [&] {
+    std::vector<ByteBuffer> frames(60);
+    for (size_t index = 0; index < frames.size(); ++index) {
+      frames[index] = make_truncation_frame(-static_cast<int>(index) * 1us);
+    }
+    return send_frames(std::move(frames));
+  });
+  EXPECT_EQ(count_failures(replies), 0U);
+  EXPECT_EQ(count_rows(1, kSelectRow), 0U);
+}
+
+TEST_F(DelayedTruncationTest, SlowClockGetsNoSuccessWithoutAnEffect) {
+  ASSERT_OK(execute_dated_query(kTruncation, 0s));
+  ASSERT_OK(execute_query(1, kInsertRow));
+  EXPECT_EQ(get_error_code(execute_dated_query(kTruncation, -5s)), ErrorCode::unavailable);
+  ASSERT_OK(execute_dated_query(kTruncation, std::nullopt));
+  EXPECT_EQ(count_rows(1, kSelectRow), 0U);
 }
 
 TEST_F(DelayedTruncationTest, ConcurrentStatementsAllSucceed) {

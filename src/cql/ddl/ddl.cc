@@ -4,7 +4,7 @@ namespace widecore::cql {
 
 Task<Result<SchemaStatementResult>> execute_schema_statement(
     cluster::ClusterService& cluster, SchemaStatement statement, std::string current_keyspace,
-    cluster::SchemaPrecondition precondition, std::optional<int64_t> client_timestamp) {
+    cluster::SchemaPrecondition precondition, cluster::StatementOrigin origin) {
   // Replication settings are checked against the nodes, and one may have joined a moment ago.
   if (statement.keyspace_options.contains("replication")) {
     CO_RETURN_IF_ERROR(co_await cluster.catch_up_with_log());
@@ -17,7 +17,7 @@ Task<Result<SchemaStatementResult>> execute_schema_statement(
                       plan_schema_statement(std::move(statement), current_keyspace, node_counts,
                                             cluster.get_metadata()->get_schema()));
   Result<void> outcome =
-      co_await cluster.change_schema(plan.change, std::move(precondition), client_timestamp);
+      co_await cluster.change_schema(plan.change, std::move(precondition), origin);
   co_return complete_schema_plan(std::move(plan), std::move(outcome));
 }
 

@@ -15,6 +15,6 @@ namespace widecore::cql {
 //         get_statement_target().
 Task<Result<SchemaStatementResult>> execute_schema_statement(
     cluster::ClusterService& cluster, SchemaStatement statement, std::string current_keyspace,
-    cluster::SchemaPrecondition precondition, std::optional<int64_t> client_timestamp);
+    cluster::SchemaPrecondition precondition, cluster::StatementOrigin origin);
 
 }  // namespace widecore::cql

@@ -1,5 +1,7 @@
 #include "cql/execution/utility_execution.h"
 
+#include <atomic>
+
 #include "cluster/cluster_service.h"
 #include "cql/access/authorization.h"
 #include "cql/access/role_execution.h"
@@ -56,9 +58,17 @@ Result<> check_statement_age(MonotonicTime arrival_time, Duration max_age) {
                     age / 1ms, max_age / 1ms);
 }
 
+// A client that has closed its connection may have repeated the statement on another one.
+Result<> check_client_is_waiting(Session& session) {
+  if (!std::atomic_ref(session.has_input_ended).load()) return {};
+  return make_error(ErrorCode::unavailable,
+                    "the connection was closed before the DROP or TRUNCATE was proposed; it was "
+                    "not applied");
+}
+
 Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,
                              const std::string& keyspace, cluster::SchemaPrecondition precondition,
-                             std::optional<int64_t> client_timestamp, Response& response) {
+                             cluster::StatementOrigin origin, Response& response) {
   QualifiedName target = get_statement_target(statement, keyspace);
   if (target.name == kBatchLogTableName) {
     co_return make_invalid_error("the name {} is reserved", kBatchLogTableName);
@@ -70,7 +80,7 @@ Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement&
   }
   CO_ASSIGN_OR_RETURN(SchemaStatementResult result,
                       co_await execute_schema_statement(services.cluster, statement, keyspace,
-                                                        precondition, client_timestamp));
+                                                        precondition, origin));
   response.warnings = std::move(result.warnings);
   if (result.event) {
     protocol::append_schema_change_result(response.body, *result.event);
@@ -109,8 +119,12 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   if (pauses.is_affected_by_pause(std::max(arrival_time, pauses.get_pause_start_time()))) {
     CO_RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAfterPause));
   }
+  const auto* schema_statement = std::get_if<SchemaStatement>(&plan.statement);
+  const bool is_destructive =
+      schema_statement != nullptr && discards_data(schema_statement->change);
   const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
     RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
+    if (is_destructive) RETURN_IF_ERROR(check_client_is_waiting(session));
     // The statement was authorized with this node's schema, which may lack a revocation.
     return login ? authorize_statement(schema, *login, *statement->plan) : Result<>();
   };
@@ -118,8 +132,8 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
     co_return co_await execute_role_statement(services, *role, plan.keyspace, precondition,
                                               response);
   }
-  co_return co_await change_schema(services, std::get<SchemaStatement>(plan.statement),
-                                   plan.keyspace, precondition, client_timestamp, response);
+  co_return co_await change_schema(services, *schema_statement, plan.keyspace, precondition,
+                                   {client_timestamp, arrival.latest}, response);
 }
 
 }  // namespace widecore::cql

@@ -1,5 +1,7 @@
 #include "server/connection/cql_connection.h"
 
+#include <atomic>
+
 #include "base/checksum.h"
 #include "cluster/cluster_service.h"
 #include "cql/access/authorization.h"
@@ -33,6 +35,7 @@ CqlConnection::CqlConnection(RequestServices& services, Socket socket)
 
 Task<> CqlConnection::serve_frames(const PendingLogin& pending_login) {
   co_await read_frames(pending_login);
+  std::atomic_ref(handshake_.get_session().has_input_ended).store(true);
   co_await executor_.wait_until_idle();
   writer_.send_rejections();
   co_await socket_.drain_output(0, get_client_deadline());

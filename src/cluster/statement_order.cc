@@ -1,0 +1,109 @@
+#include "cluster/statement_order.h"
+
+#include <algorithm>
+
+#include "runtime/unix_time.h"
+
+namespace widecore::cluster {
+namespace {
+
+// TCP ends a connection long before it has delayed a statement this long. So timestamps that differ
+// by more are from different clocks, and a wrong clock blocks no other client indefinitely.
+constexpr uint64_t kMaxDelayMicroseconds = to_microseconds(1h);
+// A timestamp that differs from its arrival time by no more may be from a correct clock.
+constexpr int64_t kClockToleranceMicroseconds = to_microseconds(1s);
+// A TRUNCATE or a new table repeats no DROP of its container, and may just be concurrent with one.
+constexpr uint64_t kMinIndirectDelayMicroseconds = to_microseconds(2s);
+
+// Whether `later - earlier` is between `min_delay` and kMaxDelayMicroseconds.
+bool is_plausible_delay(int64_t earlier, int64_t later, uint64_t min_delay = 0) {
+  const uint64_t delay = static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier);
+  return later >= earlier && delay >= min_delay && delay <= kMaxDelayMicroseconds;
+}
+
+// A statement without a timestamp, or from a slow clock, must not hide an earlier repetition.
+void record_truncation(Creation& contents, Creation truncation) {
+  const std::optional<int64_t> previous = contents.client_timestamp;
+  contents = truncation;
+  if (previous && (!truncation.client_timestamp ||
+                   is_plausible_delay(*truncation.client_timestamp, *previous))) {
+    contents.client_timestamp = previous;
+  }
+}
+
+}  // namespace
+
+void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& change,
+                                  Creation creation) {
+  const std::optional<QualifiedName> target = find_change_target(change);
+  if (!target) return;
+  if (std::holds_alternative<DropKeyspace>(change)) {
+    keyspaces_.erase(target->keyspace);
+    return;
+  }
+  KeyspaceEntry& keyspace = keyspaces_[target->keyspace];
+  if (std::holds_alternative<CreateKeyspace>(change)) {
+    keyspace = {creation};
+  } else if (std::holds_alternative<CreateTable>(change)) {
+    keyspace.tables[target->name] = {creation, creation};
+  } else if (std::holds_alternative<DropTable>(change)) {
+    keyspace.tables.erase(target->name);
+  } else if (std::holds_alternative<TruncateTable>(change)) {
+    record_truncation(keyspace.tables[target->name].contents, creation);
+  } else if (const auto* alteration = std::get_if<AlterTable>(&change)) {
+    NameMap<Creation>& columns = keyspace.tables[target->name].added_columns;
+    for (const std::string& name : alteration->dropped_columns) columns.erase(name);
+    const auto old_table = old_schema.find_table(target->keyspace, target->name);
+    for (const ColumnDefinition& column : alteration->added_columns) {
+      if (old_table->find_column(column.name) == nullptr) columns[column.name] = creation;
+    }
+  }
+}
+
+bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_timestamp,
+                                  MonotonicTime arrival_time) const {
+  if (!discards_data(change)) return false;
+  const int64_t now = get_wall_microseconds();
+  const int64_t arrival = now - to_microseconds(get_monotonic_time() - arrival_time);
+  const bool is_current = client_timestamp >= arrival - kClockToleranceMicroseconds &&
+                          client_timestamp <= arrival + kClockToleranceMicroseconds;
+  const auto is_later = [&](const Creation& creation, uint64_t min_delay = 0) {
+    if (!creation.client_timestamp) return false;
+    // A fast clock must not block the clients whose clocks are correct.
+    if (is_current && *creation.client_timestamp > now) return false;
+    return is_plausible_delay(client_timestamp, *creation.client_timestamp, min_delay);
+  };
+  const auto has_later_contents = [&](const TableEntry& table) {
+    return is_later(table.contents, kMinIndirectDelayMicroseconds);
+  };
+  if (const auto* drop = std::get_if<DropKeyspace>(&change)) {
+    const auto entry = keyspaces_.find(drop->keyspace);
+    return entry != keyspaces_.end() &&
+           (is_later(entry->second.keyspace) ||
+            std::ranges::any_of(std::views::values(entry->second.tables), has_later_contents));
+  }
+  const TableEntry* table = find_table(find_change_target(change).value());
+  if (table == nullptr) return false;
+  if (std::holds_alternative<TruncateTable>(change)) return is_later(table->contents);
+  if (is_later(table->table) || has_later_contents(*table)) return true;
+  const auto* alteration = std::get_if<AlterTable>(&change);
+  return alteration != nullptr &&
+         std::ranges::any_of(alteration->dropped_columns, [&](const std::string& name) {
+           const auto column = table->added_columns.find(name);
+           return column != table->added_columns.end() && is_later(column->second);
+         });
+}
+
+uint64_t CreationIndex::get_contents_epoch(const QualifiedName& table) const {
+  const TableEntry* entry = find_table(table);
+  return entry == nullptr ? 0 : entry->contents.epoch;
+}
+
+const CreationIndex::TableEntry* CreationIndex::find_table(const QualifiedName& name) const {
+  const auto keyspace = keyspaces_.find(name.keyspace);
+  if (keyspace == keyspaces_.end()) return nullptr;
+  const auto table = keyspace->second.tables.find(name.name);
+  return table == keyspace->second.tables.end() ? nullptr : &table->second;
+}
+
+}  // namespace widecore::cluster

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "model/schema_change.h"
+#include "runtime/clock.h"
+
+// Recognizes a DROP or TRUNCATE that the network has delayed until its client repeated it and wrote
+// data: the object that it would discard was created by a later statement. The timestamps of one
+// client are ordered whatever its clock error is.
+namespace widecore::cluster {
+
+// What the coordinator knows about the time at which a client sent a schema statement.
+struct StatementOrigin {
+  std::optional<int64_t> client_timestamp{};  // Unix microseconds.
+  // The statement had reached this node by then. The default means that it arrives now.
+  MonotonicTime arrival_time = kNoDeadline;
+};
+
+// The log entry that created an object, or last emptied it.
+struct Creation {
+  uint64_t epoch = 0;
+  std::optional<int64_t> client_timestamp{};
+  WIDECORE_FIELDS(epoch, client_timestamp)
+};
+
+// Has an entry for each existing keyspace, table and added column, unless an earlier version has
+// applied its creation. Only proposers read it, so it may differ between nodes.
+class CreationIndex {
+ public:
+  // Call for each applied `change`, with the schema from before it.
+  void record_change(const Schema& old_schema, const SchemaChange& change, Creation creation);
+
+  // Whether a statement that its client sent no earlier than `change` has created an object that
+  // `change` discards.
+  bool is_superseded(const SchemaChange& change, int64_t client_timestamp,
+                     MonotonicTime arrival_time) const;
+  // Returns the epoch of the last CREATE or TRUNCATE of `table`, or 0 if that is unknown.
+  uint64_t get_contents_epoch(const QualifiedName& table) const;
+
+  WIDECORE_FIELDS(keyspaces_)
+
+ private:
+  struct TableEntry {
+    Creation table;
+    Creation contents;  // The last CREATE or TRUNCATE.
+    NameMap<Creation> added_columns{};
+    WIDECORE_FIELDS(table, contents, added_columns)
+  };
+  struct KeyspaceEntry {
+    Creation keyspace;
+    NameMap<TableEntry> tables{};
+    WIDECORE_FIELDS(keyspace, tables)
+  };
+
+  const TableEntry* find_table(const QualifiedName& name) const;
+
+  NameMap<KeyspaceEntry> keyspaces_;
+};
+
+}  // namespace widecore::cluster
