@@ -8,7 +8,9 @@
 namespace widecore::convergence {
 namespace {
 
+// With kIdleCheckInterval, it is below the time for which an erasure waits for the files in use.
 constexpr Duration kIdleTimeout = 1min;
+constexpr Duration kIdleCheckInterval = 1s;
 // The core counts as busy for this long after a lookup has read from disk.
 constexpr Duration kBusyWindow = 100ms;
 // Well below the receiver's timeout.
@@ -67,7 +69,7 @@ Task<Result<OpenStreamResponse>> StreamSource::open_stream(OpenStreamRequest req
   const uint64_t stream_id = get_random()();
   streams_[stream_id].reset(
       new Stream{{tree, *snapshot, span, std::move(filter)}, {}, get_monotonic_time()});
-  if (!idle_timer_.is_armed()) idle_timer_.arm_after(kIdleTimeout);
+  if (!idle_timer_.is_armed()) idle_timer_.arm_after(kIdleCheckInterval);
   co_return OpenStreamResponse{stream_id, co_await list_lagging_peers(std::move(request.peers))};
 }
 
@@ -143,7 +145,7 @@ void StreamSource::close_idle_streams() {
     return !is_serving_request &&
            get_monotonic_time() - entry.second->last_use_time >= kIdleTimeout;
   });
-  if (!streams_.empty()) idle_timer_.arm_after(kIdleTimeout);
+  if (!streams_.empty()) idle_timer_.arm_after(kIdleCheckInterval);
 }
 
 }  // namespace widecore::convergence

@@ -6,7 +6,8 @@ namespace widecore::storage {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kReleaseTimeout = 1min;
+// Longer than an abandoned stream keeps its files.
+constexpr Duration kReleaseTimeout = 90s;
 
 using FilePredicate = absl::FunctionRef<bool(const RunFile&)>;
 
