@@ -15,12 +15,13 @@ before the node had noticed the drop.
 Losses are collected from the start of the node, and the snapshot records their spans. A restore omits them if they had other replicas, and says so.
 They stay in the snapshot, because they may hold the last copy of a write: `--include-damaged-spans` writes them.
 
-A rollback that is noticed only after the snapshot was written is not covered.
+The verification at a start covers only existing tables, so a node could write the snapshot before it learned of its rollback. Unless the drop followed the verification,
+the snapshot now stays pending until each other replica of the keyspace has observed the disk.
 
 ## Cost
 
-The manifest has format version 4, and `dropped_tables` version 3.
+The manifest has format version 4, and `dropped_tables` version 3. A pending snapshot of a restarted node waits for a replica that is down, as a restore does.
 
 ## Tests
 
-`RestoreTest.NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable`.
+`RestoreTest.NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable` and `FiveReplicaRestoreTest.RollbackThatIsNoticedLateRevivesNoRowOfADroppedTable`.

@@ -15,8 +15,9 @@ ignored which tokens a node replicates.
 A replay carries the sender's placement epoch, and a receiver that is not behind it skips the tokens that it does not replicate. Earlier
 releases have left such rows, so snapshots and restores also omit them, and the erasure discards them.
 
-A damaged snapshot is not filtered: no topology change copies a dropped table, so its node may have the last copy of a range.
-Nor is a snapshot of 0.1.0, which records no ranges.
+A damaged snapshot keeps such rows: no topology change copies a dropped table, so its node may have the last copy of a range.
+A later tester suspected that its restore revives them, and a test confirmed it. They now count as damaged spans, which need `--include-damaged-spans` unless the keyspace has one replica.
+A snapshot of 0.1.0 records no ranges, and is not filtered.
 
 ## Cost
 

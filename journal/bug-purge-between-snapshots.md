@@ -18,6 +18,8 @@ table has a multi-cell column, because it lacks only deletions from after the st
 
 Rejected: a hold at each snapshot would stop purging under daily backups. A comparison of horizons alone would report every slow backup with `gc_grace_seconds = 0`.
 
+[Later](bug-restore-half-statement.md) the exemption was narrowed, and the horizon frozen at the start of a snapshot.
+
 ## Cost
 
 `snapshot` waits up to 8 s on a node that is catching up. The manifest has version 5, and `restores` version 3. A purged tombstone leaves no trace, so a table

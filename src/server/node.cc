@@ -337,8 +337,8 @@ Task<Result<>> Node::create_replica_services() {
         std::make_unique<rpc::RpcService>(make_rpc_options(configuration_, *services.security));
     services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
     services.purge_gate = std::make_unique<convergence::PurgeGate>();
-    services.store->set_purge_horizon(
-        std::bind_front(&convergence::PurgeGate::get_purge_horizon, services.purge_gate.get()));
+    services.store->set_purge_horizon(std::bind_front(
+        &convergence::PurgeGate::get_compaction_horizon, services.purge_gate.get()));
     storage::SSTableContext& sstables = services.store->get_tree().get_context();
     sstables.get_cleanup_rule =
         std::bind_front(&convergence::PurgeGate::get_cleanup_rule, services.purge_gate.get());

@@ -112,6 +112,17 @@ WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
   return state_.get_purge_horizon(table_id, token, table->gc_grace_seconds);
 }
 
+void PurgeGate::freeze_horizons() {
+  frozen_gate_.reset();
+  frozen_gate_ = std::make_shared<const PurgeGate>(*this);
+}
+
+WallSeconds PurgeGate::get_compaction_horizon(TableId table_id, Token token) const {
+  const WallSeconds horizon = get_purge_horizon(table_id, token);
+  return frozen_gate_ ? std::min(horizon, frozen_gate_->get_purge_horizon(table_id, token))
+                      : horizon;
+}
+
 CleanupRule PurgeGate::get_cleanup_rule(TableId table_id, Token token) const {
   const Table* table = find_table(table_id);
   if (table == nullptr || !is_cluster_upgraded_) return {};

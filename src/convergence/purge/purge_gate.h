@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -51,6 +52,14 @@ class PurgeGate final : public replication::PurgeHooks {
   // It removes nothing until all nodes are upgraded: an earlier version would copy the data back.
   CleanupRule get_cleanup_rule(TableId table_id, Token token) const override;
 
+  // Between these calls, the core stores every tombstone that was not purgeable at the first.
+  void freeze_horizons();
+  void unfreeze_horizons() { frozen_gate_.reset(); }
+  // This gate as of freeze_horizons(), or else as it is.
+  const PurgeGate& get_frozen_gate() const { return frozen_gate_ ? *frozen_gate_ : *this; }
+  // The lower of the present and the frozen get_purge_horizon().
+  WallSeconds get_compaction_horizon(TableId table_id, Token token) const;
+
   const PurgeState& get_state() const { return state_; }
   bool is_state_known() const { return is_state_known_; }
   // These are for PurgeService. While `state` is absent, the gate admits nothing.
@@ -73,6 +82,7 @@ class PurgeGate final : public replication::PurgeHooks {
   PurgeState state_;
   ClockEstimate clock_estimate_;
   std::vector<Table> tables_;  // Sorted by id.
+  std::shared_ptr<const PurgeGate> frozen_gate_;
   Counter& refused_mutations_ =
       register_counter("widecore_purge_refused_mutations_total",
                        "Mutations refused because they were made before a purge fence.");

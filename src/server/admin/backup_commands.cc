@@ -10,10 +10,8 @@ namespace widecore::server {
 namespace {
 
 Task<Result<Json>> execute_snapshot(AdminCall& call) {
-  // The default is the current Unix time, so that each call makes a new snapshot.
-  SnapshotRequest request{find_argument(call, "name").value_or(std::to_string(get_wall_seconds())),
-                          get_table_selection(call), find_argument(call, "base"),
-                          make_progress_listener(call),
+  SnapshotRequest request{find_argument(call, "name"), get_table_selection(call),
+                          find_argument(call, "base"), make_progress_listener(call),
                           call.arguments.contains("allow_stale_schema")};
   CO_ASSIGN_OR_RETURN(const SnapshotSummary summary,
                       co_await create_snapshot(call.node, std::move(request)));

@@ -51,25 +51,45 @@ bool is_recovering_current_range(CoreServices& services) {
   return !std::ranges::all_of(services.recovery->get_context().state.losses, is_gained);
 }
 
+// Returns text such as "is starting", unless the node answers reads of all of its ranges.
+std::optional<std::string> find_reason_for_not_serving(Node& node) {
+  if (node.get_state() != NodeState::serving) {
+    return fmt::format("is {}", get_node_state_name(node.get_state()));
+  }
+  if (is_recovering_current_range(node.get_services())) return "is recovering data";
+  const ClusterMetadata& metadata = *node.get_services().cluster->get_metadata();
+  if (!metadata.get_topology().is_active(metadata.get_local_node_id())) {
+    return "is suspended or removed";
+  }
+  return std::nullopt;
+}
+
+Task<std::optional<std::string>> find_storage_problem(Node& node) {
+  const std::vector<storage::StoreStatistics> stores =
+      co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
+  if (std::ranges::any_of(stores, &storage::StoreStatistics::has_log_error)) {
+    co_return "refuses writes, because it cannot write its commit log";
+  }
+  if (std::ranges::any_of(stores, &storage::StoreStatistics::is_disk_full)) {
+    co_return "refuses writes, because its disk is full";
+  }
+  if (std::ranges::any_of(stores, &storage::StoreStatistics::has_flush_error)) {
+    co_return "cannot flush, and refuses writes once its memtables are full";
+  }
+  co_return std::nullopt;
+}
+
 Task<NodeHealth> assess_local_health(Node& node) {
   NodeHealth health;
-  if (std::optional<std::string> reason = find_unreadiness_reason(node)) {
+  if (std::optional<std::string> reason = find_reason_for_not_serving(node)) {
     health.problems.push_back(std::move(*reason));
   } else if (node.get_services().recovery->get_status().is_recovering()) {
     health.problems.emplace_back("is copying the ranges that it gains");
   }
   health.is_complete_replica = health.problems.empty();
-  const std::vector<storage::StoreStatistics> stores =
-      co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
   const Result<DiskSpace> space = co_await get_disk_space(node.get_configuration().data_directory);
-  if (std::ranges::any_of(stores, &storage::StoreStatistics::has_log_error)) {
-    health.problems.emplace_back("refuses writes, because it cannot write its commit log");
-    health.is_complete_replica = false;
-  } else if (std::ranges::any_of(stores, &storage::StoreStatistics::is_disk_full)) {
-    health.problems.emplace_back("refuses writes, because its disk is full");
-    health.is_complete_replica = false;
-  } else if (std::ranges::any_of(stores, &storage::StoreStatistics::has_flush_error)) {
-    health.problems.emplace_back("cannot flush, and refuses writes once its memtables are full");
+  if (std::optional<std::string> problem = co_await find_storage_problem(node)) {
+    health.problems.push_back(std::move(*problem));
     health.is_complete_replica = false;
   } else if (space && space->available_bytes < space->total_bytes / 100 * kMinFreeDiskPercent) {
     health.problems.push_back(
@@ -79,6 +99,11 @@ Task<NodeHealth> assess_local_health(Node& node) {
     health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
   }
   const cluster::ClusterService& cluster = *node.get_services().cluster;
+  if (const std::optional<NodeId> witness = node.get_dropped_tables().find_awaited_witness()) {
+    health.problems.push_back(fmt::format(
+        "writes the snapshot of a dropped table once {} has checked its disk or is removed",
+        format_ip_address(cluster.get_metadata()->get_node(*witness).address.ip)));
+  }
   for (const auto& [keyspace_name, keyspace] : cluster.get_metadata()->get_schema().keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!cluster.is_table_held(table->table_id)) continue;
@@ -142,8 +167,10 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
 struct QuorumGroup {
   std::vector<NodeId> members;
   size_t replication_factor = 0;  // Requests need a majority of it, even with fewer members.
-  bool is_local = false;          // For LOCAL_QUORUM.
+  bool is_local = false;          // For LOCAL_QUORUM and LOCAL_ONE.
+  bool needs_one_member = false;  // For LOCAL_ONE.
 
+  size_t get_required_count() const { return needs_one_member ? 1 : replication_factor / 2 + 1; }
   auto operator<=>(const QuorumGroup&) const = default;
 };
 // The groups of nodes that include the local one, by what depends on them.
@@ -167,6 +194,8 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
       group.is_local = true;
       std::erase_if(group.members, [&](NodeId id) { return !metadata.is_in_local_datacenter(id); });
       add_group("LOCAL_QUORUM requests in keyspace " + keyspace, group);
+      group.needs_one_member = true;
+      add_group("LOCAL_ONE requests in keyspace " + keyspace, group);
     }
   };
   const std::vector<NodeId> voters = (co_await cluster.get_consensus_status()).voters;
@@ -184,16 +213,9 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
 
 }  // namespace
 
-std::optional<std::string> find_unreadiness_reason(Node& node) {
-  if (node.get_state() != NodeState::serving) {
-    return fmt::format("is {}", get_node_state_name(node.get_state()));
-  }
-  if (is_recovering_current_range(node.get_services())) return "is recovering data";
-  const ClusterMetadata& metadata = *node.get_services().cluster->get_metadata();
-  if (!metadata.get_topology().is_active(metadata.get_local_node_id())) {
-    return "is suspended or removed";
-  }
-  return std::nullopt;
+Task<std::optional<std::string>> find_unreadiness_reason(Node& node) {
+  if (std::optional<std::string> reason = find_reason_for_not_serving(node)) co_return reason;
+  co_return co_await find_storage_problem(node);
 }
 
 void register_health_handler(Node& node) {
@@ -232,13 +254,14 @@ Task<HealthReport> assess_health(Node& node) {
   const auto loses_majority = [&](const QuorumGroup& group) {
     const size_t count = std::ranges::count_if(
         group.members, [&](NodeId each) { return remaining_ids.contains(each); });
-    return count <= group.replication_factor / 2;
+    return count < group.get_required_count();
   };
   for (const auto& [subject, subject_groups] : groups) {
     if (std::ranges::none_of(subject_groups, loses_majority)) continue;
     report.stop_hazards.push_back(subject);
     report.has_avoidable_hazard |= std::ranges::any_of(subject_groups, [&](const auto& group) {
-      const bool needs_all_local_replicas = group.is_local && group.replication_factor <= 2;
+      const bool needs_all_local_replicas =
+          group.is_local && group.get_required_count() == group.replication_factor;
       return loses_majority(group) && !needs_all_local_replicas;
     });
   }

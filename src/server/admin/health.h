@@ -13,14 +13,16 @@ class Node;
 struct HealthReport {
   std::vector<std::string> problems;      // Of this node, and of those that share a range with it.
   std::vector<std::string> stop_hazards;  // What stopping this node now would make unavailable.
-  // Whether a hazard is other than LOCAL_QUORUM with one or two replicas, which any stop causes.
+  // Whether a hazard is other than those which any stop causes: LOCAL_QUORUM with one or two
+  // replicas, and LOCAL_ONE with one.
   bool has_avoidable_hazard = false;
 };
 
 // Both run on core 0. Call the first once, after the node has joined its cluster.
 void register_health_handler(Node& node);
 Task<HealthReport> assess_health(Node& node);
-// Returns text such as "is starting", unless the node answers for all of its ranges.
-std::optional<std::string> find_unreadiness_reason(Node& node);
+// Returns text such as "is starting", unless the node answers for all of its ranges and its disk
+// takes writes.
+Task<std::optional<std::string>> find_unreadiness_reason(Node& node);
 
 }  // namespace widecore::server

@@ -166,7 +166,7 @@ std::string format_status(const Json& status) {
 }
 
 Task<Result<Json>> execute_check_ready(AdminCall& call) {
-  if (const std::optional<std::string> reason = find_unreadiness_reason(call.node)) {
+  if (const std::optional<std::string> reason = co_await find_unreadiness_reason(call.node)) {
     co_return make_error(ErrorCode::not_ready, "the node {}", *reason);
   }
   co_return Json::object();
@@ -225,7 +225,8 @@ AdminCommand make_status_command() {
 
 AdminCommand make_check_ready_command() {
   return {.name = "check-ready",
-          .description = "Fail unless this node serves clients and has all of its data",
+          .description =
+              "Fail unless this node serves clients, has all of its data and can store writes",
           .execute = execute_check_ready,
           .format_result = [](const Json&) { return std::string("The node is ready.\n"); }};
 }
@@ -233,9 +234,10 @@ AdminCommand make_check_ready_command() {
 AdminCommand make_check_safe_to_stop_command() {
   return {.name = "check-safe-to-stop",
           .description = "Fail unless every quorum remains available without this node",
-          .parameters = {{"allow_local_quorum_outage",
-                          "Disregard LOCAL_QUORUM in a datacenter with one or two replicas",
-                          AdminParameter::Kind::flag}},
+          .parameters =
+              {{"allow_local_quorum_outage",
+                "Disregard LOCAL_QUORUM with one or two local replicas, and LOCAL_ONE with one",
+                AdminParameter::Kind::flag}},
           .execute = execute_check_safe_to_stop,
           .format_result = format_safe_to_stop};
 }

@@ -89,7 +89,8 @@ std::string format_table_coverage(const Json& entry) {
   }
   if (const Json outdated = entry.value("outdated_snapshots", Json::array()); !outdated.empty()) {
     text += format_names("  These snapshots may lack deletions that others had purged", outdated) +
-            "    Deleted rows or elements of overwritten collections may have returned. Unless the "
+            "    Deleted rows, values or elements of overwritten collections may have returned. "
+            "Unless the "
             "table had no deletions or overwrites, TRUNCATE it, and restore only the other "
             "snapshots, or another backup.\n";
   }
@@ -115,10 +116,13 @@ std::string format_coverage(const Json& result) {
 }
 
 Task<Result<Json>> execute_restore(AdminCall& call) {
-  RestoreRequest request{
-      call.arguments.at("name"),    get_table_selection(call),
-      find_argument(call, "into"),  call.arguments.contains("skip_missing_columns"),
-      make_progress_listener(call), call.arguments.contains("include_damaged_spans")};
+  RestoreRequest request{call.arguments.at("name"),
+                         get_table_selection(call),
+                         find_argument(call, "into"),
+                         call.arguments.contains("skip_missing_columns"),
+                         make_progress_listener(call),
+                         call.arguments.contains("include_damaged_spans"),
+                         call.arguments.contains("allow_purged_deletions")};
   CO_ASSIGN_OR_RETURN(const RestoreSummary summary,
                       co_await restore_snapshot(call.node, std::move(request)));
   CO_ASSIGN_OR_RETURN(Json result, co_await describe_coverage(call.node, summary.targets));
@@ -143,7 +147,8 @@ std::string format_restore(const Json& result) {
          format_names("NOT restored, because these columns are missing",
                       result.at("skipped_columns")) +
          (result.value("has_skipped_damaged_spans", false)
-              ? "NOT restored: the token spans in which the snapshot's node had lost data, because "
+              ? "NOT restored: the token spans in which the snapshot's node had lost data or was "
+                "no replica, because "
                 "they may hold deleted rows. If the other replicas' snapshots are lost or damaged "
                 "too, use --include-damaged-spans.\n"
               : "");
@@ -185,6 +190,9 @@ AdminCommand make_restore_command() {
                       AdminParameter::Kind::flag},
                      {"include_damaged_spans",
                       "Also write rows whose deletions the snapshot's node may have lost",
+                      AdminParameter::Kind::flag},
+                     {"allow_purged_deletions",
+                      "Restore even if rows whose deletions the target has purged may return",
                       AdminParameter::Kind::flag}},
       .execute = execute_restore,
       .format_result = format_restore};

@@ -23,6 +23,8 @@ namespace {
 constexpr RecordFormat kStateFormat{"WCDROPPD", 4};
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
+constexpr Duration kWitnessRetryDelay = 1s;
+constexpr Duration kObservationTimeout = 3s;
 
 // Returns the ids in ascending order.
 std::vector<TableId> list_table_ids(const Schema& schema) {
@@ -108,6 +110,11 @@ size_t DroppedTableService::count_pending_snapshots() const {
                                [](const auto& table) { return table.schema != nullptr; });
 }
 
+std::optional<NodeId> DroppedTableService::find_awaited_witness() const {
+  if (awaited_witnesses_.empty()) return std::nullopt;
+  return awaited_witnesses_.begin()->second;
+}
+
 Task<Result<>> DroppedTableService::start_service() {
   Result<State> state = co_await load_record_file<State>(kStateFormat, get_state_path());
   if (state) {
@@ -158,6 +165,11 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
       state_.tables.push_back(
           describe_dropped_table(*keyspace, remove_dropped_columns(table, schema), drop_time));
       state_.tables.back().intact_placement_epoch = intact_epoch;
+      // Until the service has started, the verification may have been of a schema without the
+      // table.
+      if (!startup_losses_ && node_.get_services().recovery->get_status().is_verified) {
+        verified_table_ids_.insert(table->table_id);
+      }
       for (const convergence::Loss& loss :
            node_.get_services().recovery->get_context().state.losses) {
         apply_loss(state_.tables.back(), loss);
@@ -208,20 +220,59 @@ Task<> DroppedTableService::run_snapshot_loop() {
       Result<> result;
       if (get_expiry_time(table) <= node_.get_services().purge->get_clock().get_seconds()) {
         result = co_await delete_expired_snapshot(table);
-      } else if (table.schema) {
+      } else if (table.schema && co_await consult_witnesses(table)) {
         result = co_await write_pending_snapshot(table.table_id);
       }
       if (!result) {
         log_warning("snapshot {}, will retry: {}", table.snapshot_name, result.error().message);
       }
     }
-    Duration delay = kSnapshotRetryDelay;
+    const auto is_finished = [&](TableId table_id) {
+      const auto table = std::ranges::find(state_.tables, table_id, &DroppedTable::table_id);
+      return table == state_.tables.end() || table->schema == nullptr;
+    };
+    std::erase_if(verified_table_ids_, is_finished);
+    std::erase_if(awaited_witnesses_, [&](const auto& entry) { return is_finished(entry.first); });
+    Duration delay = awaited_witnesses_.empty() ? kSnapshotRetryDelay : kWitnessRetryDelay;
     for (const DroppedTable& table : state_.tables) {
       const WallSeconds remaining_seconds = get_expiry_time(table) - get_wall_seconds();
       delay = std::min<Duration>(delay, std::max<WallSeconds>(remaining_seconds, 1) * 1s);
     }
     co_await has_new_tables_.wait_for(delay);
   }
+}
+
+// The verification at the start covers only the tables that still exist. A replica that has taken
+// part in a purge after the time of an old disk has also seen a later position of that disk.
+Task<bool> DroppedTableService::consult_witnesses(const DroppedTable& table) {
+  if (verified_table_ids_.contains(table.table_id)) co_return true;
+  convergence::RecoveryContext& recovery = node_.get_services().recovery->get_context();
+  const auto metadata = node_.get_services().cluster->get_metadata();
+  // This avoids a placement of each table in each second of an outage.
+  if (const auto awaited = awaited_witnesses_.find(table.table_id);
+      awaited != awaited_witnesses_.end() &&
+      metadata->get_node(awaited->second).state == cluster::MemberState::normal &&
+      !node_.get_services().cluster->is_node_up(awaited->second)) {
+    co_return false;
+  }
+  const SnapshotOrigin origin = co_await describe_origin(*metadata, *table.schema, "", 0);
+  for (const NodeId peer : list_other_replicas(origin)) {
+    const auto has_observed_boot = [&] {
+      const auto boots = recovery.state.boots_by_witness.find(metadata->get_node(peer).host_id);
+      return boots != recovery.state.boots_by_witness.end() &&
+             boots->second.second == recovery.state.boots.back().boot_id;
+    };
+    if (!has_observed_boot() && node_.get_services().cluster->is_node_up(peer)) {
+      // Its handler first observes this node.
+      const convergence::DeliveryWaitRequest request{.peer = origin.node_id, .is_log_only = true};
+      std::ignore = co_await recovery.call_node(peer, request, kObservationTimeout);
+    }
+    if (has_observed_boot()) continue;
+    awaited_witnesses_[table.table_id] = peer;
+    co_return false;
+  }
+  awaited_witnesses_.erase(table.table_id);
+  co_return true;
 }
 
 Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,6 +45,8 @@ class DroppedTableService {
 
   const std::vector<DroppedTable>& get_tables() const { return state_.tables; }
   size_t count_pending_snapshots() const;
+  // A node that a pending snapshot waits for, because only it may know of a rollback of this disk.
+  std::optional<NodeId> find_awaited_witness() const;
   // The losses of data that recovery has recorded since the service started.
   uint64_t get_loss_count() const { return loss_count_; }
   WallSeconds get_expiry_time(const DroppedTable& table) const;
@@ -65,6 +69,8 @@ class DroppedTableService {
   // Saves the state and passes it to the stores, after each change.
   Task<> run_publication_loop();
   Task<> run_snapshot_loop();
+  // Returns true once a rollback of this disk from before the drop of `table` would be known.
+  Task<bool> consult_witnesses(const DroppedTable& table);
   Task<Result<>> write_pending_snapshot(TableId table_id);
   Task<Result<>> delete_expired_snapshot(const DroppedTable& table);
   std::string get_state_path() const;
@@ -72,6 +78,9 @@ class DroppedTableService {
   Node& node_;
   State state_;
   uint64_t loss_count_ = 0;
+  // The pending tables that were dropped after this process had its disk verified.
+  std::set<TableId> verified_table_ids_;
+  std::map<TableId, NodeId> awaited_witnesses_;
   // Present until `state_` is loaded.
   std::optional<std::vector<convergence::Loss>> startup_losses_;
   Event has_unpublished_change_;

@@ -9,6 +9,7 @@
 #include "server/backup/partition_converter.h"
 #include "server/backup/restore_ledger.h"
 #include "server/backup/snapshot_format.h"
+#include "server/backup/snapshot_horizons.h"
 #include "server/node.h"
 #include "storage/table_archive.h"
 
@@ -161,20 +162,45 @@ bool should_retry(const Error& error, MonotonicTime start_time) {
   return get_monotonic_time() - start_time < (is_busy ? kBusyRetryTimeout : kFailureRetryTimeout);
 }
 
+// Repeats `call`, which returns a Task<Result<T>> and needs all replicas.
+template <typename Call>
+std::invoke_result_t<Call> call_replicas_with_retries(Call call) {
+  for (const MonotonicTime start_time = get_monotonic_time();;) {
+    auto result = co_await call();
+    if (result) co_return result;
+    if (!should_retry(result.error(), start_time)) {
+      co_return make_error(result.error().code, "a restore needs all replicas: {}",
+                           result.error().message);
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
 // An expired cell must not be purged before the versions that it hides arrive from another node's
 // snapshot. Returns the result of PurgeService::hold_tables().
 Task<Result<WallSeconds>> hold_purging(CoreServices& services, const TableList& tables) {
   std::vector<TableId> table_ids;
   for (const auto& table : tables) table_ids.push_back(table->table_id);
-  for (const MonotonicTime start_time = get_monotonic_time();;) {
-    const Result<WallSeconds> min_expiry = co_await services.purge->hold_tables(table_ids);
-    if (min_expiry) co_return min_expiry;
-    if (!should_retry(min_expiry.error(), start_time)) {
-      co_return make_error(min_expiry.error().code, "a restore needs all replicas: {}",
-                           min_expiry.error().message);
-    }
-    co_await sleep_for(kRetryDelay);
+  co_return co_await call_replicas_with_retries(
+      [&] { return services.purge->hold_tables(table_ids); });
+}
+
+Task<Result<>> check_no_deletion_is_purged(Node& node, const SnapshotOrigin& origin,
+                                           const RestoreTargets& targets, const TableList& tables) {
+  CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await call_replicas_with_retries([&] {
+                        return fetch_purge_state(node, tables);
+                      }));
+  for (const auto& [source_id, target] : targets) {
+    co_await yield_if_needed();
+    if (!may_have_purged_deletions(node, state, origin, *target.source, *target.table)) continue;
+    co_return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: table {} may have purged deletions that followed the snapshot "
+        "(gc_grace_seconds={}), so deleted data would return; TRUNCATE it first, restore --into a "
+        "new table, or accept that with --allow-purged-deletions",
+        format_table_name(*target.table), target.table->options.gc_grace_seconds);
   }
+  co_return Result<>();
 }
 
 // Restores data files on the current core.
@@ -356,6 +382,9 @@ RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTarge
 Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request) {
   const std::string& data_directory = node.get_configuration().data_directory;
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot(data_directory, request.name));
+  if (std::optional<SnapshotOrigin>& origin = snapshot.manifest.origin) {
+    estimate_final_horizons(node, snapshot.manifest.schema, *origin);
+  }
   CO_ASSIGN_OR_RETURN(const auto chain, co_await load_chain(data_directory, std::move(snapshot)));
   const SnapshotManifest& manifest = chain[0].manifest;
   RestoreSummary summary{chain[0].directory};
@@ -363,6 +392,10 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
       const RestoreTargets targets,
       match_tables(manifest, *node.get_services().cluster->get_metadata(), request, summary));
   for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
+  if (manifest.origin && !request.allows_purged_deletions) {
+    CO_RETURN_IF_ERROR(
+        co_await check_no_deletion_is_purged(node, *manifest.origin, targets, summary.targets));
+  }
 
   RestoreLedger& ledger = node.get_restore_ledger();
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));

@@ -19,6 +19,7 @@ struct RestoreRequest {
   bool skips_missing_columns = false;
   ProgressListener report_progress;
   bool includes_damaged_spans = false;  // See SnapshotOrigin::is_damaged_token().
+  bool allows_purged_deletions = false;
 };
 
 struct RestoreSummary {
@@ -34,7 +35,8 @@ struct RestoreSummary {
 // records that in the node's RestoreLedger. It may be repeated. It runs on core 0 of a node that
 // serves, and uses all cores.
 // Errors: invalid_argument, not_found: a table or a file is missing or differs, or a value is too
-//         large. conflict: a table was changed meanwhile. Those of the files and the coordinator.
+//         large. conflict: a table was changed meanwhile, or may have purged deletions of the
+//         snapshot's rows. Those of the files and the coordinator.
 Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request);
 
 }  // namespace widecore::server

@@ -148,29 +148,36 @@ bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time)
   return false;
 }
 
+// Whether one statement can write both a tombstone and a value to a row: a null beside another
+// column, or the overwrite of a multi-cell value.
+bool can_mix_tombstones_and_values(const RestoredTable& restored, const TableSchema& target) {
+  size_t column_count = 0;
+  for (const auto& [id, source] : restored.source_columns) {
+    const ColumnSchema* column = target.find_column(source.name);
+    if (!source.is_restored || column == nullptr) continue;
+    if (column->type.is_multi_cell() || ++column_count > 1) return true;
+  }
+  return false;
+}
+
 // A caught-up snapshot of the backup lacks only deletions from after `backup_microseconds`, which a
-// restore need not have. But the overwrite of a multi-cell value is a deletion and new cells, which
-// without it would merge with the earlier value.
+// restore need not have, unless it has the values of the same statement.
 Task<std::vector<std::string>> list_outdated_snapshots(
     const std::vector<Contribution>& contributions, const std::map<NodeId, Contribution>& backup,
     int64_t backup_microseconds, const TableSchema& target) {
   std::set<std::string> descriptions;
   for (const Contribution& snapshot : contributions) {
     const SnapshotOrigin& origin = *snapshot.origin;
-    const bool needs_later_deletions =
-        origin.start_microseconds < backup_microseconds ||
-        std::ranges::any_of(
-            snapshot.table->source_columns,
-            [&](const auto& entry) {
-              const ColumnSchema* column = target.find_column(entry.second.name);
-              return entry.second.is_restored && column != nullptr && column->type.is_multi_cell();
-            });
+    const bool needs_later_deletions = origin.start_microseconds < backup_microseconds ||
+                                       can_mix_tombstones_and_values(*snapshot.table, target);
     for (const ReplicatedRange& range : snapshot.placement->ranges) {
       co_await yield_if_needed();
       if (range.is_caught_up && !needs_later_deletions) continue;
       const int64_t time = range.delivered_time.value_or(origin.start_microseconds / 1'000'000);
       const auto lacks_tombstones = [&](const auto& entry) {
         const SnapshotOrigin& other = *entry.second.origin;
+        // No write follows a drop, however late a node learns of it.
+        if (origin.is_automatic() && other.is_automatic()) return false;
         return (other.node_id != origin.node_id ||
                 other.start_microseconds != origin.start_microseconds) &&
                may_have_purged(entry.second, range.span, time);

@@ -57,8 +57,8 @@ class CoreSnapshotWriter {
   Task<Result<convergence::DataChunk>> read_chunk(convergence::ChunkBounds bounds) {
     const MonotonicTime deadline = get_monotonic_time() + kQuarantineTimeout;
     while (true) {
-      auto chunk = co_await load_chunk(*services_.store, *services_.purge_gate, bounds,
-                                       kRecordBytes, policy_, kRowPartBytes);
+      auto chunk = co_await load_chunk(*services_.store, services_.purge_gate->get_frozen_gate(),
+                                       bounds, kRecordBytes, policy_, kRowPartBytes);
       if (chunk || chunk.error().code != ErrorCode::corruption || policy_ == LostSpanPolicy::fail ||
           get_monotonic_time() >= deadline) {
         co_return chunk;
@@ -370,18 +370,13 @@ bool is_automatic_snapshot(const SnapshotManifest& manifest, const DroppedTable&
   if (!origin) return table.schema == nullptr;
   return origin->cluster_id == metadata.get_topology().cluster_id &&
          origin->node_id == metadata.get_local_node_id() && origin->name == table.snapshot_name &&
-         (origin->start_microseconds + 1) % kMicrosecondsPerSecond == 0;
+         origin->is_automatic();
 }
 
 }  // namespace
 
 Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request) {
   const Semaphore::Permit permit = co_await node.get_snapshot_mutex().acquire();
-  CO_ASSIGN_OR_RETURN(
-      const std::string directory,
-      get_snapshot_directory(node.get_configuration().data_directory, request.name));
-  CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
-  if (is_present) co_return make_error(ErrorCode::already_exists, "{} already exists", directory);
   CoreServices& services = node.get_services();
   // A node that has missed a DROP would save the dropped data.
   const Result<> caught_up = co_await services.cluster->catch_up_with_log();
@@ -391,6 +386,13 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
                          "--allow-stale-schema saves its data anyway",
                          caught_up.error().message);
   }
+  const int64_t start_microseconds = get_wall_microseconds();
+  const std::string name =
+      request.name.value_or(std::to_string(start_microseconds / kMicrosecondsPerSecond));
+  CO_ASSIGN_OR_RETURN(const std::string directory,
+                      get_snapshot_directory(node.get_configuration().data_directory, name));
+  CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
+  if (is_present) co_return make_error(ErrorCode::already_exists, "{} already exists", directory);
   const uint64_t loss_count = node.get_dropped_tables().get_loss_count();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
   Snapshot snapshot{directory};
@@ -399,18 +401,20 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
                       select_tables(metadata->get_schema(), request.selection, "the cluster"));
   CO_RETURN_IF_ERROR(co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema));
   SnapshotOrigin& origin = manifest.origin.emplace(
-      co_await describe_origin(*metadata, manifest.schema, request.name, get_wall_microseconds()));
+      co_await describe_origin(*metadata, manifest.schema, name, start_microseconds));
   origin.is_intact &= caught_up.has_value();
   std::optional<Snapshot> base;
   if (request.base_name) {
     CO_ASSIGN_OR_RETURN(base, co_await attach_base(node, *request.base_name, origin, manifest));
   }
 
+  co_await run_on_all_cores([&] { node.get_services().purge_gate->freeze_horizons(); });
+  record_final_horizons(node, manifest.schema, origin);
   co_await record_delivered_times(node, origin);
   ProgressCounter progress(request.report_progress);
   Result<> result = co_await write_content_files(node, snapshot, base ? &*base : nullptr,
                                                  LostSpanPolicy::fail, progress);
-  record_final_horizons(node, manifest.schema, origin);
+  co_await run_on_all_cores([&] { node.get_services().purge_gate->unfreeze_horizons(); });
   if (result) result = co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema);
   if (result) result = co_await write_snapshot_manifest(snapshot);
   CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));

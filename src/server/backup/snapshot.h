@@ -14,7 +14,7 @@ class Node;
 struct DroppedTable;
 
 struct SnapshotRequest {
-  std::string name;
+  std::optional<std::string> name;  // The default is the Unix time of the start.
   TableSelection selection;
   std::optional<std::string> base_name;  // Makes the snapshot incremental.
   ProgressListener report_progress;

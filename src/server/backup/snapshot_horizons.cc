@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
+#include "convergence/purge/purge_messages.h"
 #include "convergence/recovery/recovery_service.h"
 #include "server/backup/table_selection.h"
 #include "server/node.h"
@@ -13,10 +14,10 @@ namespace widecore::server {
 namespace {
 
 constexpr Duration kDeliveryTimeout = 8s;
+constexpr Duration kStateTimeout = 10s;
 
 // Returns true if the local node has every write that `holder` had at the call.
 Task<bool> check_delivery(CoreServices& services, NodeId holder, NodeId local_id) {
-  if (holder == local_id) co_return true;
   if (!services.cluster->is_node_up(holder)) co_return false;
   const auto losses = co_await services.recovery->get_context().call_node(
       holder, convergence::DeliveryWaitRequest{.peer = local_id}, kDeliveryTimeout);
@@ -35,27 +36,26 @@ std::pair<WallSeconds, WallSeconds> find_horizon_bounds(Node& node, storage::Tok
   return bounds;
 }
 
+WallSeconds subtract_margins(Node& node, const SnapshotOrigin& origin, int margin_count) {
+  return std::max<int64_t>(0, origin.start_microseconds / 1'000'000 -
+                                  margin_count * node.get_configuration().purge_margin_s.count());
+}
+
 }  // namespace
 
 Task<> record_delivered_times(Node& node, SnapshotOrigin& origin) {
-  std::set<NodeId> holders;
-  for (const auto& [keyspace, placement] : origin.placements) {
-    for (const ReplicatedRange& range : placement.ranges) {
-      holders.insert(range.replicas.begin(), range.replicas.end());
-    }
-  }
+  const std::set<NodeId> holders = list_other_replicas(origin);
   std::vector<Task<bool>> checks;
   checks.reserve(holders.size());
   for (const NodeId holder : holders) {
     checks.push_back(check_delivery(node.get_services(), holder, origin.node_id));
   }
-  std::map<NodeId, bool> has_delivered;
+  std::map<NodeId, bool> has_delivered = {{origin.node_id, true}};
   auto holder = holders.begin();
   for (const bool result : co_await when_all(std::move(checks))) has_delivered[*holder++] = result;
 
   // The coordinator of a later write may have a clock that is slow by the margin.
-  const WallSeconds start_time = std::max<int64_t>(
-      0, origin.start_microseconds / 1'000'000 - node.get_configuration().purge_margin_s.count());
+  const WallSeconds start_time = subtract_margins(node, origin, 1);
   for (auto& [keyspace, placement] : origin.placements) {
     for (ReplicatedRange& range : placement.ranges) {
       range.is_caught_up =
@@ -78,6 +78,71 @@ void record_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& ori
     origin.gc_grace_seconds[table->table_id] = std::min(
         table->options.gc_grace_seconds, (current ? current : table)->options.gc_grace_seconds);
   }
+}
+
+void estimate_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin) {
+  if (!origin.gc_grace_seconds.empty()) return;
+  for (auto& [keyspace, placement] : origin.placements) {
+    for (ReplicatedRange& range : placement.ranges) {
+      range.final_horizon = subtract_margins(node, origin, 2);
+    }
+  }
+  for (const auto& table : list_tables(schema)) {
+    origin.gc_grace_seconds[table->table_id] = table->options.gc_grace_seconds;
+  }
+}
+
+Task<Result<convergence::PurgeState>> fetch_purge_state(Node& node, const TableList& tables) {
+  CoreServices& services = node.get_services();
+  const auto metadata = services.cluster->get_metadata();
+  std::set<const ReplicaMap*> replica_maps;
+  for (const auto& table : tables) {
+    if (const auto map = metadata->find_replica_map(table->keyspace))
+      replica_maps.insert(map.get());
+  }
+  std::set<NodeId> replicas;
+  for (const ReplicaMap* replica_map : replica_maps) {
+    for (const Token token : replica_map->get_ring().get_tokens()) {
+      std::ranges::copy(replica_map->get_replicas(token), std::inserter(replicas, replicas.end()));
+    }
+    co_await yield_if_needed();
+  }
+  replicas.erase(metadata->get_local_node_id());
+  convergence::PurgeState merged = services.purge_gate->get_state();
+  for (const NodeId replica : replicas) {
+    CO_ASSIGN_OR_RETURN(const std::optional<convergence::PurgeState> state,
+                        co_await services.rpc->call(metadata->get_node(replica).get_endpoint(),
+                                                    convergence::PurgeStateRequest(),
+                                                    get_monotonic_time() + kStateTimeout));
+    if (state) merged.merge_from(*state);
+  }
+  co_return merged;
+}
+
+bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
+                               const SnapshotOrigin& origin, const TableSchema& source,
+                               const TableSchema& target) {
+  const auto placement = origin.placements.find(source.keyspace);
+  if (placement == origin.placements.end()) return false;
+  const Uuid& cluster_id = node.get_services().cluster->get_metadata()->get_topology().cluster_id;
+  const bool is_own_table = origin.cluster_id == cluster_id && source.table_id == target.table_id;
+  WallSeconds grace = target.options.gc_grace_seconds;
+  if (is_own_table) {
+    grace = std::min<WallSeconds>(grace, source.options.gc_grace_seconds);
+  } else if (!state.has_hold_time(target.table_id)) {
+    return false;
+  }
+  return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
+    const WallSeconds time = range.delivered_time.value_or(subtract_margins(node, origin, 1));
+    const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
+      return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
+    };
+    // A table under the hold of an earlier restore has purged nothing since that restore.
+    return std::ranges::any_of(
+        state.list_matching_spans(state, range.span, is_purged), [&](storage::TokenSpan span) {
+          return is_own_table || state.get_purge_horizon(target.table_id, span.first, grace) != 0;
+        });
+  });
 }
 
 }  // namespace widecore::server

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "convergence/purge/purge_state.h"
 #include "runtime/task.h"
 #include "server/backup/snapshot_origin.h"
+#include "server/backup/table_selection.h"
 
 // One replica may purge a deletion that another replica's snapshot lacks. These functions record
 // what reveals that at a restore. They run on core 0.
@@ -13,8 +15,21 @@ class Node;
 // few seconds at most for the other replicas to deliver their writes.
 Task<> record_delivered_times(Node& node, SnapshotOrigin& origin);
 
-// Sets final_horizon of each range, and gc_grace_seconds of the tables of `schema`. Call it after
-// all data was read.
+// Sets final_horizon of each range, and gc_grace_seconds of the tables of `schema`. Call it once
+// all cores have frozen their horizons for the snapshot.
 void record_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin);
+
+// For an automatic snapshot, or one of an earlier release, sets what record_final_horizons() would
+// have set at its start, at most.
+void estimate_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin);
+
+// Merges the purge states of the replicas of `tables`. Errors: those of a call.
+Task<Result<convergence::PurgeState>> fetch_purge_state(Node& node, const TableList& tables);
+
+// Whether, by `state`, `target` may have purged a deletion of rows that the snapshot has of
+// `source`. It knows of such rows in the snapshot's own table, and in one that has had a restore.
+bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
+                               const SnapshotOrigin& origin, const TableSchema& source,
+                               const TableSchema& target);
 
 }  // namespace widecore::server

@@ -31,9 +31,24 @@ bool SnapshotOrigin::is_damaged_token(std::string_view keyspace, Token token) co
     return span.first <= token && token <= span.last;
   };
   const auto placement = placements.find(keyspace);
-  if (placement == placements.end() || std::ranges::none_of(lost_spans, has_token)) return false;
-  const ReplicatedRange* range = find_range(placement->second, token);
-  return range != nullptr && range->replicas.size() > 1;
+  if (placement == placements.end()) return false;
+  if (const ReplicatedRange* range = find_range(placement->second, token)) {
+    return range->replicas.size() > 1 && std::ranges::any_of(lost_spans, has_token);
+  }
+  // Without replication, the node may have the only copy of a range that has left it.
+  const std::vector<ReplicatedRange>& ranges = placement->second.ranges;
+  return !ranges.empty() && ranges.front().replicas.size() > 1;
+}
+
+std::set<NodeId> list_other_replicas(const SnapshotOrigin& origin) {
+  std::set<NodeId> replicas;
+  for (const auto& [keyspace, placement] : origin.placements) {
+    for (const ReplicatedRange& range : placement.ranges) {
+      replicas.insert(range.replicas.begin(), range.replicas.end());
+    }
+  }
+  replicas.erase(origin.node_id);
+  return replicas;
 }
 
 Task<SnapshotOrigin> describe_origin(const cluster::ClusterMetadata& metadata, const Schema& schema,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,9 +51,15 @@ struct SnapshotOrigin {
   // Whether the node's rows of `token` belong in no backup: it was no replica, so it did not get
   // their deletions. A node that is not intact may hold the last copy of a range that has left it.
   bool is_foreign_token(std::string_view keyspace, Token token) const;
-  // Whether the node may have lost a deletion of `token` that the other replicas have purged.
+  // Whether the node may have lost, or never got, a deletion of `token` that other replicas have
+  // purged.
   bool is_damaged_token(std::string_view keyspace, Token token) const;
+  // Whether a DROP or TRUNCATE made the snapshot, which dates it to the end of a second.
+  bool is_automatic() const { return (start_microseconds + 1) % 1'000'000 == 0; }
 };
+
+// The nodes that share a range with the snapshot's node.
+std::set<NodeId> list_other_replicas(const SnapshotOrigin& origin);
 
 // Describes the local node's part of the keyspaces of `schema`, which need not exist any more.
 Task<SnapshotOrigin> describe_origin(const cluster::ClusterMetadata& metadata, const Schema& schema,

@@ -75,5 +75,22 @@ TEST_F(FormerReplicaTest, ErasureLeavesNoValue) {
   EXPECT_THAT(list_files_with_values("/data"), testing::IsEmpty());
 }
 
+TEST_F(FormerReplicaTest, DamagedSnapshotRevivesNoRow) {
+  store_and_delete_foreign_rows();
+  simulation_.run_for(30s);
+  run_on_all_nodes("compact");
+  cluster_.isolate_node(0);
+  simulation_.run_for(10s);
+  run_on_all_nodes("snapshot", {{"name", "backup"}, {"allow_stale_schema", "true"}});
+  cluster_.end_isolations();
+  simulation_.run_for(10s);
+  execute_queries({"TRUNCATE ks.t"});
+  EXPECT_EQ(run_command(0, "restore", {{"name", "backup"}}).value().at("has_skipped_damaged_spans"),
+            true);
+  EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::IsEmpty());
+  ASSERT_OK(run_command(0, "restore", {{"name", "backup"}, {"include_damaged_spans", "true"}}));
+  EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::Not(testing::IsEmpty()));
+}
+
 }  // namespace
 }  // namespace widecore::server

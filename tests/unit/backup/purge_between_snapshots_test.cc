@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "convergence/purge/purge_service.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -18,6 +21,11 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
   }
   void take_snapshot(size_t index) {
     ASSERT_OK(run_command(index, "snapshot", {{"name", "backup"}}));
+  }
+  void purge_row() {
+    execute_queries({"DELETE FROM ks.t WHERE k = 1"});
+    simulation_.run_for(20s);
+    run_on_all_nodes("compact");
   }
   // Node 2 already has its snapshot.
   void finish_backup_after_purge_and_restore() {
@@ -72,6 +80,102 @@ TEST_F(PurgeBetweenSnapshotsTest, RestoreOverAnEarlierBackupIsNotComplete) {
   finish_backup_after_purge_and_restore();
   run_on_all_nodes("restore", {{"name", "earlier"}});
   EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage));
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, StatementWithoutItsNullIsNotComplete) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0",
+                   "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});
+  take_snapshot(2);
+  execute_queries({"UPDATE ks.t SET a = 2, b = null WHERE k = 1"});
+  finish_backup_after_purge_and_restore();
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage));
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, SlowSnapshotsThatStartTogetherKeepTheirTombstones) {
+  create_table(200, 50'000);
+  // The slow snapshots read this table last.
+  execute_queries(
+      {"CREATE TABLE ks.u (k int PRIMARY KEY, a int, b int, s set<int>) WITH gc_grace_seconds = 0",
+       "INSERT INTO ks.u (k, a, b, s) VALUES (1, 1, 1, {1})"});
+  run_on_all_nodes("compact");
+  take_snapshot(2);
+  int finished_count = 0;
+  for (const size_t index : {0, 1}) {
+    cluster_.get_machine(index).get_disk().get_options().max_latency = 100ms;
+    cluster_.get_client_machine().spawn_task([&, index]() -> Task<> {
+      AdminArguments arguments = {{"name", "backup"}};
+      EXPECT_OK(co_await call_command(index, "snapshot", arguments));
+      ++finished_count;
+    });
+  }
+  simulation_.run_for(500ms);
+  execute_queries({"UPDATE ks.u SET a = 2, b = null, s = {2} WHERE k = 1"});
+  simulation_.run_for(8s);
+  for (const size_t index : {0, 1}) ASSERT_OK(run_command(index, "compact"));
+  ASSERT_EQ(finished_count, 0);
+  ASSERT_TRUE(simulation_.run_until([&] { return finished_count == 2; }, 5min));
+  for (const size_t index : {0, 1}) {
+    cluster_.get_machine(index).get_disk().get_options().max_latency = 100us;
+  }
+  execute_queries({"TRUNCATE ks.u"});
+  run_on_all_nodes("restore", {{"name", "backup"}, {"table", "ks.u"}});
+  EXPECT_THAT(select_rows("SELECT JSON * FROM ks.u"),
+              ElementsAre(R"({"k": 1, "a": 2, "b": null, "s": [2]})"));
+  EXPECT_EQ(get_command_error(0, "check-restore", {{"table", "ks.u"}}), "");
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, BackupUnderTheSnapshotOfALaterTruncateIsNotComplete) {
+  create_row();
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  purge_row();
+  execute_queries({"TRUNCATE ks.t"});
+  simulation_.run_for(5s);
+  run_on_all_nodes("restore", {{"name", "dropped-ks-t-1"}});
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage));
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, RestoreIntoTheLiveTableReturnsNoPurgedRow) {
+  create_row();
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  purge_row();
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}}),
+              HasSubstr("--allow-purged-deletions"));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+  run_on_all_nodes("restore", {{"name", "backup"}, {"allow_purged_deletions", "true"}});
+  EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(1));
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow) {
+  create_row();
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  execute_queries({"TRUNCATE ks.t"});
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  execute_queries({"DELETE FROM ks.t WHERE k = 1"});
+  simulation_.run_for(20s);
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  for (const size_t index : {0, 1, 2}) cluster_.get_machine(index).set_clock_skew(25h);
+  for (const size_t index : {0, 1, 2}) {
+    simulation_.run_task(cluster_.get_machine(index), [&] {
+      return cluster_.get_first_core(index).purge->get_clock().reset_offsets();
+    });
+  }
+  purge_row();
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}}),
+              HasSubstr("--allow-purged-deletions"));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+}
+
+// A known issue: nothing records when a table was created or truncated.
+TEST_F(PurgeBetweenSnapshotsTest, KnownIssueFirstRestoreIntoAnotherTableIgnoresItsPurges) {
+  create_row();
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  execute_queries({"TRUNCATE ks.t"});
+  purge_row();
+  std::ignore = run_command(0, "restore", {{"name", "backup"}});
+  const size_t row_count = select_rows(kSelectAll).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 0U), "row_count");
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ TEST_F(RestoreTest, ExpiredVersionDoesNotDeleteOneWithALaterExpiry) {
   take_backup();
   execute_queries({"INSERT INTO ks.t (k, v) VALUES (1, 'a') USING TIMESTAMP 5 AND TTL 1000"});
   simulation_.run_for(20s);
-  restore_backup();
+  run_on_all_nodes("restore", {{"name", "backup"}, {"allow_purged_deletions", "true"}});
   EXPECT_THAT(select_rows(kSelectAll), ElementsAre(R"({"k": 1, "v": "a"})"));
 }
 
@@ -48,7 +48,7 @@ TEST_F(RestoreTest, ExpiredRowIsDeadForAQueryFromBeforeTheRestore) {
   take_backup();
   simulation_.run_for(30s);
   cluster_.get_machine(0).set_clock_skew(-2s);
-  ASSERT_OK(run_command(1, "restore", {{"name", "backup"}}));
+  ASSERT_OK(run_command(1, "restore", {{"name", "backup"}, {"allow_purged_deletions", "true"}}));
   EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
 }
 
@@ -225,6 +225,29 @@ TEST_F(RestoreTest, DefaultNamesFormOneBackupIfSomeAreEqual) {
   EXPECT_OK(run_command(0, "check-restore"));
 }
 
+TEST_F(RestoreTest, DefaultNamesFormOneBackupIfSomeSnapshotsStartLate) {
+  create_table(1);
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 864000"});
+  int finished_count = 0;
+  for (const size_t index : {0, 1}) {
+    cluster_.get_machine(index).spawn_task([&, index]() -> Task<> {
+      const auto permit = co_await cluster_.get_node(index).get_snapshot_mutex().acquire();
+      co_await sleep_for(3s);
+    });
+    cluster_.get_client_machine().spawn_task([&, index]() -> Task<> {
+      EXPECT_OK(co_await call_command(index, "snapshot", {}));
+      ++finished_count;
+    });
+  }
+  ASSERT_TRUE(simulation_.run_until([&] { return finished_count == 2; }, 1min));
+  ASSERT_OK(run_command(2, "snapshot"));
+  for (const size_t index : {0, 1, 2}) {
+    const std::string name = run_command(index, "list-snapshots").value().begin().key();
+    ASSERT_OK(run_command(index, "restore", {{"name", name}}));
+  }
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+}
+
 TEST_F(RestoreTest, EarlierBackupOfTheSameNameDoesNotCompleteATable) {
   create_table(1);
   // A purge between the two backups would make the earlier one outdated.
@@ -276,6 +299,45 @@ TEST_F(RestoreTest, NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable) {
   ASSERT_OK(
       run_command(2, "restore", {{"name", "dropped-ks-t-1"}, {"include_damaged_spans", "true"}}));
   EXPECT_THAT(select_rows("SELECT k FROM ks.t"), SizeIs(100));
+}
+
+class FiveReplicaRestoreTest : public BackupFixture {
+ protected:
+  FiveReplicaRestoreTest() : BackupFixture(5, 5) {}
+};
+
+// Node 2 learns of the drop from node 1, which has forgotten the later states of its disk.
+TEST_F(FiveReplicaRestoreTest, RollbackThatIsNoticedLateRevivesNoRowOfADroppedTable) {
+  create_table(100, 2000);
+  run_on_all_nodes("compact");
+  SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
+  const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
+  execute_queries({"DELETE FROM ks.t WHERE k = 0"});
+  simulation_.run_for(20s);
+  run_on_all_nodes("compact");
+  cluster_.get_machine(2).cut_power();
+  disk.restore_snapshot(old_disk);
+  simulation_.run_for(10s);
+  execute_queries({"DROP TABLE ks.t"});
+  simulation_.run_for(5s);
+  cluster_.get_machine(1).cut_power();
+  cluster_.get_machine(1).get_disk().wipe_contents();
+  cluster_.start_node(1);
+  simulation_.run_for(20s);
+  for (const size_t index : {0, 3, 4}) cluster_.get_machine(index).cut_power();
+  cluster_.start_node(2);
+  simulation_.run_for(30s);
+  const Json snapshots = run_command(2, "list-snapshots").value();
+  EXPECT_EQ(snapshots.at("dropped-ks-t-1").at("state"), "pending");
+  EXPECT_THAT(run_command(2, "status").value().dump(), HasSubstr("has checked its disk"));
+  cluster_.start_all_nodes();
+  simulation_.run_for(30s);
+  create_table(0);
+  simulation_.run_for(30s);
+  for (const size_t index : {0, 2}) {
+    ASSERT_OK(run_command(index, "restore", {{"name", "dropped-ks-t-1"}}));
+  }
+  EXPECT_EQ(select_rows("SELECT k FROM ks.t").size(), 99U);
 }
 
 TEST_F(RestoreTest, CorruptSnapshotOfOneReplicaIsNotComplete) {

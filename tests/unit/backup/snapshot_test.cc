@@ -77,7 +77,7 @@ TEST_F(SnapshotTest, NodeThatMayHaveMissedADropSavesNoIntactSnapshot) {
   run_on_all_nodes("snapshot", {{"name", "backup"}, {"allow_stale_schema", "true"}});
   cluster_.end_isolations();
   simulation_.run_for(10s);
-  run_on_all_nodes("restore", {{"name", "backup"}});
+  run_on_all_nodes("restore", {{"name", "backup"}, {"allow_purged_deletions", "true"}});
   EXPECT_THAT(get_command_error(0, "check-restore"),
               testing::EndsWith(": " + format_ip_address(cluster_.get_machine(2).get_address())));
 }

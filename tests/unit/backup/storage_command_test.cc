@@ -51,10 +51,13 @@ TEST_F(StorageCommandTest, NodeKeepsRunningAfterAFailedLogWrite) {
   ASSERT_TRUE(cluster_.get_machine(0).is_running());
   EXPECT_THAT(run_command(1, "status").value().dump(),
               testing::HasSubstr("cannot write its commit log"));
+  EXPECT_THAT(get_command_error(0, "check-ready"),
+              testing::HasSubstr("cannot write its commit log"));
   EXPECT_OK(send_query("SELECT * FROM ks.t WHERE k = 1"));
   disk_.get_options().write_error_probability = 0;
   simulation_.run_for(5s);
   EXPECT_OK(send_query("DELETE FROM ks.t WHERE k = 0"));
+  EXPECT_OK(run_command(0, "check-ready"));
 }
 
 TEST_F(StorageCommandTest, ErasureMergesTheSnapshotOfALaterTruncate) {
@@ -109,6 +112,22 @@ class SmallFileErasureTest : public BackupFixture {
 
   SimulatedDisk& disk_ = cluster_.get_machine(0).get_disk();
 };
+
+TEST_F(SmallFileErasureTest, ErasureSucceedsAfterAnInterruptedJoin) {
+  create_table(1000, 10'000);
+  run_on_all_nodes("compact");
+  const size_t new_node = cluster_.add_node({});
+  SimulatedMachine& machine = cluster_.get_machine(new_node);
+  const auto get_sent_bytes = [&] {
+    return cluster_.read_metric(0, "widecore_streaming_sent_bytes_total");
+  };
+  ASSERT_TRUE(simulation_.run_until([&] { return get_sent_bytes() > 0; }, 1min));
+  machine.cut_power();
+  start_node(new_node);
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return !get_metadata().get_topology().transition; }, 1min));
+  run_on_all_nodes("erase-deleted-data");
+}
 
 // A known issue: base files are streamed whole, with the rows that other runs delete.
 TEST_F(SmallFileErasureTest, RebuildDuringAnErasureCopiesNoDeletedValue) {

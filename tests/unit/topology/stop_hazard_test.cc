@@ -62,14 +62,30 @@ TEST_F(StopHazardTest, DatacenterWithTwoReplicasKeepsItsQuorum) {
         *machines_[index], [&] { return server::make_check_safe_to_stop_command().execute(call); });
   };
   const server::AdminArguments allows_outage = {{"allow_local_quorum_outage", "true"}};
+  EXPECT_THAT(list_stop_hazards(0), testing::ElementsAre("LOCAL_QUORUM requests in keyspace ks"));
+  EXPECT_THAT(list_stop_hazards(2), testing::ElementsAre("LOCAL_ONE requests in keyspace ks",
+                                                         "LOCAL_QUORUM requests in keyspace ks"));
   for (const size_t index : {0, 2}) {
-    EXPECT_THAT(list_stop_hazards(index),
-                testing::ElementsAre("LOCAL_QUORUM requests in keyspace ks"));
     EXPECT_FALSE(check_stop(index, {}));
     EXPECT_OK(check_stop(index, allows_outage));
   }
   stop_node(1);
   EXPECT_FALSE(check_stop(0, allows_outage));
+}
+
+TEST_F(StopHazardTest, LastOfTwoLocalReplicasIsNeededForLocalOne) {
+  locations_ = {{"a", "r"}, {"a", "r"}, {"b", "r"}, {"b", "r"}, {"b", "r"}};
+  replication_ = {.strategy = ReplicationStrategy::network_topology,
+                  .datacenter_factors = {{"a", 2}, {"b", 3}}};
+  start_cluster({1, 1, 1, 1, 1});
+  simulation_.run_for(10s);
+  stop_node(1);
+  const server::AdminArguments arguments = {{"allow_local_quorum_outage", "true"}};
+  server::AdminCall call{*nodes_[0], arguments};
+  const Result<server::Json> result = simulation_.run_task(
+      *machines_[0], [&] { return server::make_check_safe_to_stop_command().execute(call); });
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("LOCAL_ONE requests in keyspace ks"));
 }
 
 }  // namespace
