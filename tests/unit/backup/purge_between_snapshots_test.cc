@@ -167,7 +167,17 @@ TEST_F(PurgeBetweenSnapshotsTest, RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow)
   EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
 }
 
-// A known issue: nothing records when a table was created or truncated.
+// A known issue: a purged tombstone leaves no trace.
+TEST_F(PurgeBetweenSnapshotsTest, SnapshotsThatStartFarApartAreStillIncompleteWithoutDeletions) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0",
+                   "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});
+  take_snapshot(2);
+  finish_backup_after_purge_and_restore();
+  const std::string error = get_command_error(0, "check-restore");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may lack deletions");
+}
+
+// A known issue: the table looks like one that was never written.
 TEST_F(PurgeBetweenSnapshotsTest, KnownIssueFirstRestoreIntoAnotherTableIgnoresItsPurges) {
   create_row();
   run_on_all_nodes("snapshot", {{"name", "backup"}});
