@@ -91,7 +91,8 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
       request.creation_time,
       nullptr,
       request.schema_epoch.value_or(0),
-      request.is_replay};
+      request.is_replay,
+      request.required_replica_mask};
   ByteReader reader(request.operation);
   if (request.is_write) {
     const Mutation mutation = read_mutation(reader);

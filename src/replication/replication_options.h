@@ -47,6 +47,10 @@ struct RequestOptions {
   uint64_t schema_epoch = 0;
   // Set for a write that completes a logged batch. See MutationStamp::is_replayed.
   bool is_replay = false;
+  // If not 0, the request needs exactly the replicas whose indexes in ReplicaMap::get_replicas()
+  // are set. `consistency` applies instead during a topology change, and on a coordinator of an
+  // earlier release, so it must be at least as strict.
+  uint64_t required_replica_mask = 0;
 };
 
 }  // namespace widecore::replication

@@ -33,6 +33,9 @@ constexpr Duration kReplayDelay = 5s;
 constexpr Duration kArrivalMargin = 60s;
 // Every this many passes reads all rows, which finds those that arrived later still.
 constexpr int kPassesPerFullPass = 120;
+// From this level on, every node takes part in PurgeService::announce_batch_replay(), which a
+// record on a replica that a settling has skipped depends on.
+constexpr uint16_t kSkippedReplicaFeatureLevel = 4;
 
 void append_number_component(ByteBuffer& position, int64_t number) {
   char bytes[sizeof(number)];
@@ -64,11 +67,41 @@ std::vector<std::shared_ptr<const TableSchema>> list_batch_logs(const Schema& sc
   return tables;
 }
 
-// ALL is unavailable in a keyspace that has fewer nodes than its replication factor.
-ConsistencyLevel choose_level_for_all(size_t replica_count) {
+// Makes `options` require all of `replicas` except `skipped_nodes`. ALL is unavailable in a
+// keyspace that has fewer nodes than its replication factor.
+void require_replicas(replication::RequestOptions& options, std::span<const NodeId> replicas,
+                      const std::set<NodeId>& skipped_nodes = {}) {
   constexpr ConsistencyLevel kLevels[] = {ConsistencyLevel::one, ConsistencyLevel::two,
                                           ConsistencyLevel::three};
-  return replica_count <= std::size(kLevels) ? kLevels[replica_count - 1] : ConsistencyLevel::all;
+  options.consistency = !replicas.empty() && replicas.size() <= std::size(kLevels)
+                            ? kLevels[replicas.size() - 1]
+                            : ConsistencyLevel::all;
+  if (replicas.size() > std::numeric_limits<uint64_t>::digits) return;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    options.required_replica_mask |= uint64_t{!skipped_nodes.contains(replicas[index])} << index;
+  }
+}
+
+// A record may have been stored at LOCAL_QUORUM, so each datacenter must keep a majority.
+Result<> check_remaining_quorums(const cluster::ClusterMetadata& metadata,
+                                 const ReplicaMap& replica_map, Token token,
+                                 const std::set<NodeId>& skipped_nodes) {
+  const auto get_datacenter = [&](NodeId node) -> std::string_view {
+    if (replica_map.get_settings().strategy != ReplicationStrategy::network_topology) return {};
+    return metadata.get_node(node).datacenter;
+  };
+  const std::span<const NodeId> replicas = replica_map.get_replicas(token);
+  std::map<std::string_view, int> surplus_counts;
+  for (const NodeId node : replicas) {
+    surplus_counts[get_datacenter(node)] += skipped_nodes.contains(node) ? -1 : 1;
+  }
+  for (const NodeId node : replicas) {
+    if (skipped_nodes.contains(node) && surplus_counts[get_datacenter(node)] <= 0) {
+      return make_error(ErrorCode::unavailable,
+                        "node {} is down, and a batch log has no quorum in its datacenter", node);
+    }
+  }
+  return {};
 }
 
 // The cell and the tombstone of a row have one timestamp, so the tombstone always wins.
@@ -333,6 +366,10 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
     options.creation_time = state.min_replay_time;
     // The mutation's own tombstones already count as repaired.
     options.consistency = ConsistencyLevel::all;
+    if (const auto replicas = replica_map->get_replicas(mutation.key.token);
+        replicas.size() < replica_map->get_settings().get_total_factor()) {
+      require_replicas(options, replicas);
+    }
     co_return co_await coordinator_.write(*replica_map, mutation, options);
   }
   log_warning("discarding a mutation of table {}.{} from a logged batch of time {}: {}",
@@ -402,7 +439,7 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, ConsistencyLevel re
 
 // The read repairs the row to a quorum first, so a replay that has begun is always completed.
 Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
-                                       ConsistencyLevel read_consistency) {
+                                       replication::RequestOptions options) {
   ReadCommand command{.key = {row.table_id, compute_token(row.bucket_key), row.bucket_key},
                       .slice = {.ranges = ranges},
                       .now = get_wall_seconds(),
@@ -410,8 +447,7 @@ Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map
   Result<> status;
   ByteBuffer unread_ranges;
   while (true) {
-    replication::RequestOptions options = make_background_options();
-    options.consistency = read_consistency;
+    options.deadline = get_monotonic_time() + write_timeout_;
     CO_ASSIGN_OR_RETURN(const ReadResult result,
                         co_await coordinator_.read(replica_map, command, options));
     for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
@@ -419,7 +455,7 @@ Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map
       Cell cell;
       if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
       row.position = entry.get_position();
-      const Result<> outcome = co_await replay_batch(row, cell, read_consistency);
+      const Result<> outcome = co_await replay_batch(row, cell, options.consistency);
       if (!outcome) status = outcome;
     }
     if (!result.has_more) co_return status;
@@ -443,10 +479,12 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
         metadata->get_owning_core(node, token) != get_core_id()) {
       continue;
     }
-    Result<> outcome = co_await replay_bucket(row, *replica_map, ranges, ConsistencyLevel::quorum);
+    Result<> outcome = co_await replay_bucket(row, *replica_map, ranges,
+                                              {.consistency = ConsistencyLevel::quorum});
     if (!outcome && outcome.error().code == ErrorCode::unavailable &&
         replica_map->get_settings().datacenter_factors.size() > 1) {
-      outcome = co_await replay_bucket(row, *replica_map, ranges, ConsistencyLevel::local_quorum);
+      outcome = co_await replay_bucket(row, *replica_map, ranges,
+                                       {.consistency = ConsistencyLevel::local_quorum});
     }
     if (!outcome) status = outcome;
     co_await yield_if_needed();
@@ -485,25 +523,32 @@ Task<> BatchLog::replay_periodically() {
   }
 }
 
-// A row that only one replica has may still be replayed, so every replica is fenced and then read.
+// The running replicas are fenced, and then exactly those are read. They meet every quorum, so they
+// have the record of each batch that has begun. is_batch_obsolete() handles any other record.
 Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
   const auto metadata = cluster_.get_metadata();
   const cluster::Epoch topology_epoch = metadata->get_topology().epoch;
   const auto tables = list_batch_logs(metadata->get_schema());
+  const bool may_skip_nodes = metadata->get_schema().feature_level >= kSkippedReplicaFeatureLevel;
   std::set<NodeId> nodes;
+  std::set<NodeId> skipped_nodes;
   for (const auto& table : tables) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     for (int bucket = 0; bucket < kBucketCount; ++bucket) {
-      const auto replicas = replica_map->get_replicas(compute_token(make_bucket_key(bucket)));
-      nodes.insert(replicas.begin(), replicas.end());
+      const Token token = compute_token(make_bucket_key(bucket));
+      for (const NodeId node : replica_map->get_replicas(token)) {
+        if (nodes.contains(node) || skipped_nodes.contains(node)) continue;
+        (may_skip_nodes && !cluster_.is_node_up(node) ? skipped_nodes : nodes).insert(node);
+      }
+      CO_RETURN_IF_ERROR(check_remaining_quorums(*metadata, *replica_map, token, skipped_nodes));
     }
     co_await yield_if_needed();
   }
   CO_ASSIGN_OR_RETURN(time, co_await purge_->fence_writes(std::move(nodes), time, topology_epoch));
   // A record that no settling has read may have appeared. After a topology change, the replicas
   // that know of its replay may no longer be probed.
-  const std::pair changes(purge_->get_probe_change_count(), topology_epoch);
+  const std::tuple changes(purge_->get_probe_change_count(), topology_epoch, skipped_nodes);
   if (std::exchange(settled_changes_, changes) != changes) settled_times_.clear();
 
   std::map<TableId, WallSeconds> settled_times;
@@ -518,10 +563,11 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     for (int bucket = 0; bucket < kBucketCount; ++bucket) {
       RowKey row{table->keyspace, table->table_id, make_bucket_key(bucket)};
-      const size_t replica_count = replica_map->get_replicas(compute_token(row.bucket_key)).size();
-      if (replica_count == 0) continue;
-      CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), *replica_map, ranges,
-                                                choose_level_for_all(replica_count)));
+      const auto replicas = replica_map->get_replicas(compute_token(row.bucket_key));
+      if (replicas.empty()) continue;
+      replication::RequestOptions options;
+      require_replicas(options, replicas, skipped_nodes);
+      CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), *replica_map, ranges, options));
     }
   }
   if (cluster_.get_metadata()->get_topology().epoch != topology_epoch) {

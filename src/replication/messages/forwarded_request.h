@@ -21,8 +21,9 @@ struct ForwardedRequest {
   // Protocol version 1 has neither these members nor the error stale_metadata.
   std::optional<uint64_t> schema_epoch;
   bool is_replay = false;
+  uint64_t required_replica_mask = 0;  // From protocol version 6 on.
   WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, is_write, creation_time,
-                  placement_version, operation, schema_epoch, is_replay)
+                  placement_version, operation, schema_epoch, is_replay, required_replica_mask)
 };
 
 // The first byte of a response. A read result or an error follows. These errors are final, whereas

@@ -24,7 +24,7 @@ Task<Result<ReadResult>> ReadCoalescer::read_coalesced(Reader& reader,
   identity_.clear();
   append_read_command(identity_, command);
   serialize_into(identity_, std::tie(options.consistency, options.has_blocking_read_repair,
-                                     options.schema_epoch));
+                                     options.schema_epoch, options.required_replica_mask));
   const std::shared_ptr<Batch> open_batch = find_batch(reader);
 
   if (open_batch != nullptr) {

@@ -78,10 +78,11 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
     ++send_count;
     // The replica gives up first, so that its replica counts reach the client.
     const Duration timeout = (options.deadline - get_monotonic_time()) / 16 * 15;
-    serialize_into(output,
-                   ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair,
-                                    is_write, options.creation_time, replica_map.get_version(),
-                                    encoded_operation, options.schema_epoch, options.is_replay});
+    serialize_into(
+        output,
+        ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair, is_write,
+                         options.creation_time, replica_map.get_version(), encoded_operation,
+                         options.schema_epoch, options.is_replay, options.required_replica_mask});
   });
   const RoundSettings settings{
       .verb = kForwardVerb,

@@ -18,7 +18,10 @@ class RequestPlanner {
     plan.versions = {replica_map.get_version(), request.schema_epoch};
     RETURN_IF_ERROR(gate_.check_table(key.table_id, plan.versions));
     Result<> status =
-        directory_.plan_request(replica_map, key.token, request.consistency, operation, plan);
+        request.required_replica_mask == 0 || replica_map.get_next_placement() != nullptr
+            ? directory_.plan_request(replica_map, key.token, request.consistency, operation, plan)
+            : directory_.plan_required_replicas(replica_map, key.token,
+                                                request.required_replica_mask, operation, plan);
     if (!status) return metrics_.report_failure(std::move(status.error()));
     if (get_cached_time() < request.deadline) return {};
     return metrics_.report_failure(plan.quorum.describe_failure(operation == Operation::write));

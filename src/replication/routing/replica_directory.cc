@@ -1,5 +1,8 @@
 #include "replication/routing/replica_directory.h"
 
+#include <bit>
+#include <bitset>
+
 namespace widecore::replication {
 namespace {
 
@@ -211,6 +214,23 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
   if (is_joint) [[unlikely]] {
     JointQuorumPlanner(metadata, replica_map, token)
         .require_both_quorums(consistency, operation, plan);
+  }
+  if (!plan.quorum.is_available()) return std::unexpected(plan.quorum.describe_unavailability());
+  return {};
+}
+
+Result<> ReplicaDirectory::plan_required_replicas(const ReplicaMap& replica_map, Token token,
+                                                  uint64_t replica_mask, Operation operation,
+                                                  ReplicaPlan& plan) {
+  RETURN_IF_ERROR(plan_request(replica_map, token, ConsistencyLevel::one, operation, plan));
+  plan.quorum.reset(ConsistencyLevel::all);
+  plan.quorum.add_group(std::popcount(replica_mask));
+  const std::span<const NodeId> replicas = replica_map.get_replicas(token);
+  const std::bitset<64> is_required(replica_mask);
+  for (PlannedReplica& target : plan.replicas) {
+    const size_t index = std::ranges::find(replicas, target.node) - replicas.begin();
+    target.group = index < is_required.size() && is_required[index] ? 0 : Quorum::kNoGroup;
+    target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
   }
   if (!plan.quorum.is_available()) return std::unexpected(plan.quorum.describe_unavailability());
   return {};

@@ -109,6 +109,9 @@ class ReplicaDirectory {
   // Errors: unavailable. invalid_argument: `consistency` does not apply to `operation`.
   Result<> plan_request(const ReplicaMap& replica_map, Token token, ConsistencyLevel consistency,
                         Operation operation, ReplicaPlan& plan);
+  // Like plan_request(), for a RequestOptions::required_replica_mask.
+  Result<> plan_required_replicas(const ReplicaMap& replica_map, Token token, uint64_t replica_mask,
+                                  Operation operation, ReplicaPlan& plan);
 
  private:
   struct TableEntry {

@@ -51,11 +51,11 @@ class BatchPurgeTest : public testing::Test {
     simulation_.run_for(60s);
   }
 
-  void create_keyspace(std::string_view name) {
+  void create_keyspace(std::string_view name, int replication_factor = 3) {
     ASSERT_OK(execute_query(
         fmt::format("CREATE KEYSPACE {} WITH replication = {{'class': 'SimpleStrategy', "
-                    "'replication_factor': 3}}",
-                    name)));
+                    "'replication_factor': {}}}",
+                    name, replication_factor)));
     create_table(fmt::format("{}.t", name));
   }
   void create_table(std::string_view name) {
@@ -91,9 +91,9 @@ class BatchPurgeTest : public testing::Test {
   // Stops two nodes, which leaves some partitions without a quorum. Returns the ids of the batches
   // that then time out with the promise that they will be completed.
   std::vector<int> leave_batches_unfinished(const std::vector<std::string>& tables = {"k.t"},
-                                            int coordinator = 0) {
-    machines_[3]->kill_process();
-    machines_[4]->kill_process();
+                                            int coordinator = 0,
+                                            std::array<int, 2> stopped_nodes = {3, 4}) {
+    for (const int index : stopped_nodes) machines_[index]->kill_process();
     simulation_.run_for(20s);
     std::vector<int> batch_ids;
     // A batch is stored only if two random partitions of each of its keyspaces have a quorum.
@@ -273,6 +273,20 @@ class BatchPurgeTest : public testing::Test {
     EXPECT_FALSE(repair_and_compact(4));
     machines_[4]->resume_process();
   }
+  // In at least one range of node 0.
+  void expect_horizon_to_advance() {
+    const WallSeconds start_time = simulation_.run_task(*machines_[0], get_wall_seconds);
+    simulation_.run_for(30s);
+    WallSeconds horizon_time = 0;
+    simulation_.run_task(*machines_[0], [&] {
+      const convergence::PurgeState& state = nodes_[0]->get_services().purge->get_state();
+      for (int key = 0; key < kPartitionCount; ++key) {
+        horizon_time =
+            std::max(horizon_time, state.get_range_state(get_key_token(key)).horizon.time);
+      }
+    });
+    EXPECT_GT(horizon_time, start_time);
+  }
   double get_metric(std::string_view name, int node = 0) {
     return simulation_.run_task(*machines_[node], [&] { return get_metric_value(name); });
   }
@@ -309,7 +323,18 @@ TEST_F(BatchPurgeTest, BatchesCompleteAfterAnOutageAndResurrectNothing) {
 }
 
 // The batches are applied nowhere when the ranges of the other nodes have their rounds.
-TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeOrNotAtAll) {
+TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedNowhereAfterTheGracePeriod) {
+  store_records_on_stopped_node();
+  delete_even_partitions();
+  EXPECT_FALSE(repair_and_compact());
+  restart_stopped_nodes();
+  EXPECT_TRUE(repair_and_compact());
+  EXPECT_EQ(count_rows("b > 0"), 0);
+  EXPECT_GE(count_discarded_mutations(), kPartitionCount);
+}
+
+TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeWithinTheGracePeriod) {
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 3600"));
   store_records_on_stopped_node();
   const std::vector<int> deleted_keys = delete_even_partitions();
   EXPECT_FALSE(repair_and_compact());
@@ -358,19 +383,46 @@ TEST_F(BatchPurgeTest, DiskThatReturnsBetweenTwoSettlingsLeavesNoPartialBatch) {
   EXPECT_EQ(count_partial_batches(), 0);
 }
 
-// A known issue.
 TEST_F(BatchPurgeTest, RangesWhoseReplicasAreUpArePurgedWhileANodeIsDown) {
   machines_[4]->kill_process();
-  const WallSeconds stop_time = simulation_.run_task(*machines_[0], get_wall_seconds);
+  expect_horizon_to_advance();
+}
+
+TEST_F(BatchPurgeTest, KnownIssueRangeWithoutAQuorumStopsPurgingEverywhere) {
+  for (const int index : {3, 4}) machines_[index]->kill_process();
+  EXPECT_NONFATAL_FAILURE(expect_horizon_to_advance(), "horizon_time");
+  EXPECT_GT(get_metric("widecore_purge_batch_delays_total"), 0);
+}
+
+TEST_F(BatchPurgeTest, PurgingContinuesWithMoreReplicasThanNodes) {
+  ASSERT_OK(execute_query("DROP KEYSPACE k"));
+  create_keyspace("k", kNodeCount + 1);
+  ASSERT_OK(execute_query(format_batch(0)));
+  simulation_.run_for(10s);
+  expect_horizon_to_advance();
+}
+
+// Some records are only on node 4, which the rounds skip, and on one other replica.
+TEST_F(BatchPurgeTest, RoundsBesideADownNodeCompleteItsBatchesFirst) {
+  const std::vector<int> batch_ids = leave_batches_unfinished({"k.t"}, 0, {2, 3});
+  machines_[4]->cut_power();
+  for (const int index : {2, 3}) machines_[index]->restart_process();
   simulation_.run_for(30s);
-  WallSeconds horizon_time = 0;
-  simulation_.run_task(*machines_[0], [&] {
-    const convergence::PurgeState& state = nodes_[0]->get_services().purge->get_state();
-    for (int key = 0; key < kPartitionCount; ++key) {
-      horizon_time = std::max(horizon_time, state.get_range_state(get_key_token(key)).horizon.time);
-    }
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(horizon_time, stop_time), "horizon_time");
+  restart_stopped_nodes();
+  expect_row_counts(batch_ids, kPartitionCount);
+  EXPECT_EQ(count_discarded_mutations(), 0);
+}
+
+// The rounds skip node 4 before it begins the replay of its records, and after its next failure.
+TEST_F(BatchPurgeTest, RoundsBesideADownNodeCompleteAReplayThatItHasBegun) {
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 180"));
+  store_records_on_stopped_node();
+  simulation_.run_for(70s);
+  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
+  simulation_.run_for(150s);
+  restart_stopped_nodes();
+  EXPECT_GT(count_rows("b > 0"), 0);
+  EXPECT_EQ(count_partial_batches(), 0);
 }
 
 TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
