@@ -139,7 +139,7 @@ void ClusterService::install_addresses(const Topology& topology, NodeId local_no
   rpc::MemberDirectory directory{.cluster_id_hash = compute_hash(topology.cluster_id.view())};
   directory.members.reserve(topology.nodes.size());
   for (const NodeInfo& node : topology.nodes) {
-    directory.members.push_back({node.host_id, node.address});
+    directory.members.push_back({node.host_id, node.address, node.address_version});
     directory.has_changed_addresses |= node.address_version != 0;
   }
   const NodeInfo& local_node = topology.nodes[local_node_id];

@@ -214,6 +214,8 @@ void Connection::dispatch_request(const Frame& frame) {
                             kResponseQueueFactor * context_.options.max_unsent_bytes) [[unlikely]] {
     responder.send_error({ErrorCode::overloaded, "the internode response queue is full"});
   } else {
+    if (sent_address_revision_ != context_.address_versions.get_revision() && is_call) [[unlikely]]
+      send_address_versions();
     const size_t unsent_bytes = get_unsent_bytes();
     handler(responder, frame.payload);
     // The caller has batched these calls already, so their answers gain nothing by waiting.
@@ -247,6 +249,16 @@ void Connection::handle_acceptance(Bytes payload) {
   remote_instance_id_ = acceptance->instance_id;
   peer_.protocol_version_ = acceptance->version;
   peer_.handle_established_connection(acceptance->instance_id);
+}
+
+void Connection::send_address_versions() {
+  const AddressVersions& versions = context_.address_versions;
+  const uint64_t sent_revision = std::exchange(sent_address_revision_, versions.get_revision());
+  // An anonymous peer may belong to another cluster.
+  if (peer_.get_lane() == Lane::control || peer_.get_endpoint().is_anonymous()) return;
+  send_frame({FrameKind::message, AddressVersionMessage::kVerb.id}, [&](ByteBuffer& output) {
+    serialize_into(output, versions.make_message(sent_revision));
+  });
 }
 
 // The frame has only the segments that this connection has not carried yet.

@@ -135,6 +135,7 @@ class Connection {
   void dispatch_request(const Frame& frame);
   void complete_call(const Frame& frame);
   void handle_acceptance(Bytes payload);
+  void send_address_versions();
   void send_history();
   void handle_history(Bytes payload);
   void compare_histories();
@@ -161,6 +162,7 @@ class Connection {
   std::vector<CallSlot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
 
+  uint64_t sent_address_revision_ = 0;
   LogHistory remote_history_;
   uint64_t sent_history_epoch_ = 0;
   uint64_t compared_history_epoch_ = 0;  // The local one at the last comparison.

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "rpc/address_versions.h"
 #include "rpc/log_history.h"
 #include "rpc/member_directory.h"
 #include "runtime/clock.h"
@@ -77,6 +78,8 @@ struct Context {
   const Endpoint local_endpoint{options.address, get_core_id()};
   const uint64_t instance_id = get_random()();
   MemberDirectory directory;
+  AddressVersions address_versions;
+  std::set<Uuid> superseded_hosts;  // Banned until `directory` has their new addresses.
   LogHistory history;
   std::set<Uuid> banned_hosts;
   bool bans_all_hosts = false;

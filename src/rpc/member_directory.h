@@ -13,6 +13,7 @@ struct MemberDirectory {
   struct Member {
     Uuid host_id;
     SocketAddress address;
+    uint64_t address_version = 0;  // Increases with each move.
   };
 
   uint64_t cluster_id_hash = 0;

@@ -14,7 +14,9 @@ constexpr double kPeerCountOfMaxInterval = 4;
 
 Error Peer::describe_send_failure(SendStatus status) const {
   if (is_banned_) {
-    return {ErrorCode::connection_failed, format_endpoint(endpoint_) + " is removed or suspended"};
+    return {
+        ErrorCode::connection_failed,
+        format_endpoint(endpoint_) + (is_superseded_ ? " has moved" : " is removed or suspended")};
   }
   if (status == SendStatus::unreachable) return connect_error_;
   if (status == SendStatus::congested) {
@@ -31,6 +33,17 @@ void Peer::close_established_connections() {
     if (connection == nullptr || !connection->is_established()) continue;
     connection->close_connection({ErrorCode::connection_failed, "closed on request"});
   }
+}
+
+void Peer::refresh_ban() {
+  if (lane_ == Lane::control) return;
+  const bool was_superseded =
+      std::exchange(is_superseded_, context_.superseded_hosts.contains(endpoint_.host_id));
+  is_banned_ = is_superseded_ || context_.bans_all_hosts ||
+               context_.banned_hosts.contains(endpoint_.host_id);
+  if (!is_superseded_ || was_superseded) return;
+  ++move_count_;
+  close_all_connections({ErrorCode::connection_failed, "the peer has changed its address"});
 }
 
 void Peer::refresh_address() {
@@ -50,6 +63,7 @@ void Peer::change_address(const SocketAddress& address) {
   if (address == endpoint_.address) return;
   close_all_connections({ErrorCode::connection_failed, "the peer has changed its address"});
   endpoint_.address = address;
+  ++move_count_;
   reconnect_delay_ = {};
   reconnect_time_ = {};
   has_connect_timed_out_ = has_silence_timed_out_ = false;

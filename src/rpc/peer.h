@@ -23,13 +23,12 @@ class Peer {
   Lane get_lane() const { return lane_; }
   // That of the last handshake, or this node's own before the first.
   uint16_t get_protocol_version() const { return protocol_version_; }
-  // Call after Context::banned_hosts has changed.
-  void refresh_ban() {
-    is_banned_ = lane_ != Lane::control &&
-                 (context_.bans_all_hosts || context_.banned_hosts.contains(endpoint_.host_id));
-  }
+  // Call after Context::banned_hosts or Context::superseded_hosts has changed.
+  void refresh_ban();
   // Call after Context::directory has changed. Closes the connections that it no longer admits.
   void refresh_address();
+  // Increases when the process at the peer's address is found to be superseded.
+  uint32_t get_move_count() const { return move_count_; }
   bool is_banned() const { return is_banned_; }
   // True if the remote process has answered on a connection that is still open.
   bool is_connected() const {
@@ -122,6 +121,8 @@ class Peer {
   Endpoint endpoint_;
   const Lane lane_;
   bool is_banned_ = false;
+  bool is_superseded_ = false;
+  uint32_t move_count_ = 0;
   bool is_counted_ = false;  // In Context::foreground_peer_count.
   uint16_t protocol_version_ = kProtocolVersion;
   // Both exist if the two sides connected at the same time. The unused one then expires as idle.

@@ -85,6 +85,16 @@ RpcService::RpcService(RpcOptions options)
   register_raw_handler(kProbeVerb, [](const Responder& responder, Bytes /*payload*/) {
     responder.send_response([](ByteBuffer&) {});
   });
+  // It must take effect before the next frame of the connection.
+  register_raw_handler(AddressVersionMessage::kVerb, [this](const Responder&, Bytes payload) {
+    const Result<AddressVersionMessage> message = deserialize<AddressVersionMessage>(payload);
+    if (message && context_.address_versions.merge_message(*message)) ban_superseded_hosts();
+  });
+}
+
+void RpcService::ban_superseded_hosts() {
+  context_.superseded_hosts = context_.address_versions.list_superseded_hosts(context_.directory);
+  for (auto& [key, peer] : peers_) peer.refresh_ban();
 }
 
 Result<> RpcService::start_listening(std::vector<RpcService*> services_by_core) {
@@ -110,7 +120,9 @@ void RpcService::close_connections(const Endpoint& node, Lane lane) {
 
 void RpcService::set_member_directory(MemberDirectory directory) {
   context_.directory = std::move(directory);
+  context_.address_versions.update_from_directory(context_.directory);
   for (auto& [key, peer] : peers_) peer.refresh_address();
+  ban_superseded_hosts();
 }
 
 void RpcService::set_banned_hosts(std::set<Uuid> host_ids) {

@@ -138,6 +138,7 @@ class RpcService {
     responder.send_response([&](ByteBuffer& output) { serialize_into(output, *response); });
   }
 
+  void ban_superseded_hosts();
   Task<> accept_connections(Listener listener);
   Task<> route_connection(AcceptedConnection connection,
                           std::unique_ptr<security::ConnectionLimiter::Slot> slot);

@@ -88,6 +88,8 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
   rpc::Peer& peer = settings_.verb.lane == replica.peer->get_lane()
                         ? *replica.peer
                         : factory_.rpc_.get_peer(replica.peer->get_endpoint(), settings_.verb.lane);
+  attempt.peer = &peer;
+  attempt.move_count = peer.get_move_count();
   const rpc::SendStatus status = peer.start_call(settings_.verb, attempt, [&](ByteBuffer& output) {
     request_.append_request(output, *attempt.target);
   });
@@ -99,6 +101,7 @@ void ReadRound::start_attempt(Attempt& attempt, MonotonicTime now) {
 
 void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
   const MonotonicTime now = get_monotonic_time();
+  const bool has_retracted_answer = retract_superseded_answers();
   attempt.state = State::answered;
   attempt.response = std::move(response);
   awaited_replica_ = attempt.target->replica;
@@ -110,7 +113,23 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
       !attempt.target->replica->is_local() &&
       !factory_.deliveries_.has_acknowledged_writes(attempt.target->node, attempt.start_time);
   quorum_.record_answer(attempt.group);
-  if (quorum_.is_reached()) finish_after_local_answer(now);
+  if (quorum_.is_reached()) return finish_after_local_answer(now);
+  if (has_retracted_answer) start_required_attempts(now);
+}
+
+// A later answer may reveal that an earlier one is from a process whose successor takes the writes.
+bool ReadRound::retract_superseded_answers() {
+  bool has_retracted_answer = false;
+  for (Attempt& attempt : attempts_) {
+    if (attempt.state != State::answered || attempt.peer == nullptr ||
+        attempt.peer->get_move_count() == attempt.move_count) [[likely]] {
+      continue;
+    }
+    quorum_.retract_answer(attempt.group);
+    record_failure(attempt, {ErrorCode::connection_failed, "the replica has changed its address"});
+    has_retracted_answer = true;
+  }
+  return has_retracted_answer;
 }
 
 void ReadRound::handle_failure(Attempt& attempt, const Error& error) {

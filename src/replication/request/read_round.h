@@ -115,6 +115,8 @@ class ReadRound {
     Quorum::GroupIndex group = 0;
     State state = State::unused;
     bool has_lost_connection = false;
+    uint32_t move_count = 0;          // That of `peer` at `start_time`.
+    const rpc::Peer* peer = nullptr;  // Null unless the request was sent to another node.
     MonotonicTime start_time;
     ByteBuffer response;
     // Points into the task of a local request, which outlives a round that does not need it.
@@ -145,6 +147,8 @@ class ReadRound {
   void start_required_attempts(MonotonicTime now);
   void start_attempt(Attempt& attempt, MonotonicTime now);
   void handle_answer(Attempt& attempt, ByteBuffer response);
+  // Returns whether there was such an answer.
+  bool retract_superseded_answers();
   void handle_failure(Attempt& attempt, const Error& error);
   void abandon_down_replicas(const Error& error);
   void record_failure(Attempt& attempt, const Error& error);

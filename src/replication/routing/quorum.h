@@ -63,6 +63,9 @@ class Quorum {
   void record_answer(GroupIndex group) {
     if (group != kNoGroup) ++groups_[group].answered;
   }
+  void retract_answer(GroupIndex group) {
+    if (group != kNoGroup) --groups_[group].answered;
+  }
   void record_failure(GroupIndex group, const Error& error);
 
   GroupIndex get_group_count() const { return static_cast<GroupIndex>(groups_.size()); }

@@ -321,31 +321,5 @@ TEST(IndistinguishableStartTest, NewNodeWithoutAHostIdBecomesTheMemberAtItsAddre
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_takeover), "is_takeover");
 }
 
-// A known issue: a successor waits only for the nodes that share a range with it.
-TEST(TakeoverTest, CoordinatorWithoutReplicasStillAcceptsASupersededOriginal) {
-  TestCluster cluster(1, 5, 1);
-  std::deque<TestNode>& nodes = cluster.nodes;
-  TestNode& original = nodes[3];
-  TestNode& coordinator = nodes[4];
-  coordinator.options.datacenter = "without_replicas";
-  ASSERT_TRUE(cluster.start_all_nodes());
-  cluster.simulation.run_for(5s);
-  const ReplicationSettings replication{
-      ReplicationStrategy::network_topology, 0, {{original.options.datacenter, 3}}};
-  ASSERT_OK(cluster.change_schema(nodes[0], CreateKeyspace{"features", replication}));
-  ASSERT_OK(cluster.change_schema(nodes[0], make_table("features", "users")));
-  TestNode& successor = cluster.add_node(1);
-  successor.options.host_id = original.get_metadata().get_local_node().host_id;
-  for (const size_t index : {0, 1, 2, 5}) {
-    cluster.simulation.partition_machines(*original.machine, *nodes[index].machine);
-    cluster.simulation.partition_machines(*coordinator.machine, *nodes[index].machine);
-  }
-  TestCluster::start_node(successor);
-  const bool are_both_accepted =
-      cluster.wait_for_start(successor) && coordinator.services[0]->is_node_up(original.get_id()) &&
-      coordinator.get_metadata().get_node(original.get_id()).address == original.get_address();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(are_both_accepted), "are_both_accepted");
-}
-
 }  // namespace
 }  // namespace widecore::cluster
