@@ -41,3 +41,18 @@ Queued prepared reads over 16 KiB still hold frame memory. Test: `NodeTest.Large
 
 Another independent model saw only two such writes run at once on a core of 128 MiB: their response size was never recorded, so each reserved a full page.
 It is recorded now. Test: `NodeTest.LargeUnpreparedWritesRunConcurrently`.
+
+## Queued requests had no deadline
+
+Slow requests of many connections used up a class and its reserve, and a scan with a timeout of 10 ms waited for seconds. It was a known issue of the fix above.
+A queued request now gets `Overloaded` once its connection has had no admission in that class during the request's whole timeout.
+
+| Considered | Verdict |
+|---|---|
+| Count from the arrival | A client that pipelines more than fits would get errors instead of back-pressure |
+| Subtract the wait from the execution's deadline | Requests would be admitted with no time left, do their work, and fail |
+| Compile each queued statement to learn its `USING TIMEOUT` | That needs the memory for which it waits. It gets the default timeout |
+
+**Cost.** A connection that others starve gets an error where it used to wait. A request can take its timeout twice: once queued, and once executing.
+
+**Tests.** `StarvedRequestTest.*`. They replace the expected failure `NodeTest.ScanWaitsBehindSlowScansOfManyConnections`.

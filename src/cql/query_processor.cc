@@ -75,6 +75,18 @@ Result<> begin_statement(const ExecutionServices& services, const Session& sessi
   return {};
 }
 
+// Returns null unless `plan` has USING TIMEOUT.
+const std::optional<Term>* find_timeout_term(const StatementPlan& plan) {
+  const auto* term = std::visit(
+      []<typename Body>(const Body& body) -> const std::optional<Term>* {
+        if constexpr (std::is_same_v<Body, SelectPlan>) return &body.timeout;
+        if constexpr (requires { body.using_plan; }) return &body.using_plan.timeout;
+        return nullptr;
+      },
+      plan.body);
+  return term != nullptr && *term ? term : nullptr;
+}
+
 }  // namespace
 
 StatementKind get_statement_kind(const PreparedStatement& statement) {
@@ -170,6 +182,37 @@ std::shared_ptr<void> QueryProcessor::reserve_statement(Bytes id) {
 StatementKind QueryProcessor::find_statement_kind(Bytes id) {
   const StatementPointer* const statement = statements_->get_cache().find_statement(id);
   return statement == nullptr ? StatementKind::without_rows : get_statement_kind(**statement);
+}
+
+Duration QueryProcessor::find_timeout(const PreparedStatement& statement,
+                                      const protocol::QueryParameters& parameters) {
+  const StatementKind kind = get_statement_kind(statement);
+  if (kind == StatementKind::metadata_change) return Duration::max();
+  const QueryOptions& options = services_->options;
+  const Duration default_timeout = kind == StatementKind::scan     ? options.scan_timeout
+                                   : kind == StatementKind::lookup ? options.read_timeout
+                                                                   : options.write_timeout;
+  const std::optional<Term>* const term = find_timeout_term(*statement.plan);
+  if (term == nullptr) return default_timeout;
+  ValueArena arena;
+  EvaluationContext context{arena, get_wall_microseconds(), &services_->uuid_generator};
+  BoundValues values;
+  Duration timeout = default_timeout;
+  // The execution reports an invalid value.
+  const bool is_valid = values.bind_values(statement.plan->markers, parameters.values,
+                                           parameters.value_names, context) &&
+                        evaluate_timeout(*term, context, timeout);
+  return is_valid ? timeout : default_timeout;
+}
+
+Duration QueryProcessor::find_timeout(const protocol::ExecuteRequest& request) {
+  const StatementPointer statement = statements_->find_statement(request.statement_id);
+  return statement == nullptr ? get_default_timeout()
+                              : find_timeout(*statement, request.parameters);
+}
+
+Duration QueryProcessor::get_default_timeout() const {
+  return std::max(services_->options.read_timeout, services_->options.write_timeout);
 }
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,

@@ -78,6 +78,12 @@ class QueryProcessor {
                                    Response& response, ArrivalInterval arrival);
   // Returns `without_rows` if `id` is unknown.
   StatementKind find_statement_kind(Bytes id);
+  // The timeout with which a statement would be executed. Duration::max() for a metadata change.
+  Duration find_timeout(const PreparedStatement& statement,
+                        const protocol::QueryParameters& parameters);
+  Duration find_timeout(const protocol::ExecuteRequest& request);
+  // For a request whose statement is unknown.
+  Duration get_default_timeout() const;
   // See StatementCache::reserve_statement().
   std::shared_ptr<void> reserve_statement(Bytes id);
 

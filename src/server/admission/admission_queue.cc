@@ -24,6 +24,8 @@ constexpr size_t kReserveDivisor = 4;
 constexpr size_t kReserveFlowDivisor = 128;
 // This covers a statement of unknown response size.
 constexpr size_t kMaxReserveRequestBytes = 5_MiB;
+// How often the timeouts of queued requests are checked while a pool lacks memory.
+constexpr Duration kExpiryInterval = 20ms;
 
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
@@ -222,6 +224,7 @@ bool AdmissionQueue::serve_next_flow(Pool& pool) {
   const size_t bytes = std::min(*needed_bytes, pool.max_executing_bytes / 2);
   if (pool.executing_bytes + bytes > pool.max_executing_bytes) [[unlikely]] {
     admission_waits_.increment();
+    if (!expiry_timer_.is_armed()) expiry_timer_.arm_after(kExpiryInterval);
     if (get_cached_time() < pool.next_reserve_time) return false;
     serve_from_reserve(pool);
     return true;
@@ -279,6 +282,7 @@ void AdmissionQueue::admit_first_request(Permit permit) {
   Flow& flow = *permit.flow;
   flow.executing_bytes += permit.bytes;
   ++flow.executing_count;
+  flow.last_admission_time = get_cached_time();
   flow.group->rule.count_admission();
   if (flow.heavy_key != nullptr) flow.pacer.record_admission(get_cached_time());
   std::unique_ptr<Request> request = dequeue_request(flow);
@@ -303,6 +307,38 @@ bool AdmissionQueue::reject_expired_requests(Flow& flow) {
     if (should_yield()) return false;
   }
   return true;
+}
+
+void AdmissionQueue::expire_starved_requests() {
+  if (options_.max_queue_delay == Duration::zero()) return;
+  for (Pool& pool : pools_) {
+    IntrusiveList<Flow> unchecked_flows;
+    unchecked_flows.splice_back(pool.active_flows);
+    while (!unchecked_flows.empty()) {
+      Flow& flow = unchecked_flows.pop_front();
+      pool.active_flows.push_back(flow);
+      if (flow.heavy_key == nullptr) expire_requests(flow);
+    }
+  }
+  work_available_.notify_all();
+}
+
+void AdmissionQueue::expire_requests(Flow& flow) {
+  const MonotonicTime now = get_cached_time();
+  if (now - flow.last_admission_time < kExpiryInterval) return;
+  for (size_t count = flow.length; count > 0; --count) {
+    Request& request = flow.requests.front();
+    Client& client = *request.client;
+    const Duration delay =
+        now - std::max({request.arrival_time, flow.last_admission_time, client.resume_time_});
+    if (!request.timeout && delay >= kExpiryInterval)
+      request.timeout = client.find_timeout(request);
+    if (delay < request.timeout.value_or(Duration::max())) {
+      flow.requests.push_back(flow.requests.pop_front());
+    } else {
+      client.expire_request(*dequeue_request(flow));
+    }
+  }
 }
 
 Duration AdmissionQueue::get_check_interval() const {

@@ -67,6 +67,7 @@ class AdmissionQueue {
     std::optional<std::string> keyspace;
     std::optional<cql::StatementKind> statement_kind;  // Absent while it is unknown.
     std::shared_ptr<void> statement_reservation;       // See StatementCache::reserve_statement().
+    std::optional<Duration> timeout;                   // Caches Client::find_timeout().
     // Set by enqueue_request().
     Client* client = nullptr;
     MonotonicTime arrival_time;
@@ -123,6 +124,7 @@ class AdmissionQueue {
     size_t admitted_count = 0;
     size_t executing_count = 0;
     size_t executing_bytes = 0;
+    MonotonicTime last_admission_time;
     Pool* pool = nullptr;
     Group* group = nullptr;
     const HeavyKey* heavy_key = nullptr;
@@ -161,6 +163,10 @@ class AdmissionQueue {
   bool reject_expired_requests(Flow& flow);
   Duration get_check_interval() const;
   void check_queues();
+  // Ends the requests whose flow has had no admission during their whole timeout. A client that
+  // waits only behind its own requests keeps getting back-pressure.
+  void expire_starved_requests();
+  void expire_requests(Flow& flow);
 
   Options options_;
   std::array<Pool, kRequestClassCount> pools_;
@@ -169,6 +175,7 @@ class AdmissionQueue {
   bool is_congested_ = false;
   ConditionVariable work_available_;
   Timer check_timer_;
+  Timer expiry_timer_{[this] { expire_starved_requests(); }};
   MonotonicTime last_check_time_;
   Histogram& queue_delay_;
   Counter& admission_waits_;
@@ -191,6 +198,10 @@ class AdmissionQueue::Client {
   virtual void execute_request(std::unique_ptr<Request> request, Permit permit) = 0;
   // `heavy_key` is that of the request's flow, or null.
   virtual void reject_request(const Request& request, const HeavyKey* heavy_key) = 0;
+  // Returns Duration::max() if `request` may wait without limit.
+  virtual Duration find_timeout(const Request& request) = 0;
+  // Answers a request that has waited for `request.timeout`.
+  virtual void expire_request(const Request& request) = 0;
 
  private:
   friend class AdmissionQueue;

@@ -217,6 +217,29 @@ void RequestExecutor::reject_request(const QueuedRequest& request, const HeavyKe
   pending_tasks_.mark_done();
 }
 
+Duration RequestExecutor::find_timeout(const QueuedRequest& request) {
+  // Drivers fail all executions of a statement that they could not prepare.
+  if (request.header.opcode == Opcode::prepare) return Duration::max();
+  if (request.header.opcode == Opcode::execute && !is_compressed(request)) {
+    const Result<Bytes> message = get_message(request);
+    protocol::ExecuteRequest execute;
+    if (message && protocol::decode_request(*message, execute)) {
+      return services_.processor.find_timeout(execute);
+    }
+  }
+  return services_.processor.get_default_timeout();
+}
+
+void RequestExecutor::expire_request(const QueuedRequest& request) {
+  services_.metrics.shed_requests.increment();
+  writer_.send_error(request.header.stream,
+                     {ErrorCode::overloaded,
+                      fmt::format("the request was not executed: other requests held the memory "
+                                  "of its class during its timeout of {} ms",
+                                  *request.timeout / 1ms)});
+  pending_tasks_.mark_done();
+}
+
 void RequestExecutor::store_estimate(RequestState& state) const {
   state.size_entry = find_size_entry(*state.request);
   state.expected_response_size = estimate_response_size(*state.request).value_or(0);
@@ -294,6 +317,10 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
       QueuedRequest& queued = *state->request;
       const bool needs_classification = is_unclassified_query(queued);
       queued.statement_kind = cql::get_statement_kind(**statement);
+      // Only these can return to the queue.
+      if (queued.statement_kind != StatementKind::without_rows) {
+        queued.timeout = processor.find_timeout(**statement, request.parameters);
+      }
       if (needs_classification && classify_request(queued) != RequestClass::ordinary) {
         requeue_request(std::move(state));
         co_return;

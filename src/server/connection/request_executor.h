@@ -45,6 +45,8 @@ class RequestExecutor final : private AdmissionQueue::Client {
   void execute_request(std::unique_ptr<QueuedRequest> request,
                        AdmissionQueue::Permit permit) override;
   void reject_request(const QueuedRequest& request, const HeavyKey* heavy_key) override;
+  Duration find_timeout(const QueuedRequest& request) override;
+  void expire_request(const QueuedRequest& request) override;
 
   // `request` is not a QUERY. Returns nothing if it is a compressed EXECUTE.
   std::optional<cql::StatementKind> find_statement_kind(const QueuedRequest& request);

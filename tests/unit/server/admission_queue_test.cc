@@ -68,6 +68,10 @@ class TestClient final : public AdmissionQueue::Client {
     ++(key == nullptr ? overloaded_count : rate_limited_count);
     unfinished_.mark_done();
   }
+  Duration find_timeout(const AdmissionQueue::Request& /*request*/) override {
+    return Duration::max();
+  }
+  void expire_request(const AdmissionQueue::Request& /*request*/) override { ADD_FAILURE(); }
 
   AdmissionQueue& queue_;
   const HeavyKey* key_ = nullptr;

@@ -10,7 +10,9 @@
 #include "protocol/request.h"
 #include "protocol/result_message.h"
 #include "runtime/metrics.h"
+#include "security/secrets.h"
 #include "server/admin/admin_client.h"
+#include "server/authenticator.h"
 #include "support/coroutine_test.h"
 
 namespace widecore::server {
@@ -359,23 +361,85 @@ TEST_F(NodeTest, ConnectionThatHoldsAllRequestMemoryStopsNoOther) {
   });
 }
 
-// A known issue: the reserve of a class is finite, and a queued request has no deadline.
-TEST_F(NodeTest, ScanWaitsBehindSlowScansOfManyConnections) {
-  start_nodes_and_pause_replica();
-  Duration latency{};
-  run_client([&]() -> Task<> {
-    std::vector<Socket> sockets(12);
-    for (Socket& socket : sockets) {
-      socket = co_await open_connection();
-      send_query(socket, "SELECT k FROM ks.t USING TIMEOUT 5s");
-    }
-    Socket other_socket = co_await open_connection();
+class StarvedRequestTest : public NodeTest {
+ protected:
+  void SetUp() override { start_nodes_and_pause_replica(); }
+
+  // Sends `text` on each of `connection_count` new connections.
+  Task<std::vector<Socket>> send_on_new_connections(size_t connection_count, std::string text) {
+    std::vector<Socket> sockets(connection_count);
+    for (Socket& socket : sockets) socket = co_await open_connection();
+    for (Socket& socket : sockets) send_query(socket, text);
+    co_await sleep_for(200ms);
+    co_return sockets;
+  }
+  // Expects that the request that `socket` has just sent ends unexecuted, soon after `timeout`.
+  static Task<> expect_expiry(Socket& socket, Duration timeout) {
     const MonotonicTime start_time = get_monotonic_time();
-    send_query(other_socket, "SELECT k FROM ks.t USING TIMEOUT 10ms");
-    EXPECT_TRUE(co_await read_frame(other_socket));
-    latency = get_monotonic_time() - start_time;
+    const std::optional<Frame> frame = co_await read_frame(socket);
+    CO_ASSERT_TRUE(frame);
+    EXPECT_THAT(frame->body, HasSubstr("was not executed"));
+    EXPECT_GE(get_monotonic_time() - start_time, timeout);
+    EXPECT_LT(get_monotonic_time() - start_time, timeout + 90ms);
+  }
+
+  const std::string slow_scan_ = "SELECT k FROM ks.t USING TIMEOUT 5s";
+};
+
+TEST_F(StarvedRequestTest, ScanEndsAtItsTimeoutBehindSlowScansOfManyConnections) {
+  run_client([&]() -> Task<> {
+    const std::vector<Socket> sockets = co_await send_on_new_connections(12, slow_scan_);
+    Socket socket = co_await open_connection();
+    send_query(socket, slow_scan_, /*stream=*/1);
+    send_query(socket, "SELECT k FROM ks.t USING TIMEOUT 10ms");
+    co_await expect_expiry(socket, 10ms);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 100ms), "latency");
+}
+
+TEST_F(StarvedRequestTest, PreparedScanEndsAtItsBoundTimeout) {
+  run_client([&]() -> Task<> {
+    const std::vector<Socket> sockets = co_await send_on_new_connections(12, slow_scan_);
+    Socket socket = co_await open_connection();
+    protocol::append_request_frame(socket.get_output(), 0,
+                                   protocol::PrepareRequest{"SELECT k FROM ks.t USING TIMEOUT ?"});
+    const Frame prepared = (co_await read_frame(socket)).value();
+    ByteReader reader(Bytes(prepared.body).substr(sizeof(int32_t)));
+    protocol::ExecuteRequest request{protocol::read_string(reader),
+                                     {.consistency = ConsistencyLevel::all}};
+    // No months, no days, and 2^28 ns.
+    request.parameters.values.emplace_back(Bytes("\0\0\xf0\x20\0\0\0", 7));
+    protocol::append_request_frame(socket.get_output(), 0, request);
+    co_await expect_expiry(socket, 268ms);
+  });
+}
+
+TEST_F(StarvedRequestTest, WriteEndsAtTheDefaultTimeoutBehindSlowWrites) {
+  machines_[1]->resume_process();
+  DiskOptions& disk = machines_[1]->get_disk().get_options();
+  disk.min_latency = disk.max_latency = 8s;
+  run_client([&]() -> Task<> {
+    const std::string padding(16000, ' ');
+    const std::vector<Socket> sockets = co_await send_on_new_connections(
+        2000, "DELETE FROM ks.t USING TIMEOUT 9s WHERE k = 0" + padding);
+    Socket socket = co_await open_connection();
+    send_query(socket, "DELETE FROM ks.t WHERE k = 1" + padding + padding);
+    co_await expect_expiry(socket, 2s);
+  });
+}
+
+TEST_F(StarvedRequestTest, ConnectionWaitsBehindItsOwnScansBeyondTheirTimeout) {
+  constexpr int kScanCount = 1000;
+  machines_[1]->resume_process();
+  simulation_.set_link_delay(*machines_[0], *machines_[1], 5ms);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    const MonotonicTime start_time = get_monotonic_time();
+    for (int stream = 0; stream < kScanCount; ++stream) {
+      send_query(socket, "SELECT k FROM ks.t USING TIMEOUT 500ms", stream);
+    }
+    for (int count = 0; count < kScanCount; ++count) CO_ASSERT_TRUE(co_await read_result(socket));
+    EXPECT_GT(get_monotonic_time() - start_time, 1s);
+  });
 }
 
 TEST_F(NodeTest, SlowUnpagedScansDelayNoUnpagedLookup) {
@@ -404,6 +468,87 @@ TEST_F(NodeTest, SlowUnpagedScansDelayNoUnpagedLookup) {
           700ms);
     }
   });
+}
+
+// A read keeps its memory until it ends, however slow it is.
+TEST_F(NodeTest, KnownIssueSlowLargeReadsFailAnother) {
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    EXPECT_TRUE(co_await execute_query(
+        socket, "CREATE TABLE ks.wide (k int, c int, v text, PRIMARY KEY (k, c))"));
+    for (int row = 0; row < 60; ++row) {
+      EXPECT_TRUE(co_await execute_query(
+          socket, fmt::format("INSERT INTO ks.wide (k, c, v) VALUES (0, {}, '{}')", row,
+                              std::string(60_KiB, 'v'))));
+    }
+  });
+  simulation_.set_link_delay(*machines_[0], *machines_[1], 50ms);
+  std::string responses;
+  run_client([&]() -> Task<> {
+    constexpr std::string_view kLookup =
+        "SELECT v FROM ks.wide WHERE k = 0 LIMIT 8 USING TIMEOUT 1s";
+    Socket lookup_socket = co_await open_connection();
+    EXPECT_TRUE(co_await execute_query(lookup_socket, kLookup));
+    std::vector<Socket> slow_sockets(3);
+    for (Socket& socket : slow_sockets) {
+      socket = co_await open_connection();
+      send_query(socket,
+                 "SELECT v, v, v, v, v, v, v, v FROM ks.wide WHERE k = 0 USING TIMEOUT 50s");
+    }
+    for (int count = 0; count < 10; ++count) {
+      send_query(lookup_socket, kLookup);
+      const Frame frame = (co_await read_frame(lookup_socket)).value();
+      if (frame.header.opcode == Opcode::error) responses += frame.body;
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(responses, ""), "memory");
+}
+
+// The node cannot tell such a statement from one that its client has repeated elsewhere.
+TEST_F(NodeTest, KnownIssueQueuedSchemaStatementsAreRefused) {
+  constexpr int kTableCount = 60;
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+  });
+  simulation_.set_link_delay(*machines_[0], *machines_[1], 150ms);
+  std::string errors;
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    for (int table = 0; table < kTableCount; ++table) {
+      send_query(socket, fmt::format("CREATE TABLE ks.t{} (k int PRIMARY KEY)", table), table);
+    }
+    for (int count = 0; count < kTableCount; ++count) {
+      const Frame frame = (co_await read_frame(socket)).value();
+      if (frame.header.opcode == Opcode::error) errors += frame.body;
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, ""), "longer than the limit of 10000 ms");
+}
+
+// Before its hash, a wrong password looks like a right one.
+TEST(AuthenticatorTest, KnownIssueWrongPasswordsOfNewAddressesFailAFirstLogin) {
+  Simulation simulation(1);
+  // With this many cores, a wrong password pauses the verifications for 2 s.
+  SimulatedMachine& machine = simulation.add_machine({.core_count = 20});
+  Result<Role> role;
+  simulation.run_task(machine, [&]() -> Task<> {
+    Authenticator authenticator(security::hash_password("right"));
+    const auto attempt_login = [&](uint8_t host, std::string password) -> Task<Result<Role>> {
+      Authenticator::Attempt attempt(make_ipv4_address(10, 0, 1, host));
+      co_return co_await authenticator.authenticate_role(nullptr, std::string(kBuiltInRoleName),
+                                                         std::move(password), attempt);
+    };
+    std::vector<Task<Result<Role>>> logins;
+    for (uint8_t host = 1; host <= 7; ++host) {
+      logins.push_back(attempt_login(host, host == 7 ? "right" : fmt::format("wrong {}", host)));
+    }
+    role = (co_await when_all(std::move(logins))).back();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(role), "too many logins");
 }
 
 TEST_F(NodeTest, LargeUnpreparedWritesDoNotWaitBehindSlowReads) {
