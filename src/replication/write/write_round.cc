@@ -14,7 +14,7 @@ constexpr int64_t kMaxBackgroundWriteCount = 16384;
 constexpr size_t kMaxUnresponsiveBytes = 1_MiB;
 constexpr Duration kUnresponsiveTimeout = 500ms;
 
-// For the throttle, and for a replica whose queue is full.
+// For the throttle.
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 16ms;
 
@@ -31,6 +31,11 @@ Error WriteRoundFactory::describe_memory_timeout() const {
   return {ErrorCode::overloaded,
           fmt::format("other writes occupied max_unfinished_write_bytes={} until the deadline",
                       options_.max_unfinished_write_bytes)};
+}
+
+ResendQueue* WriteRoundFactory::find_resend_queue(const Replica& replica) {
+  const auto entry = resend_queues_.find(&replica);
+  return entry == resend_queues_.end() ? nullptr : &entry->second;
 }
 
 WriteRound::Handle WriteRoundFactory::start_round(const ReplicaPlan& plan, const Mutation& mutation,
@@ -52,7 +57,7 @@ WriteRound::WriteRound(WriteRoundFactory& factory, const ReplicaPlan& plan, size
       versions_(plan.versions),
       quorum_(plan.quorum),
       attempts_(plan.replicas.size()),
-      timer_([this] { handle_timer(); }) {
+      timer_([this] { handle_deadline(); }) {
   for (size_t index = 0; index < attempts_.size(); ++index) {
     attempts_[index].round = this;
     attempts_[index].target = plan.replicas[index];
@@ -86,7 +91,12 @@ void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp&
           attempt.target.node, write_.stream_sequence);
     }
     mark_attempt_started(attempt);
-    send_to_peer(attempt);
+    if (ResendQueue* queue = factory_.find_resend_queue(*attempt.target.replica);
+        queue != nullptr && !queue->is_empty()) [[unlikely]] {
+      enqueue_attempt(attempt, *queue);
+    } else {
+      send_to_peer(attempt);
+    }
   }
   if (in_flight_count_ == 0 || quorum_.is_reached()) has_outcome_.set();
 }
@@ -118,12 +128,20 @@ void WriteRound::send_to_peer(Attempt& attempt) {
 bool WriteRound::schedule_resend(Attempt& attempt, const Error& error) {
   if (error.code != ErrorCode::overloaded || is_released_) return false;
   attempt.target.replica->is_log_queue_full = true;
-  if (std::ranges::none_of(attempts_, &Attempt::awaits_resend)) {
-    resend_delay_ = std::clamp(2 * resend_delay_, kMinPollInterval, kMaxPollInterval);
-    timer_.arm_at(std::min(deadline_, get_monotonic_time() + resend_delay_));
-  }
-  attempt.awaits_resend = true;
+  enqueue_attempt(attempt, factory_.resend_queues_[attempt.target.replica]);
   return true;
+}
+
+void WriteRound::enqueue_attempt(Attempt& attempt, ResendQueue& queue) {
+  attempt.awaits_resend = true;
+  queue.add_write(attempt, deadline_);
+}
+
+void WriteRound::resend_attempt(Attempt& attempt) {
+  if (get_monotonic_time() >= deadline_) return;  // handle_deadline() cancels it.
+  attempt.awaits_resend = false;
+  send_to_peer(attempt);
+  if (in_flight_count_ == 0) has_outcome_.set();
 }
 
 void WriteRound::mark_attempt_started(Attempt& attempt) {
@@ -170,6 +188,9 @@ void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
     attempt.is_acknowledged = true;
     attempt.target.replica->last_acknowledgement_time = get_cached_time();
     attempt.target.replica->is_log_queue_full = false;
+    if (ResendQueue* queue = factory_.find_resend_queue(*attempt.target.replica)) {
+      queue->record_acknowledgement();
+    }
     quorum_.record_answer(attempt.target.group);
   }
   if (quorum_.get_failure_cause()) [[unlikely]]
@@ -221,21 +242,12 @@ void WriteRound::cancel_remote_attempts() {
 void WriteRound::cancel_attempt(Attempt& attempt) {
   attempt.cancel_call();
   attempt.awaits_resend = false;
+  attempt.leave_resend_queue();
   mark_attempt_ended(attempt, /*is_acknowledged=*/false);
   factory_.metrics_.unacknowledged_writes.increment();
 }
 
-void WriteRound::handle_timer() {
-  if (get_monotonic_time() < deadline_) {
-    timer_.arm_at(deadline_);
-    absl::InlinedVector<Attempt*, 2> refused_attempts;
-    for (Attempt& attempt : attempts_) {
-      if (std::exchange(attempt.awaits_resend, false)) refused_attempts.push_back(&attempt);
-    }
-    for (Attempt* attempt : refused_attempts) send_to_peer(*attempt);
-    if (in_flight_count_ == 0) has_outcome_.set();
-    return;
-  }
+void WriteRound::handle_deadline() {
   if (!has_outcome_.is_set()) awaited_replica_ = attempts_[0].target.replica;
   cancel_remote_attempts();
   has_outcome_.set();

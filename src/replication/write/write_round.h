@@ -6,6 +6,7 @@
 
 #include "replication/replica/local_replica.h"
 #include "replication/request_trace.h"
+#include "replication/write/resend_queue.h"
 #include "replication/write/write_throttle.h"
 
 namespace widecore::replication {
@@ -48,9 +49,10 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   friend class WriteRoundFactory;
 
   // The write to one replica.
-  struct Attempt final : rpc::Call {
+  struct Attempt final : rpc::Call, ResendQueue::Write {
     void handle_response(Bytes /*payload*/) override { round->complete_attempt(*this, nullptr); }
     void handle_failure(const Error& error) override { round->complete_attempt(*this, &error); }
+    void resend_write() override { round->resend_attempt(*this); }
 
     WriteRound* round = nullptr;
     PlannedReplica target;
@@ -69,6 +71,8 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   void send_to_peer(Attempt& attempt);
   // Returns false unless `error` is a full queue, and the owner is still waiting.
   bool schedule_resend(Attempt& attempt, const Error& error);
+  void enqueue_attempt(Attempt& attempt, ResendQueue& queue);
+  void resend_attempt(Attempt& attempt);
   void mark_attempt_started(Attempt& attempt);
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
   // `error` is null for an acknowledgement. This may free the round.
@@ -79,7 +83,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   void abandon_unreachable_replicas();
   void cancel_remote_attempts();
   void cancel_attempt(Attempt& attempt);
-  void handle_timer();
+  void handle_deadline();
   void release_round();
   void free_if_finished();
 
@@ -95,7 +99,6 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   const Replica* awaited_replica_ = nullptr;
   Event has_outcome_;
   Timer timer_;
-  Duration resend_delay_{};
   bool may_be_applied_ = false;
   bool is_released_ = false;
 };
@@ -135,6 +138,9 @@ class WriteRoundFactory {
  private:
   friend class WriteRound;
 
+  // Returns null if `replica` has never refused a write as overloaded.
+  ResendQueue* find_resend_queue(const Replica& replica);
+
   const ReplicationOptions& options_;
   DeliveryTracker& deliveries_;
   RequestGate& gate_;
@@ -142,6 +148,7 @@ class WriteRoundFactory {
   ReplicationMetrics& metrics_;
   Semaphore write_memory_;
   WriteThrottle write_throttle_;
+  std::map<const Replica*, ResendQueue> resend_queues_;
   uint64_t fence_count_ = 0;
 };
 

@@ -261,6 +261,14 @@ TEST_F(DegradedReplicaTest, BulkLoadWaitsForAReplicaWhoseWritesStall) {
   EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_unacknowledged_replica_writes_total"), 0);
 }
 
+// The writes in flight exceed the log queue of node 1, which stores them in a part of the timeout.
+TEST_F(DegradedReplicaTest, NewerWritesStarveNoneAtAFullLogQueue) {
+  cluster.get_machine(2).kill_process();
+  set_disk_latency(1, 4ms);
+  EXPECT_THAT(write_keys(30'000, /*concurrency=*/3000), testing::IsEmpty());
+  EXPECT_GT(cluster.read_metric(1, "widecore_storage_rejected_writes_total"), 0);
+}
+
 TEST_F(DegradedReplicaTest, FrozenReplicaDelaysEachBulkWriterAtMostOnce) {
   EXPECT_THAT(write_keys(5000), testing::IsEmpty());
   cluster.get_machine(2).pause_process();
