@@ -17,6 +17,9 @@ Stock drivers can still lose a request in transit: protocol v4 has no such notic
 each lost 1 request, against 0 and 1 without that. A mere delay would pass the test, but only moves the race: at any time of closing, the node cannot tell
 a driver that has just sent a request from one that has not.
 
+No later time helps either. A pooled driver may keep an idle connection for ever, so the node must close it at some time. Until one link delay after
+a driver sends a request, that run equals the one in which it sends none.
+
 **Cost.** A frozen client delays a stop by up to 2 s, and may then still lose a request. With no node connected, a request fails after 0.6 s instead of at once.
 
 **Tests.** `ClientAvailabilityTest.DrainLosesNoWriteInTransit` and `FourNodeClientTest.DecommissionFailsNoWrite`.

@@ -12,6 +12,8 @@ The SSTable writer makes two fewer copies of a large row. Neither removes the li
 **Why a check of writes cannot fix it.** Two nodes that cannot reach each other each accept appends at `ONE` of two thirds of the limit. Neither can tell this run from one in which the
 other got nothing, where it must accept them. After healing, the row exceeds the limit. At `QUORUM`, each of the three pairs of replicas can likewise accept half of the limit.
 
+**Why a higher limit cannot fix it.** A frame has at most 256 MiB, and a page ends only between rows, so some acknowledged collection always exceeds a response.
+
 | Considered | Verdict |
 |---|---|
 | The coordinator reads the row before each append | Concurrent appends pass, and filling a row takes quadratic time |

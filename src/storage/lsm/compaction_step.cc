@@ -81,10 +81,12 @@ Task<Result<>> CompactionStep::stream_partition() {
   merged_.clear();
   merge_headers({&header.header, 1}, merged_, purger_.find_purge_bound({&header, 1}));
   // The output may be much smaller than the input, so its file grows in steps.
-  const uint64_t step_bytes = std::min(reader.get_row_block_bytes(), target_file_size_);
+  const uint64_t input_bytes = reader.get_row_block_bytes();
+  const uint64_t step_bytes = std::min(input_bytes, target_file_size_);
   uint64_t reserved_end = 0;
   writer_.begin_partition(scanner_.get_key(), clean_data(parse_partition(merged_)).header);
   for (PositionRange unread; !unread.is_empty();) {
+    progress_listener_(reader.get_passed_row_block_bytes() / (input_bytes + 1.0));
     if (writer_.get_size() >= reserved_end) {
       writer_.reserve_space(step_bytes);
       reserved_end = writer_.get_size() + step_bytes;
@@ -104,6 +106,7 @@ Task<Result<>> CompactionStep::stream_partition() {
     co_await yield_if_needed();
   }
   writer_.end_partition();
+  progress_listener_(1);
   co_return {};
 }
 

@@ -21,6 +21,11 @@ class CompactionStep {
 
   // Omits the partitions whose token a non-empty `filter` rejects.
   void set_token_filter(std::function<bool(Token)> filter) { token_filter_ = std::move(filter); }
+  // A step cannot end within a partition. `listener` gets the merged fraction of each large one,
+  // from 0 to 1.
+  void set_progress_listener(std::function<void(double)> listener) {
+    progress_listener_ = std::move(listener);
+  }
   // Errors: corruption, disk_full, io_error.
   Task<Result<CompactionOutput>> merge_inputs();
 
@@ -33,6 +38,7 @@ class CompactionStep {
   const uint64_t target_file_size_;
   Purger& purger_;
   std::function<bool(Token)> token_filter_;
+  std::function<void(double)> progress_listener_ = [](double) {};
   TableScanner scanner_;
   SSTableWriter writer_;
   ByteBuffer merged_;

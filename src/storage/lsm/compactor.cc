@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "storage/lsm/compaction_step.h"
 
 namespace widecore::storage {
 namespace {
@@ -27,6 +26,8 @@ constexpr Duration kGarbageEstimatePeriod = 5s;
 // Data that a step could not purge, because of older data elsewhere, is retried after this long.
 constexpr Duration kResidualRetryDelay = 10min;
 constexpr double kMinUnproductiveOutputRatio = 0.9;
+// No flush waits while the run count is below this fraction of its limit.
+constexpr size_t kUnpacedRunCountDivisor = 2;
 
 Counter& register_output_counter(std::string kind) {
   return register_counter("widecore_compaction_written_bytes_total", "Bytes written by compaction",
@@ -229,8 +230,24 @@ Task<Semaphore::Permit> Compactor::pause_steps() {
 }
 
 Task<> Compactor::wait_for_capacity() {
-  if (backlog_.max_run_count >= options_.max_run_count) flush_wait_count_.increment();
-  while (backlog_.max_run_count >= options_.max_run_count) co_await has_progressed_.wait();
+  if (backlog_.max_run_count < run_count_limit_) co_return;
+  flush_wait_count_.increment();
+  // The current step may be one that has no urgency of its own.
+  const BacklogReporter backlog_reporter(SchedulingClass::compaction, 1);
+  while (backlog_.max_run_count >= run_count_limit_) co_await has_progressed_.wait();
+}
+
+void Compactor::pace_flushes(double merged_fraction) {
+  const size_t max_count = options_.max_run_count;
+  const size_t initial_limit = initial_run_count_limit_.value_or(
+      std::clamp(backlog_.max_run_count + 1, max_count / kUnpacedRunCountDivisor, max_count));
+  initial_run_count_limit_ = merged_fraction < 1 ? std::optional(initial_limit) : std::nullopt;
+  const size_t limit =
+      initial_limit + static_cast<size_t>(merged_fraction * (max_count - initial_limit));
+  if (std::exchange(run_count_limit_, limit) <= backlog_.max_run_count &&
+      backlog_.max_run_count < limit) {
+    has_progressed_.notify_all();
+  }
 }
 
 Task<> Compactor::wait_until_idle() {
@@ -424,6 +441,16 @@ Task<Result<bool>> Compactor::rewrite_sparse_file() {
   co_return false;
 }
 
+Task<Result<CompactionOutput>> Compactor::merge_step_inputs(const Step& step,
+                                                            SSTableWriterOptions writer_options,
+                                                            Purger& purger) {
+  CompactionStep merge(context_, step.inputs, step.span, writer_options, purger);
+  merge.set_progress_listener(std::bind_front(&Compactor::pace_flushes, this));
+  Result<CompactionOutput> output = co_await merge.merge_inputs();
+  pace_flushes(1);  // An error may have ended the merge within a partition.
+  co_return output;
+}
+
 Task<Result<Token>> Compactor::run_step(Step step) {
   CO_RETURN_IF_ERROR(co_await versions_.discard_failed_commits());
   const RunId target_id = step.inputs.front()->id;
@@ -442,10 +469,8 @@ Task<Result<Token>> Compactor::run_step(Step step) {
   if (is_base) writer_options.max_slack_fraction = kMaxBaseSlackFraction;
   Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, step.inputs,
                 step.span);
-  CO_ASSIGN_OR_RETURN(
-      const CompactionOutput output,
-      co_await CompactionStep(context_, step.inputs, step.span, writer_options, purger)
-          .merge_inputs());
+  CO_ASSIGN_OR_RETURN(const CompactionOutput output,
+                      co_await merge_step_inputs(step, writer_options, purger));
 
   // After a step that freed much, the estimate is mostly of ranges whose horizon is about to pass.
   if (output.sstable && is_base && purge_environment_ &&

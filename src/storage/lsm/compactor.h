@@ -4,6 +4,7 @@
 
 #include "runtime/scheduling/backlog.h"
 #include "storage/lsm/compaction_policy.h"
+#include "storage/lsm/compaction_step.h"
 #include "storage/lsm/merge_pacer.h"
 #include "storage/lsm/purger.h"
 #include "storage/lsm/read_roles.h"
@@ -95,6 +96,12 @@ class Compactor {
   // These return the token after the merged ones, which wraps.
   Task<Result<Token>> reclaim_span(TableId table_id, TokenSpan span);
   Task<Result<Token>> run_step(Step step);
+  Task<Result<CompactionOutput>> merge_step_inputs(const Step& step,
+                                                   SSTableWriterOptions writer_options,
+                                                   Purger& purger);
+  // Lets the runs approach their limit as the merge of a partition approaches its end. Otherwise
+  // they could reach it early, and writes would stall for the whole remainder.
+  void pace_flushes(double merged_fraction);
   Token get_cursor(TableId table_id, MergeKind kind) const;
   void update_plan();
   void report_backlog();
@@ -113,6 +120,10 @@ class Compactor {
   MergePacer tier_pacer_;
   MergePacer standby_pacer_;
   bool is_loading_ = false;
+  // Flushes wait at this run count.
+  size_t run_count_limit_ = options_.max_run_count;
+  // Its first value for the large partition that is being merged.
+  std::optional<size_t> initial_run_count_limit_;
   std::vector<RollingMerge> rolling_merges_;
   // Where the passes continue. That of the read part is in the manifest; the others find their
   // position again after a restart, because they skip what was merged recently.

@@ -166,6 +166,16 @@ uint64_t PartitionReader::get_row_block_bytes() const {
   return size;
 }
 
+uint64_t PartitionReader::get_passed_row_block_bytes() const {
+  uint64_t size = 0;
+  for (const Source& source : sources_) {
+    if (!source.large || source.current_block <= source.large->row_blocks.first) continue;
+    size += source.sstable->get_index().get_size(
+        {source.large->row_blocks.first, source.current_block});
+  }
+  return size;
+}
+
 void PartitionReader::plan_lookup(const SSTable& sstable, const PartitionKey& key) {
   const SSTableIndex& index = sstable.get_index();
   // There are several blocks only if the partition is large, or if keys have equal tokens.

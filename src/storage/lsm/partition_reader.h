@@ -79,6 +79,8 @@ class PartitionReader {
   uint64_t get_stored_size() const { return stored_size_; }
   // The bytes of its row blocks on disk.
   uint64_t get_row_block_bytes() const;
+  // The part of those that precedes the block of the last forward read.
+  uint64_t get_passed_row_block_bytes() const;
   // If the partition is small enough to merge at once and already loaded, returns its encoded
   // versions, which merge_partitions() accepts. Valid until the next call of any other function.
   std::optional<std::span<const Bytes>> get_whole_versions();

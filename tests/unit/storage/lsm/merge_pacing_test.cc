@@ -81,6 +81,35 @@ class MergePacingTest : public LsmTest {
   Duration lookup_interval_ = 1ms;
 };
 
+TEST_F(MergePacingTest, FlushesAreSpreadOverTheMergeOfALargePartition) {
+  const OwnedKey key = make_user_key(0);
+  ASSERT_OK(flush({{key, make_partition(4, 50'000)}}));
+  ASSERT_OK(flush({{key, make_row(0, 0, 100)}}));
+  wait_until_idle();
+  disk_.get_options().device = std::make_shared<SimulatedDevice>(SimulatedDevice{10'000, 5e6});
+  Duration merge_duration{};
+  Duration max_wait{};
+  run_task([&]() -> Task<> {
+    const auto merge_table = [&]() -> Task<> {
+      const MonotonicTime start_time = get_monotonic_time();
+      EXPECT_OK(co_await tree_->compact_all());
+      merge_duration = get_monotonic_time() - start_time;
+    };
+    WaitGroup merges;
+    merges.spawn(merge_table());
+    for (int row = 0; merge_duration == Duration(); ++row) {
+      const MonotonicTime start_time = get_monotonic_time();
+      co_await tree_->wait_for_capacity();
+      max_wait = std::max(max_wait, get_monotonic_time() - start_time);
+      const PartitionMap batch{{key, make_row(1, row, 100)}};
+      EXPECT_OK(co_await flush_batch(*tree_, batch));
+    }
+    co_await merges.wait();
+  });
+  EXPECT_GT(get_metric("widecore_compaction_flush_waits_total"), 0);
+  EXPECT_LT(max_wait, merge_duration / 8);
+}
+
 TEST_F(MergePacingTest, StandbyMergesKeepUpWithFlushes) {
   ASSERT_OK(flush(make_user_batch(kUserCount, kRowsPerUser)));
   disk_.get_options().max_latency = 8ms;
