@@ -88,11 +88,14 @@ class WriteArrivalTest : public PurgeFixture {
   void block_connection(WaitLocation location) {
     write_to_all(
         fmt::format("INSERT INTO t (k, c, v) VALUES ('large', 0, '{}')", std::string(50_KiB, 'x')));
-    for (int count = 0; count < 200; ++count) {
-      send_query("SELECT v FROM ks.t WHERE k = 'large'", 0s, kOtherStream);
-    }
+    // Reads of an unknown response size have their own request class, which a write can overtake.
+    constexpr std::string_view kRead = "SELECT v FROM ks.t WHERE k = 'large'";
+    send_query(kRead, 0s);
+    ASSERT_OK(receive_write_result());
+    for (int count = 0; count < 200; ++count) send_query(kRead, 0s, kOtherStream);
     if (location == WaitLocation::admission_queue) return;
-    simulation.run_for(1s);
+    // After 1 s, the node resumes a connection whose output has partly moved into socket buffers.
+    simulation.run_for(2500ms);
     if (location == WaitLocation::process_buffer) return;
     // The first count exceeds what the process reads ahead, and the second the TCP window too.
     for (int count = location == WaitLocation::kernel_buffer ? 20 : 100; count > 0; --count) {
@@ -152,6 +155,7 @@ TEST_P(BlockedWritePurgeTest, WriteDoesNotOutliveAPurgedTombstone) {
   block_connection(GetParam());
   send_insert("a", 0, 0s);
   simulation.run_for(1s);
+  ASSERT_THAT(select_values("a"), IsEmpty()) << "the write did not wait";
   write_to_all("DELETE FROM t WHERE k = 'a'");
   simulation.run_for(10s);
   ASSERT_OK(run_round("a"));
