@@ -19,10 +19,13 @@ all unflushed records into new logs, whose cursors start at the first record, so
 
 The merge omits dropped columns. The command fails, and names the directory, if an unreadable snapshot has SSTables.
 
-The second and third cases are open. A tombstone must stay in a snapshot, because that of a lagging node may hold the rows that it covers.
-The third needs delivery cursors that carry over to the new logs, which was not attempted. The manual gives the steps for both.
+For the third case, the [notice](bug-erasure-misses-copied-sstables.md) of an erasure makes the other replicas flush and save their cursors first.
+
+The second case is open, and so is one that a later tester found: the snapshot of a replica that missed the deletion, and then the drop, keeps the values. The two depend on each other.
+A tombstone must stay in a snapshot, because that of a lagging node may hold the rows that it covers, and may have been copied elsewhere. The lagging node's files are those of a run without the deletion,
+and nothing is replayed to a dropped table. Only a repair between snapshots would remove the values; it was not built. The snapshots expire after a day by default, and the manual says which to delete earlier.
 
 ## Tests
 
-In `test_erasure.py`: `test_erasure_covers_the_snapshot_of_a_later_truncate` and `test_erasure_reports_a_snapshot_with_a_corrupt_manifest`. Expected failures:
-`test_erasure_removes_a_purged_key_from_a_later_snapshot` and `test_new_core_count_of_a_peer_returns_no_erased_value`.
+In `test_erasure.py`: `test_erasure_covers_the_snapshot_of_a_later_truncate`, `test_erasure_reports_a_snapshot_with_a_corrupt_manifest` and `test_new_core_count_of_a_peer_returns_no_erased_value`.
+Expected failures: `test_erasure_removes_a_purged_key_from_a_later_snapshot` and `StorageCommandTest.KnownIssue*`.

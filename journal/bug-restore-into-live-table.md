@@ -16,6 +16,8 @@ may have purged a deletion that the snapshot lacks. `--allow-purged-deletions` i
 
 A snapshot without horizons counts as having the greatest that was possible at its start. That is exact for an automatic one, and misses what an earlier release purged while its snapshot ran.
 
+A later tester lowered `gc_grace_seconds`, compacted, and raised it again, which hid the purge from both checks. When a node sees the option rise, its purge state now keeps the table's horizon.
+
 ## Still open
 
 The first restore into another table is not checked. Such a table never had the rows, but it can have purged a deletion of their keys. A node cannot tell it from a table that was
@@ -23,9 +25,9 @@ never written, since a purge leaves no trace. The refusal would therefore hit ev
 
 ## Cost
 
-One more request to each replica. A restore into the snapshot's own table is refused after `gc_grace_seconds`, also if nothing was deleted.
+One more request to each replica. `purge_state` has version 3. A restore into the snapshot's own table is refused after `gc_grace_seconds`, also if nothing was deleted.
 
 ## Tests
 
-`PurgeBetweenSnapshotsTest.RestoreIntoTheLiveTableReturnsNoPurgedRow`, `RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow` and `BackupUnderTheSnapshotOfALaterTruncateIsNotComplete`.
+`PurgeBetweenSnapshotsTest.RestoreIntoTheLiveTableReturnsNoPurgedRow`, `PurgeUnderATemporaryGraceIsRemembered`, `RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow` and `BackupUnderTheSnapshotOfALaterTruncateIsNotComplete`.
 `KnownIssueFirstRestoreIntoAnotherTableIgnoresItsPurges` is an expected failure. Three tests that merge into a live table after a purge round now pass the flag.

@@ -24,6 +24,7 @@
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
 #include "server/backup/dropped_tables.h"
+#include "server/backup/erasure_notice.h"
 #include "server/backup/restore_ledger.h"
 #include "server/certificate_reload.h"
 #include "server/core_redistribution.h"
@@ -281,6 +282,7 @@ Task<Result<>> Node::start() {
     replication::publish_preferred_spans(*get_services().cluster, *get_services().store);
   });
   co_await get_services().purge->start_service();
+  register_erasure_handler(*this);
   CO_RETURN_IF_ERROR(co_await join_ring());
   restore_ledger_ = std::make_unique<RestoreLedger>(*this);
   create_repair_scheduler();

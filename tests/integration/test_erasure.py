@@ -130,7 +130,6 @@ def test_erasure_reports_a_snapshot_with_a_corrupt_manifest(
     node.run_admin_command("erase-deleted-data")
 
 
-@expect_failure("a new core count replays unflushed writes that were already delivered")
 def test_new_core_count_of_a_peer_returns_no_erased_value(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
@@ -161,7 +160,7 @@ def test_new_core_count_of_a_peer_returns_no_erased_value(
     erase_node(second)
     erase_node(third)
     paths = find_files_with_secret(cluster)
-    assert_promise(not paths, f"the deleted value is in {paths}")
+    assert not paths, f"the deleted value is in {paths}"
 
 
 @expect_failure("an automatic snapshot keeps its tombstones")

@@ -12,7 +12,7 @@
 namespace widecore::convergence {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCPURGES", 2};
+constexpr RecordFormat kStateFormat{"WCPURGES", 3};
 constexpr Duration kCallTimeout = 10s;
 // The time for older read repairs to finish before a fence would refuse them. Safety does not
 // depend on it.
@@ -21,6 +21,22 @@ constexpr Duration kRecoveryRetryInterval = 500ms;
 
 WallSeconds subtract_saturating(WallSeconds time, Duration duration) {
   return std::max<int64_t>(0, time - std::chrono::ceil<std::chrono::seconds>(duration).count());
+}
+
+// Returns the purge horizons of the tables whose gc_grace_seconds `schema` raises.
+PurgeState collect_former_horizons(const PurgeState& state, const Schema& old_schema,
+                                   const Schema& schema) {
+  PurgeState horizons(state.get_reset());
+  for (const auto& [keyspace_name, keyspace] : old_schema.keyspaces) {
+    for (const auto& [name, old_table] : keyspace->tables) {
+      const int32_t old_grace = old_table->options.gc_grace_seconds;
+      const auto table = schema.find_table(keyspace_name, name);
+      if (table == nullptr || table->options.gc_grace_seconds <= old_grace) continue;
+      horizons.raise_former_horizon(old_table->table_id,
+                                    state.get_max_purge_horizon(old_table->table_id, old_grace));
+    }
+  }
+  return horizons;
 }
 
 // Returns the replicas of `token` in any keyspace of `schema` that `metadata` has.
@@ -107,6 +123,13 @@ Task<> PurgeService::start_service() {
         [&core](const auto& /*old_metadata*/, const auto& metadata) {
           core.gate->install_schema(metadata.get_schema());
         });
+  });
+  cores_[0].cluster->add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
+    if (&old_metadata.get_schema() == &metadata.get_schema()) return;
+    PurgeState addition =
+        collect_former_horizons(get_state(), old_metadata.get_schema(), metadata.get_schema());
+    if (addition != PurgeState(addition.get_reset()))
+      spawn(merge_with_retries(std::move(addition)));
   });
   co_await clock_.start_service();
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
@@ -481,6 +504,22 @@ Task<Result<>> PurgeService::merge_state(PurgeState addition) {
     return core.coordinator->wait_for_accepted_writes();
   });
   co_return Result<>();
+}
+
+// A merge would make a damaged state count as known.
+Task<> PurgeService::merge_with_retries(PurgeState addition) {
+  while (!cores_[0].gate->is_state_known() || !co_await merge_state(addition)) {
+    co_await sleep_for(kRecoveryRetryInterval);
+  }
+}
+
+Task<Result<>> PurgeService::record_erasure() {
+  if (!cores_[0].gate->is_state_known()) {
+    co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
+  }
+  PurgeState addition;
+  addition.record_erasure();
+  co_return co_await merge_state(std::move(addition));
 }
 
 // Every round that let this node purge a range was also stored by the range's other replicas.

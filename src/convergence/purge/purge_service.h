@@ -109,6 +109,8 @@ class PurgeService {
   // holds, it must discard what it has of the range and not merge it, because the tombstones that
   // it lost may no longer exist anywhere. Errors: those of the call and of the filesystem.
   Task<Result<>> learn_from_peer(NodeId node);
+  // Durably sets PurgeState::has_erasure(). Errors: not_ready, and those of the filesystem.
+  Task<Result<>> record_erasure();
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
   // The clock that bounds this node's fences and horizons.
   ClusterClock& get_clock() { return clock_; }
@@ -144,6 +146,7 @@ class PurgeService {
   Task<PurgeHorizon> settle_batches(WallSeconds time);
   Task<Result<PurgeState>> fetch_state(NodeId node, PurgeStateRequest request = {});
   Task<Result<>> merge_state(PurgeState addition);
+  Task<> merge_with_retries(PurgeState addition);
   Task<> recover_state();
   Task<> learn_reset();
   double measure_horizon_age() const;

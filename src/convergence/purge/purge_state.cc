@@ -34,6 +34,23 @@ WallSeconds PurgeState::get_max_hold_time() const {
   return max_time;
 }
 
+WallSeconds PurgeState::get_max_purge_horizon(TableId table_id,
+                                              WallSeconds gc_grace_seconds) const {
+  WallSeconds max_time = 0;
+  for (const auto& [first_token, state] : ranges_) {
+    max_time = std::max(max_time, get_purge_horizon(table_id, first_token, gc_grace_seconds));
+  }
+  return max_time;
+}
+
+WallSeconds PurgeState::get_former_horizon(TableId table_id) const {
+  return former_horizons_.contains(table_id) ? former_horizons_.at(table_id) : 0;
+}
+
+WallSeconds PurgeState::get_hold_time(TableId table_id) const {
+  return has_hold_time(table_id) ? hold_times_.at(table_id) : 0;
+}
+
 uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
   uint64_t epoch = get_range_state(first).epoch;
   for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;
@@ -88,6 +105,10 @@ void PurgeState::raise_hold_time(TableId table_id, WallSeconds time) {
   hold_time = std::max(hold_time, time);
 }
 
+void PurgeState::raise_former_horizon(TableId table_id, WallSeconds time) {
+  if (time > get_former_horizon(table_id)) former_horizons_[table_id] = time;
+}
+
 void PurgeState::apply_reset(const PurgeReset& reset) {
   reset_ = reset;
   min_write_time_ = std::min(min_write_time_, reset.max_fence_time);
@@ -95,6 +116,7 @@ void PurgeState::apply_reset(const PurgeReset& reset) {
     state.min_replay_time = std::min(state.min_replay_time, reset.max_fence_time);
     state.horizon.time = std::min(state.horizon.time, reset.max_horizon_time);
   }
+  for (auto& [table_id, time] : former_horizons_) time = std::min(time, reset.max_horizon_time);
   // The fence is one margin before the time of the reset, and the horizon two.
   const int64_t reset_time = 2 * int64_t{reset.max_fence_time} - reset.max_horizon_time;
   for (auto& [table_id, time] : hold_times_) time = std::min<int64_t>(time, reset_time);
@@ -108,6 +130,8 @@ void PurgeState::merge_from(const PurgeState& other) {
   }
   if (reset_ < other.reset_) apply_reset(other.reset_);
   for (const auto& [table_id, time] : other.hold_times_) raise_hold_time(table_id, time);
+  for (const auto& [table_id, time] : other.former_horizons_) raise_former_horizon(table_id, time);
+  has_erasure_ |= other.has_erasure_;
   raise_min_write_time(other.min_write_time_);
   for (auto entry = other.ranges_.begin(); entry != other.ranges_.end(); ++entry) {
     const auto next = std::next(entry);

@@ -72,6 +72,13 @@ class PurgeState {
   WallSeconds get_purge_horizon(TableId table_id, Token token, WallSeconds gc_grace_seconds) const;
   bool has_hold_time(TableId table_id) const { return hold_times_.contains(table_id); }
   WallSeconds get_max_hold_time() const;
+  // The greatest get_purge_horizon() of any token.
+  WallSeconds get_max_purge_horizon(TableId table_id, WallSeconds gc_grace_seconds) const;
+  // The greatest purge horizon that the table had before a raise of its gc_grace_seconds, or 0.
+  WallSeconds get_former_horizon(TableId table_id) const;
+  WallSeconds get_hold_time(TableId table_id) const;
+  // Whether erase-deleted-data has ever been run in the cluster.
+  bool has_erasure() const { return has_erasure_; }
   // The greatest epoch of the tokens from `first` through `last`.
   uint64_t get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.
@@ -87,6 +94,8 @@ class PurgeState {
   void raise_range_state(Token first, Token last, const RangePurgeState& state);
   // Starts a hold: nothing of the table is purged that could not be if it had died at `time`.
   void raise_hold_time(TableId table_id, WallSeconds time);
+  void raise_former_horizon(TableId table_id, WallSeconds time);
+  void record_erasure() { has_erasure_ = true; }
   void merge_from(const PurgeState& other);
 
   bool operator==(const PurgeState&) const = default;
@@ -98,11 +107,13 @@ class PurgeState {
   // Keyed by the first token of a range, which extends to the next key. Ranges are independent of
   // the ring, so they stay valid when it changes.
   std::map<Token, RangePurgeState> ranges_;
-  std::map<TableId, WallSeconds> hold_times_;  // From format version 2 on.
-  PurgeReset reset_;                           // From format version 2 on.
+  std::map<TableId, WallSeconds> hold_times_;       // From format version 2 on.
+  PurgeReset reset_;                                // From format version 2 on.
+  std::map<TableId, WallSeconds> former_horizons_;  // From format version 3 on.
+  bool has_erasure_ = false;                        // From format version 3 on.
 
  public:
-  WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_, reset_)
+  WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_, reset_, former_horizons_, has_erasure_)
 };
 
 }  // namespace widecore::convergence

@@ -1,6 +1,7 @@
 #include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
+#include "server/backup/erasure_notice.h"
 #include "server/backup/snapshot.h"
 #include "server/node.h"
 #include "storage/lsm/lsm_tree.h"
@@ -54,6 +55,7 @@ Task<Result<Json>> run_on_all_stores(AdminCall& call, StoreOperation operation) 
 // No deletion reaches the rows of a range that the node no longer replicates.
 Task<Result<Json>> execute_erase(AdminCall& call) {
   CO_RETURN_IF_ERROR(co_await call.node.get_services().topology->discard_foreign_data());
+  CO_RETURN_IF_ERROR(co_await announce_erasure(call.node));
   CO_ASSIGN_OR_RETURN(Json result, co_await run_on_all_stores(call, &Store::erase_deleted_data));
   CO_RETURN_IF_ERROR(co_await merge_linked_snapshots(call.node));
   co_return result;

@@ -410,6 +410,7 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
 
   co_await run_on_all_cores([&] { node.get_services().purge_gate->freeze_horizons(); });
   record_final_horizons(node, manifest.schema, origin);
+  record_former_horizons(node, manifest.schema, origin);
   co_await record_delivered_times(node, origin);
   ProgressCounter progress(request.report_progress);
   Result<> result = co_await write_content_files(node, snapshot, base ? &*base : nullptr,
@@ -459,6 +460,8 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   Snapshot snapshot{directory, {*table.schema}};
   SnapshotOrigin& origin = snapshot.manifest.origin.emplace(
       co_await describe_origin(*metadata, *table.schema, table.snapshot_name, drop_microseconds));
+  estimate_final_horizons(node, *table.schema, origin);
+  record_former_horizons(node, *table.schema, origin);
   // `table` is a copy, which a loss during the writing does not update.
   const auto find_entry = [&] {
     return std::ranges::find(node.get_dropped_tables().get_tables(), table.table_id,

@@ -92,6 +92,18 @@ void estimate_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& o
   }
 }
 
+void record_former_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin) {
+  const convergence::PurgeState& state = node.get_services().purge_gate->get_state();
+  for (const auto& table : list_tables(schema)) {
+    const WallSeconds former_horizon = state.get_former_horizon(table->table_id);
+    if (former_horizon == 0) continue;
+    WallSeconds& grace = origin.gc_grace_seconds.at(table->table_id);
+    for (const ReplicatedRange& range : origin.placements.at(table->keyspace).ranges) {
+      grace = std::min(grace, range.final_horizon - std::min(range.final_horizon, former_horizon));
+    }
+  }
+}
+
 Task<Result<convergence::PurgeState>> fetch_purge_state(Node& node, const TableList& tables) {
   CoreServices& services = node.get_services();
   const auto metadata = services.cluster->get_metadata();
@@ -132,8 +144,12 @@ bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
   } else if (!state.has_hold_time(target.table_id)) {
     return false;
   }
+  const WallSeconds former_horizon = state.get_former_horizon(target.table_id);
+  const bool counts_former_horizon =
+      is_own_table || former_horizon > state.get_hold_time(target.table_id);
   return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
     const WallSeconds time = range.delivered_time.value_or(subtract_margins(node, origin, 1));
+    if (counts_former_horizon && former_horizon > time) return true;
     const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
       return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
     };

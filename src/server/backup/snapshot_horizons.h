@@ -23,6 +23,9 @@ void record_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& ori
 // have set at its start, at most.
 void estimate_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin);
 
+// Lowers gc_grace_seconds of `origin` so that it covers what its tables purged with a lower value.
+void record_former_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin);
+
 // Merges the purge states of the replicas of `tables`. Errors: those of a call.
 Task<Result<convergence::PurgeState>> fetch_purge_state(Node& node, const TableList& tables);
 

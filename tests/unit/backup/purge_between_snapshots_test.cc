@@ -167,6 +167,31 @@ TEST_F(PurgeBetweenSnapshotsTest, RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow)
   EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
 }
 
+TEST_F(PurgeBetweenSnapshotsTest, PurgeUnderATemporaryGraceIsRemembered) {
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  run_on_all_nodes("snapshot", {{"name", "earlier"}});
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0"});
+  purge_row();
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 864000"});
+  simulation_.run_for(1s);
+  for (const size_t index : {0, 1, 2}) {
+    cluster_.get_machine(index).cut_power();
+    start_node(index);
+  }
+  run_on_all_nodes("snapshot", {{"name", "later"}});
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "earlier"}}),
+              HasSubstr("--allow-purged-deletions"));
+  for (const char* name : {"later", "dropped-ks-t-1"}) {
+    execute_queries({"TRUNCATE ks.t"});
+    simulation_.run_for(5s);
+    run_on_all_nodes("restore", {{"name", name}});
+    EXPECT_EQ(get_command_error(0, "check-restore"), "");
+    run_on_all_nodes("restore", {{"name", "earlier"}});
+    EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage)) << name;
+  }
+}
+
 // A known issue: a purged tombstone leaves no trace.
 TEST_F(PurgeBetweenSnapshotsTest, SnapshotsThatStartFarApartAreStillIncompleteWithoutDeletions) {
   execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0",

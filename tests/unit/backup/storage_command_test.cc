@@ -7,9 +7,10 @@ namespace {
 
 class StorageCommandTest : public BackupFixture {
  protected:
-  bool has_secret() {
-    return std::ranges::any_of(disk_.list_files("/data"), [&](const std::string& path) {
-      return disk_.read_file(path)->contains("secret");
+  bool has_secret(size_t index = 0) {
+    const SimulatedDisk& disk = cluster_.get_machine(index).get_disk();
+    return std::ranges::any_of(disk.list_files("/data"), [&](const std::string& path) {
+      return disk.read_file(path)->contains("secret");
     });
   }
 
@@ -84,6 +85,33 @@ TEST_F(StorageCommandTest, ErasureMergesTheSnapshotOfALaterTruncate) {
   EXPECT_EQ(select_rows("SELECT JSON k, c FROM ks.t"), expected_rows);
 }
 
+TEST_F(StorageCommandTest, ErasureFailsBesideAReplicaThatIsDown) {
+  create_table(1);
+  simulation_.run_for(5s);
+  cluster_.get_machine(1).cut_power();
+  simulation_.run_for(5s);
+  EXPECT_THAT(get_command_error(0, "erase-deleted-data"),
+              testing::HasSubstr(format_ip_address(cluster_.get_machine(1).get_address())));
+  start_node(1);
+  EXPECT_OK(run_command(0, "erase-deleted-data"));
+}
+
+// A known issue: no deletion is replayed to a dropped table.
+TEST_F(StorageCommandTest, KnownIssueSnapshotOfAReplicaThatMissedADeletionKeepsTheValue) {
+  create_table(0);
+  execute_queries({"INSERT INTO ks.t (k, v) VALUES (1, 'secret')"});
+  cluster_.isolate_node(2);
+  simulation_.run_for(10s);
+  ASSERT_OK(send_query("DELETE FROM ks.t WHERE k = 1", ConsistencyLevel::quorum));
+  execute_queries({"DROP TABLE ks.t"});
+  simulation_.run_for(5s);
+  cluster_.end_isolations();
+  simulation_.run_for(20s);
+  run_on_all_nodes("erase-deleted-data");
+  EXPECT_FALSE(has_secret(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_secret(2)), "has_secret");
+}
+
 TEST_F(StorageCommandTest, ErasureAfterThePurgeLeavesNoCachedKey) {
   execute_queries({"CREATE TABLE ks.t (k text PRIMARY KEY) WITH gc_grace_seconds = 0",
                    "INSERT INTO ks.t (k) VALUES ('secret')",
@@ -129,7 +157,6 @@ TEST_F(SmallFileErasureTest, ErasureSucceedsAfterAnInterruptedJoin) {
   run_on_all_nodes("erase-deleted-data");
 }
 
-// A known issue: base files are streamed whole, with the rows that other runs delete.
 TEST_F(SmallFileErasureTest, RebuildDuringAnErasureCopiesNoDeletedValue) {
   create_table(2000, 10'000);
   for (int key = 0; key < 2000; key += 20) {
@@ -148,8 +175,7 @@ TEST_F(SmallFileErasureTest, RebuildDuringAnErasureCopiesNoDeletedValue) {
   const auto has_secret = [&](const auto& path) {
     return disk_.read_file(path)->contains("secret");
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::none_of(disk_.list_files("/data"), has_secret)),
-                          "has_secret");
+  EXPECT_TRUE(std::ranges::none_of(disk_.list_files("/data"), has_secret));
 }
 
 TEST_F(StorageCommandTest, ErasureLeavesNoKeyOfADeletedRow) {
