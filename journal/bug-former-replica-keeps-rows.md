@@ -19,6 +19,8 @@ A damaged snapshot keeps such rows: no topology change copies a dropped table, s
 A later tester suspected that its restore revives them, and a test confirmed it. They now count as damaged spans, which need `--include-damaged-spans` unless the keyspace has one replica.
 A snapshot of 0.1.0 records no ranges, and is not filtered.
 
+A node whose disk is rolled back to before a topology change keeps the ranges that it had released, which costs only space. Discarding them at each start was not attempted.
+
 ## Cost
 
 On a node that does not replicate every token, `erase-deleted-data` needs the metadata quorum and a stable ring.

@@ -9,5 +9,6 @@
 **Fix.** `reset-purge-fence` also lowers future holds to the present. The restore was before the reset, so its hold still lasts long enough. `status` reports a future hold and names the command.
 
 **Rejected.** Lowering it automatically. "Fast, then right" and "right, then slow" are the same run for every node, and in the second the hold would end early.
+Ending a hold after a day of running time avoids that, but was not built: the same clocks date the restored tombstones, which would stay as long anyway, and each restart would give the replicas different ends.
 
 **Tests.** `RestoreHoldTest.ResetLowersAHoldFromFastClocks`, `WrongClockTest.StatusReportsAHoldFromFastClocks`.

@@ -32,7 +32,7 @@ Each of these pairs leaves two sources that answer every query alike at the time
 |---|---|---|
 | `INSERT` of a value | `UPDATE` with the same timestamp and TTL | The value is deleted or expires |
 | A deletion | No write | A write with an older timestamp |
-| An append to a list | An assignment of that list | The target receives the same append |
+| An append whose dual write is on its way to the target | An append from before the dual writes, which the application repeats with the same timestamp | The target receives the append |
 
 So an `UPDATE` with a shorter TTL that the target did not receive still shortens an expiring marker.
 

@@ -19,6 +19,7 @@ in which the bounds differ. Repair splits it in the same way.
 ## Cost
 
 None. If the bounds have a large common prefix, so has every boundary between them, and the restore still needs a larger `memory_per_core`.
+The range could be extended under the newer deletions beside it, up to short bounds. That was not built, because those are in other records of the snapshot.
 
 ## Tests
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "storage/store.h"
 #include "unit/backup/backup_fixture.h"
 
@@ -90,6 +92,24 @@ TEST_F(FormerReplicaTest, DamagedSnapshotRevivesNoRow) {
   EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::IsEmpty());
   ASSERT_OK(run_command(0, "restore", {{"name", "backup"}, {"include_damaged_spans", "true"}}));
   EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::Not(testing::IsEmpty()));
+}
+
+// A known issue: only the cleanup of a topology change and an erasure discard such rows.
+TEST_F(FormerReplicaTest, KnownIssueRollbackKeepsTheRowsOfReleasedRanges) {
+  create_table(kRowCount);
+  SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
+  const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
+  join_node();
+  const size_t expected_count = scan_store(0).size();
+  ASSERT_LT(expected_count, kRowCount);
+  cluster_.get_machine(0).cut_power();
+  disk.restore_snapshot(old_disk);
+  start_node(0);
+  simulation_.run_for(1min);
+  const size_t row_count = scan_store(0).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, expected_count), "row_count");
+  ASSERT_OK(run_command(0, "erase-deleted-data"));
+  EXPECT_EQ(scan_store(0).size(), expected_count);
 }
 
 }  // namespace
