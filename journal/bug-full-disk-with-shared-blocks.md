@@ -13,4 +13,7 @@ only rewrites durable data.
 
 **Cost.** The writes that were already queued wait for space.
 
+**What remains.** A start must save its boot in `recovery_state`, and on such a disk the reserve of that file needs new blocks too, so the node does not start until some space is free. Deleting the reserve frees
+no shared block. A start without that record was not attempted. `MembershipTest.KnownIssueFullCopyOnWriteDiskPreventsAStart` is an expected failure.
+
 **Tests.** `CommitLogTest.FullCopyOnWriteDiskRefusesWritesUntilItHasSpace`.

@@ -183,6 +183,10 @@ Task<Result<RepairSummary>> RepairScheduler::repair_whole_span(RepairScope scope
   const TokenSpan span = scope.span;
   const int64_t start_time = get_wall_microseconds();
   const auto run_round = [&]() -> Task<Result<RepairSummary>> {
+    // Replicas refuse purge rounds during a transition, which a fault may stall for days.
+    if (cluster_.get_metadata()->get_topology().transition) {
+      co_return co_await synchronize_span(RepairMode::repair, scope);
+    }
     CO_ASSIGN_OR_RETURN(PurgeRound round, co_await purge_.begin_round(span.first, span.last));
     CO_ASSIGN_OR_RETURN(RepairSummary summary,
                         co_await synchronize_span(RepairMode::repair, scope));

@@ -348,6 +348,35 @@ TEST_F(StalledJoinTest, DiskOfAReplicaIsFull) {
   expect_stalled_join();
 }
 
+TEST_F(StalledJoinTest, RepairProceeds) {
+  start_with_data(3);
+  simulation_.partition_machines(*machines_[1], *machines_[2]);
+  write_all_keys(2, 1);
+  expect_stalled_join();
+  write_to_store(0, "unreplicated", make_partition(0, 3));
+  ASSERT_OK(synchronize_ring(0));
+  ASSERT_TRUE(get_topology().transition);
+  simulation_.heal_network();
+  ASSERT_TRUE(simulation_.run_until([&] { return !get_topology().transition; }, 2min));
+  for (size_t index = 0; index < 4; ++index) {
+    if (is_replica(index, "unreplicated")) {
+      EXPECT_EQ(read_from_store(index, "unreplicated"), make_partition(0, 3)) << index;
+    }
+  }
+}
+
+// A known issue: a start must save its boot, and even the reserve of that file needs new blocks.
+TEST_F(MembershipTest, KnownIssueFullCopyOnWriteDiskPreventsAStart) {
+  start_with_data(3);
+  stop_node(2);
+  DiskOptions& options = machines_[2]->get_disk().get_options();
+  options.capacity_bytes = 0;
+  options.is_copy_on_write = true;
+  start_node(2);
+  simulation_.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(machines_[2]->is_running()), "is_running");
+}
+
 // The broken link between nodes 1 and 2 keeps the join of node 3 in its handover.
 class HandoverTest : public MembershipTest {
  protected:
