@@ -32,8 +32,12 @@ is [detected](bug-metadata-fork.md).
 
 The last two need feature level 3.
 
-**What remains.** A value identifies the fields of a user type by index, and clients see the indexes, so none can be skipped: after a lost `ALTER TYPE ADD`, the next field can return the
-lost one's values (`QuorumRecoveryTest.NextFieldGetsTheIndexOfALostOne`). A returning majority serves until it reaches a recovered node, because until then it has the same input as after
+**The next added field of a user type returned the values of a lost one.** A value identifies its fields by index, and clients see the indexes, so none can be skipped. No node can tell
+whether a field was lost: the survivor has the same log in both runs, and a node with such values may rejoin at any later time, so a scan of the stores proves nothing. A proposer now refuses to add a field to a type
+that a column from before a recovery uses. It recognizes such a column by the skipped ids above it, so no format changes. The cost is permanent for those types: the operator must
+decide, with `allow_fields_after_recovery` on the coordinator. A recovery below feature level 3 is not recorded, and so not covered.
+
+**What remains.** A returning majority serves until it reaches a recovered node, because until then it has the same input as after
 its own restart (`FiveVoterForkTest.LostMajorityServesUntilItReachesARecoveredNode`). Two sides that have each run the command keep serving apart.
 
 **Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `FiveVoterForkTest.DivergedMajorityStopsAfterARecovery`,

@@ -15,8 +15,9 @@ restriction would block all elections if that witness then lost its disk. A join
 A voter that kept running but was cut off or paused still vouched for a rolled-back one, and a schema change was lost. It now answers as unverified while a
 majority of the voters has failed, without announcing a stop, since it last had a leader. A `remove-node` that was refused as invalid also ended the wait; it no longer does.
 
-**Fix, second part: detection.** One case remains: the third voter saw one peer fail and was cut off later, and that peer returned meanwhile. For it, that run equals the restart of one peer
-beside a dead one, which must work. So does a partition that ends before any node is marked down. So entries carry a nonce of their leader, the state keeps one chained hash for each leader, and the RPC layer refuses
+**Fix, second part: detection.** One case remains: the third voter saw one peer fail and was cut off later, and that peer returned meanwhile. In a second run, that peer stays dead, and the other one only loses power
+for as long. In both, the third voter sees the same two silences, and the restarted one has the same disk and gets the same answers. Waiting in the second run would stop the log although a majority of the voters is up and intact.
+Announced stops do not separate the runs, since both peers can restart behind the partition. A partition that ends before any node is marked down is not seen either. So entries carry a nonce of their leader, the state keeps one chained hash for each leader, and the RPC layer refuses
 all requests between nodes that differ at an epoch that both have. The node that differs from a majority of the voters exits.
 
 Rejected: a hash of the last entry alone, which a fetch of the whole state overwrites; the term as the leader's name, because a rollback repeats terms;

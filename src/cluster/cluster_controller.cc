@@ -168,6 +168,17 @@ Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, Epoch epo
   co_return co_await member_->replica.fetch_and_publish(source, epoch, deadline);
 }
 
+Task<Result<>> ClusterController::change_schema(const SchemaChange& change,
+                                                const SchemaPrecondition& precondition,
+                                                StatementOrigin origin) {
+  const SchemaPrecondition check = [&](const Schema& schema) -> Result<> {
+    if (precondition) RETURN_IF_ERROR(precondition(schema));
+    if (options_.allows_fields_after_recovery) return {};
+    return check_no_lost_field_is_reused(member_->replica.get_state(), change);
+  };
+  co_return co_await member_->log_client.change_schema(change, check, origin);
+}
+
 Task<std::vector<Result<std::monostate>>> ClusterController::call_remaining_voters(
     const RemoveNodes& removal, LostNodesRequest request) {
   std::vector<Task<Result<std::monostate>>> calls;

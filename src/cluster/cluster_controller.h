@@ -22,6 +22,8 @@ class ClusterController {
   Task<Result<>> fetch_metadata(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
   // See the functions of ClusterService with these names.
   StartProgress& get_start_progress() { return start_progress_; }
+  Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition,
+                               StatementOrigin origin);
   Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> check_removal(const RemoveNodes& removal);
   Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);

@@ -66,7 +66,7 @@ void ClusterService::add_liveness_listener(LivenessListener listener) {
 Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondition precondition,
                                              StatementOrigin origin) {
   co_return co_await run_on_controller_core(
-      [&] { return controller_->get_log_client().change_schema(change, precondition, origin); });
+      [&] { return controller_->change_schema(change, precondition, origin); });
 }
 
 Task<Result<>> ClusterService::change_topology(TopologyChange change) {

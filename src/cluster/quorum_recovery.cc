@@ -61,6 +61,19 @@ std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
   return schema;
 }
 
+// Returns the id below which the columns of `table` are older than a call of skip_lost_ids().
+ColumnId find_last_skipped_id(const TableSchema& table) {
+  std::set<ColumnId> ids = {table.next_column_id};
+  for (const ColumnSchema& column : table.columns) ids.insert(column.id);
+  ColumnId skipped_id = 0;
+  ColumnId expected_id = 0;
+  for (const ColumnId id : ids) {
+    if (id - expected_id >= kSkippedColumnIdCount) skipped_id = id - 1;
+    expected_id = id + 1;
+  }
+  return skipped_id;
+}
+
 // The lost voters may have committed any entry of the newest log, or an empty one in its place.
 Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingState& survivors,
                                          NodeId local_node_id) {
@@ -111,6 +124,31 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
 }
 
 }  // namespace
+
+Result<> check_no_lost_field_is_reused(const MetadataState& state, const SchemaChange& change) {
+  const auto* alteration = std::get_if<AlterType>(&change);
+  if (alteration == nullptr || state.history.recoveries.empty()) return {};
+  const auto& [keyspace_name, type_name] = alteration->target;
+  const auto keyspace = state.schema->find_keyspace(keyspace_name);
+  if (keyspace == nullptr || !keyspace->user_types.contains(type_name)) return {};
+  const auto is_present = [&](const ColumnDefinition& field) {
+    return keyspace->user_types.at(type_name).find_field(field.name).has_value();
+  };
+  if (std::ranges::all_of(alteration->added_fields, is_present)) return {};
+  for (const auto& [table_name, table] : keyspace->tables) {
+    const ColumnId skipped_id = find_last_skipped_id(*table);
+    for (const ColumnSchema& column : table->columns) {
+      if (column.id >= skipped_id || !has_user_type(column, type_name)) continue;
+      return make_error(
+          ErrorCode::invalid_argument,
+          "recover-metadata-quorum may have lost an added field of type {}, whose values in column "
+          "{}.{} the new field would return; if none was lost, or this statement repeats the first "
+          "lost one, send it to a node with the setting allow_fields_after_recovery",
+          type_name, table_name, column.name);
+    }
+  }
+  return {};
+}
 
 Task<Result<>> replace_raft_group(std::set<NodeId> lost_nodes, Transport& transport,
                                   RaftDriver& raft, MetadataReplica& replica) {

@@ -275,6 +275,10 @@ bool has_user_type(const TableSchema& table, std::string_view type_name) {
   return uses_type(table.columns, type_name);
 }
 
+bool has_user_type(const ColumnSchema& column, std::string_view type_name) {
+  return uses_type(column.type, type_name);
+}
+
 std::optional<QualifiedName> find_change_target(const SchemaChange& change) {
   return std::visit(
       []<typename Change>(const Change& body) -> std::optional<QualifiedName> {

@@ -114,6 +114,7 @@ using SchemaChange =
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);
+bool has_user_type(const ColumnSchema& column, std::string_view type_name);
 
 // Whether `change` defines a column or field with a nested type of `kind`, not counting user types.
 bool defines_type_kind(const SchemaChange& change, TypeKind kind);

@@ -136,6 +136,9 @@ std::vector<Setting> build_settings() {
           "The time between a fully loaded core's sends to a replica. It shrinks with the load."),
       define_setting("tracked_reads", &C::tracked_reads,
                      "Whether a quorum read may read the storage of only one replica."),
+      define_setting("allow_fields_after_recovery", &C::allow_fields_after_recovery,
+                     "Whether this node adds a field to a user type whose added fields "
+                     "recover-metadata-quorum may have lost."),
       define_setting("hot_key_rate", &C::hot_key_rate,
                      "The requests per second from which a partition's reads are coalesced, and it "
                      "may be rate-limited."),

@@ -67,6 +67,7 @@ struct Configuration {
   uint32_t cql_batching_interval_us = 600;
   uint32_t internode_send_interval_us = 600;
   bool tracked_reads = true;
+  bool allow_fields_after_recovery = false;
   uint32_t hot_key_rate = 4000;
   ByteSize max_backlog_size{16_GiB};
   ByteSize max_replay_rate{0};

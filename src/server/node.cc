@@ -135,6 +135,7 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
       .cluster_name = configuration.cluster_name,
       .seed_names = configuration.seeds,
       .client_address = {configuration.get_advertised_address(), configuration.cql_port},
+      .allows_fields_after_recovery = configuration.allow_fields_after_recovery,
       .datacenter = configuration.datacenter,
       .rack = configuration.rack,
       .replica_groupings = configuration.replica_groupings,

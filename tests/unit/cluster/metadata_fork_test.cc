@@ -375,21 +375,35 @@ TEST_F(QuorumRecoveryTest, NewColumnDoesNotGetTheIdOfALostOne) {
   }
 }
 
-// A known issue: a value identifies its fields by their indexes, so a recovery can skip none.
-TEST_F(QuorumRecoveryTest, NextFieldGetsTheIndexOfALostOne) {
-  const auto count_fields = [](const Schema& schema) {
-    return schema.find_keyspace("types")->user_types.at("point").parameters.size();
+TEST_F(QuorumRecoveryTest, NextFieldDoesNotGetTheIndexOfALostOne) {
+  const auto add_field = [&](std::string type_name, std::string field_name) {
+    return cluster.change_schema(
+        nodes[2], AlterType{.target = {"types", std::move(type_name)},
+                            .added_fields = {{std::move(field_name), CqlType{TypeKind::bigint}}},
+                            .is_conditional = true});
+  };
+  const auto add_column = [&](const std::string& type_name) {
+    const CqlType type{.kind = TypeKind::user_type, .is_frozen = true, .name = type_name};
+    return cluster.change_schema(
+        nodes[2], AlterTable{{"types", "shapes"}, {{type_name, make_list_type(type, false)}}});
   };
   ASSERT_OK(create_keyspace(0, "types"));
-  ASSERT_OK(cluster.change_schema(
-      nodes[0], CreateType{{"types", "point"}, {{"x", CqlType{TypeKind::bigint}}}}));
-  const Schema lost_schema =
-      lose_schema_change(AlterType{{"types", "point"}, {{"lost", CqlType{TypeKind::bigint}}}});
-  const bool is_index_reused =
-      cluster.change_schema(nodes[2],
-                            AlterType{{"types", "point"}, {{"new", CqlType{TypeKind::bigint}}}}) &&
-      count_fields(nodes[2].get_metadata().get_schema()) == count_fields(lost_schema);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_index_reused), "is_index_reused");
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("types", "shapes")));
+  for (const char* name : {"point", "unused"}) {
+    ASSERT_OK(cluster.change_schema(
+        nodes[0], CreateType{{"types", name}, {{"x", CqlType{TypeKind::bigint}}}}));
+  }
+  ASSERT_OK(add_column("point"));
+  lose_schema_change(AlterType{{"types", "point"}, {{"lost", CqlType{TypeKind::bigint}}}});
+  EXPECT_EQ(get_error_code(add_field("point", "new")), ErrorCode::invalid_argument);
+  EXPECT_OK(add_field("point", "x"));
+  ASSERT_OK(add_column("unused"));
+  EXPECT_OK(add_field("unused", "new"));
+  EXPECT_EQ(get_error_code(add_field("point", "new")), ErrorCode::invalid_argument);
+  nodes[2].machine->cut_power();
+  nodes[2].options.allows_fields_after_recovery = true;
+  restart_nodes({2});
+  EXPECT_OK(add_field("point", "lost"));
 }
 
 TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
