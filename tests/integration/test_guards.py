@@ -28,7 +28,6 @@ from harness.frames import (
     encode_string,
     make_query_frame,
 )
-from harness.known_issues import assert_promise, expect_failure
 
 PASSWORD = secrets.token_hex(8)
 UNAUTHORIZED_ERROR = 0x2100
@@ -90,14 +89,13 @@ def test_new_password_ends_the_sessions_of_the_earlier_one(node: Node) -> None:
         assert rotated.is_closed_by_server()
 
 
-@expect_failure("ALTER ROLE stores a new hash for an unchanged password")
 def test_unchanged_password_keeps_the_sessions_of_its_role(node: Node) -> None:
     create_role(node, "unchanged")
     with log_in(node, "admin") as admin, log_in(node, "unchanged") as client:
         execute_query(admin, f"ALTER ROLE unchanged WITH PASSWORD = '{PASSWORD}'")
         response = client.exchange_frame(make_query_frame("SELECT key FROM system.local"))
-        assert response.opcode == Opcode.RESULT or response.get_error_code() == UNAUTHORIZED_ERROR
-        assert_promise(response.opcode == Opcode.RESULT, "the query failed with Unauthorized")
+        assert response.opcode == Opcode.RESULT
+        log_in(node, "unchanged").close()
 
 
 def test_login_overtakes_queued_password_changes(node: Node) -> None:

@@ -43,8 +43,18 @@ Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleSta
     const Semaphore::Permit permit = co_await services.password_hash_mutex.acquire();
     // The statement may have expired, or lost its permission, in that queue.
     CO_RETURN_IF_ERROR(precondition(services.cluster.get_metadata()->get_schema()));
-    change.password_hash =
-        co_await run_on_auxiliary_thread([&] { return security::hash_password(*password); });
+    // Another hash closes the connections of the role, so an unchanged password keeps its hash.
+    const Role* role = services.cluster.get_metadata()->get_schema().find_role(change.role);
+    const std::string old_hash =
+        role != nullptr && change.kind == RoleChange::Kind::alter ? role->password_hash : "";
+    const bool is_unchanged = !old_hash.empty() && co_await run_on_auxiliary_thread([&] {
+      return security::verify_password(old_hash, *password);
+    });
+    change.password_hash = old_hash;
+    if (!is_unchanged) {
+      change.password_hash =
+          co_await run_on_auxiliary_thread([&] { return security::hash_password(*password); });
+    }
   }
   if (Result<> outcome = co_await services.cluster.change_schema(std::move(change), precondition);
       !outcome) {
