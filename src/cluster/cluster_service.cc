@@ -78,6 +78,11 @@ Task<Result<>> ClusterService::catch_up_with_log() {
       [this] { return controller_->get_log_client().catch_up_with_log(); });
 }
 
+Task<Result<>> ClusterService::catch_up_with_voters() {
+  return run_on_controller_core(
+      [this] { return controller_->get_log_client().catch_up_with_voters(); });
+}
+
 Task<Result<>> ClusterService::fetch_metadata(rpc::Endpoint source, Epoch epoch,
                                               MonotonicTime deadline) {
   return run_on_controller_core([this, source, epoch, deadline] {

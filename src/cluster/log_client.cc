@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kLeaderRetryDelay = 50ms;
 constexpr Duration kUpgradeCheckInterval = 1s;
+// Shorter than the request timeouts of drivers, so that they can try another node.
+constexpr Duration kVoterFetchTimeout = 1s;
 // Longer than a schema statement may wait at a node.
 constexpr Duration kBarrierRetention = 20s;
 
@@ -27,6 +29,21 @@ Result<> check_statement_order(const MetadataState& state, const SchemaChange& c
                     "created or truncated the same object, so this one was not applied; it was "
                     "delayed or repeated, or the clocks of the clients differ",
                     *origin.client_timestamp);
+}
+
+struct VoterFetches {
+  size_t pending_count = 0;
+  size_t success_count = 0;
+  ConditionVariable fetch_finished;
+};
+
+Task<> fetch_from_voter(MetadataReplica& replica, rpc::Endpoint voter,
+                        std::shared_ptr<VoterFetches> fetches) {
+  if (co_await replica.fetch_epoch(voter, std::numeric_limits<Epoch>::max())) {
+    ++fetches->success_count;
+  }
+  --fetches->pending_count;
+  fetches->fetch_finished.notify_all();
 }
 
 }  // namespace
@@ -131,6 +148,31 @@ Task<Result<>> LogClient::change_topology(const TopologyChange& change) {
 Task<Result<>> LogClient::catch_up_with_log() {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
   CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  co_return co_await replica_.wait_until_published(replica_.get_epoch(), deadline);
+}
+
+// A majority of the voters has saved each successful change, so half of them include one of these.
+Task<Result<>> LogClient::catch_up_with_voters() {
+  const MonotonicTime deadline = get_monotonic_time() + kVoterFetchTimeout;
+  const size_t voter_count = replica_.get_state().voters.size();
+  const auto fetches = std::make_shared<VoterFetches>();
+  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+  for (const NodeId id : replica_.get_state().list_voter_nodes()) {
+    const rpc::Endpoint voter = topology->nodes[id].get_endpoint();
+    if (transport_.is_local(voter)) {
+      ++fetches->success_count;
+    } else if (failure_detector_.is_node_up(id)) {
+      ++fetches->pending_count;
+      spawn(SchedulingClass::system, fetch_from_voter(replica_, voter, fetches));
+    }
+  }
+  while (2 * fetches->success_count < voter_count) {
+    if (2 * (fetches->success_count + fetches->pending_count) < voter_count ||
+        !co_await fetches->fetch_finished.wait_until(deadline)) {
+      co_return make_error(ErrorCode::unavailable, "this node reaches only {} of {} voters",
+                           fetches->success_count, voter_count);
+    }
+  }
   co_return co_await replica_.wait_until_published(replica_.get_epoch(), deadline);
 }
 

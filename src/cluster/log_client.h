@@ -30,6 +30,7 @@ class LogClient {
                                StatementOrigin origin);
   Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> catch_up_with_log();
+  Task<Result<>> catch_up_with_voters();
 
   // The voters, with the probable leader first and those that are down last.
   std::vector<rpc::Endpoint> list_voters() const;

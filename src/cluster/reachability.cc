@@ -16,8 +16,6 @@ int count_surplus_up_nodes(const ClusterService& cluster) {
 
 }  // namespace
 
-bool is_in_minority(const ClusterService& cluster) { return count_surplus_up_nodes(cluster) < 0; }
-
 bool is_in_majority(const ClusterService& cluster) { return count_surplus_up_nodes(cluster) > 0; }
 
 }  // namespace widecore::cluster

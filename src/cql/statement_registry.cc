@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
-#include "cluster/reachability.h"
 #include "cql/statement_id.h"
 #include "cql/statement_summary.h"
 
@@ -82,6 +81,7 @@ StatementPointer StatementRegistry::attach_placement(PreparedStatement statement
 
 Task<Result<StatementPointer>> StatementRegistry::compile_text(
     std::string_view text, std::string keyspace, std::optional<StatementIdKind> id_kind) {
+  bool has_caught_up = false;
   while (true) {
     const auto metadata = services_.cluster.get_metadata();
     Result<PreparedStatement> compiled =
@@ -91,11 +91,16 @@ Task<Result<StatementPointer>> StatementRegistry::compile_text(
         });
     if (!compiled) {
       Error& error = compiled.error();
-      // Drivers try another node after Unavailable, but not after Invalid.
-      if (error.code == ErrorCode::invalid_argument && cluster::is_in_minority(services_.cluster)) {
-        error.code = ErrorCode::unavailable;
-        error.message += " (this node reaches only a minority, so its schema may be outdated)";
-        error.replicas.required = 1;
+      // The statement may name an object whose creation this node has missed.
+      if (error.code == ErrorCode::invalid_argument && !std::exchange(has_caught_up, true)) {
+        if (const Result<> status = co_await services_.cluster.catch_up_with_voters(); !status) {
+          // Drivers try another node after Unavailable, but not after Invalid.
+          error.code = ErrorCode::unavailable;
+          error.message += fmt::format(" (the schema may be outdated: {})", status.error().message);
+          error.replicas.required = 1;
+        } else if (services_.cluster.get_metadata()->get_epoch() != metadata->get_epoch()) {
+          continue;
+        }
       }
       co_return std::unexpected(std::move(error));
     }

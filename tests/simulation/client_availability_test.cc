@@ -156,7 +156,6 @@ TEST_F(ClientAvailabilityTest, UsesATableThatAnIsolatedNodeLacks) {
             ErrorCode::invalid_argument);
 }
 
-// Known issue: a node trusts its schema until it has marked a majority as down.
 TEST_F(ClientAvailabilityTest, NewlyIsolatedNodeReportsNoMissedTableAsInvalid) {
   const auto send_query = [&](size_t node, std::string_view text) {
     const auto connection = open_connection(node);
@@ -167,7 +166,8 @@ TEST_F(ClientAvailabilityTest, NewlyIsolatedNodeReportsNoMissedTableAsInvalid) {
   cluster.isolate_node(2);
   ASSERT_OK(send_query(0, kCreateTable));
   const auto error_code = get_error_code(send_query(2, "SELECT k FROM ks.t WHERE k = 1"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ErrorCode::invalid_argument), "error_code");
+  EXPECT_EQ(error_code, ErrorCode::unavailable);
+  EXPECT_EQ(get_error_code(send_query(0, "SELECT k FROM ks.absent")), ErrorCode::invalid_argument);
 }
 
 TEST_F(ClientAvailabilityTest, IsolatedNodeLeavesNoPeerReportedAsDown) {
