@@ -5,6 +5,7 @@ from cassandra.cluster import Session
 
 from drivers.client_program import run_client
 from harness.cluster import LocalCluster, create_keyspace, select_rows
+from harness.known_issues import assert_promise, expect_failure
 
 CREATE_TABLE = "CREATE TABLE t (k int PRIMARY KEY, position frozen<point>)"
 WRITE_POINT = "UPDATE t SET position = ? WHERE k = 1"
@@ -70,6 +71,18 @@ def test_new_nodejs_connection_refuses_the_earlier_field_name(
     with run_client("nodejs", cluster.nodes[0]) as client:
         assert "renamed field z" in client.run_command(f"point 1 {WRITE_POINT}")
     assert select_rows(schema_session, "SELECT position.z FROM t") == []
+
+
+@expect_failure("a Python driver encodes an absent attribute as null")
+def test_python_object_with_the_earlier_field_name_stores_no_null(
+    cluster: LocalCluster, schema_session: Session
+) -> None:
+    schema_session.execute(CREATE_TABLE)
+    schema_session.execute("ALTER TYPE point RENAME x TO z")
+    with run_client("scylla-driver", cluster.nodes[0]) as client:
+        answer = client.run_command(f"point 1 {WRITE_POINT}")
+    rows = select_rows(schema_session, "SELECT position.z FROM t")
+    assert_promise(rows != [(None,)], f"the answer is {answer}, and the field is null")
 
 
 def test_omitted_key_field_of_nodejs_is_null(
