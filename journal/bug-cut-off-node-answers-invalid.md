@@ -6,9 +6,15 @@
 
 **Cause.** The node compiled against its old schema, and no client retries Invalid.
 
-**Fix.** While most nodes are down for it, a node answers such compilation errors with Unavailable. The C++ client avoids a core that refuses a repeated `PREPARE`.
-Retrying Invalid in the client was rejected: it would lead from a node with the new schema to one with the old.
+**Fix.** Before a node answers a compilation error with Invalid, it fetches the metadata from half of the voters, counting itself, and compiles again.
+A majority has saved each successful change, so one of them has it. If too few answer within 1 s, the error is Unavailable. The C++ client avoids a core that refuses a repeated `PREPARE`.
 
-**Cost.** A statement that really is invalid also gets Unavailable there, with the original message. Until the node has marked its peers down, and in an even split, it still answers Invalid.
+| Attempt | Outcome |
+|---|---|
+| Unavailable while most nodes are marked down | The first fix. It left Invalid for the first seconds of an isolation, and in an even split |
+| A barrier of the metadata log | Rejected: every invalid statement would get Unavailable during an election, and with one of two nodes down |
+| Retrying Invalid in the client | Rejected: it would lead from a node with the new schema to one with the old |
 
-**Tests.** `ClientAvailabilityTest.UsesATableThatAnIsolatedNodeLacks`.
+**Cost.** An invalid statement takes a round trip to the voters. Without them it gets Unavailable, with the original message.
+
+**Tests.** `ClientAvailabilityTest.UsesATableThatAnIsolatedNodeLacks` and `NewlyIsolatedNodeReportsNoMissedTableAsInvalid`.

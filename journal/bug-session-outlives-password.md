@@ -11,4 +11,7 @@ Authorization compares the hash too, so a queued statement of a stored role cann
 
 **Cost.** A routine change disconnects the role's clients, including the one that made it. Rotation without an outage needs a second role.
 
-**Tests.** `test_new_password_ends_the_sessions_of_the_earlier_one`, `test_password_file_is_read_again`.
+**Regression.** `ALTER ROLE` with the current password stored a new salt, and so closed the role's connections, as a provisioning script does on each run.
+The statement now verifies the password first, and keeps a matching hash. A real change costs a second hash computation.
+
+**Tests.** `test_unchanged_password_keeps_the_sessions_of_its_role`, `test_new_password_ends_the_sessions_of_the_earlier_one`, `test_password_file_is_read_again`.
