@@ -89,6 +89,8 @@ struct Context {
   Duration read_send_interval{};
   std::array<RawHandler, 256> handlers;
   ConnectionListener connection_listener;
+  // Calls Peer::end_backoff() on each lane of an endpoint.
+  std::function<void(const Endpoint&)> end_backoff;
   AddressConflictListener address_conflict_listener;
   HistoryListener history_listener;
   ContactListener contact_listener;

@@ -102,7 +102,10 @@ void Peer::attach_inbound(Connection& connection, const Preamble& preamble) {
 
 void Peer::handle_established_connection(uint64_t instance_id) {
   reconnect_delay_ = {};
-  reconnect_time_ = {};
+  // What this lane carries, such as the end of a topology change, may make requests need the
+  // others.
+  context_.end_backoff(endpoint_);
+  end_backoff();
   has_connect_timed_out_ = has_silence_timed_out_ = false;
   select_active_connection();
   if (context_.connection_listener) context_.connection_listener(endpoint_, instance_id);

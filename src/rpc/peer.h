@@ -42,6 +42,8 @@ class Peer {
   MonotonicTime get_reconnect_time() const { return reconnect_time_; }
   // True while sends return `unreachable`.
   bool is_backing_off() const { return active_ == nullptr && get_cached_time() < reconnect_time_; }
+  // Lets the next send connect at once.
+  void end_backoff() { reconnect_time_ = {}; }
 
   // `append_payload(ByteBuffer&)` serializes directly into the socket's output buffer. `call` must
   // not be pending. Neither function allocates in the steady state.

@@ -245,6 +245,23 @@ TEST_F(RpcTest, DetectsPartitionAndRecovers) {
   EXPECT_OK(call_server());
 }
 
+TEST_F(RpcTest, ConnectionOnOneLaneEndsTheBackoffOfTheOthers) {
+  const auto is_backing_off = [&] {
+    return simulation.run_task(client.machine, [&] {
+      return client.services[0]->get_peer(server.get_endpoint(), Lane::control).is_backing_off();
+    });
+  };
+  simulation.partition_machines(client.machine, server.machine);
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    simulation.run_for(RpcOptions().max_reconnect_delay);
+    ASSERT_EQ(get_error_code(call_server()), ErrorCode::connection_failed);
+  }
+  simulation.heal_network();
+  ASSERT_TRUE(is_backing_off());
+  ASSERT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
+  EXPECT_FALSE(is_backing_off());
+}
+
 TEST_F(RpcTest, BulkCallSurvivesConnectTimeoutFromBeforeHealing) {
   simulation.partition_machines(client.machine, server.machine);
   EXPECT_EQ(get_error_code(client.call_peer(server.get_endpoint(), BulkEcho{})),
